@@ -1,0 +1,40 @@
+cmake_minimum_required(VERSION 3.25)
+project(sigedge VERSION 0.1.0 LANGUAGES C CXX)
+
+option(SIGEDGE_BUILD_TESTS "Build the unit tests and the simulator" ON)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG")
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protector-strong)
+# Bounds checks in std::span, std::array and std::vector stay on in release builds.
+add_compile_definitions(_GLIBCXX_ASSERTIONS)
+
+find_package(absl REQUIRED)
+find_package(fmt REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Threads REQUIRED)
+
+include(GNUInstallDirs)
+include(cmake/targets.cmake)
+
+# In dependency order: a directory includes only those before it.
+foreach(directory
+    src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/control
+    src/store src/client src/proxy src/gateway src/agent src/cluster src/cli
+    tools/checker tools/load)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
+    add_subdirectory(${directory})
+  endif()
+endforeach()
+
+if(SIGEDGE_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests/unit)
+endif()

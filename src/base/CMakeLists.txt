@@ -1,0 +1,1 @@
+add_sigedge_library(base PUBLIC fmt::fmt PRIVATE absl::strings)

@@ -1,0 +1,13 @@
+#pragma once
+
+namespace sigedge {
+
+// Combines lambdas into one visitor for std::visit.
+template <typename... Handlers>
+struct Overloaded : Handlers... {
+  using Handlers::operator()...;
+};
+template <typename... Handlers>
+Overloaded(Handlers...) -> Overloaded<Handlers...>;
+
+}  // namespace sigedge

@@ -1,0 +1,1 @@
+add_sigedge_library(crypto PUBLIC sigedge_base PRIVATE OpenSSL::Crypto)

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <initializer_list>
+#include <vector>
+
+#include "base/result.h"
+#include "crypto/hash.h"
+
+namespace sigedge {
+
+using KeyId = std::uint16_t;
+
+struct ClusterKey {
+  KeyId id = 0;
+  SecretKey secret;
+};
+
+enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken };
+
+// The cluster keys, each expanded into one key per purpose. The active key protects new data and
+// every key verifies, so keys can rotate. Immutable, and therefore thread-safe.
+class KeyRing {
+ public:
+  // Bounds the cost of rejecting a forged tag, which is checked against every key.
+  static constexpr std::size_t kMaxKeyCount = 4;
+
+  static Result<KeyRing> create(std::span<const ClusterKey> keys, KeyId active_key_id);
+
+  [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
+  // Returns nullptr if the ring has no key `key_id`.
+  [[nodiscard]] const SecretKey* find_key(KeyId key_id, KeyPurpose purpose) const;
+
+  // Returns the HMAC of `parts` under the active key.
+  [[nodiscard]] Digest compute_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts) const;
+  // Returns whether `tag` is a prefix of the HMAC of `parts` under any key. The caller must have
+  // checked that `tag` has the size that its format requires.
+  [[nodiscard]] bool verify_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts,
+                                ByteView tag) const;
+
+ private:
+  struct Entry {
+    KeyId id;
+    std::array<SecretKey, 3> keys_by_purpose;
+  };
+
+  KeyRing() = default;
+
+  std::vector<Entry> entries_;  // The active key is first.
+};
+
+}  // namespace sigedge

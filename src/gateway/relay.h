@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "messaging/message_types.h"
+#include "protocol/trunk_messages.h"
+
+namespace sigedge::gateway {
+
+struct UplinkMessage {
+  MessageKey key;             // key.peer is the sending endpoint.
+  std::string_view identity;  // From the phone's certificate.
+  ByteView content;
+};
+
+// The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
+class RelayOutput : public TrunkOutput {
+ public:
+  // Called at most once per message (I8). The phone gets no acknowledgement until
+  // confirm_delivery(message.key).
+  virtual void deliver_message(const UplinkMessage& message) = 0;
+  // Returns ownership of `message`, from which the caller can build a failure response.
+  virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
+};
+
+struct RelayStatistics {
+  std::size_t trunk_count = 0;
+  std::size_t pending_send_count = 0;
+  std::uint64_t retransmission_count = 0;
+  std::uint64_t duplicate_fragment_count = 0;
+  std::uint64_t rejected_fragment_count = 0;  // Expired, inconsistent or over a memory limit.
+  std::uint64_t trunk_overflow_count = 0;
+};
+
+// The phones' peer in the message protocol: it terminates trunks, finds the proxy that holds an
+// endpoint, and sends and receives messages reliably. It knows nothing of SIP, performs no I/O and
+// reads no clock. Each gateway worker has its own Relay, and they share nothing. It learns the
+// proxies and the cluster time from its trunks. `now` must not decrease. Not thread-safe.
+class Relay {
+ public:
+  // The arguments must outlive the Relay.
+  Relay(RandomSource& random, RelayOutput& output);
+
+  // Returns the number that complete_send() will report.
+  Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
+                                                Bytes message);
+  // Acknowledges a message that has reached the core (P5).
+  void confirm_delivery(MonotonicTime now, const MessageKey& key);
+
+  void handle_trunk_open(MonotonicTime now, TrunkId trunk_id);
+  void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
+  void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
+
+  void handle_timeout(MonotonicTime now);
+  // Any other call may change the result.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
+  void start_drain(MonotonicTime now);
+
+  [[nodiscard]] RelayStatistics get_statistics() const;
+};
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,1 @@
+add_sigedge_library(protocol PUBLIC sigedge_crypto absl::flat_hash_map absl::inlined_vector)

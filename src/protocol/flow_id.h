@@ -1,0 +1,42 @@
+// A flow ID is opaque to phones. Within the cluster its layout is:
+//
+//   offset 0, 2 bytes    creation slot, modulo 2^16
+//   offset 2, 1 byte     shard of the endpoint
+//   offset 3, 10 bytes   random
+//   offset 13, 3 bytes   tag over the full creation slot and the preceding bytes
+#pragma once
+
+#include "base/time.h"
+#include "crypto/key_ring.h"
+#include "protocol/identifiers.h"
+
+namespace sigedge {
+
+// Cluster time in units of kCreationSlotDuration. Tables that are ordered by it grow at one end
+// and expire at the other.
+using CreationSlot = std::uint32_t;
+inline constexpr Duration kCreationSlotDuration = 2s;
+
+inline constexpr std::size_t kFlowIdShardOffset = 2;
+
+FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, ClusterTime now,
+                        RandomSource& random);
+
+// Returns whether this cluster issued `flow_id` within the last 34 hours. A made-up ID passes with
+// probability 2^-24 per key, and then costs one store read.
+[[nodiscard]] bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now);
+
+CreationSlot to_creation_slot(ClusterTime time);
+
+// Expands the truncated slot. The result is exact if `reference_time` is from 2 hours before to 34
+// hours after the flow's creation, which includes its whole lifetime and its expiry time.
+CreationSlot get_creation_slot(const FlowId& flow_id, ClusterTime reference_time);
+
+inline std::uint8_t get_shard(const FlowId& flow_id) { return flow_id.bytes[kFlowIdShardOffset]; }
+
+// Returns 64 uniformly distributed bits of an ID that this cluster issued.
+inline std::uint64_t get_random_bits(const FlowId& flow_id) {
+  return ByteReader(ByteView(flow_id.bytes).subspan(kFlowIdShardOffset + 1)).read_u64();
+}
+
+}  // namespace sigedge

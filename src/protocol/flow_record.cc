@@ -1,0 +1,106 @@
+#include "protocol/flow_record.h"
+
+#include <algorithm>
+
+#include "crypto/aead.h"
+#include "protocol/limits.h"
+
+namespace sigedge {
+namespace {
+
+constexpr std::uint8_t kRecordFormatVersion = 1;
+constexpr std::size_t kSaltSize = 16;
+
+// The salt makes each key single-use, even if a flow ID repeats.
+AeadKey derive_record_key(const SecretKey& cluster_key, const FlowId& flow_id, ByteView salt) {
+  ByteArray<FlowId::kSize + kSaltSize> context;
+  ByteWriter writer(context);
+  writer.write_bytes(flow_id.bytes);
+  writer.write_bytes(salt);
+  return derive_key<AeadKey>(cluster_key, "record", context);
+}
+
+auto make_associated_data(const SealedRecord& sealed) {
+  ByteArray<1 + FlowId::kSize + sizeof(ClusterTime)> associated_data;
+  ByteWriter writer(associated_data);
+  writer.write_u8(kRecordFormatVersion);
+  writer.write_bytes(sealed.flow_id.bytes);
+  writer.write_time(sealed.expires_at);
+  return associated_data;
+}
+
+}  // namespace
+
+Result<> validate_identity(std::string_view identity) {
+  if (identity.empty() || identity.size() > kMaxIdentitySize) {
+    return make_error("identity has {} bytes, expected 1 to {}", identity.size(), kMaxIdentitySize);
+  }
+  const auto is_control = [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; };
+  if (std::any_of(identity.begin(), identity.end(), is_control)) {
+    return make_error("identity contains a control character, expected printable text");
+  }
+  return {};
+}
+
+SealedRecord seal_record(const KeyRing& key_ring, const FlowRecord& record, RandomSource& random) {
+  Secret<kMaxRecordSize> plaintext_buffer;
+  ByteWriter plaintext(plaintext_buffer.get_mutable_bytes());
+  plaintext.write_u8(kSuiteAes128GcmSha256);
+  plaintext.write_bytes(record.secret.get_bytes());
+  plaintext.write_bytes(record.instance.bytes);
+  plaintext.write_bytes(record.service.bytes);
+  plaintext.write_bytes(record.issuing_epoch.bytes);
+  plaintext.write_time(record.created_at);
+  plaintext.write_bytes(to_byte_view(record.identity));
+
+  const KeyId key_id = key_ring.get_active_key_id();
+  const auto salt = random.generate_array<kSaltSize>();
+  const AeadKey key =
+      derive_record_key(*key_ring.find_key(key_id, KeyPurpose::kFlowRecord), record.flow_id, salt);
+
+  SealedRecord sealed{.flow_id = record.flow_id, .expires_at = record.expires_at};
+  ByteWriter content(sealed.content);
+  content.write_u8(kRecordFormatVersion);
+  content.write_u16(key_id);
+  content.write_bytes(salt);
+  seal_aead(key, 0, make_associated_data(sealed), plaintext.get_written(),
+            content.reserve_bytes(plaintext.get_written().size() + kAeadTagSize));
+  SIGEDGE_CHECK(sealed.get_size() <= kMaxRecordSize);
+  return sealed;
+}
+
+std::optional<FlowRecord> open_record(const KeyRing& key_ring, const SealedRecord& sealed) {
+  ByteReader content(sealed.content);
+  const std::uint8_t format_version = content.read_u8();
+  const SecretKey* cluster_key = key_ring.find_key(content.read_u16(), KeyPurpose::kFlowRecord);
+  const ByteView salt = content.read_bytes(kSaltSize);
+  const ByteView ciphertext = content.read_remaining();
+  if (format_version != kRecordFormatVersion || cluster_key == nullptr ||
+      ciphertext.size() < kAeadTagSize || sealed.get_size() > kMaxRecordSize) {
+    return std::nullopt;
+  }
+
+  Secret<kMaxRecordSize> plaintext_buffer;
+  const MutableByteView plaintext =
+      plaintext_buffer.get_mutable_bytes().first(ciphertext.size() - kAeadTagSize);
+  if (!open_aead(derive_record_key(*cluster_key, sealed.flow_id, salt), 0,
+                 make_associated_data(sealed), ciphertext, plaintext)) {
+    return std::nullopt;
+  }
+
+  ByteReader reader(plaintext);
+  const std::uint8_t suite = reader.read_u8();
+  const ByteView secret = reader.read_bytes(sizeof(SecretKey));
+  FlowRecord record{.flow_id = sealed.flow_id,
+                    .instance = InstanceId::read_from(reader),
+                    .service = ServiceId::read_from(reader),
+                    .issuing_epoch = Epoch::read_from(reader),
+                    .created_at = reader.read_time(),
+                    .expires_at = sealed.expires_at};
+  if (!reader.is_valid() || suite != kSuiteAes128GcmSha256) return std::nullopt;
+  record.secret = SecretKey(secret);
+  record.identity = to_string_view(reader.read_remaining());
+  return record;
+}
+
+}  // namespace sigedge

@@ -1,0 +1,92 @@
+// The messages on a TCP connection to a proxy:
+//
+//   phone: Preamble, TLS ClientHello ... FlowRequest
+//   proxy: Verdict,  TLS ServerHello ...             FlowResponse, close_notify
+//
+// After a kDatagramStream preamble there is no verdict and no TLS: both sides send datagrams, each
+// preceded by its size as a 16-bit integer.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <variant>
+
+#include "base/time.h"
+#include "crypto/hash.h"
+#include "protocol/identifiers.h"
+#include "protocol/route_list.h"
+
+namespace sigedge {
+
+inline constexpr std::string_view kAlpnProtocol = "sigedge/1";
+inline constexpr std::string_view kExporterLabel = "EXPERIMENTAL sigedge flow secret";
+
+// The TLS exporter context, which binds the protocol version, the cipher suite and `flow_id`.
+Bytes make_exporter_context(const FlowId& flow_id);
+
+enum class ConnectionPurpose : std::uint8_t { kNewFlow = 0, kRenewal = 1, kDatagramStream = 2 };
+
+using RenewalKey = SecretKey;
+
+struct Preamble {
+  static constexpr std::size_t kSize = 46;
+
+  ConnectionPurpose purpose = ConnectionPurpose::kNewFlow;
+  FlowId flow_id;         // Zero for kNewFlow.
+  ClusterTime sent_at;    // Zero except for kRenewal.
+  ByteArray<16> proof{};  // Zero except for kRenewal.
+};
+
+ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble);
+std::optional<Preamble> decode_preamble(ByteView bytes);
+
+struct Verdict {
+  static constexpr std::size_t kSize = 10;
+
+  bool is_admitted = false;
+  Duration retry_after{};  // Zero if admitted. Sent in milliseconds.
+};
+
+ByteArray<Verdict::kSize> encode_verdict(const Verdict& verdict);
+std::optional<Verdict> decode_verdict(ByteView bytes);
+
+struct FlowRequest {
+  static constexpr std::size_t kSize = 17;
+
+  InstanceId instance;
+};
+
+ByteArray<FlowRequest::kSize> encode_flow_request(const FlowRequest& request);
+std::optional<FlowRequest> decode_flow_request(ByteView bytes);
+
+struct KeepalivePolicy {
+  Duration interval = 30s;  // Sent in milliseconds.
+  bool has_standby = true;
+};
+
+// The record is on disk on 2 of 3 replicas (P1).
+struct FlowGrant {
+  FlowId flow_id;
+  ClusterTime issued_at;  // When the response was sent; sets the phone's cluster time.
+  ClusterTime expires_at;
+  KeepalivePolicy keepalive;
+  RenewalKey renewal_key;  // See renewal_proof.h.
+  RouteList routes;
+};
+
+// The proxy has no store quorum, or the identity exceeded its handshake rate.
+struct FlowRetry {
+  Duration retry_after{};  // Sent in milliseconds.
+};
+
+// A retry with the same certificate will fail too.
+enum class FlowDenial : std::uint8_t { kInvalidIdentity = 1, kRevoked = 2, kInvalidRequest = 3 };
+
+using FlowResponse = std::variant<FlowGrant, FlowRetry, FlowDenial>;
+inline constexpr std::size_t kMaxFlowResponseSize = 512;
+
+// The response has no size prefix: it ends at the TLS close_notify alert.
+Bytes encode_flow_response(const FlowResponse& response);
+std::optional<FlowResponse> decode_flow_response(ByteView bytes);
+
+}  // namespace sigedge

@@ -1,0 +1,39 @@
+// The sizes and limits of protocol version 1. docs/protocol.md is the specification.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+#include "crypto/aead.h"
+
+namespace sigedge {
+
+inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::uint8_t kSuiteAes128GcmSha256 = 1;
+
+inline constexpr std::size_t kMaxDatagramSize = 1200;
+inline constexpr std::size_t kDatagramHeaderSize = 37;
+inline constexpr std::size_t kDatagramOverhead = kDatagramHeaderSize + kAeadTagSize;
+inline constexpr std::size_t kMaxPlaintextSize = kMaxDatagramSize - kDatagramOverhead;
+
+// An uplink sequence number is less than this, so that a proxy stores a replay floor in 32 bits.
+inline constexpr std::uint64_t kUplinkSequenceLimit = 0xffff'ffff;
+
+inline constexpr std::size_t kFragmentSize = 1104;
+inline constexpr std::size_t kMaxFragmentCount = 64;
+// The largest message that an application or a SIP peer may submit.
+inline constexpr std::size_t kMaxApplicationMessageSize = 65'536;
+// The largest message on the wire. The excess holds the SIP headers that agent and gateway add.
+inline constexpr std::size_t kMaxMessageSize = kFragmentSize * kMaxFragmentCount;
+// A sender abandons a message this long after it was submitted.
+inline constexpr Duration kSendTimeout = 10s;
+
+inline constexpr std::size_t kRouteCount = 3;
+
+inline constexpr std::size_t kMaxIdentitySize = 112;
+// Of a whole stored record: flow ID, expiry time and sealed content.
+inline constexpr std::size_t kMaxRecordSize = 255;
+inline constexpr Duration kMaxFlowLifetime = 24h;
+
+}  // namespace sigedge

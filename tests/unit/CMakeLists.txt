@@ -1,0 +1,15 @@
+# Each subdirectory <name> holds the tests of the library sigedge_<name>, and builds <name>_test.
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+
+file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+list(REMOVE_ITEM entries CMakeLists.txt)
+foreach(name ${entries})
+  file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cc)
+  add_executable(${name}_test ${sources})
+  # Test bodies compile twice as fast unoptimized; the code under test keeps its flags.
+  target_compile_options(${name}_test PRIVATE -O0)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_test PRIVATE sigedge_${name} GTest::gmock_main rapidcheck)
+  add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endforeach()
