@@ -1,0 +1,38 @@
+// What a certificate says about its holder.
+//
+// A node certificate has the URI subject alternative name (SAN) sigedge://ROLE/NAME; a proxy's also
+// has the service name as a DNS SAN. Any other certificate is a phone's. A phone's identity is its
+// first sip:, sips: or tel: URI SAN, or else its common name.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+struct x509_st;
+
+namespace sigedge::net {
+
+enum class NodeRole : std::uint8_t { kProxy, kStore, kGateway, kControl, kAdmin };
+
+// Returns "proxy", "store", "gateway", "control" or "admin".
+std::string_view to_string(NodeRole role);
+std::optional<NodeRole> parse_node_role(std::string_view text);
+// Returns "sigedge://ROLE/NAME".
+std::string make_node_uri(NodeRole role, std::string_view name);
+
+struct CertificateInfo {
+  std::optional<NodeRole> role;  // Empty for a phone.
+  std::string identity;          // A node's name or a phone's identity. No control characters.
+  std::vector<std::string> dns_names;
+  ClusterTime not_after;  // Unix time.
+};
+
+Result<CertificateInfo> read_certificate_info(const x509_st& certificate);
+
+}  // namespace sigedge::net

@@ -1,0 +1,116 @@
+// The event loop, and the objects that receive callbacks from it.
+//
+// These rules hold for every class that takes an EventLoop. The object is created, used and
+// destroyed on the loop's thread (or while the loop is not running), and before the loop is
+// destroyed. Destroying it cancels its callbacks, and is allowed inside any callback, including its
+// own. A callback is never invoked from inside a call to the object.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/time.h"
+#include "net/clock.h"
+
+namespace sigedge::net {
+
+using Task = std::function<void()>;
+
+class EventLoop {
+ public:
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  // Runs iterations until stop() is called. May be called again afterwards.
+  void run();
+  // Runs one iteration: waits up to `timeout` for an event, then invokes the callbacks of ready
+  // descriptors and posted tasks, then of expired timers, then of deferred tasks.
+  void run_once(Duration timeout = {});
+  // Runs iterations until `condition` holds, and returns false if `timeout` expires first.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+
+  // Makes the current or next run() return after its iteration. Thread-safe.
+  void stop();
+  // Runs `task` on the loop's thread, in posting order. Thread-safe. It cannot be cancelled, and
+  // the caller bounds the number of outstanding tasks.
+  void post(Task task);
+
+  // For embedding in another event loop: readable whenever run_once() has work.
+  [[nodiscard]] int get_descriptor() const;
+
+ private:
+  friend class DeferredTask;
+  friend class DescriptorWatcher;
+  friend class Timer;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Invokes `callback` at a deadline on CLOCK_BOOTTIME. Each start replaces the previous deadline.
+class Timer {
+ public:
+  Timer(EventLoop& loop, Task callback);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer();
+
+  // kNoDeadline cancels the timer.
+  void start_at(MonotonicTime deadline);
+  void start_after(Duration delay);
+  // First expires after `interval`. Expirations missed during a stall are skipped.
+  void start_periodic(Duration interval);
+  void cancel();
+  [[nodiscard]] bool is_armed() const;
+
+ private:
+  friend class EventLoop;
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Invokes `callback` once at the end of the loop iteration, however often it was scheduled. Use it
+// to flush a batch.
+class DeferredTask {
+ public:
+  DeferredTask(EventLoop& loop, Task callback);
+  DeferredTask(const DeferredTask&) = delete;
+  DeferredTask& operator=(const DeferredTask&) = delete;
+  ~DeferredTask();
+
+  void schedule();
+  void cancel();
+
+ private:
+  friend class EventLoop;
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+struct IoEvents {
+  bool readable = false;
+  bool writable = false;
+
+  friend bool operator==(const IoEvents&, const IoEvents&) = default;
+};
+
+// Invokes `callback` in every iteration in which `descriptor` is ready (level-triggered). An error
+// or hangup is reported as the events of interest. Destroy it before closing `descriptor`.
+class DescriptorWatcher {
+ public:
+  DescriptorWatcher(EventLoop& loop, int descriptor, IoEvents interest,
+                    std::function<void(IoEvents)> callback);
+  DescriptorWatcher(const DescriptorWatcher&) = delete;
+  DescriptorWatcher& operator=(const DescriptorWatcher&) = delete;
+  ~DescriptorWatcher();
+
+  void set_interest(IoEvents interest);
+
+ private:
+  friend class EventLoop;
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::net

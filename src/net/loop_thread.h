@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <thread>
+
+#include "net/event_loop.h"
+
+namespace sigedge::net {
+
+// A thread that runs its own EventLoop from construction until stop().
+class LoopThread {
+ public:
+  // The kernel keeps 15 characters of `name`. A positive `nice_increment` lowers the priority.
+  explicit LoopThread(const std::string& name, int nice_increment = 0);
+  ~LoopThread();
+
+  [[nodiscard]] EventLoop& get_loop() { return loop_; }
+
+  // Runs `task` on the thread and blocks until it has returned. Call it from another thread, before
+  // stop(), for example to create or destroy the loop's objects.
+  void run_and_wait(const Task& task);
+  // Runs the tasks posted so far and joins the thread. The caller may then destroy the loop's
+  // objects. Idempotent.
+  void stop();
+
+ private:
+  EventLoop loop_;
+  std::thread thread_;
+};
+
+}  // namespace sigedge::net

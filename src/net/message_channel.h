@@ -1,0 +1,123 @@
+// Messages between nodes: a 32-bit big-endian length and a payload, over mutual TLS.
+//
+// Nothing here detects a silent peer quickly: the protocols above have heartbeats or timeouts.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "net/socket.h"
+#include "net/tls_context.h"
+
+namespace sigedge::net {
+
+struct ChannelOptions {
+  std::shared_ptr<const TlsContext> tls_context;
+  std::vector<NodeRole> peer_roles;  // The roles that the peer may have. Must not be empty.
+  std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/1".
+  std::size_t max_message_size = std::size_t{4} << 20;
+  std::size_t max_queued_bytes = std::size_t{16} << 20;
+  Duration connect_timeout = 1s;    // For TCP.
+  Duration handshake_timeout = 5s;  // For TCP and TLS together.
+  std::optional<IpAddress> source_ip;
+};
+
+struct ChannelCallbacks {
+  // Optional. Both sides have accepted each other's certificate.
+  std::function<void(const CertificateInfo& peer)> on_open;
+  // `message` is valid during the call.
+  std::function<void(ByteView message)> on_message;
+  // Optional. The send queue became empty.
+  Task on_drain;
+  std::function<void(const Error& reason)> on_close;
+};
+
+// One connection. on_close is its last callback, and is also invoked if it never opened.
+class MessageChannel {
+ public:
+  // Serves an accepted `socket`.
+  MessageChannel(EventLoop& loop, FileDescriptor socket, const ChannelOptions& options,
+                 ChannelCallbacks callbacks);
+  MessageChannel(EventLoop& loop, const SocketAddress& remote_address,
+                 const ChannelOptions& options, ChannelCallbacks callbacks);
+  MessageChannel(const MessageChannel&) = delete;
+  MessageChannel& operator=(const MessageChannel&) = delete;
+  ~MessageChannel();
+
+  // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
+  // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
+  bool send_message(ByteView message);
+
+  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] std::size_t get_queued_byte_count() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Starts at 1, and is never reused by one ChannelServer.
+using ChannelId = std::uint64_t;
+
+struct ChannelServerCallbacks {
+  std::function<void(ChannelId, const CertificateInfo& peer)> on_open;  // Optional.
+  std::function<void(ChannelId, ByteView message)> on_message;
+  std::function<void(ChannelId)> on_drain;                       // Optional.
+  std::function<void(ChannelId, const Error& reason)> on_close;  // Optional. Only after on_open.
+  // Optional. A connection failed before it opened.
+  std::function<void(const SocketAddress& peer, const Error& reason)> on_reject;
+};
+
+// Accepts and owns channels.
+class ChannelServer {
+ public:
+  static Result<std::unique_ptr<ChannelServer>> listen(EventLoop& loop,
+                                                       const SocketAddress& address,
+                                                       ChannelOptions options,
+                                                       ChannelServerCallbacks callbacks);
+  // Takes a socket from listen_tcp_socket().
+  ChannelServer(EventLoop& loop, FileDescriptor socket, ChannelOptions options,
+                ChannelServerCallbacks callbacks);
+  ChannelServer(const ChannelServer&) = delete;
+  ChannelServer& operator=(const ChannelServer&) = delete;
+  ~ChannelServer();
+
+  // As in MessageChannel. An unknown `channel_id` yields false and 0.
+  bool send_message(ChannelId channel_id, ByteView message);
+  [[nodiscard]] std::size_t get_queued_byte_count(ChannelId channel_id) const;
+  // Does not invoke on_close.
+  void close_channel(ChannelId channel_id);
+
+  [[nodiscard]] SocketAddress get_local_address() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Keeps a channel to one address open, with a jittered backoff of at most 500 ms between attempts.
+// on_open and on_close alternate. A failed attempt invokes only the optional `on_connect_failure`.
+class ChannelClient {
+ public:
+  ChannelClient(EventLoop& loop, const SocketAddress& remote_address, ChannelOptions options,
+                ChannelCallbacks callbacks,
+                std::function<void(const Error& reason)> on_connect_failure = {});
+  ChannelClient(const ChannelClient&) = delete;
+  ChannelClient& operator=(const ChannelClient&) = delete;
+  ~ChannelClient();
+
+  // As in MessageChannel. Messages are not kept across connections.
+  bool send_message(ByteView message);
+  // Closes the current connection without invoking on_close, and connects again.
+  void reconnect();
+
+  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] std::size_t get_queued_byte_count() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::net

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "net/socket.h"
+
+namespace sigedge::net {
+
+// Accepts connections. While the process has no free descriptor, they wait in the backlog.
+class TcpListener {
+ public:
+  // `socket` is nonblocking and has TCP_NODELAY.
+  using AcceptCallback = std::function<void(FileDescriptor socket, const SocketAddress& peer)>;
+
+  static Result<std::unique_ptr<TcpListener>> listen(EventLoop& loop, const SocketAddress& address,
+                                                     AcceptCallback on_accept,
+                                                     const SocketOptions& options = {});
+  // Takes a socket from listen_tcp_socket().
+  TcpListener(EventLoop& loop, FileDescriptor socket, AcceptCallback on_accept);
+  TcpListener(const TcpListener&) = delete;
+  TcpListener& operator=(const TcpListener&) = delete;
+  ~TcpListener();
+
+  [[nodiscard]] SocketAddress get_local_address() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+struct TcpStreamOptions {
+  std::size_t max_queued_bytes = std::size_t{4} << 20;
+  // The stream fails if on_data leaves more than this unconsumed.
+  std::size_t max_unconsumed_bytes = std::size_t{1} << 20;
+  // For outgoing connections only.
+  Duration connect_timeout = 3s;
+  std::optional<IpAddress> source_ip;
+};
+
+struct TcpStreamCallbacks {
+  // Optional. An outgoing connection was established.
+  Task on_connect;
+  // Returns how many bytes it consumed. The rest is passed again once more bytes follow it.
+  std::function<std::size_t(ByteView data)> on_data;
+  // Optional. The write queue became empty.
+  Task on_drain;
+  // The last callback: the connection failed, the peer closed it, or close_after_flush() finished.
+  std::function<void(const Error& reason)> on_close;
+};
+
+// A TCP connection. An idle one holds no read buffer. Destroying it discards its write queue.
+class TcpStream {
+ public:
+  // Adopts an accepted `socket`.
+  TcpStream(EventLoop& loop, FileDescriptor socket, TcpStreamCallbacks callbacks,
+            const TcpStreamOptions& options = {});
+  // Connects to `remote_address`. Writes are queued meanwhile, and on_close reports any failure.
+  TcpStream(EventLoop& loop, const SocketAddress& remote_address, TcpStreamCallbacks callbacks,
+            const TcpStreamOptions& options = {});
+  TcpStream(const TcpStream&) = delete;
+  TcpStream& operator=(const TcpStream&) = delete;
+  ~TcpStream();
+
+  // Queues `data`; all writes of one loop iteration share a system call. Returns false and queues
+  // nothing if the stream is closed or the queue would exceed max_queued_bytes.
+  bool write(ByteView data);
+  // Sends the queue and a FIN, and discards input until the peer closes. The caller applies its own
+  // timeout to on_close.
+  void close_after_flush();
+
+  [[nodiscard]] std::size_t get_queued_byte_count() const;
+  // The total that write() has accepted.
+  [[nodiscard]] std::uint64_t get_written_byte_count() const;
+  // How many of the written bytes the peer's TCP has acknowledged (SIOCOUTQ). Also valid in and
+  // after on_close.
+  [[nodiscard]] std::uint64_t read_acknowledged_byte_count() const;
+  [[nodiscard]] SocketAddress get_local_address() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::net

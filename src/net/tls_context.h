@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "net/certificate.h"
+
+namespace sigedge::net {
+
+// Paths of PEM files.
+struct TlsFiles {
+  std::string certificate;  // The holder's certificate, then any intermediates.
+  std::string key;          // Its unencrypted RSA or ECDSA private key.
+  std::string authority;    // The authorities that are trusted to issue peers' certificates.
+};
+
+// The contents of the same three files.
+struct TlsPem {
+  std::string_view certificate;
+  std::string_view key;
+  std::string_view authority;
+};
+
+// Credentials for mutual TLS 1.3, as client or server, without session resumption. Thread-safe.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
+  static Result<std::shared_ptr<TlsContext>> parse(const TlsPem& pem);
+
+  // Reads the files given to load() again, for later sessions. On an error nothing changes.
+  Result<> reload();
+
+  // Describes the holder's own certificate.
+  [[nodiscard]] CertificateInfo get_certificate_info() const;
+
+ private:
+  friend class TlsSession;
+  struct Credentials;
+
+  TlsContext() = default;
+  [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
+
+  TlsFiles files_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const Credentials> credentials_;
+};
+
+}  // namespace sigedge::net

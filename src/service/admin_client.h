@@ -1,0 +1,34 @@
+// Blocking requests to a node's admin endpoint. Thread-safe.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/socket_address.h"
+#include "service/http_message.h"
+#include "service/metrics.h"
+
+namespace sigedge::service {
+
+// GET /ready returns status 200, or 503 with the reason as its body.
+Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view path,
+                                Duration timeout = 2s);
+
+struct MetricSample {
+  std::string name;
+  MetricLabels labels;
+  double value = 0;
+};
+
+struct MetricSamples {
+  std::vector<MetricSample> samples;
+
+  // Returns the sum of the samples of `name` that have all of `labels`; 0 if there is none.
+  [[nodiscard]] double sum_values(std::string_view name, const MetricLabels& labels = {}) const;
+};
+
+// Parses the Prometheus text format.
+Result<MetricSamples> parse_metrics(std::string_view text);
+Result<MetricSamples> fetch_metrics(const SocketAddress& address, Duration timeout = 2s);
+
+}  // namespace sigedge::service

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/socket_address.h"
+#include "net/event_loop.h"
+#include "net/file_descriptor.h"
+#include "service/metrics.h"
+
+namespace sigedge::service {
+
+// Returns the reason why the process cannot serve, as an error.
+using ReadinessCheck = std::function<Result<>()>;
+
+// Serves GET /ready and GET /metrics on an event loop.
+class AdminServer {
+ public:
+  // Takes a socket from net::listen_tcp_socket(). `metrics` must outlive the server.
+  AdminServer(net::EventLoop& loop, net::FileDescriptor socket, const MetricsRegistry& metrics,
+              ReadinessCheck check_readiness);
+  ~AdminServer();
+
+  [[nodiscard]] SocketAddress get_local_address() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sigedge::service

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+namespace sigedge::service {
+
+struct HttpResponse {
+  int status = 0;
+  std::string body;
+};
+
+}  // namespace sigedge::service

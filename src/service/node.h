@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "crypto/key_ring.h"
+#include "net/event_loop.h"
+#include "service/admin_server.h"
+#include "service/metrics.h"
+#include "service/node_config.h"
+
+namespace sigedge::service {
+
+// The runtime that every server role shares: main loop, credentials, admin endpoint, signals,
+// process metrics and systemd notification. It starts no thread. Hooks run on the main loop, which
+// also renews the etcd lease and therefore must not block. Use it on the main thread, except where
+// noted.
+class Node {
+ public:
+  // Sets the log level, raises the open file limit, loads credentials and binds `admin_address`.
+  static Result<std::unique_ptr<Node>> create(const NodeConfig& config);
+  ~Node();
+
+  // These four are thread-safe.
+  [[nodiscard]] const NodeConfig& get_config() const;
+  [[nodiscard]] net::EventLoop& get_loop();
+  [[nodiscard]] MetricsRegistry& get_metrics();
+  // For connections between nodes. SIGHUP reloads it in place.
+  [[nodiscard]] std::shared_ptr<const net::TlsContext> get_tls_context() const;
+
+  // Null for a store. SIGHUP replaces it, so read it again in a reload hook.
+  [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;
+
+  // A node is not ready before this call, or while it drains.
+  void set_readiness_check(ReadinessCheck check);
+  // `hook` runs on SIGHUP, after the TLS context and key ring were reloaded. Its error is logged
+  // and counted.
+  void add_reload_hook(std::function<Result<>()> hook);
+  // `hook` runs once, when the drain starts, and must lead to stop(). The default calls stop().
+  void set_drain_hook(net::Task hook);
+
+  // Idempotent. The first SIGTERM or SIGINT calls it; a second one calls stop().
+  void start_drain();
+  [[nodiscard]] bool is_draining() const;
+
+  // Runs the main loop, and returns the `result` of the first stop().
+  Result<> run();
+  // Thread-safe.
+  void stop(Result<> result = {});
+
+ private:
+  struct State;
+  explicit Node(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sigedge::service
