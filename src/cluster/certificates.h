@@ -1,0 +1,65 @@
+// Issues the X.509 certificates of nodes and phones. Generated keys are ECDSA P-256.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace sigedge::cluster {
+
+inline constexpr std::chrono::seconds kDefaultCertificateLifetime = std::chrono::days(365);
+inline constexpr std::chrono::seconds kDefaultAuthorityLifetime = std::chrono::days(3650);
+
+struct Credential {
+  std::string certificate_pem;  // The certificate, then any intermediate authorities.
+  std::string private_key_pem;
+};
+
+struct CertificateProfile {
+  std::string common_name;
+  std::string uri;                 // A URI subject alternative name, unless empty.
+  std::vector<std::string> hosts;  // DNS and IP subject alternative names.
+  bool is_server = false;          // Every certificate can authenticate a client.
+  std::chrono::seconds lifetime = kDefaultCertificateLifetime;
+};
+
+// The profile has the URI sigedge://ROLE/NAME. A proxy needs the service name among its `hosts`,
+// and an etcd member its addresses.
+CertificateProfile make_node_profile(std::string_view role_name, std::string_view node_name,
+                                     std::vector<std::string> hosts);
+// An `identity` that is a sip: URI becomes a URI name, and any other the common name.
+CertificateProfile make_phone_profile(std::string_view identity);
+
+// A certificate authority with its private key. Immutable, and therefore thread-safe.
+class Authority {
+ public:
+  static Result<Authority> create(std::string_view common_name,
+                                  std::chrono::seconds lifetime = kDefaultAuthorityLifetime);
+  // Accepts a root or an intermediate, with an RSA or ECDSA key.
+  static Result<Authority> parse(const Credential& credential);
+  // Reads `path_prefix`.crt and `path_prefix`.key.
+  static Result<Authority> load(const std::filesystem::path& path_prefix);
+
+  [[nodiscard]] const Credential& get_credential() const;
+
+  // Generates a key and certifies it.
+  [[nodiscard]] Result<Credential> issue_credential(const CertificateProfile& profile) const;
+  // Certifies the key of a PKCS #10 request. Names and extensions come only from `profile`.
+  [[nodiscard]] Result<std::string> sign_request(std::string_view request_pem,
+                                                 const CertificateProfile& profile) const;
+
+ private:
+  struct State;
+  explicit Authority(std::shared_ptr<const State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<const State> state_;
+};
+
+// Writes `path_prefix`.crt and `path_prefix`.key with mode 0600. If either exists, writes nothing.
+Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix);
+
+}  // namespace sigedge::cluster

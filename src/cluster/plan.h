@@ -1,0 +1,111 @@
+// A cluster's nodes, credentials and configuration files, in one relocatable directory:
+//
+//   plan.json  admin.toml  agent.toml  config/proxy-0.toml ...
+//   credentials/{node-ca,phone-ca,admin,phone,proxy-0,...}.{crt,key}  credentials/cluster-keys.toml
+//   data/store-0/ ...  logs/proxy-0.log ...  cluster.json      (written when the cluster runs)
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/socket_address.h"
+#include "base/time.h"
+#include "protocol/transport.h"
+
+namespace sigedge::cluster {
+
+// In start order. kControl is an etcd member.
+enum class Role : std::uint8_t { kControl, kStore, kGateway, kProxy };
+
+std::string_view to_string(Role role);
+Result<Role> parse_role(std::string_view name);
+
+struct Host {
+  std::string name;
+  IpAddress ip;
+  std::vector<Role> roles;  // The roles that it may run. Empty means all.
+};
+
+// Parses NAME[=ADDRESS][/ROLE+ROLE...], and resolves NAME if there is no ADDRESS.
+Result<Host> resolve_host(std::string_view text);
+
+struct RoleOptions {
+  std::size_t count = 1;
+  // Nodes with the next indexes. They are configured, but not started or in the partition map.
+  std::size_t spare_count = 0;
+  std::size_t worker_count = 1;
+};
+
+struct PlanOptions {
+  RoleOptions proxies{.count = 3};
+  RoleOptions stores{.count = 3};
+  RoleOptions gateways;
+  std::size_t control_count = 1;
+  // Node i of each role, and host i, are in zone i % zone_count. A node runs on a host of its
+  // zone if one accepts its role, and otherwise on any that does.
+  std::size_t zone_count = 3;
+
+  // Empty means one host, "localhost", with the loopback address.
+  std::vector<Host> hosts;
+  bool use_ipv6 = false;  // Without `hosts`: ::1 instead of 127.0.0.1.
+  // Without `hosts`: each node listens on its own address in 127.0.0.0/8.
+  bool use_distinct_ips = false;
+  // The first of each host's consecutive ports. 0 selects free ports of this machine.
+  std::uint16_t base_port = 0;
+
+  std::string service_name = "edge.sigedge.test";
+  SocketAddress core_address;
+  Transport core_transport = Transport::kUdp;
+  bool standby_keepalive = true;
+  std::optional<Duration> keepalive_interval;
+  std::optional<Duration> flow_lifetime;
+  // Each is TARGET.KEY=VALUE. TARGET is a role, a node name or "agent"; KEY is a dotted TOML key
+  // and VALUE a TOML value: "proxy:1.log.level=\"debug\"". For control, KEY is an etcd flag.
+  std::vector<std::string> overrides;
+};
+
+struct Node {
+  std::string name;  // ROLE:INDEX; also its name in etcd and in the partition map.
+  Role role = Role::kProxy;
+  std::size_t index = 0;
+  std::optional<std::size_t> zone_index;  // A gateway is in no zone.
+  std::string host_name;
+  bool is_spare = false;
+  // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
+  SocketAddress address;
+  SocketAddress admin_address;
+  // An etcd member's peer port, or the first of a gateway's trunk ports.
+  SocketAddress peer_address;
+
+  [[nodiscard]] std::string get_zone_name() const;
+  // Returns ROLE-INDEX, which names the node's files.
+  [[nodiscard]] std::string get_file_stem() const;
+};
+
+class PortReservation;
+
+struct Plan {
+  std::filesystem::path directory;  // Absolute.
+  PlanOptions options;
+  std::vector<Node> nodes;
+  // Keeps other clusters on this machine off the free ports while any copy of the plan exists.
+  std::shared_ptr<PortReservation> port_reservation;
+
+  [[nodiscard]] Result<const Node*> find_node(std::string_view name) const;
+
+  // Returns the path of, for example, "node-ca.crt", or the path prefix "phone-ca".
+  [[nodiscard]] std::filesystem::path get_credential_path(std::string_view file_name) const;
+  [[nodiscard]] std::filesystem::path get_config_path(const Node& node) const;
+  // Returns nothing for a role that has no disk.
+  [[nodiscard]] std::optional<std::filesystem::path> get_data_directory(const Node& node) const;
+};
+
+// Writes fresh credentials and configuration files. `directory` must hold no plan.
+Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path& directory);
+Result<Plan> load_plan(const std::filesystem::path& directory);
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "cluster/plan.h"
+
+namespace sigedge::cluster {
+
+using Command = std::vector<std::string>;
+
+struct SupervisorOptions {
+  std::string host_name;                     // Empty means the nodes of every host.
+  std::filesystem::path sigedge_path;        // The default is "sigedge" beside this executable.
+  std::filesystem::path etcd_path = "etcd";  // A bare name is searched in PATH.
+  std::filesystem::path data_directory;      // If set, the plan's data/ becomes a link to it.
+  std::filesystem::path log_directory;       // The default is the plan's logs/.
+  Duration ready_timeout = 120s;
+  // If set, returns the words that precede a node's command, such as {"taskset", "-c", "3"}.
+  std::function<Command(const Node&)> get_command_prefix;
+};
+
+// Runs a plan's nodes as child processes, and restarts nothing by itself. A child is killed when
+// the thread that started it exits. Not thread-safe.
+class Supervisor {
+ public:
+  Supervisor(Plan plan, SupervisorOptions options);
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+  // Kills the remaining children.
+  ~Supervisor();
+
+  [[nodiscard]] const Plan& get_plan() const { return plan_; }
+
+  // Starts the host's nodes except spares, publishes the initial partition map, waits until the
+  // nodes are ready, and writes agent.toml and cluster.json.
+  Result<> start_cluster();
+  // Sends SIGTERM to all children, and SIGKILL to those that remain after `timeout`.
+  void stop_cluster(Duration timeout);
+
+  // Starts or restarts `node`, which must not be running. Does not wait for readiness.
+  Result<> start_node(const Node& node);
+  // Fails early, with the end of the node's log, if its process exits.
+  Result<> wait_until_ready(const Node& node);
+  // Does nothing if `node` is not running.
+  void send_signal(const Node& node, int signal_number);
+  // Sends SIGKILL and waits for the exit. Does nothing if `node` is not running.
+  void kill_node(const Node& node);
+  // Returns nothing if `node` is not running.
+  [[nodiscard]] std::optional<pid_t> find_pid(const Node& node);
+
+ private:
+  Plan plan_;
+  SupervisorOptions options_;
+};
+
+}  // namespace sigedge::cluster

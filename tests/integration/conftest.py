@@ -1,0 +1,56 @@
+import contextlib
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.ports import PortAllocator
+
+
+@contextlib.contextmanager
+def open_cluster_factory(tmp_path_factory, port_allocator):
+    with contextlib.ExitStack() as cleanup:
+
+        def start_cluster(**options):
+            directory = tmp_path_factory.mktemp("cluster")
+            # etcd and RocksDB preallocate hundreds of megabytes. The logs stay.
+            cleanup.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+            cluster = Cluster(directory, port_allocator, **options)
+            cleanup.callback(cluster.close)
+            print(f"cluster logs: {directory / 'logs'}")
+            cluster.wait_until_started()
+            return cluster
+
+        yield start_cluster
+
+
+@pytest.fixture
+def ports():
+    with contextlib.closing(PortAllocator()) as allocator:
+        yield allocator
+
+
+@pytest.fixture(scope="module")
+def module_ports():
+    with contextlib.closing(PortAllocator()) as allocator:
+        yield allocator
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, ports):
+    """A function that takes the options of Cluster, and returns a ready cluster."""
+    with open_cluster_factory(tmp_path_factory, ports) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory, module_ports):
+    """Like start_cluster, for a cluster that the tests of a module share."""
+    with open_cluster_factory(tmp_path_factory, module_ports) as factory:
+        yield factory
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """3 proxies, 3 stores, a gateway and etcd. The test may listen on cluster.core_address."""
+    return start_cluster()

@@ -1,0 +1,1 @@
+"""Runs sigedge clusters and their peers as real processes for the integration tests."""

@@ -1,0 +1,148 @@
+"""A cluster started by `sigedge cluster up`."""
+
+import json
+import subprocess
+from collections.abc import Mapping
+from pathlib import Path
+
+from harness.node import Node
+from harness.ports import Address, PortAllocator
+from harness.processes import SIGEDGE, ChildProcess, run_command
+from harness.waiting import wait_until
+
+
+class Cluster:
+    """Starts a cluster in `directory`; call `wait_until_started` next, and `close` at the end.
+
+    Each of `flags` is an option of `sigedge cluster up`: proxies=3, stores=3, gateways=1,
+    etcd_members=1, zones=3, proxy_workers=1, gateway_workers=1, spare_proxies=0, spare_stores=0,
+    spare_gateways=0, core=Address(...), core_transport="tcp", cold_takeover=True,
+    keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True.
+    `overrides` sets configuration keys by role or node: {"proxy:1.log.level": "debug"}.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        ports: PortAllocator,
+        overrides: Mapping[str, object] | None = None,
+        executable: Path = SIGEDGE,
+        **flags: object,
+    ) -> None:
+        self.directory = directory
+        self.credential_directory = directory / "credentials"
+        self.agent_config_path = directory / "agent.toml"
+        self.service_name = "edge.sigedge.test"
+        self.nodes: dict[str, Node] = {}
+        self._host = "::1" if flags.get("ipv6") else "127.0.0.1"
+        self._ports = ports
+        self._executable = executable
+
+        if "core" not in flags:
+            flags["core"] = ports.allocate_address(self._host)
+        self.core_address = Address.parse(str(flags["core"]))
+        command: list[object] = [executable, "cluster", "up", "--dir", directory]
+        for name, value in {"proxies": 3, **flags}.items():
+            if value is not False:
+                command.append(f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}")
+        for key, value in (overrides or {}).items():
+            command += ["--set", f"{key}={json.dumps(value)}"]
+        directory.mkdir(parents=True, exist_ok=True)
+        self.supervisor = ChildProcess(command, directory / "cluster-up.log")
+
+    def wait_until_started(self) -> None:
+        wait_until(
+            lambda: self.supervisor.check_running() and (self.directory / "cluster.json").exists(),
+            "sigedge cluster up has written cluster.json",
+            timeout_s=150,
+        )
+        self.load_nodes()
+
+    def load_nodes(self) -> None:
+        """Add the nodes that are new in cluster.json, as after `sigedge add`."""
+        for entry in json.loads((self.directory / "cluster.json").read_text())["processes"]:
+            if entry["name"] not in self.nodes:
+                self.nodes[entry["name"]] = Node(entry, self.directory / "logs")
+
+    def close(self) -> None:
+        for node in self.nodes.values():
+            node.close()
+        self.supervisor.stop()
+
+    def get_nodes(self, role: str) -> list[Node]:
+        return [node for node in self.nodes.values() if node.role == role]
+
+    @property
+    def proxies(self) -> list[Node]:
+        return self.get_nodes("proxy")
+
+    @property
+    def stores(self) -> list[Node]:
+        return self.get_nodes("store")
+
+    @property
+    def gateways(self) -> list[Node]:
+        return self.get_nodes("gateway")
+
+    def sum_metric(self, role: str, name: str, /, **labels: str) -> float:
+        """Sum a metric over the running nodes of `role`, none of which may be paused."""
+        return sum(
+            node.get_metric(name, **labels) for node in self.get_nodes(role) if node.is_running()
+        )
+
+    def run_admin_command(
+        self, *arguments: object, expected_status: int | None = 0
+    ) -> subprocess.CompletedProcess[str]:
+        """Run `sigedge ARGUMENTS --dir DIRECTORY`."""
+        return run_command(
+            self._executable, *arguments, "--dir", self.directory, expected_status=expected_status
+        )
+
+    def issue_phone_credential(self, identity: str, *flags: object) -> tuple[Path, Path]:
+        """Run `sigedge cert phone`, and return the paths of the certificate and its key."""
+        prefix = self.directory / f"phone-{len(list(self.directory.glob('phone-*.crt')))}"
+        run_command(
+            self._executable, "cert", "phone", identity, *flags,
+            "--authority", self.credential_directory / "phone-ca", "--out", prefix,
+        )
+        return prefix.with_suffix(".crt"), prefix.with_suffix(".key")
+
+    def write_agent_config(self, certificate_path: Path, key_path: Path) -> Path:
+        """Write a copy of agent.toml that uses another phone credential."""
+        config_path = self.directory / f"agent-{certificate_path.stem}.toml"
+        config_path.write_text(
+            self.agent_config_path.read_text()
+            .replace(str(self.credential_directory / "phone.crt"), str(certificate_path))
+            .replace(str(self.credential_directory / "phone.key"), str(key_path))
+        )
+        return config_path
+
+    def start_agent(
+        self, identity: str | None = None, config_path: Path | None = None, wait: bool = True
+    ) -> Node:
+        """Start an agent, whose `address` speaks SIP; with `wait`, until it has a flow.
+
+        It uses a new certificate for `identity`, or else `config_path`, or else agent.toml.
+        """
+        if identity is not None:
+            config_path = self.write_agent_config(*self.issue_phone_credential(identity))
+        address = self._ports.allocate_address(self._host)
+        admin_address = address._replace(port=address.port + 1)
+        entry = {
+            "name": f"agent:{len(self.get_nodes('agent'))}",
+            "role": "agent",
+            "pid": None,
+            "address": str(address),
+            "admin_address": str(admin_address),
+            "command": [
+                str(self._executable), "agent",
+                "--config", str(config_path or self.agent_config_path),
+                "--listen", str(address), "--admin-listen", str(admin_address),
+            ],
+            "data_directory": None,
+        }
+        agent = Node(entry, self.directory / "logs")
+        self.nodes[agent.name] = agent
+        if wait:
+            agent.wait_until_ready()
+        return agent

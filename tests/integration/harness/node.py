@@ -1,0 +1,112 @@
+"""One process of a cluster."""
+
+import contextlib
+import os
+import re
+import select
+import signal
+from http.client import HTTPConnection, HTTPException
+from pathlib import Path
+from typing import Any
+
+from harness.ports import Address
+from harness.processes import ChildProcess
+from harness.waiting import wait_until
+
+
+class Node:
+    """A proxy, store, gateway, etcd member or agent, described by an entry of cluster.json."""
+
+    def __init__(self, entry: dict[str, Any], log_directory: Path) -> None:
+        self.name: str = entry["name"]
+        self.role: str = entry["role"]
+        self.address = Address.parse(entry["address"])
+        self.admin_address = Address.parse(entry["admin_address"])
+        self.command: list[str] = entry["command"]
+        self.data_directory = Path(entry["data_directory"]) if entry["data_directory"] else None
+        self.log_path = log_directory / f"{self.name.replace(':', '-')}.log"
+        self._resources = contextlib.ExitStack()
+        if entry["pid"] is None:
+            self._start_process()
+        else:
+            self._attach_process(entry["pid"])
+
+    def __repr__(self) -> str:
+        return self.name
+
+    @property
+    def config_path(self) -> Path:
+        return Path(self.command[self.command.index("--config") + 1])
+
+    def is_running(self) -> bool:
+        return not select.select([self._pidfd], [], [], 0)[0]
+
+    def send_signal(self, signal_number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._pidfd, signal_number)
+
+    def kill(self) -> None:
+        self.send_signal(signal.SIGKILL)
+        self.wait_for_exit()
+
+    def pause(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.send_signal(signal.SIGCONT)
+
+    def restart(self, wait: bool = True) -> None:
+        """Kill the process if it is running and start it; with `wait`, until it is ready."""
+        self.close()
+        self._start_process()
+        if wait:
+            self.wait_until_ready()
+
+    def close(self) -> None:
+        self.kill()
+        self._resources.close()
+
+    def wait_for_exit(self, timeout_s: float = 60) -> None:
+        if not select.select([self._pidfd], [], [], timeout_s)[0]:
+            raise TimeoutError(f"{self.name} is running after timeout_s={timeout_s}")
+
+    def is_ready(self) -> bool:
+        try:
+            return self.fetch_page("/health" if self.role == "control" else "/ready")[0] == 200
+        except (OSError, HTTPException):
+            return False
+
+    def wait_until_ready(self, timeout_s: float = 60) -> None:
+        wait_until(lambda: self.is_ready() or not self.is_running(), f"{self} is ready", timeout_s)
+        assert self.is_running(), f"{self.name} exited:\n{self.read_log()[-4000:]}"
+
+    def fetch_page(self, path: str) -> tuple[int, str]:
+        """Return the HTTP status and body of `path` on the admin endpoint."""
+        with contextlib.closing(HTTPConnection(*self.admin_address, timeout=10)) as connection:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+
+    def get_metric(self, name: str, /, **labels: str) -> float:
+        """Sum the series of metric `name` that have `labels`. The metric must exist."""
+        series = re.findall(rf"^{name}(\{{.*\}})? (\S+)$", self.fetch_page("/metrics")[1], re.M)
+        assert series, f"{self.name} has no metric {name}"
+        return sum(
+            float(sample)
+            for label_text, sample in series
+            if labels.items() <= set(re.findall(r'(\w+)="([^"]*)"', label_text))
+        )
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace")
+
+    def _start_process(self) -> None:
+        child = ChildProcess(self.command, self.log_path)
+        self._resources.callback(child.stop)
+        self._attach_process(child.pid)
+
+    def _attach_process(self, pid: int) -> None:
+        # Unlike a PID, a pidfd cannot come to name another process.
+        self.pid = pid
+        self._pidfd = os.pidfd_open(pid)
+        self._resources.callback(os.close, self._pidfd)
