@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "control/records.h"
+#include "net/event_loop.h"
+#include "protocol/partition_map.h"
+#include "service/node_config.h"
+
+namespace sigedge::control {
+
+template <typename View>
+using ViewCallback = std::function<void(std::shared_ptr<const View>)>;
+
+// A node's connection to the control plane. It follows the rules in net/event_loop.h, starts no
+// thread, fails over between etcd members, and retries for as long as it exists.
+//
+// Each watch_...() method may be called once. Its callback receives an immutable view once etcd has
+// answered, and again after changes, which are coalesced. While etcd is down it is not invoked, so
+// the last view stays in force.
+class ControlClient {
+ public:
+  ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
+                std::shared_ptr<const net::TlsContext> tls_context);
+  ~ControlClient();
+
+  // Increments the generation counter. The first generation is 1. An etcd restore can repeat one.
+  void allocate_generation(std::function<void(std::uint32_t generation)> callback);
+
+  // Registers this node under a lease, or updates its registration. It is written again after a
+  // lease expiry or an etcd restore.
+  void register_member(Member member);
+  // Removes the registration from every view at once. Invokes `callback` within 1 s, even if etcd
+  // is down.
+  void unregister_member(net::Task callback);
+  // Whether etcd has stored the registration at least once.
+  [[nodiscard]] bool has_registered() const;
+  // Whether the latest request to etcd was answered.
+  [[nodiscard]] bool is_connected() const;
+
+  // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it
+  // can register again, or for six times `lease_ttl` if most leases expired. Expiry alone never
+  // empties a view.
+  void watch_proxies(ViewCallback<std::vector<ProxyMember>> callback);
+  void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
+  void watch_stores(ViewCallback<std::vector<StoreRegistration>> callback);
+
+  // These two views never go back to an older state. If an etcd restore loses a change, the
+  // watchers write it again.
+  void watch_revocations(ViewCallback<Revocations> callback);
+  // The view is null if no map has been written yet.
+  void watch_partition_map(ViewCallback<PartitionMap> callback);
+
+  // Compare-and-swap: writes `map` if the stored version is `map.version - 1`, or if there is no
+  // map and `map.version` is 1. Makes one attempt; after an error, the watch shows the outcome.
+  void write_partition_map(const PartitionMap& map, std::function<void(Result<>)> callback);
+
+  // Invokes `callback` when `sigedge drain` names this node, after deleting the request.
+  void watch_drain_request(net::Task callback);
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::control
