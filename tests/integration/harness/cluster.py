@@ -42,7 +42,8 @@ class Cluster:
             flags["core"] = ports.allocate_address(self._host)
         self.core_address = Address.parse(str(flags["core"]))
         command: list[object] = [executable, "cluster", "up", "--dir", directory]
-        for name, value in {"proxies": 3, **flags}.items():
+        flags.setdefault("proxies", 3)
+        for name, value in flags.items():
             if value is not False:
                 command.append(f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}")
         for key, value in (overrides or {}).items():
