@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "net/certificate.h"
 
 namespace sigedge::cluster {
 
@@ -29,9 +30,9 @@ struct CertificateProfile {
 
 // The profile has the URI sigedge://ROLE/NAME. A proxy needs the service name among its `hosts`,
 // and an etcd member its addresses.
-CertificateProfile make_node_profile(std::string_view role_name, std::string_view node_name,
+CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
                                      std::vector<std::string> hosts);
-// An `identity` that is a sip: URI becomes a URI name, and any other the common name.
+// An `identity` that is a sip:, sips: or tel: URI becomes a URI name, any other the common name.
 CertificateProfile make_phone_profile(std::string_view identity);
 
 // A certificate authority with its private key. Immutable, and therefore thread-safe.

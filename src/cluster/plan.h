@@ -14,14 +14,14 @@
 #include "base/result.h"
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "net/certificate.h"
 #include "protocol/transport.h"
 
 namespace sigedge::cluster {
 
-// In start order. kControl is an etcd member.
-enum class Role : std::uint8_t { kControl, kStore, kGateway, kProxy };
+// kControl is an etcd member. No node has kAdmin.
+using Role = net::NodeRole;
 
-std::string_view to_string(Role role);
 Result<Role> parse_role(std::string_view name);
 
 struct Host {
@@ -107,5 +107,11 @@ struct Plan {
 // Writes fresh credentials and configuration files. `directory` must hold no plan.
 Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path& directory);
 Result<Plan> load_plan(const std::filesystem::path& directory);
+
+// Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
+// ROLE selects the first spare, or else a new node. A new node runs on `host` if that is given.
+Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host);
+// Makes the node `name` a spare.
+Result<> deactivate_node(Plan& plan, std::string_view name);
 
 }  // namespace sigedge::cluster

@@ -12,6 +12,9 @@ namespace sigedge::cluster {
 
 using Command = std::vector<std::string>;
 
+// The error says why `node` is unreachable or not ready. Blocks, and is thread-safe.
+Result<> check_readiness(const Node& node, Duration timeout = 2s);
+
 struct SupervisorOptions {
   std::string host_name;                     // Empty means the nodes of every host.
   std::filesystem::path sigedge_path;        // The default is "sigedge" beside this executable.
@@ -21,6 +24,8 @@ struct SupervisorOptions {
   Duration ready_timeout = 120s;
   // If set, returns the words that precede a node's command, such as {"taskset", "-c", "3"}.
   std::function<Command(const Node&)> get_command_prefix;
+  // Polled during waits, which fail once it returns true.
+  std::function<bool()> is_cancelled = [] { return false; };
 };
 
 // Runs a plan's nodes as child processes, and restarts nothing by itself. A child is killed when
@@ -38,6 +43,8 @@ class Supervisor {
   // Starts the host's nodes except spares, publishes the initial partition map, waits until the
   // nodes are ready, and writes agent.toml and cluster.json.
   Result<> start_cluster();
+  // Reads the plan again, and starts the nodes that `sigedge add` activated.
+  Result<> start_added_nodes();
   // Sends SIGTERM to all children, and SIGKILL to those that remain after `timeout`.
   void stop_cluster(Duration timeout);
 
@@ -53,8 +60,23 @@ class Supervisor {
   [[nodiscard]] std::optional<pid_t> find_pid(const Node& node);
 
  private:
+  struct Child {
+    pid_t pid = 0;
+    bool is_running = true;
+  };
+
+  // Starts the host's nodes of `roles` that were never started, and waits until they are ready.
+  Result<> start_roles(std::initializer_list<Role> roles);
+  Result<> create_directories() const;
+  Result<> write_process_list() const;
+  // Fails early if `required_node` is given and exits.
+  Result<> retry_until_success(const std::function<Result<>()>& attempt, const Node* required_node);
+  [[nodiscard]] Command make_command(const Node& node) const;
+  [[nodiscard]] std::filesystem::path get_log_path(const Node& node) const;
+
   Plan plan_;
   SupervisorOptions options_;
+  std::map<std::string, Child> children_;  // By node name.
 };
 
 }  // namespace sigedge::cluster

@@ -37,15 +37,16 @@ class PortAllocator:
         self._reservations = contextlib.ExitStack()
 
     def allocate_address(self, host: str = "127.0.0.1") -> Address:
-        """Return an address whose port, and the next 14, are free for both TCP and UDP."""
+        """Return an address whose port, and the next 15, are free for both TCP and UDP."""
         blocks = range(FIRST_PORT, PORT_LIMIT, BLOCK_SIZE)
         for block_start in random.sample(blocks, len(blocks)):
             with contextlib.suppress(OSError), contextlib.ExitStack() as reservation:
-                reservation.enter_context(socket.socket()).bind(("127.0.0.1", block_start))
-                for port in range(block_start + 1, block_start + BLOCK_SIZE):
+                lock = reservation.enter_context(socket.socket(socket.AF_UNIX))
+                lock.bind(f"\0sigedge-ports-{block_start}")
+                for port in range(block_start, block_start + BLOCK_SIZE):
                     _check_bindable(Address(host, port))
                 self._reservations.push(reservation.pop_all())
-                return Address(host, block_start + 1)
+                return Address(host, block_start)
         raise OSError(f"no free port on {host} in [{FIRST_PORT}, {PORT_LIMIT})")
 
     def close(self) -> None:
