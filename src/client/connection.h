@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/client.h"
+#include "client/handshake.h"
+#include "net/event_loop.h"
+
+namespace sigedge::client {
+
+struct ConnectionOptions {
+  std::vector<std::string> proxies;  // Each is "HOST:PORT". Must not be empty.
+  HandshakeOptions handshake;
+  bool has_tcp_fallback = true;
+  Duration silence_timeout = ClientOptions().silence_timeout;
+};
+
+// Each is optional, and may call or destroy the Connection.
+struct ConnectionCallbacks {
+  // `message` is valid during the call, and is acknowledged to the gateway afterwards.
+  std::function<void(ByteView message)> on_message;
+  std::function<void(std::uint64_t message_number, SendOutcome outcome)> on_send_complete;
+  // The connectivity, transport, flow, serving proxy or answering route count changed.
+  std::function<void(const ClientStatus& status)> on_status_change;
+  // The Connection retries by itself.
+  std::function<void(const HandshakeFailure& failure)> on_handshake_failure;
+};
+
+struct ConnectionCounters {
+  std::uint64_t established_handshakes = 0;
+  std::uint64_t refused_handshakes = 0;  // With a retry hint.
+  std::uint64_t failed_handshakes = 0;
+  std::uint64_t sent_datagrams = 0;
+  std::uint64_t unsent_datagrams = 0;  // The network was unreachable, or a send queue was full.
+  std::uint64_t received_datagrams = 0;
+  std::array<std::uint64_t, kDropReasonNames.size()> dropped_datagrams{};  // Indexed by DropReason.
+};
+
+// A Client on real sockets. The rules in net/event_loop.h apply. To embed it in another event loop,
+// call EventLoop::run_once() whenever EventLoop::get_descriptor() is readable.
+class Connection {
+ public:
+  // Blocks on DNS if a proxy is given by name. Later lookups run on another thread.
+  static Result<std::unique_ptr<Connection>> open(net::EventLoop& loop, ConnectionOptions options,
+                                                  ConnectionCallbacks callbacks);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  // Tells the proxies to release the flow, and abandons unacknowledged messages.
+  ~Connection();
+
+  // Returns the number that on_send_complete will report. Without a flow, the message is queued.
+  Result<std::uint64_t, SendError> send_message(Bytes message);
+
+  // Call after the local address changed: replaces all sockets and contacts the routes at once.
+  void handle_network_change();
+  // Call after the device resumed from suspend, when its NAT mappings may have expired.
+  void handle_wake();
+
+  [[nodiscard]] ClientStatus get_status() const;
+  [[nodiscard]] const ConnectionCounters& get_counters() const;
+  // Empty unless the most recent handshake failed.
+  [[nodiscard]] const std::optional<HandshakeFailure>& get_last_handshake_failure() const;
+
+ private:
+  class State;
+  explicit Connection(std::shared_ptr<State> state);
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::client

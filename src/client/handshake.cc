@@ -1,0 +1,106 @@
+#include "client/handshake.h"
+
+#include "base/overloaded.h"
+#include "protocol/limits.h"
+
+namespace sigedge::client {
+namespace {
+
+HandshakeFailure describe_denial(FlowDenial denial) {
+  switch (denial) {
+    case FlowDenial::kInvalidIdentity:
+      return {.message = fmt::format("the proxy rejected our certificate's identity, expected 1 to "
+                                     "{} bytes of printable text",
+                                     kMaxIdentitySize),
+              .is_credential_error = true};
+    case FlowDenial::kRevoked:
+      return {.message = "the proxy rejected our certificate's identity: revoked",
+              .is_credential_error = true};
+    case FlowDenial::kInvalidRequest:
+      break;
+  }
+  return {.message = "the proxy rejected our flow request as invalid"};
+}
+
+HandshakeFailure describe_refusal(Duration retry_after) {
+  return {.message =
+              fmt::format("the proxy refused the handshake: retry_after_ms={}", retry_after / 1ms),
+          .retry_after = retry_after};
+}
+
+}  // namespace
+
+Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
+    : options_(std::move(options)), unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
+  if (!options_.waits_for_verdict) start_tls_session();
+}
+
+std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
+  if (has_verdict()) return handle_tls_input(input);
+
+  const std::size_t size = std::min(input.size(), Verdict::kSize - verdict_bytes_.size());
+  ByteWriter(verdict_bytes_).write_bytes(input.first(size));
+  if (!has_verdict()) return std::nullopt;
+
+  const std::optional<Verdict> verdict = decode_verdict(verdict_bytes_);
+  if (!verdict) {
+    return HandshakeFailure{fmt::format("the server's first bytes are {}, expected a {} verdict",
+                                        encode_hex(verdict_bytes_), kAlpnProtocol)};
+  }
+  if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
+  if (!tls_session_) start_tls_session();
+  return handle_tls_input(input.subspan(size));
+}
+
+Bytes Handshake::take_output() {
+  Bytes output = std::exchange(unsent_preamble_, {});
+  if (tls_session_) {
+    ByteWriter(output).write_bytes(tls_session_->get_output());
+    tls_session_->clear_output();
+  }
+  return output;
+}
+
+void Handshake::start_tls_session() {
+  tls_session_.emplace(*options_.tls_context, net::TlsSide::kClient,
+                       net::TlsSessionOptions{.peer_roles = {net::NodeRole::kProxy},
+                                              .alpn = std::string(kAlpnProtocol),
+                                              .server_name = options_.service_name});
+}
+
+std::optional<HandshakeResult> Handshake::handle_tls_input(ByteView input) {
+  if (input.empty()) return std::nullopt;
+  const bool was_established = tls_session_->is_established();
+  if (const Result<> result = tls_session_->process_input(input, response_bytes_); !result) {
+    return HandshakeFailure{.message = result.error().message,
+                            .is_credential_error = tls_session_->has_certificate_error()};
+  }
+  if (!tls_session_->is_established()) return std::nullopt;
+  if (!was_established) tls_session_->write_plaintext(encode_flow_request({options_.instance}));
+  if (tls_session_->is_closed_by_peer() || response_bytes_.size() > kMaxFlowResponseSize) {
+    return interpret_response();
+  }
+  return std::nullopt;
+}
+
+HandshakeResult Handshake::interpret_response() const {
+  const std::optional<FlowResponse> response = decode_flow_response(response_bytes_);
+  if (!response) {
+    return HandshakeFailure{
+        fmt::format("the proxy's flow response of {} bytes is malformed", response_bytes_.size())};
+  }
+  return std::visit(
+      Overloaded{
+          [&](const FlowGrant& grant) -> HandshakeResult {
+            HandshakeSuccess success{.grant = grant};
+            tls_session_->export_keying_material(kExporterLabel,
+                                                 make_exporter_context(grant.flow_id),
+                                                 success.secret.get_mutable_bytes());
+            return success;
+          },
+          [](FlowRetry retry) -> HandshakeResult { return describe_refusal(retry.retry_after); },
+          [](FlowDenial denial) -> HandshakeResult { return describe_denial(denial); }},
+      *response);
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "net/tls_session.h"
+#include "protocol/handshake_messages.h"
+
+namespace sigedge::client {
+
+struct HandshakeOptions {
+  // The phone's certificate and key, and the authority that issues proxy certificates.
+  std::shared_ptr<const net::TlsContext> tls_context;
+  std::string service_name;  // The DNS name that a proxy's certificate must have.
+  InstanceId instance;
+  // Sends the ClientHello only once admitted. That adds a round trip, but a refusal then costs the
+  // phone no public-key work either.
+  bool waits_for_verdict = false;
+};
+
+struct HandshakeSuccess {
+  FlowGrant grant;
+  SecretKey secret;
+};
+
+struct HandshakeFailure {
+  std::string message;
+  std::optional<Duration> retry_after;  // The proxy's hint, if it refused.
+  bool is_credential_error = false;     // Either side rejected the other's certificate or identity.
+};
+
+using HandshakeResult = Result<HandshakeSuccess, HandshakeFailure>;
+
+// The phone's side of protocol/handshake_messages.h. It performs no I/O. After each call, including
+// the constructor, send take_output() to the proxy. Not thread-safe.
+class Handshake {
+ public:
+  Handshake(HandshakeOptions options, const Preamble& preamble);
+
+  // Consumes all of `input`. Returns nothing while more is needed, and must not be called again
+  // after it has returned a result.
+  std::optional<HandshakeResult> handle_input(ByteView input);
+  Bytes take_output();
+
+  [[nodiscard]] bool has_verdict() const { return verdict_bytes_.size() == Verdict::kSize; }
+
+ private:
+  void start_tls_session();
+  std::optional<HandshakeResult> handle_tls_input(ByteView input);
+  [[nodiscard]] HandshakeResult interpret_response() const;
+
+  HandshakeOptions options_;
+  Bytes unsent_preamble_;
+  Bytes verdict_bytes_;
+  Bytes response_bytes_;
+  std::optional<net::TlsSession> tls_session_;
+};
+
+}  // namespace sigedge::client

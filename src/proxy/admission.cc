@@ -1,0 +1,60 @@
+#include "proxy/admission.h"
+
+#include <cmath>
+
+namespace sigedge::proxy {
+namespace {
+
+// Bounds what replaying a renewal proof gains.
+constexpr RateLimit kRenewalsPerFlow{.rate_per_s = 1, .burst = 2};
+
+// An IPv6 subscriber controls a whole /64.
+ByteView get_source_key(const IpAddress& source) {
+  return ByteView(source.bytes).first(source.is_ipv4() ? 16 : 8);
+}
+
+}  // namespace
+
+AdmissionController::AdmissionController(const AdmissionOptions& options, RandomSource& random)
+    : options_(options),
+      source_limiter_(options.source_limit, random),
+      renewed_flow_limiter_(kRenewalsPerFlow, random) {}
+
+AdmissionDecision AdmissionController::decide_admission(
+    MonotonicTime now, const ProxyLoad& load, const IpAddress& source,
+    const std::optional<FlowId>& renewed_flow_id) {
+  if (load.is_draining) return Refusal{RefusalReason::kDraining, kMinRetryDelay};
+  if (!load.has_store_quorum) return make_refusal(now, load, RefusalReason::kStore);
+
+  // A renewal is exempt from the source limit, which a flood from behind its NAT could exhaust.
+  if (renewed_flow_id && load.renewal_queue_delay <= options_.max_queue_delay &&
+      renewed_flow_limiter_.try_acquire(now, renewed_flow_id->bytes) &&
+      renewal_limiter_.try_acquire(now, options_.renewal_limit)) {
+    return HandshakePriority::kRenewal;
+  }
+
+  if (load.data_path_load > options_.max_data_path_load) {
+    return make_refusal(now, load, RefusalReason::kDataPathLoad);
+  }
+  if (load.new_flow_queue_delay > options_.max_queue_delay) {
+    return make_refusal(now, load, RefusalReason::kQueueDelay);
+  }
+  if (!source_limiter_.try_acquire(now, get_source_key(source))) {
+    return make_refusal(now, load, RefusalReason::kSourceLimit);
+  }
+  return HandshakePriority::kNewFlow;
+}
+
+// The hint grows by kMinRetryDelay for each multiple of the handshake capacity that is being
+// refused. Retries therefore slow down as more phones wait, but always keep the threads busy.
+Refusal AdmissionController::make_refusal(MonotonicTime now, const ProxyLoad& load,
+                                          RefusalReason reason) {
+  using Seconds = std::chrono::duration<double>;
+  refusals_per_s_ = refusals_per_s_ * std::exp(-Seconds(now - last_refused_at_).count()) + 1;
+  last_refused_at_ = now;
+  const double excess_ratio = refusals_per_s_ * Seconds(load.handshake_interval).count();
+  const auto delay = std::chrono::duration_cast<Duration>(kMinRetryDelay * (1 + excess_ratio));
+  return {reason, std::min(delay, kMaxRetryDelay)};
+}
+
+}  // namespace sigedge::proxy

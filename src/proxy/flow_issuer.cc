@@ -1,0 +1,57 @@
+#include "proxy/flow_issuer.h"
+
+#include "protocol/flow_id.h"
+#include "protocol/limits.h"
+#include "protocol/renewal_proof.h"
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr Duration kIssueRetryDelay = 1s;
+
+}  // namespace
+
+FlowIssuer::FlowIssuer(const IssuerOptions& options, RandomSource& random)
+    : options_(options), random_(random), identity_limiter_(options.identity_limit, random) {
+  SIGEDGE_CHECK(options.flow_lifetime <= kMaxFlowLifetime);
+}
+
+IssueResult FlowIssuer::issue_flow(ClusterTime now, const IssuerView& view,
+                                   const AuthenticatedPhone& phone,
+                                   const SecretExporter& export_secret) {
+  if (!validate_identity(phone.identity)) return FlowDenial::kInvalidIdentity;
+  if (view.revocations->is_revoked(phone.identity, now)) return FlowDenial::kRevoked;
+  // The chain expired after it was verified. The retry gets the TLS alert that says so.
+  if (phone.certificate_expires_at <= now) return FlowRetry{kIssueRetryDelay};
+  // Cluster time never decreases, which is all that a rate limiter requires of its clock.
+  if (!identity_limiter_.try_acquire(MonotonicTime(now.time_since_epoch()),
+                                     to_byte_view(phone.identity))) {
+    return FlowRetry{kIssueRetryDelay};
+  }
+
+  const EndpointId endpoint = make_endpoint_id(phone.identity, phone.instance);
+  const FlowId flow_id = generate_flow_id(*view.key_ring, endpoint, now, random_);
+  const FlowRecord record{
+      .flow_id = flow_id,
+      .secret = export_secret(flow_id),
+      .identity = phone.identity,
+      .instance = phone.instance,
+      .service = options_.service,
+      .issuing_epoch = view.epoch,
+      .created_at = now,
+      .expires_at = std::min(now + options_.flow_lifetime, phone.certificate_expires_at)};
+
+  FlowGrant grant{.flow_id = flow_id,
+                  .issued_at = now,
+                  .expires_at = record.expires_at,
+                  .keepalive = options_.keepalive,
+                  .renewal_key = derive_renewal_key(*view.key_ring, flow_id),
+                  .routes = view.route_planner->plan_routes(endpoint, phone.ip)};
+  // The membership has this proxy's previous epoch until etcd reports the new one.
+  for (RouteEntry& route : grant.routes.entries) {
+    if (route.proxy_id == options_.proxy_id) route.epoch = view.epoch;
+  }
+  return IssuedFlow{seal_record(*view.key_ring, record, random_), std::move(grant)};
+}
+
+}  // namespace sigedge::proxy

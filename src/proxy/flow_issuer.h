@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "protocol/flow_record.h"
+#include "protocol/handshake_messages.h"
+#include "protocol/placement.h"
+#include "proxy/keyed_rate_limiter.h"
+
+namespace sigedge::proxy {
+
+struct IssuerOptions {
+  ProxyId proxy_id{};
+  ServiceId service;
+  Duration flow_lifetime = 6h;  // At most kMaxFlowLifetime.
+  KeepalivePolicy keepalive;
+  // Flows per certificate identity. It bounds the store writes that one credential can cause.
+  RateLimit identity_limit{.rate_per_s = 20, .burst = 500};
+};
+
+// The inputs of a FlowIssuer that change at run time. No pointer is null.
+struct IssuerView {
+  std::shared_ptr<const KeyRing> key_ring;
+  std::shared_ptr<const RoutePlanner> route_planner;
+  std::shared_ptr<const Revocations> revocations;
+  Epoch epoch;
+};
+
+// A phone whose certificate chain has been verified.
+struct AuthenticatedPhone {
+  std::string identity;
+  InstanceId instance;
+  IpAddress ip;
+  ClusterTime certificate_expires_at = ClusterTime::max();  // The earliest in its chain.
+};
+
+// `grant` may be sent only after a store quorum has acknowledged `record` (P1), and with
+// `grant.issued_at` updated to the time of sending.
+struct IssuedFlow {
+  SealedRecord record;
+  FlowGrant grant;
+};
+
+using IssueResult = std::variant<IssuedFlow, FlowRetry, FlowDenial>;
+
+// Creates the flow of an authenticated phone. It performs no I/O and reads no clock. Not
+// thread-safe.
+class FlowIssuer {
+ public:
+  // Returns the flow secret, which is bound to the flow ID.
+  using SecretExporter = std::function<SecretKey(const FlowId&)>;
+
+  // `random` must outlive the FlowIssuer.
+  FlowIssuer(const IssuerOptions& options, RandomSource& random);
+
+  IssueResult issue_flow(ClusterTime now, const IssuerView& view, const AuthenticatedPhone& phone,
+                         const SecretExporter& export_secret);
+
+ private:
+  IssuerOptions options_;
+  RandomSource& random_;
+  KeyedRateLimiter identity_limiter_;
+};
+
+}  // namespace sigedge::proxy

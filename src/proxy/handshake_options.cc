@@ -1,0 +1,36 @@
+#include "proxy/handshake_options.h"
+
+#include "service/config_reader.h"
+
+namespace sigedge::proxy {
+namespace {
+
+void read_handshake_limit(const service::ConfigValue& table, const std::string& key_prefix,
+                          RateLimit& limit) {
+  constexpr std::int64_t kMaxCount = 100'000'000;
+  limit.rate_per_s =
+      table[key_prefix + "_rate_per_s"].read_integer<std::int64_t>(1, kMaxCount, limit.rate_per_s);
+  limit.burst = table[key_prefix + "_burst"].read_integer<std::int64_t>(1, kMaxCount, limit.burst);
+}
+
+}  // namespace
+
+HandshakeOptions read_handshake_options(const service::ConfigValue& table) {
+  HandshakeOptions options;
+  options.thread_count = table["threads"].read_integer<std::size_t>(1, 256, options.thread_count);
+  options.max_connection_count = table["max_connections"].read_integer<std::size_t>(
+      16, 1'000'000, options.max_connection_count);
+  options.step_timeout = table["step_timeout_ms"].read_duration(100ms, 60s, options.step_timeout);
+
+  AdmissionOptions& admission = options.admission;
+  admission.max_queue_delay =
+      table["max_queue_delay_ms"].read_duration(1ms, 1s, admission.max_queue_delay);
+  admission.max_data_path_load =
+      table["max_data_path_load"].read_number(0.01, 1, admission.max_data_path_load);
+  read_handshake_limit(table, "source", admission.source_limit);
+  read_handshake_limit(table, "renewal", admission.renewal_limit);
+  read_handshake_limit(table, "identity", options.issuer.identity_limit);
+  return options;
+}
+
+}  // namespace sigedge::proxy

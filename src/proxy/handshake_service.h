@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "net/event_loop.h"
+#include "net/file_descriptor.h"
+#include "net/tls_context.h"
+#include "proxy/handshake_options.h"
+#include "service/metrics.h"
+
+namespace sigedge::proxy {
+
+// What a HandshakeService needs from its process. All are required, and run on the service's loop.
+struct HandshakeCallbacks {
+  // Returns nothing until a store has supplied the cluster time.
+  std::function<std::optional<ClusterTime>()> get_cluster_time;
+  // Returns whether a write is likely to reach a quorum.
+  std::function<bool()> has_store_quorum;
+  // Must lead to one call of `on_complete` on the service's loop. `is_durable` means that 2 of 3
+  // replicas have synced the record.
+  std::function<void(SealedRecord record, std::function<void(bool is_durable)> on_complete)>
+      write_record;
+  // Returns the utilization of the busiest worker, from 0 to 1.
+  std::function<double()> get_data_path_load;
+  // Takes over a kDatagramStream connection, of which exactly the preamble has been read. `flow_id`
+  // has a valid tag, but the peer is not authenticated.
+  std::function<void(net::FileDescriptor socket, const SocketAddress& peer, const FlowId& flow_id)>
+      adopt_datagram_stream;
+};
+
+// Serves a proxy's TCP port (protocol/handshake_messages.h). Sockets and admission are handled on
+// `loop`, so refusals stay fast under overload; public-key work runs on the service's own
+// low-priority threads. The rules in net/event_loop.h apply.
+class HandshakeService {
+ public:
+  // Takes a socket from listen_tcp_socket(). `tls_context` has the proxy's certificate and trusts
+  // the phone authority; it may be reloaded in place. `metrics` must outlive the service.
+  HandshakeService(net::EventLoop& loop, net::FileDescriptor socket,
+                   const HandshakeOptions& options,
+                   std::shared_ptr<const net::TlsContext> tls_context, IssuerView view,
+                   HandshakeCallbacks callbacks, service::MetricsRegistry& metrics);
+  HandshakeService(const HandshakeService&) = delete;
+  HandshakeService& operator=(const HandshakeService&) = delete;
+  ~HandshakeService();
+
+  void set_view(IssuerView view);
+  // Refuses all later handshakes with a retry hint. Those in progress complete.
+  void start_drain();
+
+ private:
+  class State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace sigedge::proxy
