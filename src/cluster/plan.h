@@ -27,10 +27,13 @@ Result<Role> parse_role(std::string_view name);
 struct Host {
   std::string name;
   IpAddress ip;
-  std::vector<Role> roles;  // The roles that it may run. Empty means all.
+  // The host runs `node_names`, and its share of `roles`. If both are empty, it may run any node.
+  std::vector<Role> roles;
+  std::vector<std::string> node_names;
 };
 
-// Parses NAME[=ADDRESS][/ROLE+ROLE...], and resolves NAME if there is no ADDRESS.
+// Parses NAME[=ADDRESS][/TARGET+TARGET...], where TARGET is ROLE or ROLE:INDEX. Resolves NAME if
+// there is no ADDRESS.
 Result<Host> resolve_host(std::string_view text);
 
 struct RoleOptions {
