@@ -1,0 +1,1 @@
+add_sigedge_library(sip PUBLIC sigedge_protocol absl::inlined_vector absl::strings)

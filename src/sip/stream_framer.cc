@@ -1,0 +1,94 @@
+#include "sip/stream_framer.h"
+
+#include <algorithm>
+
+#include "sip/message.h"
+
+namespace sigedge::sip {
+
+void StreamFramer::append_bytes(std::string_view bytes) {
+  if (has_failed_) return;
+  buffer_.erase(0, read_offset_);
+  read_offset_ = 0;
+  buffer_.append(bytes);
+}
+
+std::optional<Frame> StreamFramer::read_frame() {
+  if (has_failed_) return std::nullopt;
+  if (scan_.scanned_size == 0 && skip_to_message()) return Frame{FrameType::kPing};
+  if (scan_.message_size == 0) {
+    const bool is_complete = scan_header_section();
+    if (scan_.scanned_size > kMaxHeaderSectionSize) {
+      has_failed_ = true;
+      return consume_frame(FrameType::kOversized, kMaxHeaderSectionSize);
+    }
+    if (!is_complete) return std::nullopt;
+    const auto body_size = parse_content_length();
+    if (!body_size) {
+      has_failed_ = true;
+      return consume_frame(FrameType::kUnframed, scan_.scanned_size);
+    }
+    scan_.message_size = scan_.scanned_size + *body_size;
+    if (scan_.message_size > max_message_size_) {
+      discard_size_ = *body_size;
+      return consume_frame(FrameType::kOversized, scan_.scanned_size);
+    }
+  }
+  if (get_unread_bytes().size() < scan_.message_size) return std::nullopt;
+  return consume_frame(FrameType::kMessage, scan_.message_size);
+}
+
+std::string_view StreamFramer::get_unread_bytes() const {
+  return std::string_view(buffer_).substr(read_offset_);
+}
+
+bool StreamFramer::skip_to_message() {
+  const std::size_t discarded_size = std::min(discard_size_, get_unread_bytes().size());
+  discard_size_ -= discarded_size;
+  read_offset_ += discarded_size;
+  for (const char character : get_unread_bytes()) {
+    if (character != '\r' && character != '\n') break;
+    ++read_offset_;
+    if (character == '\n' && ++empty_line_count_ % 2 == 0) return true;
+  }
+  return false;
+}
+
+bool StreamFramer::scan_header_section() {
+  const std::string_view unread = get_unread_bytes();
+  while (true) {
+    const std::size_t line_feed_offset = unread.find('\n', scan_.scanned_size);
+    if (line_feed_offset == std::string_view::npos) {
+      scan_.scanned_size = unread.size();
+      return false;
+    }
+    std::string_view line = unread.substr(scan_.line_offset, line_feed_offset - scan_.line_offset);
+    scan_.line_offset = scan_.scanned_size = line_feed_offset + 1;
+    if (line.empty() || line == "\r") return true;
+    const char initial = line.front();
+    if ((initial == 'C' || initial == 'c' || initial == 'L' || initial == 'l') &&
+        get_header_type(consume_token(line)) == HeaderType::kContentLength) {
+      line = trim_whitespace(line);
+      if (!line.starts_with(':')) continue;
+      scan_.content_length_offset = line.data() + 1 - unread.data();
+      ++scan_.content_length_count;
+    }
+  }
+}
+
+std::optional<std::uint32_t> StreamFramer::parse_content_length() const {
+  if (scan_.content_length_count != 1) return std::nullopt;
+  std::string_view value = trim_whitespace(
+      get_unread_bytes().substr(0, scan_.scanned_size).substr(scan_.content_length_offset));
+  return parse_decimal(consume_token(value));
+}
+
+Frame StreamFramer::consume_frame(FrameType type, std::size_t size) {
+  const Frame frame{type, get_unread_bytes().substr(0, size)};
+  read_offset_ += size;
+  empty_line_count_ = 0;
+  scan_ = {};
+  return frame;
+}
+
+}  // namespace sigedge::sip

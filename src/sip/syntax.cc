@@ -1,0 +1,184 @@
+#include "sip/syntax.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace sigedge::sip {
+namespace {
+
+class CharacterSet {
+ public:
+  constexpr CharacterSet(std::initializer_list<std::string_view> groups) {
+    for (const std::string_view group : groups) {
+      for (const char character : group) members_[static_cast<std::uint8_t>(character)] = true;
+    }
+  }
+  [[nodiscard]] bool contains(char character) const {
+    return members_[static_cast<std::uint8_t>(character)];
+  }
+
+ private:
+  std::array<bool, 256> members_{};
+};
+
+constexpr std::string_view kAlphanumerics =
+    "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+constexpr CharacterSet kWhitespace = {" \t\r\n"};
+constexpr CharacterSet kTokenCharacters = {kAlphanumerics, "-.!%*_+`'~"};
+constexpr CharacterSet kHostNameCharacters = {kAlphanumerics, "-._"};
+constexpr CharacterSet kIpv6Characters = {"0123456789abcdefABCDEF:."};
+
+std::string_view consume_characters(std::string_view& text, const CharacterSet& characters) {
+  std::size_t size = 0;
+  while (size < text.size() && characters.contains(text[size])) ++size;
+  const std::string_view prefix = text.substr(0, size);
+  text.remove_prefix(size);
+  return prefix;
+}
+
+// Removes `separator` and the whitespace around it. Returns whether it was present.
+bool consume_separator(std::string_view& text, char separator) {
+  consume_characters(text, kWhitespace);
+  if (!text.starts_with(separator)) return false;
+  text.remove_prefix(1);
+  consume_characters(text, kWhitespace);
+  return true;
+}
+
+// Returns the index of the first Delimiter outside quotes and angle brackets, or text.size().
+template <char Delimiter>
+std::size_t find_delimiter(std::string_view text) {
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == Delimiter) return index;
+    if (text[index] == '<') {
+      index = std::min(text.find('>', index), text.size());
+    } else if (text[index] == '"') {
+      for (++index; index < text.size() && text[index] != '"'; ++index) {
+        if (text[index] == '\\') ++index;
+      }
+    }
+  }
+  return text.size();
+}
+
+}  // namespace
+
+std::string_view trim_whitespace(std::string_view text) {
+  consume_characters(text, kWhitespace);
+  while (!text.empty() && kWhitespace.contains(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+std::string_view consume_token(std::string_view& text) {
+  return consume_characters(text, kTokenCharacters);
+}
+
+std::string_view consume_element(std::string_view& list) {
+  // Most lists have one element, which memchr establishes faster than find_delimiter.
+  const std::size_t size =
+      list.find(',') == std::string_view::npos ? list.size() : find_delimiter<','>(list);
+  const std::string_view element = trim_whitespace(list.substr(0, size));
+  list.remove_prefix(size);
+  consume_separator(list, ',');
+  return element;
+}
+
+std::optional<std::uint32_t> parse_decimal(std::string_view text) {
+  std::uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return value;
+}
+
+std::optional<Parameter> consume_parameter(std::string_view& parameters) {
+  consume_characters(parameters, kWhitespace);
+  if (!parameters.starts_with(';')) return std::nullopt;
+  Parameter parameter{.text = parameters.substr(0, 1 + find_delimiter<';'>(parameters.substr(1)))};
+  parameters.remove_prefix(parameter.text.size());
+  std::string_view remainder = trim_whitespace(parameter.text.substr(1));
+  parameter.name = consume_token(remainder);
+  if (consume_separator(remainder, '=')) parameter.value = remainder;
+  return parameter;
+}
+
+std::optional<Parameter> find_parameter(std::string_view parameters, std::string_view name) {
+  while (const auto parameter = consume_parameter(parameters)) {
+    if (is_equal_ignoring_case(parameter->name, name)) return parameter;
+  }
+  return std::nullopt;
+}
+
+std::string_view get_parameter_value(std::string_view parameters, std::string_view name) {
+  return find_parameter(parameters, name).value_or(Parameter{}).value;
+}
+
+std::optional<HostPort> parse_host_port(std::string_view text) {
+  HostPort host_port;
+  if (text.starts_with('[')) {
+    std::string_view remainder = text.substr(1);
+    const std::size_t literal_size = consume_characters(remainder, kIpv6Characters).size();
+    if (!remainder.starts_with(']')) return std::nullopt;
+    host_port.host = text.substr(0, literal_size + 2);
+    text = remainder.substr(1);
+  } else {
+    host_port.host = consume_characters(text, kHostNameCharacters);
+  }
+  if (host_port.host.empty()) return std::nullopt;
+  if (consume_separator(text, ':')) {
+    const auto port = parse_decimal(trim_whitespace(text));
+    if (!port || *port > UINT16_MAX) return std::nullopt;
+    host_port.port = *port;
+  } else if (!text.empty()) {
+    return std::nullopt;
+  }
+  return host_port;
+}
+
+std::optional<Via> parse_via(std::string_view element) {
+  std::string_view remainder = element;
+  if (!is_equal_ignoring_case(consume_token(remainder), "SIP") ||
+      !consume_separator(remainder, '/') || consume_token(remainder) != "2.0" ||
+      !consume_separator(remainder, '/')) {
+    return std::nullopt;
+  }
+  const std::string_view transport = consume_token(remainder);
+  consume_characters(remainder, kWhitespace);
+  const std::size_t sent_by_size = std::min(remainder.find(';'), remainder.size());
+  const auto sent_by = parse_host_port(remainder.substr(0, sent_by_size));
+  if (transport.empty() || !sent_by) return std::nullopt;
+  const std::string_view parameters = remainder.substr(sent_by_size);
+  return Via{element, transport, *sent_by, parameters, get_parameter_value(parameters, "branch")};
+}
+
+std::optional<Uri> parse_uri(std::string_view text) {
+  const std::string_view scheme = consume_token(text);
+  if ((!is_equal_ignoring_case(scheme, "sip") && !is_equal_ignoring_case(scheme, "sips")) ||
+      !consume_separator(text, ':')) {
+    return std::nullopt;
+  }
+  std::string_view user;
+  if (const std::size_t at_index = text.find('@'); at_index != std::string_view::npos) {
+    user = text.substr(0, at_index);
+    text.remove_prefix(at_index + 1);
+  }
+  text = text.substr(0, text.find('?'));
+  const std::size_t host_port_size = std::min(text.find(';'), text.size());
+  const auto host_port = parse_host_port(text.substr(0, host_port_size));
+  if (!host_port) return std::nullopt;
+  return Uri{user, *host_port, text.substr(host_port_size)};
+}
+
+NameAddress parse_name_address(std::string_view element) {
+  const std::size_t open_index = find_delimiter<'<'>(element);
+  if (open_index == element.size()) {
+    const std::size_t uri_size = std::min(element.find(';'), element.size());
+    return {trim_whitespace(element.substr(0, uri_size)), element.substr(uri_size)};
+  }
+  element.remove_prefix(open_index + 1);
+  const std::size_t uri_size = element.find('>');
+  if (uri_size == std::string_view::npos) return {};
+  return {element.substr(0, uri_size), element.substr(uri_size + 1)};
+}
+
+}  // namespace sigedge::sip
