@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/socket_address.h"
 #include "base/time.h"
 
 struct x509_st;
@@ -20,6 +21,7 @@ namespace sigedge::net {
 
 enum class NodeRole : std::uint8_t { kProxy, kStore, kGateway, kControl, kAdmin };
 
+using sigedge::to_string;
 // Returns "proxy", "store", "gateway", "control" or "admin".
 std::string_view to_string(NodeRole role);
 std::optional<NodeRole> parse_node_role(std::string_view text);
@@ -34,5 +36,6 @@ struct CertificateInfo {
 };
 
 Result<CertificateInfo> read_certificate_info(const x509_st& certificate);
+ClusterTime read_expiry_time(const x509_st& certificate);
 
 }  // namespace sigedge::net

@@ -45,6 +45,8 @@ Result<FileDescriptor> listen_tcp_socket(const SocketAddress& address,
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
                                           const std::optional<IpAddress>& source_ip = {});
 
+// Sets an integer option, and returns whether the kernel accepted it.
+bool set_socket_option(const FileDescriptor& socket, int level, int option, int value);
 // Returns and clears the pending errno value of `socket`; 0 if there is none.
 int get_socket_error(const FileDescriptor& socket);
 SocketAddress get_local_address(const FileDescriptor& socket);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -28,8 +29,10 @@ class TlsContext {
   static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
   static Result<std::shared_ptr<TlsContext>> parse(const TlsPem& pem);
 
-  // Reads the files given to load() again, for later sessions. On an error nothing changes.
-  Result<> reload();
+  // Reads the files given to load() again, for later sessions. On an error, including one from the
+  // optional `check_certificate`, nothing changes.
+  using CertificateCheck = std::function<Result<>(const CertificateInfo&)>;
+  Result<> reload(const CertificateCheck& check_certificate = {});
 
   // Describes the holder's own certificate.
   [[nodiscard]] CertificateInfo get_certificate_info() const;

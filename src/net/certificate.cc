@@ -1,0 +1,106 @@
+#include "net/certificate.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/bytes.h"
+#include "crypto/openssl_pointer.h"
+
+namespace sigedge::net {
+namespace {
+
+constexpr std::array<std::string_view, 5> kRoleNames = {"proxy", "store", "gateway", "control",
+                                                        "admin"};
+constexpr const char* kNodeUriPrefix = "sigedge://";
+
+std::string decode_asn1_string(const ASN1_STRING* string) {
+  unsigned char* utf8 = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&utf8, string);
+  std::string text(to_string_view(ByteView(utf8, std::max(size, 0))));
+  OPENSSL_free(utf8);
+  return text;
+}
+
+// `type` is GEN_URI or GEN_DNS.
+std::vector<std::string> read_alternative_names(const X509& certificate, int type) {
+  const OpensslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> values;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    const GENERAL_NAME* const name = sk_GENERAL_NAME_value(names.get(), index);
+    if (name->type == type) values.push_back(decode_asn1_string(name->d.ia5));
+  }
+  return values;
+}
+
+// Returns the last common name, which is the most specific one.
+std::string read_common_name(const X509& certificate) {
+  const X509_NAME* const subject = X509_get_subject_name(&certificate);
+  std::string name;
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, NID_commonName, index)) >= 0;) {
+    name = decode_asn1_string(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  }
+  return name;
+}
+
+bool is_node_uri(const std::string& uri) { return absl::StartsWithIgnoreCase(uri, kNodeUriPrefix); }
+
+bool is_phone_uri(const std::string& uri) {
+  return absl::StartsWithIgnoreCase(uri, "sip:") || absl::StartsWithIgnoreCase(uri, "sips:") ||
+         absl::StartsWithIgnoreCase(uri, "tel:");
+}
+
+}  // namespace
+
+std::string_view to_string(NodeRole role) { return kRoleNames[static_cast<std::size_t>(role)]; }
+
+std::optional<NodeRole> parse_node_role(std::string_view text) {
+  const auto* const name = std::find(kRoleNames.begin(), kRoleNames.end(), text);
+  if (name == kRoleNames.end()) return std::nullopt;
+  return static_cast<NodeRole>(name - kRoleNames.begin());
+}
+
+std::string make_node_uri(NodeRole role, std::string_view name) {
+  return fmt::format("{}{}/{}", kNodeUriPrefix, to_string(role), name);
+}
+
+ClusterTime read_expiry_time(const X509& certificate) {
+  std::tm time{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
+  return ClusterTime(std::chrono::seconds(timegm(&time)));
+}
+
+Result<CertificateInfo> read_certificate_info(const X509& certificate) {
+  CertificateInfo info{.dns_names = read_alternative_names(certificate, GEN_DNS),
+                       .not_after = read_expiry_time(certificate)};
+  const std::vector<std::string> uris = read_alternative_names(certificate, GEN_URI);
+  if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
+    const std::string_view path = std::string_view(*uri).substr(std::strlen(kNodeUriPrefix));
+    const std::size_t slash_index = path.find('/');
+    info.role = parse_node_role(path.substr(0, slash_index));
+    if (!info.role || slash_index == std::string_view::npos) {
+      return make_error(
+          "certificate URI is \"{}\", expected sigedge://ROLE/NAME with the role proxy, store, "
+          "gateway, control or admin",
+          *uri);
+    }
+    info.identity = path.substr(slash_index + 1);
+  } else {
+    const auto phone_uri = std::find_if(uris.begin(), uris.end(), is_phone_uri);
+    info.identity = phone_uri != uris.end() ? *phone_uri : read_common_name(certificate);
+  }
+  if (info.identity.empty()) {
+    return Error{
+        "certificate has no identity, expected a sip:, sips: or tel: URI or a common name"};
+  }
+  if (std::any_of(info.identity.begin(), info.identity.end(), absl::ascii_iscntrl)) {
+    return Error{"certificate identity contains a control character, expected printable text"};
+  }
+  return info;
+}
+
+}  // namespace sigedge::net

@@ -1,0 +1,298 @@
+#include "net/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <climits>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/check.h"
+#include "net/file_descriptor.h"
+
+namespace sigedge::net {
+
+struct EventLoop::State {
+  using TimerQueue = std::multimap<MonotonicTime, std::shared_ptr<Timer::State>>;
+
+  State();
+
+  void control_epoll(int operation, int descriptor, std::uint32_t events, void* tag) const;
+  void wake() const { eventfd_write(wakeup.get(), 1); }
+  bool dispatch_descriptors(int timeout_ms);
+  void run_posted_tasks();
+  void run_expired_timers();
+  void run_deferred_tasks();
+  void arm_timer_descriptor();
+
+  FileDescriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  FileDescriptor wakeup{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  FileDescriptor timer_descriptor{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
+  bool is_iterating = false;
+  std::atomic<bool> is_stop_requested = false;
+
+  TimerQueue timers;
+  MonotonicTime armed_deadline = kNoDeadline;  // Of `timer_descriptor`.
+  MonotonicTime last_expiry_time;
+
+  std::vector<std::shared_ptr<DeferredTask::State>> deferred_tasks;
+  std::vector<std::shared_ptr<DeferredTask::State>> running_deferred_tasks;
+  // Kept until the iteration ends, because its remaining epoll events may point to them.
+  std::vector<std::shared_ptr<DescriptorWatcher::State>> destroyed_watchers;
+
+  std::mutex posted_tasks_mutex;
+  std::vector<Task> posted_tasks;
+};
+
+struct Timer::State {
+  // Arming and cancelling move one map node in and out of the queue, and allocate nothing.
+  static void arm(const std::shared_ptr<State>& timer, MonotonicTime deadline) {
+    timer->disarm();
+    if (deadline == kNoDeadline) return;
+    EventLoop::State& loop = timer->loop;
+    // A callback that restarts its timer in the past must not run twice in one iteration.
+    deadline = std::max(deadline, loop.last_expiry_time + 1us);
+    if (timer->spare_node.empty()) {
+      timer->position = loop.timers.emplace(deadline, timer);
+    } else {
+      timer->spare_node.key() = deadline;
+      timer->spare_node.mapped() = timer;
+      timer->position = loop.timers.insert(std::move(timer->spare_node));
+    }
+    if (!loop.is_iterating) loop.arm_timer_descriptor();
+  }
+
+  // The caller must hold a reference to this object.
+  void disarm() {
+    if (!position) return;
+    spare_node = loop.timers.extract(*position);
+    spare_node.mapped().reset();
+    position.reset();
+  }
+
+  EventLoop::State& loop;
+  Task callback;
+  Duration interval{};  // Zero for a one-shot timer.
+  std::optional<EventLoop::State::TimerQueue::iterator> position;
+  EventLoop::State::TimerQueue::node_type spare_node;
+};
+
+struct DeferredTask::State {
+  EventLoop::State& loop;
+  Task callback;
+  bool is_scheduled = false;
+};
+
+struct DescriptorWatcher::State {
+  void dispatch_events(std::uint32_t events) const {
+    const IoEvents ready{
+        .readable = interest.readable && (events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0,
+        .writable = interest.writable && (events & (EPOLLOUT | EPOLLERR | EPOLLHUP)) != 0};
+    if (ready != IoEvents{}) callback(ready);
+  }
+
+  EventLoop::State& loop;
+  int descriptor;
+  std::function<void(IoEvents)> callback;
+  IoEvents interest;
+};
+
+EventLoop::State::State() {
+  SIGEDGE_CHECK(epoll && wakeup && timer_descriptor);
+  control_epoll(EPOLL_CTL_ADD, wakeup.get(), EPOLLIN, &wakeup);
+  control_epoll(EPOLL_CTL_ADD, timer_descriptor.get(), EPOLLIN, &timer_descriptor);
+}
+
+void EventLoop::State::control_epoll(int operation, int descriptor, std::uint32_t events,
+                                     void* tag) const {
+  epoll_event event{.events = events, .data = {.ptr = tag}};
+  SIGEDGE_CHECK(epoll_ctl(epoll.get(), operation, descriptor, &event) == 0);
+}
+
+// Returns whether `timer_descriptor` expired. Timers run only then, so after a process pause, input
+// that arrived meanwhile is handled before the timeouts that wait for it.
+bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
+  std::array<epoll_event, 256> events;
+  const int event_count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
+  SIGEDGE_CHECK(event_count >= 0 || errno == EINTR);
+  bool has_timer_expired = false;
+  for (int index = 0; index < event_count; ++index) {
+    void* const tag = events[index].data.ptr;
+    if (tag == &timer_descriptor) {
+      has_timer_expired = true;
+    } else if (tag == &wakeup) {
+      run_posted_tasks();
+    } else {
+      static_cast<DescriptorWatcher::State*>(tag)->dispatch_events(events[index].events);
+    }
+  }
+  return has_timer_expired;
+}
+
+void EventLoop::State::run_posted_tasks() {
+  eventfd_t wakeup_count = 0;
+  eventfd_read(wakeup.get(), &wakeup_count);
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(posted_tasks_mutex);
+    tasks.swap(posted_tasks);
+  }
+  for (const Task& task : tasks) task();
+}
+
+void EventLoop::State::run_expired_timers() {
+  eventfd_t expiration_count = 0;
+  eventfd_read(timer_descriptor.get(), &expiration_count);
+  armed_deadline = kNoDeadline;
+  const MonotonicTime now = last_expiry_time = read_monotonic_time();
+  while (!timers.empty() && timers.begin()->first <= now) {
+    const auto [deadline, timer] = *timers.begin();
+    if (timer->interval > Duration::zero()) {
+      Timer::State::arm(timer, now + timer->interval - (now - deadline) % timer->interval);
+    } else {
+      timer->disarm();
+    }
+    timer->callback();
+  }
+}
+
+// A flush may schedule the flush of the layer below it, which must run in the same iteration. The
+// bound keeps a task that always schedules itself from starving I/O.
+void EventLoop::State::run_deferred_tasks() {
+  constexpr int kMaxRoundCount = 4;
+  for (int round = 0; round < kMaxRoundCount && !deferred_tasks.empty(); ++round) {
+    running_deferred_tasks.swap(deferred_tasks);
+    for (const auto& task : running_deferred_tasks) {
+      if (std::exchange(task->is_scheduled, false)) task->callback();
+    }
+    running_deferred_tasks.clear();
+  }
+}
+
+// A cancelled deadline stays armed: one spurious wakeup is cheaper than a system call per change.
+void EventLoop::State::arm_timer_descriptor() {
+  if (timers.empty() || timers.begin()->first >= armed_deadline) return;
+  armed_deadline = timers.begin()->first;
+  const Duration time = armed_deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = time % 1s / 1ns}};
+  SIGEDGE_CHECK(timerfd_settime(timer_descriptor.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::run() {
+  while (!state_->is_stop_requested) run_once(Duration::max());
+  state_->is_stop_requested = false;
+}
+
+void EventLoop::run_once(Duration timeout) {
+  SIGEDGE_CHECK(!state_->is_iterating);
+  state_->is_iterating = true;
+  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(
+      std::clamp<Duration>(timeout, 0ms, std::chrono::milliseconds(INT_MAX)));
+  if (state_->dispatch_descriptors(
+          timeout == Duration::max() ? -1 : static_cast<int>(timeout_ms.count()))) {
+    state_->run_expired_timers();
+  }
+  state_->run_deferred_tasks();
+  state_->is_iterating = false;
+  state_->destroyed_watchers.clear();
+  state_->arm_timer_descriptor();
+  if (!state_->deferred_tasks.empty()) state_->wake();
+}
+
+bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeout) {
+  const MonotonicTime start_time = read_monotonic_time();
+  while (!condition()) {
+    const Duration remaining = timeout - (read_monotonic_time() - start_time);
+    if (remaining <= Duration::zero()) return false;
+    run_once(remaining);
+  }
+  return true;
+}
+
+void EventLoop::stop() {
+  state_->is_stop_requested = true;
+  state_->wake();
+}
+
+void EventLoop::post(Task task) {
+  std::unique_lock lock(state_->posted_tasks_mutex);
+  state_->posted_tasks.push_back(std::move(task));
+  const bool is_first = state_->posted_tasks.size() == 1;
+  lock.unlock();
+  if (is_first) state_->wake();
+}
+
+int EventLoop::get_descriptor() const { return state_->epoll.get(); }
+
+Timer::Timer(EventLoop& loop, Task callback)
+    : state_(std::make_shared<State>(State{*loop.state_, std::move(callback)})) {}
+
+Timer::~Timer() { cancel(); }
+
+void Timer::start_at(MonotonicTime deadline) {
+  state_->interval = {};
+  State::arm(state_, deadline);
+}
+
+void Timer::start_after(Duration delay) { start_at(read_monotonic_time() + delay); }
+
+void Timer::start_periodic(Duration interval) {
+  SIGEDGE_CHECK(interval > Duration::zero());
+  start_after(interval);
+  state_->interval = interval;
+}
+
+void Timer::cancel() { state_->disarm(); }
+
+bool Timer::is_armed() const { return state_->position.has_value(); }
+
+DeferredTask::DeferredTask(EventLoop& loop, Task callback)
+    : state_(std::make_shared<State>(State{*loop.state_, std::move(callback)})) {}
+
+DeferredTask::~DeferredTask() { cancel(); }
+
+void DeferredTask::schedule() {
+  if (std::exchange(state_->is_scheduled, true)) return;
+  EventLoop::State& loop = state_->loop;
+  if (!loop.is_iterating && loop.deferred_tasks.empty()) loop.wake();
+  loop.deferred_tasks.push_back(state_);
+}
+
+void DeferredTask::cancel() { state_->is_scheduled = false; }
+
+DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, IoEvents interest,
+                                     std::function<void(IoEvents)> callback)
+    : state_(std::make_shared<State>(State{*loop.state_, descriptor, std::move(callback)})) {
+  set_interest(interest);
+}
+
+DescriptorWatcher::~DescriptorWatcher() {
+  set_interest({});
+  if (state_->loop.is_iterating) state_->loop.destroyed_watchers.push_back(state_);
+}
+
+// A descriptor with no interest leaves the epoll set, which would otherwise report its hangup in
+// every iteration.
+void DescriptorWatcher::set_interest(IoEvents interest) {
+  const IoEvents previous = std::exchange(state_->interest, interest);
+  if (interest == previous) return;
+  int operation = EPOLL_CTL_MOD;
+  if (previous == IoEvents{}) operation = EPOLL_CTL_ADD;
+  if (interest == IoEvents{}) operation = EPOLL_CTL_DEL;
+  std::uint32_t events = 0;
+  if (interest.readable) events |= EPOLLIN;
+  if (interest.writable) events |= EPOLLOUT;
+  state_->loop.control_epoll(operation, state_->descriptor, events, state_.get());
+}
+
+}  // namespace sigedge::net

@@ -1,0 +1,39 @@
+#include "net/loop_thread.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <future>
+
+#include "base/check.h"
+
+namespace sigedge::net {
+
+LoopThread::LoopThread(const std::string& name, int nice_increment)
+    : thread_([this, name, nice_increment] {
+        prctl(PR_SET_NAME, name.c_str());
+        // On Linux, the nice value belongs to the calling thread.
+        setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + nice_increment);
+        loop_.run();
+      }) {}
+
+LoopThread::~LoopThread() { stop(); }
+
+void LoopThread::run_and_wait(const Task& task) {
+  SIGEDGE_CHECK(thread_.joinable() && thread_.get_id() != std::this_thread::get_id());
+  const auto completion = std::make_shared<std::promise<void>>();
+  const std::future<void> future = completion->get_future();
+  loop_.post([&task, completion] {
+    task();
+    completion->set_value();
+  });
+  future.wait();
+}
+
+void LoopThread::stop() {
+  if (!thread_.joinable()) return;
+  loop_.post([this] { loop_.stop(); });
+  thread_.join();
+}
+
+}  // namespace sigedge::net

@@ -1,0 +1,178 @@
+#include "net/message_channel.h"
+
+#include "base/byte_io.h"
+#include "net/buffer.h"
+#include "net/tcp.h"
+#include "net/tls_session.h"
+
+namespace sigedge::net {
+namespace {
+
+constexpr std::size_t kLengthPrefixSize = 4;
+
+}  // namespace
+
+// In TLS 1.3 a client finishes before the server has verified it. The server therefore starts with
+// an empty message, which opens the channel at the client.
+struct MessageChannel::State : std::enable_shared_from_this<State> {
+  enum class Phase : std::uint8_t { kOpening, kOpen, kClosed };
+
+  // `endpoint` is an accepted socket or a remote address.
+  State(EventLoop& loop, auto endpoint, TlsSide tls_side, const ChannelOptions& options,
+        ChannelCallbacks channel_callbacks)
+      : callbacks(std::move(channel_callbacks)),
+        side(tls_side),
+        max_message_size(options.max_message_size),
+        max_queued_bytes(options.max_queued_bytes),
+        stream(
+            loop, std::move(endpoint),
+            {.on_connect = [this, options] { start_session(options); },
+             .on_data =
+                 [this](ByteView data) {
+                   shared_from_this()->handle_ciphertext(data);
+                   return data.size();
+                 },
+             .on_drain = [this] { shared_from_this()->handle_drain(); },
+             .on_close = [this](const Error& reason) { shared_from_this()->handle_close(reason); }},
+            // send_message() bounds the queue: a TLS record cannot be dropped.
+            {.max_queued_bytes = SIZE_MAX,
+             .connect_timeout = options.connect_timeout,
+             .source_ip = options.source_ip}),
+        encrypt_task(loop, [this] { encrypt_messages(); }),
+        close_timer(loop, [this, timeout = options.handshake_timeout] {
+          shared_from_this()->handle_close(
+              make_error("TLS handshake did not finish within {} ms", timeout / 1ms));
+        }) {
+    SIGEDGE_CHECK(options.tls_context != nullptr && !options.peer_roles.empty());
+    close_timer.start_after(options.handshake_timeout);
+    // A client waits for TCP, so that retrying an unreachable peer generates no key share.
+    if (side == TlsSide::kServer) start_session(options);
+  }
+
+  void start_session(const ChannelOptions& options) {
+    session.emplace(*options.tls_context, side,
+                    TlsSessionOptions{.peer_roles = options.peer_roles, .alpn = options.alpn});
+    write_session_output();
+  }
+
+  void write_session_output() {
+    if (session->get_output().empty()) return;
+    stream.write(session->get_output());
+    session->clear_output();
+  }
+
+  void queue_message(ByteView message) {
+    ByteArray<kLengthPrefixSize> prefix;
+    ByteWriter(prefix).write_u32(message.size());
+    append_bytes(outgoing, prefix);
+    append_bytes(outgoing, message);
+    encrypt_task.schedule();
+  }
+
+  void encrypt_messages() {
+    session->write_plaintext(outgoing);
+    reset_buffer(outgoing);
+    write_session_output();
+  }
+
+  void handle_ciphertext(ByteView ciphertext) {
+    const Result<> result = session->process_input(ciphertext, incoming);
+    write_session_output();
+    if (!result) return close_after_flush(result.error());
+    if (phase == Phase::kOpening && side == TlsSide::kServer && session->is_established()) {
+      queue_message({});
+      report_open();
+    }
+    deliver_messages();
+  }
+
+  void deliver_messages() {
+    ByteView remaining = incoming;
+    while (phase != Phase::kClosed && remaining.size() >= kLengthPrefixSize) {
+      ByteReader reader(remaining);
+      const std::size_t size = reader.read_u32();
+      if (size > max_message_size) {
+        return close_after_flush(
+            make_error("message size is {}, expected at most {}", size, max_message_size));
+      }
+      const ByteView message = reader.read_bytes(size);
+      if (!reader.is_valid()) break;
+      remaining = reader.peek_remaining();
+      if (phase == Phase::kOpening) {
+        report_open();
+      } else {
+        callbacks.on_message(message);
+      }
+    }
+    incoming.erase(incoming.begin(), incoming.end() - std::ssize(remaining));
+    if (incoming.empty()) reset_buffer(incoming);
+  }
+
+  void report_open() {
+    phase = Phase::kOpen;
+    close_timer.cancel();
+    if (callbacks.on_open) callbacks.on_open(session->get_peer());
+  }
+
+  void handle_drain() const {
+    if (phase == Phase::kOpen && outgoing.empty() && callbacks.on_drain) callbacks.on_drain();
+  }
+
+  // Reports `reason` in the next iteration, so that the peer is sent the TLS alert first.
+  void close_after_flush(const Error& reason) {
+    failure = reason;
+    stream.close_after_flush();
+    close_timer.start_after(1ms);
+  }
+
+  void handle_close(const Error& reason) {
+    if (std::exchange(phase, Phase::kClosed) == Phase::kClosed) return;
+    stream.close_after_flush();
+    if (callbacks.on_close) callbacks.on_close(failure.value_or(reason));
+  }
+
+  ChannelCallbacks callbacks;
+  TlsSide side;
+  std::size_t max_message_size;
+  std::size_t max_queued_bytes;
+  Phase phase = Phase::kOpening;
+  std::optional<Error> failure;
+
+  Bytes incoming;  // Plaintext that does not yet form a whole message.
+  Bytes outgoing;  // The messages of this iteration.
+  std::optional<TlsSession> session;
+  TcpStream stream;
+  DeferredTask encrypt_task;
+  Timer close_timer;
+};
+
+MessageChannel::MessageChannel(EventLoop& loop, FileDescriptor socket,
+                               const ChannelOptions& options, ChannelCallbacks callbacks)
+    : state_(std::make_shared<State>(loop, std::move(socket), TlsSide::kServer, options,
+                                     std::move(callbacks))) {}
+
+MessageChannel::MessageChannel(EventLoop& loop, const SocketAddress& remote_address,
+                               const ChannelOptions& options, ChannelCallbacks callbacks)
+    : state_(std::make_shared<State>(loop, remote_address, TlsSide::kClient, options,
+                                     std::move(callbacks))) {}
+
+MessageChannel::~MessageChannel() { state_->phase = State::Phase::kClosed; }
+
+bool MessageChannel::send_message(ByteView message) {
+  if (!is_open() || message.size() > state_->max_message_size ||
+      get_queued_byte_count() + kLengthPrefixSize + message.size() > state_->max_queued_bytes) {
+    return false;
+  }
+  state_->queue_message(message);
+  return true;
+}
+
+bool MessageChannel::is_open() const {
+  return state_->phase == State::Phase::kOpen && !state_->failure;
+}
+
+std::size_t MessageChannel::get_queued_byte_count() const {
+  return state_->outgoing.size() + state_->stream.get_queued_byte_count();
+}
+
+}  // namespace sigedge::net

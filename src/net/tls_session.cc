@@ -1,0 +1,293 @@
+#include "net/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+
+#include "base/byte_io.h"
+#include "net/buffer.h"
+#include "net/tls_credentials.h"
+
+namespace sigedge::net {
+namespace {
+
+// What OpenSSL's callbacks read and write.
+struct SessionData {
+  TlsSessionOptions options;
+  ByteView input;
+  Bytes output;
+  CertificateInfo peer;
+  std::optional<Error> verification_error;
+};
+
+SessionData& get_session_data(BIO* bio) { return *static_cast<SessionData*>(BIO_get_data(bio)); }
+
+// Unlike a memory BIO, this one reads the caller's bytes in place.
+const BIO_METHOD* get_session_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "sigedge session");
+    BIO_meth_set_read_ex(method,
+                         [](BIO* bio, char* buffer, std::size_t capacity, std::size_t* size) {
+                           ByteView& input = get_session_data(bio).input;
+                           BIO_clear_retry_flags(bio);
+                           *size = std::min(capacity, input.size());
+                           if (*size == 0) {
+                             BIO_set_retry_read(bio);
+                             return 0;
+                           }
+                           std::memcpy(buffer, input.data(), *size);
+                           input = input.subspan(*size);
+                           return 1;
+                         });
+    BIO_meth_set_write_ex(
+        method, [](BIO* bio, const char* data, std::size_t size, std::size_t* written_size) {
+          append_bytes(get_session_data(bio).output, to_byte_view({data, size}));
+          *written_size = size;
+          return 1;
+        });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+Result<> check_peer_role(const CertificateInfo& peer, const std::vector<NodeRole>& roles) {
+  if (roles.empty() ? !peer.role : std::count(roles.begin(), roles.end(), peer.role) > 0) return {};
+  std::string expected;
+  for (const NodeRole role : roles) {
+    expected += fmt::format("{}{}", expected.empty() ? "" : " or ", to_string(role));
+  }
+  return make_error("role of \"{}\" is {}, expected {}", peer.identity,
+                    peer.role ? to_string(*peer.role) : "phone",
+                    roles.empty() ? "phone" : expected);
+}
+
+Error describe_chain_error(int error_code, const TlsSessionOptions& options) {
+  const char* const cause = X509_verify_cert_error_string(error_code);
+  switch (error_code) {
+    case X509_V_ERR_HOSTNAME_MISMATCH:
+    case X509_V_ERR_IP_ADDRESS_MISMATCH:
+      return make_error("{}, expected \"{}\"", cause, options.server_name);
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+    case X509_V_ERR_CERT_SIGNATURE_FAILURE:
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+      return make_error("not issued by a trusted authority ({})", cause);
+    default:
+      return Error{cause};
+  }
+}
+
+Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options) {
+  if (X509_verify_cert(store) != 1) {
+    return describe_chain_error(X509_STORE_CTX_get_error(store), options);
+  }
+  Result<CertificateInfo> peer = read_certificate_info(*X509_STORE_CTX_get0_cert(store));
+  if (!peer) return peer;
+  if (const Result<> result = check_peer_role(*peer, options.peer_roles); !result) {
+    return result.error();
+  }
+  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
+  for (int index = 1; index < sk_X509_num(chain); ++index) {
+    peer->not_after = std::min(peer->not_after, read_expiry_time(*sk_X509_value(chain, index)));
+  }
+  return peer;
+}
+
+int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
+  const auto* const ssl =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  SessionData& session = get_session_data(SSL_get_rbio(ssl));
+  Result<CertificateInfo> peer = verify_peer(store, session.options);
+  if (peer) {
+    session.peer = *std::move(peer);
+    return 1;
+  }
+  session.verification_error = make_error("peer certificate rejected: {}", peer.error().message);
+  if (X509_STORE_CTX_get_error(store) == X509_V_OK) {
+    X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
+  }
+  return 0;
+}
+
+int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
+                const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  const std::string& alpn = get_session_data(SSL_get_rbio(ssl)).options.alpn;
+  if (alpn.empty()) return SSL_TLSEXT_ERR_NOACK;
+  for (ByteReader reader({offered, offered_size}); reader.has_remaining();) {
+    const ByteView protocol = reader.read_bytes(reader.read_u8());
+    if (to_string_view(protocol) == alpn) {
+      *selected = protocol.data();
+      *selected_size = protocol.size();
+      return SSL_TLSEXT_ERR_OK;
+    }
+  }
+  return SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+void configure_client(SSL* ssl, const TlsSessionOptions& options) {
+  SSL_set_connect_state(ssl);
+  if (!options.alpn.empty()) {
+    const std::string protocols = static_cast<char>(options.alpn.size()) + options.alpn;
+    SIGEDGE_CHECK(SSL_set_alpn_protos(ssl, to_byte_view(protocols).data(), protocols.size()) == 0);
+  }
+  if (!options.server_name.empty()) {
+    SSL_set_hostflags(ssl, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+    SIGEDGE_CHECK(SSL_set1_host(ssl, options.server_name.c_str()) == 1);
+    if (!parse_ip_address(options.server_name)) {
+      SSL_set_tlsext_host_name(ssl, options.server_name.c_str());
+    }
+  }
+}
+
+// Returns an empty string if `alert` is not about the local certificate.
+std::string_view describe_certificate_alert(int alert) {
+  switch (alert) {
+    case SSL_AD_CERTIFICATE_EXPIRED:
+      return "it has expired";
+    case SSL_AD_UNKNOWN_CA:
+    case SSL_AD_DECRYPT_ERROR:  // The issuer has the name of a trusted authority, but another key.
+      return "the peer does not trust its authority";
+    case SSL_AD_BAD_CERTIFICATE:
+      return "it has the wrong role or is not yet valid";
+    case SSL_AD_UNSUPPORTED_CERTIFICATE:
+      return "its key usage does not allow this connection";
+    case SSL_AD_CERTIFICATE_REVOKED:
+    case SSL_AD_CERTIFICATE_UNKNOWN:
+    case SSL_AD_CERTIFICATE_REQUIRED:
+      return "it is not acceptable";
+    default:
+      return {};
+  }
+}
+
+}  // namespace
+
+struct TlsSession::State {
+  Result<> advance_handshake() {
+    if (const int status = SSL_do_handshake(ssl.get()); status != 1) return check_status(status);
+    const unsigned char* alpn = nullptr;
+    unsigned alpn_size = 0;
+    SSL_get0_alpn_selected(ssl.get(), &alpn, &alpn_size);
+    if (to_string_view({alpn, alpn_size}) != data.options.alpn) {
+      return make_error("peer negotiated no ALPN protocol, expected \"{}\"", data.options.alpn);
+    }
+    is_established = true;
+    return {};
+  }
+
+  Result<> read_records(Bytes& plaintext) {
+    ByteArray<SSL3_RT_MAX_PLAIN_LENGTH> record;
+    while (!data.input.empty()) {
+      const int size = SSL_read(ssl.get(), record.data(), record.size());
+      if (size <= 0) return check_status(size);
+      append_bytes(plaintext, ByteView(record).first(size));
+    }
+    return {};
+  }
+
+  // Interprets the `status` of an OpenSSL call that did not complete.
+  Result<> check_status(int status) {
+    const int error_class = SSL_get_error(ssl.get(), status);
+    if (error_class == SSL_ERROR_WANT_READ) return {};
+    if (error_class == SSL_ERROR_ZERO_RETURN) {
+      return is_established ? Result<>()
+                            : Error{"peer closed the TLS session during the handshake"};
+    }
+    const std::string_view rejection =
+        describe_certificate_alert(ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET);
+    const std::string cause = take_openssl_error();
+    has_certificate_error = data.verification_error || !rejection.empty();
+    if (data.verification_error) return *data.verification_error;
+    if (!rejection.empty()) {
+      return make_error("peer rejected our certificate: {} ({})", rejection, cause);
+    }
+    return make_error("TLS {} failed: {}", is_established ? "session" : "handshake", cause);
+  }
+
+  SessionData data;
+  OpensslPointer<SSL, SSL_free> ssl;
+  Result<> result;
+  bool is_established = false;
+  bool has_certificate_error = false;
+};
+
+TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOptions options)
+    : state_(std::make_unique<State>()) {
+  state_->ssl.reset(SSL_new(context.get_credentials()->native_context.get()));
+  SSL* const ssl = state_->ssl.get();
+  BIO* const bio = BIO_new(get_session_bio_method());
+  SIGEDGE_CHECK(ssl != nullptr && bio != nullptr);
+  BIO_set_data(bio, &state_->data);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl, bio, bio);
+  if (options.verification_time) {
+    X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl),
+                               options.verification_time->time_since_epoch() / 1s);
+  }
+  state_->data.options = std::move(options);
+  if (side == TlsSide::kServer) {
+    SSL_set_accept_state(ssl);
+  } else {
+    configure_client(ssl, state_->data.options);
+    ERR_clear_error();
+    state_->result = state_->advance_handshake();
+  }
+}
+
+TlsSession::TlsSession(TlsSession&&) noexcept = default;
+TlsSession& TlsSession::operator=(TlsSession&&) noexcept = default;
+TlsSession::~TlsSession() = default;
+
+Result<> TlsSession::process_input(ByteView ciphertext, Bytes& plaintext) {
+  State& state = *state_;
+  // SSL_get_error() would report an error that other code left in the thread's queue.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  state.data.input = ciphertext;
+  if (state.result && !state.is_established) state.result = state.advance_handshake();
+  if (state.result && state.is_established) state.result = state.read_records(plaintext);
+  state.data.input = {};
+  return state.result;
+}
+
+void TlsSession::write_plaintext(ByteView plaintext) {
+  if (!state_->result || plaintext.empty()) return;
+  SIGEDGE_CHECK(state_->is_established);
+  std::size_t written_size = 0;
+  if (SSL_write_ex(state_->ssl.get(), plaintext.data(), plaintext.size(), &written_size) != 1) {
+    state_->result = make_error("TLS write failed: {}", take_openssl_error());
+  }
+}
+
+void TlsSession::write_close_notify() {
+  if (state_->result && state_->is_established) SSL_shutdown(state_->ssl.get());
+}
+
+ByteView TlsSession::get_output() const { return state_->data.output; }
+
+void TlsSession::clear_output() { reset_buffer(state_->data.output); }
+
+bool TlsSession::is_established() const { return state_->is_established; }
+
+bool TlsSession::is_closed_by_peer() const {
+  return state_->result && (SSL_get_shutdown(state_->ssl.get()) & SSL_RECEIVED_SHUTDOWN) != 0;
+}
+
+bool TlsSession::has_certificate_error() const { return state_->has_certificate_error; }
+
+const CertificateInfo& TlsSession::get_peer() const {
+  SIGEDGE_CHECK(state_->is_established);
+  return state_->data.peer;
+}
+
+void TlsSession::export_keying_material(std::string_view label, ByteView context,
+                                        MutableByteView output) const {
+  SIGEDGE_CHECK(state_->is_established);
+  SIGEDGE_CHECK(SSL_export_keying_material(state_->ssl.get(), output.data(), output.size(),
+                                           label.data(), label.size(), context.data(),
+                                           context.size(), /*use_context=*/1) == 1);
+}
+
+}  // namespace sigedge::net

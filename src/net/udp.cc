@@ -1,0 +1,207 @@
+#include "net/udp.h"
+
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "net/buffer.h"
+
+namespace sigedge::net {
+namespace {
+
+// The storage to which one datagram's msghdr points.
+struct DatagramSlot {
+  SystemAddress address;
+  iovec payload;
+  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in6_pktinfo))> control;
+
+  msghdr make_header() {
+    return {.msg_name = &address,
+            .msg_namelen = sizeof address,
+            .msg_iov = &payload,
+            .msg_iovlen = 1,
+            .msg_control = control.data()};
+  }
+};
+
+void write_control_message(msghdr& header, int level, int type, const auto& value) {
+  header.msg_controllen = CMSG_SPACE(sizeof value);
+  auto* const message = static_cast<cmsghdr*>(header.msg_control);
+  message->cmsg_len = CMSG_LEN(sizeof value);
+  message->cmsg_level = level;
+  message->cmsg_type = type;
+  std::memcpy(CMSG_DATA(message), &value, sizeof value);
+}
+
+template <typename T>
+T read_control_message(const cmsghdr* message) {
+  T value;
+  std::memcpy(&value, CMSG_DATA(message), sizeof value);
+  return value;
+}
+
+// The packet information is the only control message that is enabled.
+IpAddress read_destination_ip(const msghdr& header, const IpAddress& bound_ip) {
+  const cmsghdr* const message = CMSG_FIRSTHDR(&header);
+  if (message == nullptr) return bound_ip;
+  if (message->cmsg_level == IPPROTO_IP) {
+    return IpAddress::from_ipv4(
+        std::bit_cast<ByteArray<4>>(read_control_message<in_pktinfo>(message).ipi_spec_dst));
+  }
+  return std::bit_cast<IpAddress>(read_control_message<in6_pktinfo>(message).ipi6_addr);
+}
+
+// Builds the headers of the datagrams that one socket sends.
+class SendHeaderBuilder {
+ public:
+  explicit SendHeaderBuilder(const IpAddress& bound_ip)
+      : family_(get_address_family(bound_ip)), is_wildcard_(bound_ip.is_wildcard()) {}
+
+  msghdr build_header(DatagramSlot& slot, const SocketAddress& destination, ByteView payload,
+                      const IpAddress& source_ip) const {
+    slot.address = to_system_address(destination, family_);
+    slot.payload = {const_cast<std::uint8_t*>(payload.data()), payload.size()};
+    msghdr header = slot.make_header();
+    if (!is_wildcard_ || source_ip.is_wildcard()) return header;
+
+    const SystemAddress source = to_system_address({source_ip}, family_);
+    if (family_ == AF_INET) {
+      write_control_message(header, IPPROTO_IP, IP_PKTINFO,
+                            in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
+    } else {
+      write_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                            in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
+    }
+    return header;
+  }
+
+ private:
+  int family_;
+  bool is_wildcard_;
+};
+
+}  // namespace
+
+Result<UdpSocket> UdpSocket::bind(const SocketAddress& address, const SocketOptions& options) {
+  Result<FileDescriptor> socket = bind_udp_socket(address, options);
+  if (!socket) return socket.error();
+  return UdpSocket(*std::move(socket));
+}
+
+UdpSocket::UdpSocket(FileDescriptor socket)
+    : socket_(std::move(socket)), local_address_(net::get_local_address(socket_)) {}
+
+std::uint32_t UdpSocket::read_kernel_drop_count() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> statistics{};
+  socklen_t size = sizeof statistics;
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
+  return statistics[SK_MEMINFO_DROPS];
+}
+
+int UdpSocket::send_datagram(const SocketAddress& destination, ByteView payload,
+                             const IpAddress& source_ip) const {
+  DatagramSlot slot{};
+  const msghdr header =
+      SendHeaderBuilder(local_address_.ip).build_header(slot, destination, payload, source_ip);
+  return sendmsg(socket_.get(), &header, 0) < 0 ? errno : 0;
+}
+
+struct UdpReceiver::State {
+  UninitializedBuffer buffer;
+  std::vector<DatagramSlot> slots;
+  std::vector<mmsghdr> headers;
+  std::vector<ReceivedDatagram> datagrams;
+
+  void reset_header(std::size_t index) {
+    headers[index].msg_hdr = slots[index].make_header();
+    headers[index].msg_hdr.msg_controllen = slots[index].control.size();
+  }
+};
+
+UdpReceiver::UdpReceiver(std::size_t max_datagram_size, std::size_t batch_size)
+    : state_(std::make_unique<State>(State{UninitializedBuffer(max_datagram_size * batch_size)})) {
+  state_->slots.resize(batch_size);
+  state_->headers.resize(batch_size);
+  state_->datagrams.resize(batch_size);
+  for (std::size_t index = 0; index < batch_size; ++index) {
+    state_->slots[index].payload = {&state_->buffer.get_bytes()[index * max_datagram_size],
+                                    max_datagram_size};
+    state_->reset_header(index);
+  }
+}
+
+UdpReceiver::~UdpReceiver() = default;
+
+std::span<const ReceivedDatagram> UdpReceiver::receive_batch(const UdpSocket& socket) {
+  State& state = *state_;
+  const int datagram_count =
+      recvmmsg(socket.get_descriptor(), state.headers.data(), state.headers.size(), 0, nullptr);
+  if (datagram_count <= 0) return {};
+  for (int index = 0; index < datagram_count; ++index) {
+    const mmsghdr& header = state.headers[index];
+    const DatagramSlot& slot = state.slots[index];
+    state.datagrams[index] = {
+        .source = from_system_address(slot.address),
+        .local_ip = read_destination_ip(header.msg_hdr, socket.get_local_address().ip),
+        .payload = {static_cast<std::uint8_t*>(slot.payload.iov_base), header.msg_len},
+        .is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0};
+    state.reset_header(index);
+  }
+  return std::span(state.datagrams).first(datagram_count);
+}
+
+struct UdpSender::State {
+  int descriptor;
+  SendHeaderBuilder header_builder;
+  UninitializedBuffer buffer;
+  std::vector<DatagramSlot> slots;
+  std::vector<mmsghdr> headers;  // Of the queued datagrams.
+  std::size_t queued_byte_count = 0;
+  std::uint64_t drop_count = 0;
+};
+
+UdpSender::UdpSender(const UdpSocket& socket, std::size_t batch_size) {
+  constexpr std::size_t kEthernetMtu = 1500;
+  state_ = std::make_unique<State>(
+      State{socket.get_descriptor(), SendHeaderBuilder(socket.get_local_address().ip),
+            UninitializedBuffer(std::max(batch_size * kEthernetMtu, kMaxUdpPayloadSize)),
+            std::vector<DatagramSlot>(batch_size)});
+  state_->headers.reserve(batch_size);
+}
+
+UdpSender::~UdpSender() = default;
+
+void UdpSender::queue_datagram(const SocketAddress& destination, ByteView payload,
+                               const IpAddress& source_ip) {
+  State& state = *state_;
+  if (payload.size() > kMaxUdpPayloadSize) {
+    ++state.drop_count;
+    return;
+  }
+  const MutableByteView buffer = state.buffer.get_bytes();
+  if (state.queued_byte_count + payload.size() > buffer.size()) flush();
+  const MutableByteView copy = buffer.subspan(state.queued_byte_count, payload.size());
+  std::copy(payload.begin(), payload.end(), copy.begin());
+  state.queued_byte_count += payload.size();
+  DatagramSlot& slot = state.slots[state.headers.size()];
+  state.headers.push_back({state.header_builder.build_header(slot, destination, copy, source_ip)});
+  if (state.headers.size() == state.slots.size()) flush();
+}
+
+void UdpSender::flush() {
+  State& state = *state_;
+  std::span<mmsghdr> unsent = state.headers;
+  while (!unsent.empty()) {
+    // An error belongs to the first datagram, for example an unroutable destination.
+    const int sent_count = sendmmsg(state.descriptor, unsent.data(), unsent.size(), 0);
+    if (sent_count <= 0) ++state.drop_count;
+    unsent = unsent.subspan(std::max(sent_count, 1));
+  }
+  state.headers.clear();
+  state.queued_byte_count = 0;
+}
+
+std::uint64_t UdpSender::get_drop_count() const { return state_->drop_count; }
+
+}  // namespace sigedge::net
