@@ -83,7 +83,7 @@ class ByteWriter {
     }
     SIGEDGE_CHECK(size <= buffer_.size() - size_);
     size_ += size;
-    return buffer_.subspan(size_ - size, size);
+    return {buffer_.data() + size_ - size, size};
   }
 
   void write_bytes(ByteView bytes) {

@@ -17,12 +17,20 @@ Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_k
                          {key.id,
                           {derive_key<SecretKey>(key.secret, "flow id"),
                            derive_key<SecretKey>(key.secret, "flow record"),
-                           derive_key<SecretKey>(key.secret, "sip token")}});
+                           derive_key<SecretKey>(key.secret, "sip token"),
+                           derive_key<SecretKey>(key.secret, "renewal")}});
   }
   if (keys.empty() || ring.get_active_key_id() != active_key_id) {
     return make_error("active key ID is {}, expected the ID of a key in the ring", active_key_id);
   }
   return ring;
+}
+
+std::vector<KeyId> KeyRing::get_key_ids() const {
+  std::vector<KeyId> key_ids(entries_.size());
+  std::transform(entries_.begin(), entries_.end(), key_ids.begin(),
+                 [](const Entry& entry) { return entry.id; });
+  return key_ids;
 }
 
 const SecretKey* KeyRing::find_key(KeyId key_id, KeyPurpose purpose) const {

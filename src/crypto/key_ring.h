@@ -15,7 +15,7 @@ struct ClusterKey {
   SecretKey secret;
 };
 
-enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken };
+enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken, kRenewal };
 
 // The cluster keys, each expanded into one key per purpose. The active key protects new data and
 // every key verifies, so keys can rotate. Immutable, and therefore thread-safe.
@@ -27,6 +27,7 @@ class KeyRing {
   static Result<KeyRing> create(std::span<const ClusterKey> keys, KeyId active_key_id);
 
   [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
+  [[nodiscard]] std::vector<KeyId> get_key_ids() const;
   // Returns nullptr if the ring has no key `key_id`.
   [[nodiscard]] const SecretKey* find_key(KeyId key_id, KeyPurpose purpose) const;
 
@@ -40,7 +41,7 @@ class KeyRing {
  private:
   struct Entry {
     KeyId id;
-    std::array<SecretKey, 3> keys_by_purpose;
+    std::array<SecretKey, 4> keys_by_purpose;
   };
 
   KeyRing() = default;

@@ -16,6 +16,8 @@ inline constexpr std::size_t kMaxDatagramSize = 1200;
 inline constexpr std::size_t kDatagramHeaderSize = 37;
 inline constexpr std::size_t kDatagramOverhead = kDatagramHeaderSize + kAeadTagSize;
 inline constexpr std::size_t kMaxPlaintextSize = kMaxDatagramSize - kDatagramOverhead;
+// A downlink plaintext starts with the echoed uplink sequence number (I6).
+inline constexpr std::size_t kMaxDownlinkFramesSize = kMaxPlaintextSize - sizeof(std::uint64_t);
 
 // An uplink sequence number is less than this, so that a proxy stores a replay floor in 32 bits.
 inline constexpr std::uint64_t kUplinkSequenceLimit = 0xffff'ffff;

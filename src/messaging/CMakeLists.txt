@@ -1,0 +1,1 @@
+add_sigedge_library(messaging PUBLIC sigedge_protocol)

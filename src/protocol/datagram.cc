@@ -1,0 +1,52 @@
+#include "protocol/datagram.h"
+
+namespace sigedge {
+
+std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
+  if (datagram.size() < kDatagramOverhead || datagram.size() > kMaxDatagramSize) {
+    return std::nullopt;
+  }
+  ByteReader reader(datagram);
+  const Direction direction{reader.read_u8()};
+  if (direction != Direction::kUplink && direction != Direction::kDownlink) return std::nullopt;
+  return DatagramHeader{direction, FlowId::read_from(reader), Epoch::read_from(reader),
+                        reader.read_u64()};
+}
+
+AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
+                           const Epoch& epoch) {
+  ByteArray<FlowId::kSize + Epoch::kSize> context;
+  ByteWriter writer(context);
+  writer.write_bytes(flow_id.bytes);
+  writer.write_bytes(epoch.bytes);
+  return derive_key<AeadKey>(flow_secret, direction == Direction::kUplink ? "uplink" : "downlink",
+                             context);
+}
+
+std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,
+                                      PlaintextBuffer& buffer) {
+  const ByteView header = datagram.first(kDatagramHeaderSize);
+  const std::uint64_t sequence_number = ByteReader(header.last(8)).read_u64();
+  const auto plaintext = MutableByteView(buffer).first(datagram.size() - kDatagramOverhead);
+  if (!open_aead(key, sequence_number, header, datagram.subspan(kDatagramHeaderSize), plaintext)) {
+    return std::nullopt;
+  }
+  return plaintext;
+}
+
+ByteView DatagramSealer::seal_datagram(const AeadKey& key, const FlowId& flow_id,
+                                       const Epoch& epoch, ByteView plaintext,
+                                       DatagramBuffer& buffer) {
+  const std::uint64_t sequence_number = next_sequence_number_++;
+  ByteWriter writer(buffer);
+  writer.write_u8(static_cast<std::uint8_t>(direction_));
+  writer.write_bytes(flow_id.bytes);
+  writer.write_bytes(epoch.bytes);
+  writer.write_u64(sequence_number);
+  const ByteView header = writer.get_written();
+  seal_aead(key, sequence_number, header, plaintext,
+            writer.reserve_bytes(plaintext.size() + kAeadTagSize));
+  return writer.get_written();
+}
+
+}  // namespace sigedge

@@ -1,0 +1,61 @@
+// The datagram envelope: a cleartext header, encrypted frames and an authentication tag.
+#pragma once
+
+#include <optional>
+
+#include "crypto/aead.h"
+#include "crypto/hash.h"
+#include "protocol/identifiers.h"
+#include "protocol/limits.h"
+
+namespace sigedge {
+
+// The values are the first byte of a datagram.
+enum class Direction : std::uint8_t { kUplink = 0x10, kDownlink = 0x11 };
+
+inline constexpr std::size_t kDatagramFlowIdOffset = 1;
+
+struct DatagramHeader {
+  Direction direction{};
+  FlowId flow_id;
+  Epoch epoch;
+  std::uint64_t sequence_number = 0;
+};
+
+using DatagramBuffer = ByteArray<kMaxDatagramSize>;
+using PlaintextBuffer = ByteArray<kMaxPlaintextSize>;
+
+// Returns nothing if the size or the first byte of `datagram` is invalid. The header is not
+// authentic until open_datagram() succeeds.
+std::optional<DatagramHeader> decode_datagram_header(ByteView datagram);
+
+AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
+                           const Epoch& epoch);
+
+// Returns the plaintext, which is in `buffer`, or nothing if `datagram` is not authentic. Requires
+// that decode_datagram_header() accepted `datagram`.
+std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,
+                                      PlaintextBuffer& buffer);
+
+// Owns the one counter from which a proxy worker, or one flow of a phone, takes the sequence
+// numbers for all of its keys (I2). It cannot be copied or reset, because either would reuse
+// nonces.
+class DatagramSealer {
+ public:
+  DatagramSealer(Direction direction, std::uint64_t first_sequence_number)
+      : direction_(direction), next_sequence_number_(first_sequence_number) {}
+  DatagramSealer(const DatagramSealer&) = delete;
+  DatagramSealer& operator=(const DatagramSealer&) = delete;
+
+  // Returns the datagram, which is in `buffer`.
+  ByteView seal_datagram(const AeadKey& key, const FlowId& flow_id, const Epoch& epoch,
+                         ByteView plaintext, DatagramBuffer& buffer);
+
+  [[nodiscard]] std::uint64_t get_next_sequence_number() const { return next_sequence_number_; }
+
+ private:
+  Direction direction_;
+  std::uint64_t next_sequence_number_;
+};
+
+}  // namespace sigedge

@@ -1,0 +1,126 @@
+#include "protocol/frames.h"
+
+#include "protocol/limits.h"
+#include "protocol/wire_fields.h"
+
+namespace sigedge {
+namespace {
+
+struct FrameBodyWriter {
+  ByteWriter& writer;
+
+  void write_message_id(const MessageId& id) const {
+    writer.write_u64(id.sender_instance);
+    writer.write_u64(id.number);
+  }
+  void operator()(const FragmentFrame& frame) const {
+    write_message_id(frame.message_id);
+    writer.write_time(frame.deadline);
+    writer.write_u8(frame.index);
+    writer.write_u8(frame.count);
+    writer.write_bytes(frame.content);
+  }
+  void operator()(const AckFrame& frame) const {
+    write_message_id(frame.message_id);
+    writer.write_u64(frame.missing_fragments);
+  }
+  void operator()(const KeepaliveFrame& frame) const {
+    writer.write_u32(frame.timestamp);
+    writer.write_u32(frame.membership_digest);
+  }
+  void operator()(const KeepaliveReplyFrame& frame) const {
+    writer.write_u32(frame.timestamp);
+    writer.write_time(frame.cluster_time);
+    write_flag(writer, frame.is_path_validated);
+  }
+  void operator()(const RoutesFrame& frame) const { write_route_list(writer, frame.routes); }
+  void operator()(const UnavailableFrame& /*frame*/) const {}
+  void operator()(const ResyncFrame& frame) const {
+    writer.write_u64(static_cast<std::uint64_t>(frame.proxy_id));
+  }
+  void operator()(const PathChallengeFrame& frame) const {
+    writer.write_u64(frame.token);
+    write_flag(writer, frame.is_address_change);
+  }
+  void operator()(const PathResponseFrame& frame) const { writer.write_u64(frame.token); }
+  void operator()(const CloseFrame& /*frame*/) const {}
+};
+
+FragmentFrame read_fragment(ByteReader& body) {
+  const FragmentFrame frame{.message_id = {body.read_u64(), body.read_u64()},
+                            .deadline = body.read_time(),
+                            .index = body.read_u8(),
+                            .count = body.read_u8(),
+                            .content = body.read_remaining()};
+  const std::size_t min_size = frame.index + 1 == frame.count ? 1 : kFragmentSize;
+  if (frame.index >= frame.count || frame.count > kMaxFragmentCount ||
+      frame.content.size() < min_size || frame.content.size() > kFragmentSize) {
+    body.set_failed();
+  }
+  return frame;
+}
+
+void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
+  switch (type) {
+    case FragmentFrame::kType:
+      frames.emplace_back(read_fragment(body));
+      break;
+    case AckFrame::kType:
+      frames.emplace_back(AckFrame{{body.read_u64(), body.read_u64()}, body.read_u64()});
+      break;
+    case KeepaliveFrame::kType:
+      frames.emplace_back(KeepaliveFrame{body.read_u32(), body.read_u32()});
+      break;
+    case KeepaliveReplyFrame::kType:
+      frames.emplace_back(KeepaliveReplyFrame{body.read_u32(), body.read_time(), read_flag(body)});
+      break;
+    case RoutesFrame::kType:
+      frames.emplace_back(RoutesFrame{read_route_list(body)});
+      break;
+    case UnavailableFrame::kType:
+      frames.emplace_back(UnavailableFrame{});
+      break;
+    case ResyncFrame::kType:
+      frames.emplace_back(ResyncFrame{ProxyId{body.read_u64()}});
+      break;
+    case PathChallengeFrame::kType:
+      frames.emplace_back(PathChallengeFrame{body.read_u64(), read_flag(body)});
+      break;
+    case PathResponseFrame::kType:
+      frames.emplace_back(PathResponseFrame{body.read_u64()});
+      break;
+    case CloseFrame::kType:
+      frames.emplace_back(CloseFrame{});
+      break;
+    default:
+      body.read_remaining();
+  }
+}
+
+}  // namespace
+
+void write_frame(ByteWriter& writer, const Frame& frame) {
+  std::visit(
+      [&](const auto& typed_frame) {
+        ByteArray<kMaxPlaintextSize> body_buffer;
+        ByteWriter body(body_buffer);
+        FrameBodyWriter{body}(typed_frame);
+        writer.write_u8(typed_frame.kType);
+        writer.write_u16(body.get_written().size());
+        writer.write_bytes(body.get_written());
+      },
+      frame);
+}
+
+FrameList read_frames(ByteReader& reader) {
+  FrameList frames;
+  for (std::size_t frame_count = 1; reader.has_remaining(); ++frame_count) {
+    const std::uint8_t type = reader.read_u8();
+    ByteReader body(reader.read_bytes(reader.read_u16()));
+    if (frame_count <= kMaxFrameCount) append_frame(type, body, frames);
+    if (frame_count > kMaxFrameCount || !body.is_complete()) reader.set_failed();
+  }
+  return frames;
+}
+
+}  // namespace sigedge

@@ -1,0 +1,116 @@
+// The frames in a datagram's plaintext. Each is a type byte, a 16-bit size and a body.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <variant>
+
+#include "base/byte_io.h"
+#include "protocol/message_id.h"
+#include "protocol/route_list.h"
+
+namespace sigedge {
+
+// Both directions; relayed between phone and gateway.
+struct FragmentFrame {
+  static constexpr std::uint8_t kType = 0x01;
+
+  MessageId message_id;
+  ClusterTime deadline;
+  std::uint8_t index = 0;
+  std::uint8_t count = 0;
+  ByteView content;  // kFragmentSize bytes, except in the last fragment.
+};
+
+// Both directions; relayed between phone and gateway.
+struct AckFrame {
+  static constexpr std::uint8_t kType = 0x02;
+
+  MessageId message_id;
+  std::uint64_t missing_fragments = 0;  // Bit i is fragment i. Zero: the message was delivered.
+};
+
+// Uplink.
+struct KeepaliveFrame {
+  static constexpr std::uint8_t kType = 0x03;
+
+  std::uint32_t timestamp = 0;          // Opaque to the proxy.
+  std::uint32_t membership_digest = 0;  // Of the phone's route list; 0 requests no route list.
+};
+
+// Downlink.
+struct KeepaliveReplyFrame {
+  static constexpr std::uint8_t kType = 0x04;
+
+  std::uint32_t timestamp = 0;
+  ClusterTime cluster_time;
+  bool is_path_validated = false;
+};
+
+// Downlink.
+struct RoutesFrame {
+  static constexpr std::uint8_t kType = 0x05;
+
+  RouteList routes;
+};
+
+// Downlink: the proxy has no live trunk, or is draining.
+struct UnavailableFrame {
+  static constexpr std::uint8_t kType = 0x06;
+};
+
+// Downlink: the echoed datagram was not under the epoch of `proxy_id`, which is this datagram's.
+struct ResyncFrame {
+  static constexpr std::uint8_t kType = 0x07;
+
+  ProxyId proxy_id{};
+};
+
+// Downlink.
+struct PathChallengeFrame {
+  static constexpr std::uint8_t kType = 0x08;
+
+  std::uint64_t token = 0;
+  bool is_address_change = false;  // The proxy had validated another address.
+};
+
+// Uplink.
+struct PathResponseFrame {
+  static constexpr std::uint8_t kType = 0x09;
+
+  std::uint64_t token = 0;
+};
+
+// Uplink: the phone no longer uses the flow through this proxy.
+struct CloseFrame {
+  static constexpr std::uint8_t kType = 0x0a;
+};
+
+using Frame =
+    std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
+                 UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame>;
+
+inline constexpr std::size_t kMaxFrameCount = 4;
+using FrameList = absl::InlinedVector<Frame, kMaxFrameCount>;
+
+void write_frame(ByteWriter& writer, const Frame& frame);
+
+// Reads to the end of `reader`, and fails it on a malformed frame or on more than kMaxFrameCount.
+// Skips frames of unknown types. The result refers to the reader's input.
+FrameList read_frames(ByteReader& reader);
+
+// Returns the first frame of type T, or nullptr.
+template <typename T>
+const T* find_frame(const FrameList& frames) {
+  for (const Frame& frame : frames) {
+    if (const T* match = std::get_if<T>(&frame)) return match;
+  }
+  return nullptr;
+}
+
+// Returns the bitmap with one bit set per fragment. Requires 1 <= fragment_count <= 64.
+inline std::uint64_t make_fragment_bitmap(std::size_t fragment_count) {
+  return ~std::uint64_t{0} >> (64 - fragment_count);
+}
+
+}  // namespace sigedge

@@ -1,0 +1,139 @@
+#include "protocol/handshake_messages.h"
+
+#include "base/overloaded.h"
+#include "protocol/limits.h"
+#include "protocol/wire_fields.h"
+
+namespace sigedge {
+namespace {
+
+constexpr ByteArray<5> kStreamPrefix = {'S', 'G', 'E', 'D', kProtocolVersion};
+
+enum class ResponseType : std::uint8_t { kGrant = 0, kRetry = 1, kDenial = 2 };
+
+void read_stream_prefix(ByteReader& reader) {
+  if (reader.read_array<kStreamPrefix.size()>() != kStreamPrefix) reader.set_failed();
+}
+
+void write_grant(ByteWriter& writer, const FlowGrant& grant) {
+  writer.write_bytes(grant.flow_id.bytes);
+  writer.write_time(grant.issued_at);
+  writer.write_time(grant.expires_at);
+  write_milliseconds(writer, grant.keepalive.interval);
+  write_flag(writer, grant.keepalive.has_standby);
+  writer.write_bytes(grant.renewal_key.get_bytes());
+  write_route_list(writer, grant.routes);
+}
+
+FlowGrant read_grant(ByteReader& reader) {
+  FlowGrant grant{.flow_id = FlowId::read_from(reader),
+                  .issued_at = reader.read_time(),
+                  .expires_at = reader.read_time(),
+                  .keepalive = {read_milliseconds(reader), read_flag(reader)},
+                  .renewal_key = RenewalKey(reader.read_array<sizeof(RenewalKey)>()),
+                  .routes = read_route_list(reader)};
+  if (grant.keepalive.interval == Duration::zero()) reader.set_failed();
+  return grant;
+}
+
+}  // namespace
+
+Bytes make_exporter_context(const FlowId& flow_id) {
+  Bytes context;
+  ByteWriter writer(context);
+  writer.write_u8(kProtocolVersion);
+  writer.write_u8(kSuiteAes128GcmSha256);
+  writer.write_bytes(flow_id.bytes);
+  return context;
+}
+
+ByteArray<Preamble::kSize> encode_preamble(const Preamble& preamble) {
+  ByteArray<Preamble::kSize> bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(kStreamPrefix);
+  writer.write_u8(static_cast<std::uint8_t>(preamble.purpose));
+  writer.write_bytes(preamble.flow_id.bytes);
+  writer.write_time(preamble.sent_at);
+  writer.write_bytes(preamble.proof);
+  return bytes;
+}
+
+std::optional<Preamble> decode_preamble(ByteView bytes) {
+  ByteReader reader(bytes);
+  read_stream_prefix(reader);
+  const Preamble preamble{.purpose = ConnectionPurpose{reader.read_u8()},
+                          .flow_id = FlowId::read_from(reader),
+                          .sent_at = reader.read_time(),
+                          .proof = reader.read_array<16>()};
+  if (preamble.purpose > ConnectionPurpose::kDatagramStream) return std::nullopt;
+  return finish_decoding(reader, preamble);
+}
+
+ByteArray<Verdict::kSize> encode_verdict(const Verdict& verdict) {
+  ByteArray<Verdict::kSize> bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(kStreamPrefix);
+  write_flag(writer, verdict.is_admitted);
+  write_milliseconds(writer, verdict.retry_after);
+  return bytes;
+}
+
+std::optional<Verdict> decode_verdict(ByteView bytes) {
+  ByteReader reader(bytes);
+  read_stream_prefix(reader);
+  return finish_decoding(reader, Verdict{read_flag(reader), read_milliseconds(reader)});
+}
+
+ByteArray<FlowRequest::kSize> encode_flow_request(const FlowRequest& request) {
+  ByteArray<FlowRequest::kSize> bytes;
+  ByteWriter writer(bytes);
+  writer.write_u8(kSuiteAes128GcmSha256);
+  writer.write_bytes(request.instance.bytes);
+  return bytes;
+}
+
+std::optional<FlowRequest> decode_flow_request(ByteView bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_u8() != kSuiteAes128GcmSha256) return std::nullopt;
+  return finish_decoding(reader, FlowRequest{InstanceId::read_from(reader)});
+}
+
+Bytes encode_flow_response(const FlowResponse& response) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  const auto write_type = [&](ResponseType type) {
+    writer.write_u8(static_cast<std::uint8_t>(type));
+  };
+  std::visit(Overloaded{[&](const FlowGrant& grant) {
+                          write_type(ResponseType::kGrant);
+                          write_grant(writer, grant);
+                        },
+                        [&](const FlowRetry& retry) {
+                          write_type(ResponseType::kRetry);
+                          write_milliseconds(writer, retry.retry_after);
+                        },
+                        [&](FlowDenial denial) {
+                          write_type(ResponseType::kDenial);
+                          writer.write_u8(static_cast<std::uint8_t>(denial));
+                        }},
+             response);
+  return bytes;
+}
+
+std::optional<FlowResponse> decode_flow_response(ByteView bytes) {
+  ByteReader reader(bytes);
+  switch (ResponseType{reader.read_u8()}) {
+    case ResponseType::kGrant:
+      return finish_decoding<FlowResponse>(reader, read_grant(reader));
+    case ResponseType::kRetry:
+      return finish_decoding<FlowResponse>(reader, FlowRetry{read_milliseconds(reader)});
+    case ResponseType::kDenial: {
+      const FlowDenial denial{reader.read_u8()};
+      if (denial < FlowDenial::kInvalidIdentity || denial > FlowDenial::kInvalidRequest) break;
+      return finish_decoding<FlowResponse>(reader, denial);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace sigedge

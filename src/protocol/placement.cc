@@ -1,0 +1,107 @@
+#include "protocol/placement.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "crypto/hash.h"
+#include "protocol/limits.h"
+
+namespace sigedge {
+namespace {
+
+struct RankedProxy {
+  std::size_t rank_in_zone;
+  std::uint64_t weight;
+  ProxyId proxy_id;
+};
+using RankedProxies = absl::InlinedVector<RankedProxy, 16>;
+
+// Returns the `count` proxies with the highest weights, in descending order.
+RankedProxies select_heaviest(const EndpointId& endpoint, std::span<const ProxyId> proxies,
+                              std::size_t count) {
+  RankedProxies heaviest;
+  for (const ProxyId proxy_id : proxies) {
+    const std::uint64_t weight =
+        compute_rendezvous_weight(endpoint, static_cast<std::uint64_t>(proxy_id));
+    if (heaviest.size() == count) {
+      if (weight <= heaviest.back().weight) continue;
+      heaviest.pop_back();
+    }
+    heaviest.insert(std::find_if(heaviest.begin(), heaviest.end(),
+                                 [&](const RankedProxy& other) { return other.weight < weight; }),
+                    {0, weight, proxy_id});
+  }
+  for (std::size_t rank = 0; rank < heaviest.size(); ++rank) heaviest[rank].rank_in_zone = rank;
+  return heaviest;
+}
+
+}  // namespace
+
+std::uint64_t compute_rendezvous_weight(const EndpointId& endpoint, std::uint64_t node_id) {
+  // The SplitMix64 finalizer is a bijection, so two nodes never have equal weights.
+  std::uint64_t value = ByteReader(ByteView(endpoint.bytes).last(8)).read_u64() ^ node_id;
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+Placement::Placement(std::span<const Node> nodes) {
+  std::map<std::string_view, std::vector<ProxyId>> zones;
+  for (const Node& node : nodes) zones[node.zone].push_back(node.proxy_id);
+  for (auto& [zone, proxies] : zones) proxies_by_zone_.push_back(std::move(proxies));
+}
+
+std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::size_t count) const {
+  // Every zone supplies one proxy before any zone supplies a second.
+  const std::size_t max_count_per_zone = count - std::min(count, proxies_by_zone_.size()) + 1;
+  RankedProxies ranked;
+  for (const std::vector<ProxyId>& proxies : proxies_by_zone_) {
+    const RankedProxies heaviest = select_heaviest(endpoint, proxies, max_count_per_zone);
+    ranked.insert(ranked.end(), heaviest.begin(), heaviest.end());
+  }
+  std::sort(ranked.begin(), ranked.end(), [](const RankedProxy& left, const RankedProxy& right) {
+    return std::tie(left.rank_in_zone, right.weight) < std::tie(right.rank_in_zone, left.weight);
+  });
+
+  std::vector<ProxyId> proxy_ids(std::min(count, ranked.size()));
+  for (std::size_t rank = 0; rank < proxy_ids.size(); ++rank) {
+    proxy_ids[rank] = ranked[rank].proxy_id;
+  }
+  return proxy_ids;
+}
+
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
+  for (const ProxyMember& proxy : proxies) {
+    if (!proxy.is_draining && !proxy.addresses.empty()) members_[make_proxy_id(proxy.name)] = proxy;
+  }
+
+  std::vector<Placement::Node> nodes;
+  Bytes digest_input;
+  ByteWriter writer(digest_input);
+  for (const auto& [proxy_id, member] : members_) {
+    nodes.push_back({proxy_id, member.zone});
+    writer.write_bytes(to_byte_view(member.zone));
+    for (const SocketAddress& address : member.addresses) {
+      write_route_list(writer, {.entries = {{proxy_id, address, member.epoch}}});
+    }
+  }
+  placement_ = Placement(nodes);
+  membership_digest_ = std::max(ByteReader(compute_sha256({digest_input})).read_u32(), 1U);
+}
+
+RouteList RoutePlanner::plan_routes(const EndpointId& endpoint, const IpAddress& phone_ip) const {
+  RouteList routes{.membership_digest = membership_digest_};
+  for (const ProxyId proxy_id : placement_.rank_proxies(endpoint, kRouteCount)) {
+    const ProxyMember& member = members_.at(proxy_id);
+    const bool is_first_address_usable =
+        member.addresses.front().ip.is_ipv4() == phone_ip.is_ipv4();
+    routes.entries.push_back(
+        {proxy_id, is_first_address_usable ? member.addresses.front() : member.addresses.back(),
+         member.epoch});
+  }
+  return routes;
+}
+
+}  // namespace sigedge
