@@ -109,6 +109,7 @@ class MessageParser {
     const HeaderType type = get_header_type(name);
     ++header_counts_[static_cast<std::size_t>(type)];
     message_.headers.push_back({type, name, trim_whitespace(remainder.substr(1)), line});
+    if (type == HeaderType::kVia && message_.headers.back().value.empty()) set_error("Empty Via");
   }
 
   void check_header_counts() {

@@ -8,6 +8,10 @@ namespace sigedge::sip {
 // The largest UDP payload over IPv4. A larger message is sent over TCP.
 inline constexpr std::size_t kMaxUdpMessageSize = 65'507;
 
+inline Transport select_transport(Transport preferred_transport, std::size_t message_size) {
+  return message_size > kMaxUdpMessageSize ? Transport::kTcp : preferred_transport;
+}
+
 // The source or destination of a plain SIP message: the phone, or a node of the core.
 struct Peer {
   SocketAddress address;

@@ -42,6 +42,10 @@ std::string_view get_parameter_value(std::string_view parameters, std::string_vi
 struct HostPort {
   std::string_view host;  // An IPv6 literal keeps its brackets.
   std::uint16_t port = kDefaultPort;
+
+  friend bool operator==(const HostPort& left, const HostPort& right) {
+    return left.port == right.port && is_equal_ignoring_case(left.host, right.host);
+  }
 };
 
 std::optional<HostPort> parse_host_port(std::string_view text);

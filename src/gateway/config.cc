@@ -1,0 +1,96 @@
+#include "gateway/config.h"
+
+#include "sip_transport/config_values.h"
+
+namespace sigedge::gateway {
+namespace {
+
+using service::ConfigValue;
+using sip_transport::read_concrete_address;
+
+constexpr std::size_t kMaxWorkerCount = 64;
+
+void check_port_range(const ConfigValue& value, std::uint16_t first_port, std::size_t port_count) {
+  const std::size_t max_port = UINT16_MAX - (port_count - 1);
+  if (first_port == 0 || first_port > max_port) {
+    value.reject(fmt::format("a port from 1 to {}", max_port));
+  }
+}
+
+void read_trunk_table(const ConfigValue& table, GatewayConfig& config) {
+  config.trunk_listen_address = table["listen_address"].read_address();
+  check_port_range(table["listen_address"], config.trunk_listen_address.port, config.worker_count);
+  config.trunk_advertised_address = config.trunk_listen_address;
+  const ConfigValue advertised = table["advertised_address"];
+  if (advertised.is_present() || config.trunk_listen_address.ip.is_wildcard()) {
+    config.trunk_advertised_address = read_concrete_address(advertised);
+    check_port_range(advertised, config.trunk_advertised_address.port, config.worker_count);
+  }
+}
+
+// The value is written into SIP headers, and is not resolved.
+std::string read_host_port(const ConfigValue& value,
+                           std::optional<std::string_view> default_value) {
+  std::string text = value.read_string(default_value);
+  if (!sip::parse_host_port(text) || text.find(' ') != std::string::npos) {
+    value.reject("HOST or HOST:PORT");
+  }
+  return text;
+}
+
+void read_sip_table(const ConfigValue& table, GatewayConfig& config) {
+  config.sip_listen_address = table["listen_address"].read_address();
+  check_port_range(table["listen_address"], config.sip_listen_address.port, 1);
+  std::optional<std::string> default_address;
+  if (!config.sip_listen_address.ip.is_wildcard()) {
+    default_address = to_string(config.sip_listen_address);
+  }
+  config.sip.advertised_address = read_host_port(table["advertised_address"], default_address);
+  config.sip.identity_domain = read_host_port(table["identity_domain"], config.sip.identity_domain);
+}
+
+void read_core_table(const ConfigValue& table, GatewayConfig& config) {
+  config.core_address = read_concrete_address(table["address"]);
+  const IpAddress& listen_ip = config.sip_listen_address.ip;
+  const bool is_dual_stack = listen_ip == IpAddress{};
+  if (!is_dual_stack && listen_ip.is_ipv4() != config.core_address.ip.is_ipv4()) {
+    table["address"].reject("the IP version of sip.listen_address");
+  }
+  config.sip.core_transport = table["transport"].read_enum<Transport>(
+      {{"tcp", Transport::kTcp}, {"udp", Transport::kUdp}}, config.sip.core_transport);
+  config.additional_core_ips = sip_transport::read_ip_addresses(table["additional_ips"]);
+}
+
+HepConfig read_hep_table(const ConfigValue& table) {
+  HepConfig hep{.collector = read_concrete_address(table["collector"])};
+  // An empty array would otherwise select every phone.
+  const ConfigValue identities = table["identities"];
+  for (const ConfigValue& identity : identities.read_array(identities.is_present() ? 1 : 0)) {
+    hep.identities.push_back(identity.read_string());
+  }
+  hep.capture_id = table["capture_id"].read_integer<std::uint32_t>(0, UINT32_MAX, hep.capture_id);
+  hep.max_messages_per_s =
+      table["max_messages_per_s"].read_integer<std::int64_t>(1, 1'000'000, hep.max_messages_per_s);
+  return hep;
+}
+
+}  // namespace
+
+Result<GatewayConfig> load_gateway_config(const std::string& path) {
+  GatewayConfig config;
+  Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
+    config.node = service::read_node_config(root, net::NodeRole::kGateway);
+    config.worker_count =
+        root["workers"].read_integer<std::size_t>(1, kMaxWorkerCount, config.worker_count);
+    config.drain_timeout = root["drain_timeout_s"].read_duration(0s, 1h, config.drain_timeout);
+    read_trunk_table(root["trunk"], config);
+    read_sip_table(root["sip"], config);
+    read_core_table(root["core"], config);
+    if (root["hep"].is_present()) config.hep = read_hep_table(root["hep"]);
+  });
+  if (result) result = service::check_node_credentials(config.node);
+  if (!result) return result.error();
+  return config;
+}
+
+}  // namespace sigedge::gateway

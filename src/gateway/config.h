@@ -1,0 +1,67 @@
+// A gateway's file has the keys of service/node_config.h, and:
+//
+//   workers = 1                          # optional
+//   drain_timeout_s = 15                 # optional
+//
+//   [trunk]
+//   listen_address = "192.0.2.1:7500"    # worker i listens on port 7500 + i
+//   advertised_address = "192.0.2.1:7500"  # required if listen_address is a wildcard
+//
+//   [sip]
+//   listen_address = "192.0.2.1:5060"    # UDP and TCP
+//   advertised_address = "edge.example.net:5060"  # required if listen_address is a wildcard
+//   identity_domain = "example.net"      # optional
+//
+//   [core]
+//   address = "192.0.2.9:5060"
+//   transport = "tcp"                    # the default, or "udp"
+//   additional_ips = ["192.0.2.10"]      # optional
+//
+//   [hep]                                # optional
+//   collector = "192.0.2.20:9060"
+//   identities = ["sip:alice@example.net"]  # default: every phone
+//   capture_id = 0
+//   max_messages_per_s = 1000
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "service/node_config.h"
+#include "sip/gateway_rules.h"
+
+namespace sigedge::gateway {
+
+struct HepConfig {
+  SocketAddress collector;
+  std::vector<std::string> identities;  // Empty selects every phone.
+  std::uint32_t capture_id = 0;
+  std::int64_t max_messages_per_s = 1000;
+};
+
+struct GatewayConfig {
+  service::NodeConfig node;
+  std::size_t worker_count = 1;
+  Duration drain_timeout = 15s;
+
+  // Of worker 0. The other workers use the following ports.
+  SocketAddress trunk_listen_address;
+  SocketAddress trunk_advertised_address;
+
+  SocketAddress sip_listen_address;
+  sip::GatewayOptions sip;
+
+  SocketAddress core_address;
+  // Other nodes of the core, which may send from any port.
+  std::vector<IpAddress> additional_core_ips;
+
+  // Gives operators readable SIP traces. Off by default, because it sends signalling unencrypted;
+  // turn it on to debug calls (journal/0063-hep-export.md).
+  std::optional<HepConfig> hep;
+};
+
+// Opens no socket.
+Result<GatewayConfig> load_gateway_config(const std::string& path);
+
+}  // namespace sigedge::gateway

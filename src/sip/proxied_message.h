@@ -1,0 +1,88 @@
+// The steps of a stateless proxy (RFC 3261 section 16.11) that agent and gateway share.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "sip/message_editor.h"
+#include "sip/peer.h"
+#include "sip/response.h"
+#include "sip/stream_framer.h"
+
+namespace sigedge::sip {
+
+inline constexpr Status kUnavailable = {480, "Temporarily Unavailable"};
+inline constexpr Status kMessageTooLarge = {513, "Message Too Large"};
+
+enum class Outcome : std::uint8_t {
+  kForwarded,
+  kMalformed,     // 400
+  kInvalidRoute,  // 403: a token or a response's top Via is missing, forged or another phone's.
+  kUnreachable,   // 480
+  kTooManyHops,   // 483
+  kTooLarge,      // 513
+  kLocal,         // Addressed to this proxy: the ACK of its own response, or an OPTIONS probe.
+};
+
+// The values of the `outcome` metric label, indexed by Outcome.
+inline constexpr auto kOutcomeNames =
+    std::to_array<std::string_view>({"forwarded", "malformed", "invalid_route", "unreachable",
+                                     "too_many_hops", "too_large", "local"});
+static_assert(kOutcomeNames.size() == static_cast<int>(Outcome::kLocal) + 1);
+
+struct Decision {
+  Outcome outcome = Outcome::kForwarded;
+  // The message for the next hop if it is forwarded. Otherwise a response for the sender, or empty.
+  Bytes message;
+
+  [[nodiscard]] bool is_forwarded() const { return outcome == Outcome::kForwarded; }
+};
+
+// One received message and the edits made to it. Every result depends only on the message, so a
+// retransmission is treated identically by any process.
+class ProxiedMessage {
+ public:
+  // Senders that must not be able to match each other's transactions have different `sender_id`s.
+  explicit ProxiedMessage(const Frame& frame, ByteView sender_id = {});
+  ProxiedMessage(const ProxiedMessage&) = delete;
+  ProxiedMessage& operator=(const ProxiedMessage&) = delete;
+
+  // Returns a decision if the message must not be forwarded. Otherwise updates Max-Forwards and
+  // adds a missing Content-Length. Call it before any other edit.
+  std::optional<Decision> validate_message();
+
+  [[nodiscard]] const Message& get_message() const { return message_; }
+  [[nodiscard]] MessageEditor& get_editor() { return editor_; }
+  [[nodiscard]] std::optional<Uri> get_first_route() const;
+  [[nodiscard]] bool can_create_dialog() const;
+
+  // Sets the top Via's received and rport parameters (RFC 3581), replacing the sender's values.
+  void record_source(const SocketAddress& source);
+  // Adds <sip:`user`@`host_port`;lr>. `user` may be empty.
+  void add_record_route(std::string_view user, std::string_view host_port, Transport transport);
+  // Call it last: the Via names TCP instead of `transport` if the message is too large for UDP.
+  void add_via(Transport transport, std::string_view sent_by, std::string_view parameters = {});
+  // Returns the next Via, or nothing if it is missing or malformed.
+  std::optional<Via> remove_top_via();
+
+  Decision forward_message();
+  // The decision has no response if the message is a response or an ACK, or has no Via.
+  [[nodiscard]] Decision answer_message(Outcome outcome, Status status) const;
+
+ private:
+  FrameType frame_type_;
+  Message message_;
+  MessageEditor editor_;
+  // The branch of this proxy's Via, and the To tag of its responses. A request shares it with its
+  // retransmissions, its CANCEL and the ACK of a non-2xx response.
+  std::string transaction_hash_;
+};
+
+// Returns ";transport=tcp", or an empty view for UDP.
+std::string_view get_transport_parameter(Transport transport);
+
+// Answers a request that got a Via from add_via() but could not be delivered, exactly as
+// answer_message() would have. Returns no bytes for a response or an ACK.
+Bytes answer_undelivered_request(const Message& forwarded_request, Status status);
+
+}  // namespace sigedge::sip
