@@ -165,6 +165,11 @@ std::string_view describe_certificate_alert(int alert) {
 
 }  // namespace
 
+void install_session_callbacks(SSL_CTX& native_context) {
+  SSL_CTX_set_cert_verify_callback(&native_context, handle_peer_certificate, nullptr);
+  SSL_CTX_set_alpn_select_cb(&native_context, select_alpn, nullptr);
+}
+
 struct TlsSession::State {
   Result<> advance_handshake() {
     if (const int status = SSL_do_handshake(ssl.get()); status != 1) return check_status(status);

@@ -72,6 +72,9 @@ class MetricsRegistry {
 
   Counter& add_counter(std::string_view name, std::string_view help,
                        const MetricLabels& labels = {});
+  // A counter of a fractional quantity, such as seconds.
+  Gauge& add_fractional_counter(std::string_view name, std::string_view help,
+                                const MetricLabels& labels = {});
   Gauge& add_gauge(std::string_view name, std::string_view help, const MetricLabels& labels = {});
   Histogram& add_histogram(std::string_view name, std::string_view help,
                            const MetricLabels& labels = {},
