@@ -5,12 +5,16 @@
 #include <vector>
 
 #include "base/socket_address.h"
-#include "service/http_message.h"
 #include "service/metrics.h"
 
 namespace sigedge::service {
 
-// GET /ready returns status 200, or 503 with the reason as its body.
+struct HttpResponse {
+  int status = 0;
+  std::string body;
+};
+
+// GET /ready returns status 200, or 503 with the reason and a newline as its body.
 Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view path,
                                 Duration timeout = 2s);
 

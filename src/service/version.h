@@ -4,9 +4,7 @@
 
 namespace sigedge::service {
 
-struct HttpResponse {
-  int status = 0;
-  std::string body;
-};
+// Returns the version of this build, such as "1.2.0".
+std::string get_version();
 
 }  // namespace sigedge::service

@@ -1,0 +1,107 @@
+#include "service/log.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <map>
+#include <mutex>
+
+#include "base/rate_limiter.h"
+#include "net/clock.h"
+#include "service/config_reader.h"
+
+namespace sigedge::service {
+namespace {
+
+class Logger {
+ public:
+  Logger() : logger_("", std::make_shared<spdlog::sinks::stderr_sink_mt>()) {
+    logger_.set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l %v", spdlog::pattern_time_type::utc);
+  }
+
+  void set_level(LogLevel level) { logger_.set_level(to_spdlog_level(level)); }
+
+  void write_line(LogLevel level, std::string_view message, LogFields fields) {
+    if (!logger_.should_log(to_spdlog_level(level))) return;
+    const std::optional<std::uint64_t> suppressed_count = admit_message(message);
+    if (!suppressed_count) return;
+    std::string line = "message=" + quote_value(message);
+    for (const LogField& field : fields) {
+      line += fmt::format(" {}={}", field.key, quote_value(field.value));
+    }
+    if (*suppressed_count > 0) line += fmt::format(" suppressed={}", *suppressed_count);
+    logger_.log(to_spdlog_level(level), spdlog::string_view_t(line));
+  }
+
+ private:
+  struct MessageState {
+    RateLimiter limiter;
+    std::uint64_t suppressed_count = 0;
+  };
+
+  static spdlog::level::level_enum to_spdlog_level(LogLevel level) {
+    constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                    spdlog::level::err};
+    return kLevels[static_cast<std::size_t>(level)];
+  }
+
+  static std::string quote_value(std::string_view value) {
+    constexpr std::size_t kMaxValueSize = 1024;
+    std::string text = absl::CHexEscape(std::string(value.substr(0, kMaxValueSize)));
+    if (value.size() > kMaxValueSize) text += "...";
+    return text.empty() || text.find_first_of(" =\\") != std::string::npos ? '"' + text + '"'
+                                                                           : text;
+  }
+
+  // Returns how many lines were suppressed before this one, or nothing if it is suppressed too.
+  std::optional<std::uint64_t> admit_message(std::string_view message) {
+    constexpr RateLimit kMessageLimit{.rate_per_s = 1, .burst = 20};
+    const std::lock_guard lock(mutex_);
+    MessageState& state = message_states_[std::string(message)];
+    if (state.limiter.try_acquire(net::read_monotonic_time(), kMessageLimit)) {
+      return std::exchange(state.suppressed_count, 0);
+    }
+    ++state.suppressed_count;
+    return std::nullopt;
+  }
+
+  spdlog::logger logger_;
+  std::mutex mutex_;
+  std::map<std::string, MessageState> message_states_;
+};
+
+Logger& get_logger() {
+  static Logger logger;
+  return logger;
+}
+
+}  // namespace
+
+void set_log_level(LogLevel level) { get_logger().set_level(level); }
+
+LogLevel read_log_level(const ConfigValue& value) {
+  return value.read_enum<LogLevel>({{"debug", LogLevel::kDebug},
+                                    {"info", LogLevel::kInfo},
+                                    {"warning", LogLevel::kWarning},
+                                    {"error", LogLevel::kError}},
+                                   LogLevel::kInfo);
+}
+
+void log_debug(const char* message, LogFields fields) {
+  get_logger().write_line(LogLevel::kDebug, message, fields);
+}
+
+void log_info(const char* message, LogFields fields) {
+  get_logger().write_line(LogLevel::kInfo, message, fields);
+}
+
+void log_warning(const char* message, LogFields fields) {
+  get_logger().write_line(LogLevel::kWarning, message, fields);
+}
+
+void log_error(const char* message, LogFields fields) {
+  get_logger().write_line(LogLevel::kError, message, fields);
+}
+
+}  // namespace sigedge::service

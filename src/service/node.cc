@@ -1,0 +1,188 @@
+#include "service/node.h"
+
+#include <sys/resource.h>
+#include <systemd/sd-daemon.h>
+
+#include <csignal>
+
+#include "net/signal_watcher.h"
+#include "net/socket.h"
+#include "service/key_ring_file.h"
+#include "service/node_credentials.h"
+#include "service/process_metrics.h"
+#include "service/version.h"
+
+namespace sigedge::service {
+namespace {
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
+struct Node::State {
+  State(NodeConfig node_config, NodeCredentials node_credentials, net::FileDescriptor admin_socket)
+      : config(std::move(node_config)),
+        credentials(std::move(node_credentials)),
+        admin_server(loop, std::move(admin_socket), metrics, [this] { return check_readiness(); }) {
+    reload_hooks.emplace_back([this] { return reload_tls_context(); });
+    if (credentials.key_ring) reload_hooks.emplace_back([this] { return reload_key_ring(); });
+    add_process_metrics(metrics, {{"role", std::string(to_string(config.role))},
+                                  {"name", config.name},
+                                  {"zone", config.zone}});
+    add_sampled_gauge("sigedge_ready", "Whether /ready reports success.",
+                      [this] { return static_cast<bool>(check_readiness()); });
+    add_sampled_gauge("sigedge_draining", "Whether the node is draining.",
+                      [this] { return is_draining; });
+    add_sampled_gauge("sigedge_last_reload_successful",
+                      "Whether the last SIGHUP loaded every file.",
+                      [this] { return is_last_reload_successful; });
+    add_sampled_gauge("sigedge_certificate_expiry_timestamp_seconds",
+                      "Unix time at which the node's certificate expires.", [this] {
+                        const auto certificate = credentials.tls_context->get_certificate_info();
+                        return certificate.not_after.time_since_epoch() / 1s;
+                      });
+    if (credentials.key_ring) {
+      add_sampled_gauge("sigedge_active_key_id", "ID of the cluster key that protects new data.",
+                        [this] { return credentials.key_ring->get_active_key_id(); });
+    }
+  }
+
+  void add_sampled_gauge(std::string_view name, std::string_view help,
+                         std::function<double()> read_value) {
+    metrics.add_scrape_hook(
+        [&gauge = metrics.add_gauge(name, help), read_value = std::move(read_value)] {
+          gauge.set_value(read_value());
+        });
+  }
+
+  [[nodiscard]] Result<> check_readiness() const {
+    if (is_draining) return Error{"draining"};
+    return readiness_check ? readiness_check() : Error{"starting"};
+  }
+
+  Result<> reload_tls_context() {
+    return credentials.tls_context->reload([this](const net::CertificateInfo& certificate) {
+      return check_node_certificate(config, certificate);
+    });
+  }
+
+  Result<> reload_key_ring() {
+    const auto key_ring = load_key_ring(config.key_ring_path);
+    if (!key_ring) return key_ring.error();
+    credentials.key_ring = *key_ring;
+    return {};
+  }
+
+  void reload_files() {
+    is_last_reload_successful = true;
+    for (const auto& hook : reload_hooks) {
+      if (const Result<> result = hook(); !result) {
+        log_error("reload failed; the previous file stays in force", {{"error", result.error()}});
+        is_last_reload_successful = false;
+      }
+    }
+    reload_count.increment();
+    if (is_last_reload_successful) log_info("credentials reloaded");
+  }
+
+  void start_drain() {
+    if (std::exchange(is_draining, true)) return;
+    log_info("draining");
+    sd_notify(0, "STATUS=draining");
+    drain_hook();
+  }
+
+  void handle_termination_signal() {
+    if (std::exchange(has_received_termination_signal, true)) return stop({});
+    start_drain();
+  }
+
+  void stop(Result<> result) {
+    loop.post([this, result = std::move(result)] {
+      if (!exit_result) exit_result = result;
+      loop.stop();
+    });
+  }
+
+  NodeConfig config;
+  NodeCredentials credentials;
+  MetricsRegistry metrics;
+  Counter& reload_count = metrics.add_counter("sigedge_reloads_total", "SIGHUP signals handled.");
+
+  ReadinessCheck readiness_check;
+  std::vector<std::function<Result<>()>> reload_hooks;
+  net::Task drain_hook = [this] { stop({}); };
+  bool is_draining = false;
+  bool is_last_reload_successful = true;
+  bool has_received_termination_signal = false;
+  std::optional<Result<>> exit_result;
+
+  net::EventLoop loop;
+  AdminServer admin_server;
+  net::SignalWatcher hangup_watcher{loop, SIGHUP, [this] { reload_files(); }};
+  net::SignalWatcher interrupt_watcher{loop, SIGINT, [this] { handle_termination_signal(); }};
+  net::SignalWatcher termination_watcher{loop, SIGTERM, [this] { handle_termination_signal(); }};
+};
+
+Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
+  set_log_level(config.log_level);
+  raise_open_file_limit();
+  // The exit of a log collector must not end the process.
+  SIGEDGE_CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
+  Result<NodeCredentials> credentials = load_node_credentials(config);
+  if (!credentials) return credentials.error();
+  Result<net::FileDescriptor> socket = net::listen_tcp_socket(config.admin_address);
+  if (!socket) return make_error("admin_address: {}", socket.error().message);
+  return std::unique_ptr<Node>(
+      new Node(std::make_unique<State>(config, *std::move(credentials), *std::move(socket))));
+}
+
+Node::Node(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Node::~Node() = default;
+
+const NodeConfig& Node::get_config() const { return state_->config; }
+
+net::EventLoop& Node::get_loop() { return state_->loop; }
+
+MetricsRegistry& Node::get_metrics() { return state_->metrics; }
+
+std::shared_ptr<const net::TlsContext> Node::get_tls_context() const {
+  return state_->credentials.tls_context;
+}
+
+std::shared_ptr<const KeyRing> Node::get_key_ring() const { return state_->credentials.key_ring; }
+
+void Node::set_readiness_check(ReadinessCheck check) { state_->readiness_check = std::move(check); }
+
+void Node::add_reload_hook(std::function<Result<>()> hook) {
+  state_->reload_hooks.push_back(std::move(hook));
+}
+
+void Node::set_drain_hook(net::Task hook) { state_->drain_hook = std::move(hook); }
+
+void Node::start_drain() { state_->start_drain(); }
+
+bool Node::is_draining() const { return state_->is_draining; }
+
+Result<> Node::run() {
+  log_info("started", {{"role", state_->config.role},
+                       {"name", state_->config.name},
+                       {"version", get_version()},
+                       {"admin_address", state_->admin_server.get_local_address()}});
+  // Readiness depends on other machines, so it must not delay `systemctl start`. /ready reports it.
+  sd_notify(0, "READY=1");
+  state_->loop.run();
+  sd_notify(0, "STOPPING=1");
+  log_info("stopping");
+  return state_->exit_result.value_or(Result<>());
+}
+
+void Node::stop(Result<> result) { state_->stop(std::move(result)); }
+
+}  // namespace sigedge::service

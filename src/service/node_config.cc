@@ -1,0 +1,38 @@
+#include "service/node_config.h"
+
+#include "service/node_credentials.h"
+
+namespace sigedge::service {
+
+net::TlsFiles read_tls_files(const ConfigValue& table) {
+  return {.certificate = table["certificate"].read_path(),
+          .key = table["key"].read_path(),
+          .authority = table["authority"].read_path()};
+}
+
+ControlConfig read_control_config(const ConfigValue& table) {
+  ControlConfig config{.endpoints = table["endpoints"].read_addresses()};
+  config.prefix = table["prefix"].read_string(config.prefix);
+  if (!config.prefix.ends_with('/')) table["prefix"].reject("a string that ends in \"/\"");
+  // etcd raises a shorter TTL to 2 s.
+  config.lease_ttl = table["lease_ttl_s"].read_duration(2s, 1h, config.lease_ttl);
+  return config;
+}
+
+NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
+  NodeConfig config{.role = role, .name = root["name"].read_name()};
+  config.zone = root["zone"].read_name(config.zone);
+  config.admin_address = root["admin_address"].read_address();
+  config.log_level = read_log_level(root["log_level"]);
+  if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_path();
+  config.tls = read_tls_files(root["tls"]);
+  config.control = read_control_config(root["control"]);
+  return config;
+}
+
+Result<> check_node_credentials(const NodeConfig& config) {
+  const Result<NodeCredentials> credentials = load_node_credentials(config);
+  return credentials ? Result<>() : credentials.error();
+}
+
+}  // namespace sigedge::service

@@ -1,0 +1,34 @@
+#include "service/node_credentials.h"
+
+#include "net/clock.h"
+#include "service/key_ring_file.h"
+
+namespace sigedge::service {
+
+Result<> check_node_certificate(const NodeConfig& config, const net::CertificateInfo& certificate) {
+  if (certificate.role != config.role) {
+    return make_error("cannot load {}: certificate role is {}, expected {} (the URI SAN {})",
+                      config.tls.certificate,
+                      certificate.role ? to_string(*certificate.role) : "phone",
+                      to_string(config.role), net::make_node_uri(config.role, config.name));
+  }
+  if (const Duration age = net::read_wall_time() - certificate.not_after; age > 0s) {
+    return make_error("cannot load {}: certificate expired {} s ago", config.tls.certificate,
+                      age / 1s);
+  }
+  return {};
+}
+
+Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
+  const auto tls_context = net::TlsContext::load(config.tls);
+  if (!tls_context) return tls_context.error();
+  const Result<> result = check_node_certificate(config, (*tls_context)->get_certificate_info());
+  if (!result) return result.error();
+  if (config.key_ring_path.empty()) return NodeCredentials{*tls_context};
+
+  const auto key_ring = load_key_ring(config.key_ring_path);
+  if (!key_ring) return key_ring.error();
+  return NodeCredentials{*tls_context, *key_ring};
+}
+
+}  // namespace sigedge::service

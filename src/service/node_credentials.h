@@ -1,0 +1,18 @@
+#pragma once
+
+#include "crypto/key_ring.h"
+#include "service/node_config.h"
+
+namespace sigedge::service {
+
+struct NodeCredentials {
+  std::shared_ptr<net::TlsContext> tls_context;
+  std::shared_ptr<const KeyRing> key_ring;  // Null for a store.
+};
+
+// Rejects a certificate that has expired or does not have `config.role`.
+Result<> check_node_certificate(const NodeConfig& config, const net::CertificateInfo& certificate);
+
+Result<NodeCredentials> load_node_credentials(const NodeConfig& config);
+
+}  // namespace sigedge::service

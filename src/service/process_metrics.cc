@@ -1,0 +1,38 @@
+#include "service/process_metrics.h"
+
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "net/clock.h"
+#include "service/version.h"
+
+namespace sigedge::service {
+namespace {
+
+std::int64_t read_resident_bytes() {
+  std::int64_t total_page_count = 0;
+  std::int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
+
+}  // namespace
+
+void add_process_metrics(MetricsRegistry& metrics, MetricLabels build_info_labels) {
+  build_info_labels["version"] = get_version();
+  metrics.add_gauge("sigedge_build_info", "Identity and version of the node.", build_info_labels)
+      .set_value(1);
+  metrics.add_gauge("process_start_time_seconds", "Unix time at which the process started.")
+      .set_value(net::read_wall_time().time_since_epoch() / 1s);
+  Gauge& cpu_time =
+      metrics.add_fractional_counter("process_cpu_seconds_total", "User and system CPU time.");
+  Gauge& memory = metrics.add_gauge("process_resident_memory_bytes", "Resident memory size.");
+  metrics.add_scrape_hook([&cpu_time, &memory] {
+    cpu_time.set_value(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+    memory.set_value(read_resident_bytes());
+  });
+}
+
+}  // namespace sigedge::service
