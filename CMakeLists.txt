@@ -26,7 +26,8 @@ include(cmake/targets.cmake)
 
 # In dependency order: a directory includes only those before it.
 foreach(directory
-    src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/control
+    src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/sip_transport
+    src/control
     src/store src/client src/proxy src/gateway src/agent src/cluster src/cli
     tools/checker tools/load)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
