@@ -50,7 +50,7 @@ class HandshakeService {
 
  private:
   class State;
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace sigedge::proxy

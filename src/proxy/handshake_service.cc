@@ -1,0 +1,389 @@
+#include "proxy/handshake_service.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <map>
+
+#include "base/overloaded.h"
+#include "crypto/system_random.h"
+#include "net/tcp.h"
+#include "net/tls_session.h"
+#include "protocol/flow_id.h"
+#include "protocol/renewal_proof.h"
+#include "proxy/handshake_metrics.h"
+#include "proxy/handshake_thread_pool.h"
+#include "service/log.h"
+
+namespace sigedge::proxy {
+namespace {
+
+// Of everything that a phone sends. It holds a chain of several RSA-4096 certificates.
+constexpr std::size_t kMaxHandshakeInputSize = 16'384;
+// Closing with unread input sends a reset, which can destroy the last response in transit. A
+// finished connection therefore waits this long for the peer to close.
+constexpr Duration kHandshakeLingerTimeout = 1s;
+constexpr Duration kHandshakeSweepInterval = 100ms;
+
+// The part of a connection that belongs to a pool thread while a step is queued or running.
+struct TlsStep {
+  net::TlsSessionOptions options;
+  std::optional<net::TlsSession> session;
+  Bytes input;
+  Bytes request;
+  Result<> result;
+};
+
+struct HandshakeConnection;
+// Owns the connections, keyed by deadline.
+using HandshakeConnectionTable = std::multimap<MonotonicTime, std::shared_ptr<HandshakeConnection>>;
+
+struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
+  enum class Phase : std::uint8_t { kPreamble, kTlsInput, kTlsStep, kStoreWrite, kClosing };
+
+  Phase phase = Phase::kPreamble;
+  HandshakePriority priority{};
+  SocketAddress peer;
+  MonotonicTime accepted_at;
+  HandshakeConnectionTable::iterator table_entry;
+  Bytes input;  // Not yet passed to a step.
+  std::size_t total_input_size = 0;
+  bool is_verdict_sent = false;
+
+  // A stream would read past the preamble, so it takes over the socket only afterwards.
+  net::FileDescriptor socket;
+  std::optional<net::DescriptorWatcher> preamble_watcher;
+  std::optional<net::TcpStream> stream;
+  std::shared_ptr<TlsStep> tls;
+};
+
+// Extends `buffer` to at most `max_size` bytes. Returns false if the connection has ended.
+bool receive_up_to(const net::FileDescriptor& socket, std::size_t max_size, Bytes& buffer) {
+  ByteArray<kMaxHandshakeInputSize> chunk;
+  const ssize_t size = recv(socket.get(), chunk.data(), max_size - buffer.size(), 0);
+  if (size <= 0) return size < 0 && errno == EAGAIN;
+  buffer.insert(buffer.end(), chunk.begin(), chunk.begin() + size);
+  return true;
+}
+
+}  // namespace
+
+class HandshakeService::State {
+ public:
+  State(net::EventLoop& loop, net::FileDescriptor socket, const HandshakeOptions& options,
+        std::shared_ptr<const net::TlsContext> tls_context, HandshakeCallbacks callbacks,
+        service::MetricsRegistry& metrics)
+      : loop_(loop),
+        options_(options),
+        tls_context_(std::move(tls_context)),
+        callbacks_(std::move(callbacks)),
+        metrics_(metrics),
+        admission_(options.admission, get_system_random()),
+        issuer_(options.issuer, get_system_random()),
+        sweep_timer_(loop, [this] { close_expired_connections(); }),
+        listener_(loop, std::move(socket), std::bind_front(&State::accept_connection, this)),
+        thread_pool_(options.thread_count, options.max_connection_count) {}
+
+  void set_view(IssuerView view) { view_ = std::move(view); }
+  void start_drain() { is_draining_ = true; }
+
+ private:
+  using Connection = HandshakeConnection;
+  using Phase = Connection::Phase;
+  using FailureReason = HandshakeFailureReason;
+
+  void accept_connection(net::FileDescriptor socket, const SocketAddress& peer) {
+    if (connections_.size() >= options_.max_connection_count) {
+      abort_connection(*connections_.begin()->second, FailureReason::kEvicted);
+    }
+    const MonotonicTime now = net::read_monotonic_time();
+    const auto entry =
+        connections_.emplace(now + options_.step_timeout, std::make_shared<Connection>());
+    metrics_.set_connection_count(connections_.size());
+    if (!sweep_timer_.is_armed()) sweep_timer_.start_periodic(kHandshakeSweepInterval);
+
+    Connection& connection = *entry->second;
+    connection.table_entry = entry;
+    connection.peer = peer;
+    connection.accepted_at = now;
+    connection.socket = std::move(socket);
+    read_preamble(connection);
+  }
+
+  void read_preamble(Connection& connection) {
+    if (!receive_up_to(connection.socket, Preamble::kSize, connection.input)) {
+      // A load balancer's health check sends nothing, and is no failed handshake.
+      if (connection.input.empty()) return remove_connection(connection);
+      return abort_connection(connection, FailureReason::kClosed);
+    }
+    if (connection.input.size() < Preamble::kSize) {
+      if (connection.preamble_watcher) return;
+      connection.preamble_watcher.emplace(
+          loop_, connection.socket.get(), net::IoEvents{.readable = true},
+          [this, &connection](net::IoEvents) { read_preamble(connection); });
+      return;
+    }
+    connection.preamble_watcher.reset();
+
+    const std::optional<Preamble> preamble = decode_preamble(std::exchange(connection.input, {}));
+    if (!preamble) return abort_connection(connection, FailureReason::kMalformed);
+    if (preamble->purpose == ConnectionPurpose::kDatagramStream) {
+      return transfer_datagram_stream(connection, preamble->flow_id);
+    }
+    start_handshake(connection, *preamble);
+  }
+
+  void transfer_datagram_stream(Connection& connection, const FlowId& flow_id) {
+    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
+    if (!cluster_time || !verify_flow_id(*view_.key_ring, flow_id, *cluster_time)) {
+      return abort_connection(connection, FailureReason::kMalformed);
+    }
+    callbacks_.adopt_datagram_stream(std::move(connection.socket), connection.peer, flow_id);
+    remove_connection(connection);
+  }
+
+  AdmissionDecision decide_admission(const SocketAddress& peer, const Preamble& preamble,
+                                     std::optional<ClusterTime> cluster_time) {
+    const MonotonicTime now = net::read_monotonic_time();
+    ProxyLoad load = thread_pool_.estimate_load(now);
+    load.data_path_load = callbacks_.get_data_path_load();
+    load.has_store_quorum = cluster_time && callbacks_.has_store_quorum();
+    load.is_draining = is_draining_;
+    const bool is_renewal = preamble.purpose == ConnectionPurpose::kRenewal && cluster_time &&
+                            verify_renewal_preamble(*view_.key_ring, preamble, *cluster_time);
+    return admission_.decide_admission(now, load, peer.ip,
+                                       is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
+  }
+
+  void start_handshake(Connection& connection, const Preamble& preamble) {
+    // The ClientHello usually arrives with the preamble. Queueing its step now lets the next
+    // admission decision account for it.
+    Bytes client_hello;
+    receive_up_to(connection.socket, kMaxHandshakeInputSize, client_hello);
+    const auto on_data = [this, &connection](ByteView data) {
+      handle_tls_input(connection, data);
+      return data.size();
+    };
+    const auto on_close = [this, &connection](const Error&) {
+      abort_connection(connection, FailureReason::kClosed);
+    };
+    connection.stream.emplace(loop_, std::move(connection.socket),
+                              net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close});
+
+    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
+    const AdmissionDecision decision = decide_admission(connection.peer, preamble, cluster_time);
+    if (const auto* refusal = std::get_if<Refusal>(&decision)) {
+      metrics_.count_refusal(refusal->reason);
+      connection.stream->write(encode_verdict({.retry_after = refusal->retry_after}));
+      return close_after_flush(connection);
+    }
+
+    connection.phase = Phase::kTlsInput;
+    connection.priority = std::get<HandshakePriority>(decision);
+    connection.tls = std::make_shared<TlsStep>();
+    connection.tls->options = {.alpn = std::string(kAlpnProtocol),
+                               .verification_time = cluster_time};
+    // Otherwise the verdict shares a segment with the ServerHello.
+    if (client_hello.empty()) send_admission(connection);
+    handle_tls_input(connection, client_hello);
+  }
+
+  static void send_admission(Connection& connection) {
+    if (std::exchange(connection.is_verdict_sent, true)) return;
+    connection.stream->write(encode_verdict({.is_admitted = true}));
+  }
+
+  void handle_tls_input(Connection& connection, ByteView data) {
+    connection.total_input_size += data.size();
+    if (connection.total_input_size > kMaxHandshakeInputSize) {
+      return abort_connection(connection, FailureReason::kMalformed);
+    }
+    ByteWriter(connection.input).write_bytes(data);
+    if (connection.phase == Phase::kTlsInput) submit_tls_step(connection);
+  }
+
+  void submit_tls_step(Connection& connection) {
+    connection.phase = connection.input.empty() ? Phase::kTlsInput : Phase::kTlsStep;
+    if (connection.input.empty()) return;
+    connection.tls->input = std::exchange(connection.input, {});
+
+    // A live connection implies a live State, and the pool's threads end before the State does.
+    auto step = [this, weak_tls = std::weak_ptr(connection.tls),
+                 weak_connection = connection.weak_from_this()] {
+      const std::shared_ptr<TlsStep> tls = weak_tls.lock();
+      if (!tls) return;
+      if (!tls->session) tls->session.emplace(*tls_context_, net::TlsSide::kServer, tls->options);
+      tls->result = tls->session->process_input(tls->input, tls->request);
+      loop_.post([this, weak_connection] {
+        if (const auto live_connection = weak_connection.lock())
+          complete_tls_step(*live_connection);
+      });
+    };
+    if (!thread_pool_.submit_step(connection.priority, std::move(step))) {
+      abort_connection(connection, FailureReason::kEvicted);
+    }
+  }
+
+  void complete_tls_step(Connection& connection) {
+    TlsStep& tls = *connection.tls;
+    send_admission(connection);
+    if (!tls.session->get_output().empty()) {
+      connection.stream->write(tls.session->get_output());
+      tls.session->clear_output();
+      // Only the first flight extends the deadline, so slow input cannot keep a connection open.
+      if (std::exchange(connection.priority, HandshakePriority::kInProgress) !=
+          HandshakePriority::kInProgress) {
+        set_timeout(connection, options_.step_timeout);
+      }
+    }
+    if (!tls.result) {
+      const bool is_certificate = tls.session->has_certificate_error();
+      report_failure(connection,
+                     is_certificate ? FailureReason::kCertificate : FailureReason::kMalformed,
+                     tls.result.error().message);
+      return close_after_flush(connection);
+    }
+    if (tls.request.size() < FlowRequest::kSize) return submit_tls_step(connection);
+    handle_flow_request(connection);
+  }
+
+  void handle_flow_request(Connection& connection) {
+    const std::optional<FlowRequest> request = decode_flow_request(connection.tls->request);
+    if (!request) {
+      report_failure(connection, FailureReason::kMalformed, "invalid flow request");
+      return send_response(connection, FlowDenial::kInvalidRequest);
+    }
+    const net::TlsSession& session = *connection.tls->session;
+    const AuthenticatedPhone phone{.identity = session.get_peer().identity,
+                                   .instance = request->instance,
+                                   .ip = connection.peer.ip,
+                                   .certificate_expires_at = session.get_peer().not_after};
+    const auto export_secret = [&](const FlowId& flow_id) {
+      SecretKey secret;
+      session.export_keying_material(kExporterLabel, make_exporter_context(flow_id),
+                                     secret.get_mutable_bytes());
+      return secret;
+    };
+    const Overloaded handle_result{
+        [&](IssuedFlow flow) { write_record(connection, std::move(flow)); },
+        [&](FlowRetry retry) {
+          metrics_.count_refusal(RefusalReason::kIdentityLimit);
+          send_response(connection, retry);
+        },
+        [&](FlowDenial denial) {
+          const bool is_revoked = denial == FlowDenial::kRevoked;
+          report_failure(connection,
+                         is_revoked ? FailureReason::kRevoked : FailureReason::kInvalidIdentity,
+                         phone.identity);
+          send_response(connection, denial);
+        }};
+    std::visit(handle_result,
+               issuer_.issue_flow(*callbacks_.get_cluster_time(), view_, phone, export_secret));
+  }
+
+  void write_record(Connection& connection, IssuedFlow flow) {
+    connection.phase = Phase::kStoreWrite;
+    set_timeout(connection, options_.step_timeout);
+    auto on_complete = [this, weak_connection = connection.weak_from_this(),
+                        grant = std::move(flow.grant)](bool is_durable) mutable {
+      const auto live_connection = weak_connection.lock();
+      if (!live_connection || live_connection->phase != Phase::kStoreWrite) return;
+      if (!is_durable) return refuse_without_quorum(*live_connection);
+      metrics_.count_established(net::read_monotonic_time() - live_connection->accepted_at);
+      grant.issued_at = *callbacks_.get_cluster_time();
+      send_response(*live_connection, grant);
+    };
+    callbacks_.write_record(std::move(flow.record), std::move(on_complete));
+  }
+
+  void refuse_without_quorum(Connection& connection) {
+    metrics_.count_refusal(RefusalReason::kStore);
+    send_response(connection, FlowRetry{AdmissionController::kMinRetryDelay});
+  }
+
+  void send_response(Connection& connection, const FlowResponse& response) {
+    net::TlsSession& session = *connection.tls->session;
+    session.write_plaintext(encode_flow_response(response));
+    session.write_close_notify();
+    connection.stream->write(session.get_output());
+    close_after_flush(connection);
+  }
+
+  void close_after_flush(Connection& connection) {
+    connection.phase = Phase::kClosing;
+    connection.tls.reset();
+    connection.stream->close_after_flush();
+    set_timeout(connection, kHandshakeLingerTimeout);
+  }
+
+  void set_timeout(Connection& connection, Duration timeout) {
+    auto node = connections_.extract(connection.table_entry);
+    node.key() = net::read_monotonic_time() + timeout;
+    connection.table_entry = connections_.insert(std::move(node));
+  }
+
+  void close_expired_connections() {
+    if (connections_.empty()) sweep_timer_.cancel();
+    const MonotonicTime now = net::read_monotonic_time();
+    while (!connections_.empty() && connections_.begin()->first <= now) {
+      Connection& connection = *connections_.begin()->second;
+      if (connection.phase == Phase::kStoreWrite) {
+        refuse_without_quorum(connection);
+      } else {
+        abort_connection(connection, FailureReason::kTimeout);
+      }
+    }
+  }
+
+  void report_failure(const Connection& connection, FailureReason reason, std::string_view detail) {
+    metrics_.count_failure(reason);
+    service::log_info("handshake failed",
+                      {{"peer", connection.peer}, {"reason", reason}, {"detail", detail}});
+  }
+
+  // Destroys `connection`, and counts a failure unless its result has been counted.
+  void abort_connection(Connection& connection, FailureReason reason) {
+    if (connection.phase != Phase::kClosing) {
+      report_failure(connection, reason,
+                     connection.phase == Phase::kPreamble ? "in preamble" : "after admission");
+    }
+    remove_connection(connection);
+  }
+
+  void remove_connection(Connection& connection) {
+    connections_.erase(connection.table_entry);
+    metrics_.set_connection_count(connections_.size());
+  }
+
+  net::EventLoop& loop_;
+  HandshakeOptions options_;
+  std::shared_ptr<const net::TlsContext> tls_context_;
+  HandshakeCallbacks callbacks_;
+  HandshakeMetrics metrics_;
+  IssuerView view_;
+  bool is_draining_ = false;
+  AdmissionController admission_;
+  FlowIssuer issuer_;
+  HandshakeConnectionTable connections_;
+  net::Timer sweep_timer_;
+  net::TcpListener listener_;
+  HandshakeThreadPool thread_pool_;  // Last, because its threads use the other members.
+};
+
+HandshakeService::HandshakeService(net::EventLoop& loop, net::FileDescriptor socket,
+                                   const HandshakeOptions& options,
+                                   std::shared_ptr<const net::TlsContext> tls_context,
+                                   IssuerView view, HandshakeCallbacks callbacks,
+                                   service::MetricsRegistry& metrics)
+    : state_(std::make_unique<State>(loop, std::move(socket), options, std::move(tls_context),
+                                     std::move(callbacks), metrics)) {
+  set_view(std::move(view));
+}
+
+HandshakeService::~HandshakeService() = default;
+
+void HandshakeService::set_view(IssuerView view) { state_->set_view(std::move(view)); }
+
+void HandshakeService::start_drain() { state_->start_drain(); }
+
+}  // namespace sigedge::proxy

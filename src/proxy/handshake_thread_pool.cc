@@ -1,0 +1,89 @@
+#include "proxy/handshake_thread_pool.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <tuple>
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr int kHandshakeNiceIncrement = 10;
+// One answers the ClientHello, and one verifies the phone's certificate.
+constexpr std::int64_t kStepsPerHandshake = 2;
+constexpr int kStepTimeSmoothing = 32;
+// Keeps a pause of the process from distorting the mean.
+constexpr Duration kMaxStepTimeSample = 100ms;
+
+}  // namespace
+
+HandshakeThreadPool::HandshakeThreadPool(std::size_t thread_count, std::size_t max_queue_length)
+    : max_queue_length_(max_queue_length) {
+  while (threads_.size() < thread_count) threads_.emplace_back([this] { run_steps(); });
+}
+
+HandshakeThreadPool::~HandshakeThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  state_changed_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+bool HandshakeThreadPool::submit_step(HandshakePriority priority, net::Task step) {
+  {
+    const std::lock_guard lock(mutex_);
+    auto& queue = queues_[static_cast<std::size_t>(priority)];
+    if (queue.size() >= max_queue_length_) return false;
+    queue.push_back({net::read_monotonic_time(), std::move(step)});
+  }
+  state_changed_.notify_one();
+  return true;
+}
+
+// The queued work predicts the delay before it occurs. The oldest step's age alone would admit ten
+// times the target during a tenfold overload, but it does detect threads that get no CPU.
+ProxyLoad HandshakeThreadPool::estimate_load(MonotonicTime now) const {
+  const std::lock_guard lock(mutex_);
+  const Duration step_interval = mean_step_time_ / std::ssize(threads_);
+  Duration work_ahead{};
+  Duration delay{};
+  const auto add_queue = [&](HandshakePriority priority, std::int64_t remaining_step_count) {
+    const auto& queue = queues_[static_cast<std::size_t>(priority)];
+    work_ahead += step_interval * remaining_step_count * std::ssize(queue);
+    if (!queue.empty()) delay = std::max({delay, work_ahead, now - queue.front().queued_at});
+    return delay;
+  };
+  ProxyLoad load{.handshake_interval = step_interval * kStepsPerHandshake};
+  add_queue(HandshakePriority::kInProgress, 1);
+  load.renewal_queue_delay = add_queue(HandshakePriority::kRenewal, kStepsPerHandshake);
+  load.new_flow_queue_delay = add_queue(HandshakePriority::kNewFlow, kStepsPerHandshake);
+  return load;
+}
+
+void HandshakeThreadPool::run_steps() {
+  pthread_setname_np(pthread_self(), "handshake-tls");
+  std::ignore = nice(kHandshakeNiceIncrement);  // On Linux, this affects only the calling thread.
+
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    auto* const queue = std::find_if(queues_.begin(), queues_.end(),
+                                     [](const auto& steps) { return !steps.empty(); });
+    if (queue == queues_.end()) {
+      state_changed_.wait(lock);
+      continue;
+    }
+    const net::Task task = std::move(queue->front().task);
+    queue->pop_front();
+    lock.unlock();
+    const MonotonicTime started_at = net::read_monotonic_time();
+    task();
+    const Duration sample = std::min(net::read_monotonic_time() - started_at, kMaxStepTimeSample);
+    lock.lock();
+    mean_step_time_ += (sample - mean_step_time_) / kStepTimeSmoothing;
+  }
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "proxy/admission.h"
+
+namespace sigedge::proxy {
+
+// Runs the public-key steps of handshakes on threads of lower priority than the workers (P6), and
+// predicts how long a further step would wait. Thread-safe.
+class HandshakeThreadPool {
+ public:
+  HandshakeThreadPool(std::size_t thread_count, std::size_t max_queue_length);
+  HandshakeThreadPool(const HandshakeThreadPool&) = delete;
+  HandshakeThreadPool& operator=(const HandshakeThreadPool&) = delete;
+  // Waits for the running steps and discards the queued ones.
+  ~HandshakeThreadPool();
+
+  // Returns false if the queue of `priority` is full.
+  [[nodiscard]] bool submit_step(HandshakePriority priority, net::Task step);
+
+  // Returns the queue delays and the handshake interval; the other fields have their defaults.
+  [[nodiscard]] ProxyLoad estimate_load(MonotonicTime now) const;
+
+ private:
+  struct QueuedStep {
+    MonotonicTime queued_at;
+    net::Task task;
+  };
+
+  void run_steps();
+
+  std::size_t max_queue_length_;
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  std::array<std::deque<QueuedStep>, 3> queues_;  // Indexed by HandshakePriority.
+  // In wall time, so that it grows when other threads take the CPU.
+  Duration mean_step_time_ = 1ms;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace sigedge::proxy
