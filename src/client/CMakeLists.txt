@@ -1,0 +1,1 @@
+add_sigedge_library(client PUBLIC sigedge_messaging sigedge_net)

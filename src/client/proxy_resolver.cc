@@ -1,0 +1,45 @@
+#include "client/proxy_resolver.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "net/socket.h"
+
+namespace sigedge::client {
+
+Result<ProxyResolver::Addresses> ProxyResolver::resolve_names() const {
+  Addresses addresses;
+  Error error{"proxies is empty, expected at least one HOST:PORT"};
+  for (const std::string& name : names_) {
+    if (const Result<Addresses> resolved = net::resolve_addresses(name)) {
+      addresses.insert(addresses.end(), resolved->begin(), resolved->end());
+    } else {
+      error = resolved.error();
+    }
+  }
+  if (addresses.empty()) return error;
+  return addresses;
+}
+
+void ProxyResolver::start_refresh(MonotonicTime now) {
+  const auto is_literal = [](const std::string& name) {
+    return static_cast<bool>(parse_socket_address(name));
+  };
+  if (refresh_.valid() || std::all_of(names_.begin(), names_.end(), is_literal) ||
+      !refresh_limiter_.try_acquire(now, {.rate_per_s = 1, .burst = 1})) {
+    return;
+  }
+  std::packaged_task task([names = names_] { return ProxyResolver(names).resolve_names(); });
+  refresh_ = task.get_future();
+  // A lookup cannot be cancelled, and closing a connection must not wait for it.
+  std::thread(std::move(task)).detach();
+}
+
+std::optional<ProxyResolver::Addresses> ProxyResolver::take_refreshed_addresses() {
+  if (!refresh_.valid() || refresh_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+  Result<Addresses> addresses = refresh_.get();
+  if (!addresses) return std::nullopt;
+  return *std::move(addresses);
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <future>
+#include <string>
+#include <vector>
+
+#include "base/rate_limiter.h"
+#include "base/socket_address.h"
+
+namespace sigedge::client {
+
+// Turns the configured "HOST:PORT" names into addresses.
+class ProxyResolver {
+ public:
+  using Addresses = std::vector<SocketAddress>;
+
+  explicit ProxyResolver(std::vector<std::string> names) : names_(std::move(names)) {}
+
+  // Blocks on DNS. Fails only if no name resolves, so that one broken name is no outage.
+  [[nodiscard]] Result<Addresses> resolve_names() const;
+
+  // Resolves the names on another thread, at a limited rate.
+  void start_refresh(MonotonicTime now);
+  // Returns the result of a successful refresh once, without blocking.
+  std::optional<Addresses> take_refreshed_addresses();
+
+ private:
+  std::vector<std::string> names_;
+  RateLimiter refresh_limiter_;
+  std::future<Result<Addresses>> refresh_;
+};
+
+}  // namespace sigedge::client
