@@ -1,0 +1,126 @@
+// The store protocol. The side that opened a connection sends requests, and the other replies.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/flow_record.h"
+#include "store/key_range.h"
+
+namespace sigedge::store {
+
+inline constexpr const char* kStoreAlpn = "sigedge-store/1";
+
+// A client counts no acknowledgement that arrives later than this after it started the write.
+inline constexpr Duration kOperationTimeout = 2s;
+// The most records, flow IDs or digests in one message.
+inline constexpr std::size_t kMaxBatchSize = 1024;
+
+// Chosen by the requester and echoed in the reply.
+using RequestId = std::uint64_t;
+
+struct StatusRequest {
+  std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
+};
+
+struct WriteRequest {
+  std::vector<RequestId> ids;  // One for each record.
+  std::vector<SealedRecord> records;
+};
+
+struct ReadRequest {
+  std::vector<RequestId> ids;  // One for each flow ID.
+  std::vector<FlowId> flow_ids;
+};
+
+// Only stores may send the next three. A MapOffer has no reply.
+struct MapOffer {
+  std::shared_ptr<const PartitionMap> map;
+};
+
+// Asks for the digests of the children of `range`, restricted to `partitions`.
+struct DigestRequest {
+  RequestId id = 0;
+  KeyRange range;
+  PartitionSet partitions;
+};
+
+// Asks for one page of the bucket of `first`, without the records that the requester has.
+struct FetchRequest {
+  RequestId id = 0;
+  FlowId first;
+  std::vector<FlowId> known_flow_ids;  // In order.
+};
+
+struct Request {
+  using Body =
+      std::variant<StatusRequest, WriteRequest, ReadRequest, MapOffer, DigestRequest, FetchRequest>;
+
+  std::uint64_t map_version = 0;
+  MonotonicTime sent_at;
+  Body body;
+};
+
+struct ReplicaStatus {
+  bool is_ready = false;
+  bool is_writable = false;
+  bool has_cluster_time = false;  // Otherwise its time is that of its own wall clock.
+  PartitionSet serving;           // It acknowledges writes and returns records for these.
+  // It has caught up on these with every peer and its map is on disk, so a move may copy them.
+  PartitionSet copyable;
+};
+
+struct StatusReply {
+  ReplicaStatus status;
+  ClusterTime time;
+  std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
+};
+
+enum class Outcome : std::uint8_t { kUnavailable, kStored, kConflict, kFound, kAbsent };
+
+struct OperationResult {
+  RequestId id = 0;
+  Outcome outcome = Outcome::kUnavailable;
+  std::optional<SealedRecord> record;  // Set for kFound.
+};
+
+struct WriteReply {
+  std::vector<OperationResult> results;
+};
+
+struct ReadReply {
+  std::vector<OperationResult> results;
+};
+
+struct ChildDigest {
+  KeyRange range;
+  RangeDigest digest;
+};
+
+struct DigestReply {
+  RequestId id = 0;
+  std::vector<ChildDigest> children;  // Those with records, in order.
+};
+
+struct FetchReply {
+  RequestId id = 0;
+  std::vector<SealedRecord> records;
+  std::optional<FlowId> next;  // The start of the bucket's next page.
+};
+
+struct Reply {
+  using Body = std::variant<StatusReply, WriteReply, ReadReply, DigestReply, FetchReply>;
+
+  std::uint64_t map_version = 0;  // 0 if the store has no map yet.
+  MonotonicTime request_sent_at;
+  Body body;
+};
+
+Bytes encode_request(const Request& request);
+Bytes encode_reply(const Reply& reply);
+std::optional<Request> decode_request(ByteView message);
+std::optional<Reply> decode_reply(ByteView message);
+
+}  // namespace sigedge::store

@@ -1,0 +1,230 @@
+#include "store/quorum_client.h"
+
+#include "base/overloaded.h"
+
+namespace sigedge::store {
+namespace {
+
+// Requests find a failed store sooner than heartbeats would, so an idle client asks rarely.
+constexpr Duration kClientStatusInterval = 10s;
+constexpr Duration kLinkCheckInterval = 250ms;
+constexpr Duration kMaxHealthyDelay = 1s;
+// A clock sample is wrong by up to half of its round trip.
+constexpr Duration kMaxClockSampleRoundTrip = 2s;
+
+constexpr Duration kMinHedgeDelay = 10ms;
+constexpr Duration kMaxHedgeDelay = 100ms;
+constexpr Duration kMinRetryScanInterval = 5ms;
+constexpr Duration kRoundInterval = 100ms;
+// An operation that every replica refuses is retried for this long, which covers a reconnection.
+constexpr Duration kRefusalTimeout = 700ms;
+
+}  // namespace
+
+QuorumClient::QuorumClient(LinkOutput& output) : links_("", kClientStatusInterval, output, *this) {}
+
+void QuorumClient::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+  if (!links_.set_map(now, map)) return;
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    holders_[index] = map->get_holders(index);
+  }
+  batches_.assign(map->nodes.size(), {});
+  // A quorum consists of replies under one map version, so every operation starts again.
+  for (auto& [id, operation] : std::exchange(operations_, {})) {
+    start_operation(now, {.record = std::move(operation.record),
+                          .callback = std::move(operation.callback),
+                          .deadline = operation.deadline});
+  }
+}
+
+void QuorumClient::write_record(MonotonicTime now, SealedRecord record, WriteCallback callback) {
+  start_operation(now, {.record = std::move(record),
+                        .callback = std::move(callback),
+                        .deadline = now + kOperationTimeout});
+}
+
+void QuorumClient::read_record(MonotonicTime now, const FlowId& flow_id, ReadCallback callback) {
+  start_operation(now, {.record = {.flow_id = flow_id},
+                        .callback = std::move(callback),
+                        .deadline = now + kOperationTimeout});
+}
+
+void QuorumClient::handle_timeout(MonotonicTime now) {
+  if (now >= next_link_check_at_) {
+    next_link_check_at_ = now + kLinkCheckInterval;
+    links_.check_links(now);
+  }
+  if (now >= next_retry_at_) retry_operations(now);
+  if (std::exchange(has_unsent_batch_, false)) {
+    for (NodeIndex node = 0; node < links_.get_node_count(); ++node) flush_batch(now, node);
+  }
+}
+
+MonotonicTime QuorumClient::get_next_deadline() const {
+  if (has_unsent_batch_) return {};
+  return operations_.empty() ? next_link_check_at_ : std::min(next_link_check_at_, next_retry_at_);
+}
+
+bool QuorumClient::has_write_quorum(MonotonicTime now) const {
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    NodeSet healthy;
+    for (const NodeIndex node : holders_[index]) {
+      const StoreLink& link = links_.get_link(node);
+      healthy[node] = link.status.serving[index] && link.status.is_writable &&
+                      now - link.waiting_since.value_or(now) < kMaxHealthyDelay;
+    }
+    if (healthy.any() && links_.get_map()->partitions[index].is_quorum(healthy)) return true;
+  }
+  return false;
+}
+
+void QuorumClient::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {
+  const auto handle_results = [&](std::vector<OperationResult>& results) {
+    for (OperationResult& result : results) handle_result(now, node, result);
+  };
+  const auto handle_status = [&](StatusReply& status) {
+    const Duration round_trip_time = now - reply.request_sent_at;
+    if (!status.status.has_cluster_time || round_trip_time > kMaxClockSampleRoundTrip) return;
+    const std::uint64_t source_id = std::hash<std::string>()(links_.get_map()->nodes[node].name);
+    clock_.add_sample(now, source_id, status.time + round_trip_time / 2);
+  };
+  std::visit(Overloaded{handle_status, [&](WriteReply& body) { handle_results(body.results); },
+                        [&](ReadReply& body) { handle_results(body.results); }, [](auto&) {}},
+             reply.body);
+}
+
+void QuorumClient::handle_link_failure(MonotonicTime now, NodeIndex node) {
+  for (auto& [id, operation] : operations_) {
+    if (!operation.pending[node]) continue;
+    operation.pending.reset(node);
+    ask_replicas(now, id, operation);
+  }
+}
+
+std::optional<ClusterTime> QuorumClient::get_cluster_time(MonotonicTime now) const {
+  return clock_.is_set() ? std::optional(clock_.get_time(now)) : std::nullopt;
+}
+
+void QuorumClient::start_operation(MonotonicTime now, Operation operation) {
+  if (operations_.size() >= kMaxOperationCount) operation.deadline = now;
+  operation.next_round_at = now + kRoundInterval;
+  auto& [id, started] =
+      *operations_.emplace_hint(operations_.end(), next_id_++, std::move(operation));
+  if (now < started.deadline) ask_replicas(now, id, started);
+  next_retry_at_ = std::min(next_retry_at_, now + kMinHedgeDelay);
+}
+
+bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& operation) {
+  const std::size_t partition_index = get_partition_index(operation.record.flow_id);
+  const auto get_rank = [&](NodeIndex node) {
+    const StoreLink& link = links_.get_link(node);
+    return std::pair(!link.status.serving[partition_index], link.estimate_delay(now));
+  };
+  const NodeSet asked_before = operation.asked;
+  std::optional<NodeIndex> fastest;
+  for (const NodeIndex node : holders_[partition_index]) {
+    if (operation.asked[node] || links_.get_link(node).state != LinkState::kUp) continue;
+    if (std::holds_alternative<WriteCallback>(operation.callback)) {
+      queue_request(now, node, id, operation);
+    } else if (!fastest || get_rank(node) < get_rank(*fastest)) {
+      fastest = node;
+    }
+  }
+  operation.retry_at = operation.next_round_at;
+  if (fastest) {
+    const Duration hedge_delay = 3 * links_.get_link(*fastest).round_trip_time;
+    operation.retry_at = now + std::clamp(hedge_delay, kMinHedgeDelay, kMaxHedgeDelay);
+    queue_request(now, *fastest, id, operation);
+  }
+  next_retry_at_ =
+      std::min(next_retry_at_, std::max(operation.retry_at, now + kMinRetryScanInterval));
+  return operation.asked != asked_before;
+}
+
+void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id,
+                                 Operation& operation) {
+  operation.asked.set(node);
+  operation.pending.set(node);
+  has_unsent_batch_ = true;
+  Batch& batch = batches_[node];
+  if (std::holds_alternative<WriteCallback>(operation.callback)) {
+    batch.writes.ids.push_back(id);
+    batch.writes.records.push_back(operation.record);
+  } else {
+    batch.reads.ids.push_back(id);
+    batch.reads.flow_ids.push_back(operation.record.flow_id);
+  }
+  if (batch.writes.ids.size() + batch.reads.ids.size() == kMaxBatchSize) flush_batch(now, node);
+}
+
+void QuorumClient::flush_batch(MonotonicTime now, NodeIndex node) {
+  Batch batch = std::exchange(batches_[node], {});
+  if (!batch.writes.ids.empty()) links_.send_request(now, node, std::move(batch.writes));
+  if (!batch.reads.ids.empty()) links_.send_request(now, node, std::move(batch.reads));
+}
+
+void QuorumClient::handle_result(MonotonicTime now, NodeIndex node, OperationResult& result) {
+  const auto entry = operations_.find(result.id);
+  if (entry == operations_.end() || now >= entry->second.deadline) return;
+  Operation& operation = entry->second;
+  operation.pending.reset(node);
+
+  if (result.record && result.record->flow_id == operation.record.flow_id) {
+    operation.record = *std::move(result.record);
+    return finish_operation(entry, Outcome::kFound);
+  }
+  if (result.outcome == Outcome::kConflict) return finish_operation(entry, result.outcome);
+  if (result.outcome == Outcome::kStored || result.outcome == Outcome::kAbsent) {
+    operation.votes.set(node);
+    const std::size_t partition_index = get_partition_index(operation.record.flow_id);
+    if (links_.get_map()->partitions[partition_index].is_quorum(operation.votes)) {
+      return finish_operation(entry, result.outcome);
+    }
+  } else if (now - links_.get_link(node).status_requested_at >= kRoundInterval) {
+    links_.refresh_status(now, node);
+  }
+  ask_replicas(now, result.id, operation);
+}
+
+void QuorumClient::retry_operations(MonotonicTime now) {
+  MonotonicTime next_retry_at = kNoDeadline;
+  std::vector<RequestId> failed_ids;
+  for (auto& [id, operation] : operations_) {
+    const Duration age = now - (operation.deadline - kOperationTimeout);
+    if (now >= operation.deadline || (operation.pending.none() && age >= kRefusalTimeout)) {
+      failed_ids.push_back(id);
+      continue;
+    }
+    if (now >= operation.retry_at && !ask_replicas(now, id, operation) &&
+        now >= operation.next_round_at) {
+      operation.next_round_at = now + kRoundInterval;
+      operation.asked = operation.votes | operation.pending;
+      ask_replicas(now, id, operation);
+    }
+    next_retry_at = std::min({next_retry_at, operation.retry_at, operation.deadline});
+  }
+  next_retry_at_ = std::max(next_retry_at, now + kMinRetryScanInterval);
+  for (const RequestId id : failed_ids)
+    finish_operation(operations_.find(id), Outcome::kUnavailable);
+}
+
+void QuorumClient::finish_operation(Operations::iterator entry, Outcome outcome) {
+  const auto extracted = operations_.extract(entry);
+  Operation& operation = extracted.mapped();
+  const auto finish_read = [&](const ReadCallback& callback) {
+    if (outcome == Outcome::kFound) return callback(std::move(operation.record));
+    callback(outcome == Outcome::kAbsent ? ReadError::kAbsent : ReadError::kUnavailable);
+  };
+  const auto finish_write = [&](const WriteCallback& callback) {
+    if (outcome == Outcome::kStored) return callback({});
+    const std::string cause = outcome == Outcome::kConflict
+                                  ? "a different record has this ID"
+                                  : fmt::format("ack_count={}, expected a quorum of {} replicas",
+                                                operation.votes.count(), kQuorumSize);
+    callback(make_error("cannot write flow record: flow_id={}, {}",
+                        to_string(operation.record.flow_id), cause));
+  };
+  std::visit(Overloaded{finish_read, finish_write}, operation.callback);
+}
+
+}  // namespace sigedge::store

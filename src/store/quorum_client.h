@@ -1,0 +1,96 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "protocol/cluster_clock.h"
+#include "store/store_links.h"
+
+namespace sigedge::store {
+
+enum class ReadError : std::uint8_t {
+  kUnavailable,  // Nothing is known about the record.
+  kAbsent,       // Two replicas that have fully caught up lack it (I11).
+};
+using ReadResult = Result<SealedRecord, ReadError>;
+using ReadCallback = std::function<void(ReadResult result)>;
+// Success means that the record is on disk on 2 of its 3 replicas (P1).
+using WriteCallback = std::function<void(Result<> result)>;
+
+// Writes records to a quorum and reads them from the fastest replica. It performs no I/O and reads
+// no clock. `now` must not decrease between calls. Not thread-safe.
+//
+// Each operation's callback is invoked once, within kOperationTimeout, and never from inside
+// write_record() or read_record(). A callback may start further operations.
+class QuorumClient final : private LinkObserver {
+ public:
+  // Operations beyond this many fail without a request.
+  static constexpr std::size_t kMaxOperationCount = 65'536;
+
+  // `output` must outlive the client.
+  explicit QuorumClient(LinkOutput& output);
+
+  // Ignores a null or older `map`. After the first, newer maps also arrive from the stores.
+  void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
+
+  // Requires record.get_size() <= kMaxRecordSize.
+  void write_record(MonotonicTime now, SealedRecord record, WriteCallback callback);
+  // The record may have expired: stores delete records some time after their expiry.
+  void read_record(MonotonicTime now, const FlowId& flow_id, ReadCallback callback);
+
+  // Receives the events of the connections that `output` opens.
+  [[nodiscard]] StoreLinks& get_links() { return links_; }
+
+  // Sends the batched requests, hedges reads and fails late operations.
+  void handle_timeout(MonotonicTime now);
+  // Any call, also to get_links(), can change it. It is in the past while a batch is unsent.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  // Whether enough stores are ready, writable and responsive for some write to succeed.
+  [[nodiscard]] bool has_write_quorum(MonotonicTime now) const;
+  // It is set once a store that has cluster time has replied.
+  [[nodiscard]] const ClusterClock& get_clock() const { return clock_; }
+
+ private:
+  struct Operation {
+    SealedRecord record;  // A read uses only the flow ID.
+    std::variant<ReadCallback, WriteCallback> callback;
+    MonotonicTime deadline;
+    MonotonicTime retry_at;       // When to ask a further replica.
+    MonotonicTime next_round_at;  // When to ask the replicas that refused again.
+    NodeSet asked;                // In this round.
+    NodeSet pending;
+    NodeSet votes;  // The replicas that stored the record, or for a read, that lack it.
+  };
+  using Operations = std::map<RequestId, Operation>;
+
+  struct Batch {
+    WriteRequest writes;
+    ReadRequest reads;
+  };
+
+  void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
+  void handle_link_failure(MonotonicTime now, NodeIndex node) override;
+  [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
+
+  void start_operation(MonotonicTime now, Operation operation);
+  // Asks replicas that have not been asked in this round. Returns false if there is none.
+  bool ask_replicas(MonotonicTime now, RequestId id, Operation& operation);
+  void queue_request(MonotonicTime now, NodeIndex node, RequestId id, Operation& operation);
+  void flush_batch(MonotonicTime now, NodeIndex node);
+  void handle_result(MonotonicTime now, NodeIndex node, OperationResult& result);
+  void retry_operations(MonotonicTime now);
+  void finish_operation(Operations::iterator entry, Outcome outcome);
+
+  StoreLinks links_;
+  ClusterClock clock_;
+  std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
+  std::vector<Batch> batches_;  // By NodeIndex.
+  bool has_unsent_batch_ = false;
+  Operations operations_;
+  RequestId next_id_ = 1;
+  MonotonicTime next_retry_at_ = kNoDeadline;
+  MonotonicTime next_link_check_at_;
+};
+
+}  // namespace sigedge::store

@@ -1,0 +1,85 @@
+#include "store/rebalance.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <thread>
+
+#include "net/clock.h"
+
+namespace sigedge::store {
+namespace {
+
+constexpr Duration kMapPollInterval = 100ms;
+constexpr int kMaxMapWriteAttempts = 10;
+
+Result<PartitionMap> read_existing_map(control::ControlAdmin& control) {
+  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
+  if (!map) return map.error();
+  if (!*map) return make_error("etcd has no partition map, expected a cluster that has started");
+  return **map;
+}
+
+// `edit` returns the next version of the map, or the same one if the change is already in it.
+Result<> update_map(control::ControlAdmin& control,
+                    const std::function<Result<PartitionMap>(const PartitionMap&)>& edit) {
+  for (int attempt = 1;; ++attempt) {
+    const Result<PartitionMap> map = read_existing_map(control);
+    if (!map) return map.error();
+    const Result<PartitionMap> next_map = edit(*map);
+    if (!next_map) return next_map.error();
+    if (next_map->version == map->version) return {};
+    // The write fails if a store finished a move since the read.
+    Result<> written = control.write_partition_map(*next_map);
+    if (written || attempt == kMaxMapWriteAttempts) return written;
+  }
+}
+
+Error describe_stall(const PartitionMap& map, Duration stall_timeout) {
+  std::set<std::string> store_names;
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    if (!map.partitions[index].move) continue;
+    for (const NodeIndex node : map.get_holders(index)) store_names.insert(map.nodes[node].name);
+  }
+  return make_error(
+      "no partition move finished in {} s; the moves continue in the background, and need these "
+      "stores to be running or declared lost: {}",
+      stall_timeout / 1s, fmt::join(store_names, ", "));
+}
+
+}  // namespace
+
+Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
+  return update_map(control, [&](const PartitionMap& map) -> Result<PartitionMap> {
+    if (std::find(map.nodes.begin(), map.nodes.end(), store) != map.nodes.end()) return map;
+    return add_store_node(map, store);
+  });
+}
+
+Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state) {
+  return update_map(control,
+                    [&](const PartitionMap& map) { return remove_store_node(map, name, state); });
+}
+
+Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,
+                            const std::function<void(std::size_t move_count)>& report_progress) {
+  std::optional<std::size_t> reported_count;
+  MonotonicTime changed_at = net::read_monotonic_time();
+  while (true) {
+    const Result<PartitionMap> map = read_existing_map(control);
+    const MonotonicTime now = net::read_monotonic_time();
+    const auto move_count = map ? count_remaining_moves(*map) : reported_count;
+    if (move_count != reported_count) {
+      reported_count = move_count;
+      changed_at = now;
+      report_progress(*move_count);
+    }
+    if (move_count == 0) return {};
+    if (now - changed_at >= stall_timeout) {
+      return map ? describe_stall(*map, stall_timeout) : map.error();
+    }
+    std::this_thread::sleep_for(kMapPollInterval);
+  }
+}
+
+}  // namespace sigedge::store

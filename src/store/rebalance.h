@@ -1,0 +1,25 @@
+// Blocking changes of the store membership, for commands. They only edit the partition map: the
+// stores carry out the moves, also if the caller exits, and resume them after a restart.
+#pragma once
+
+#include <functional>
+
+#include "control/control_admin.h"
+#include "protocol/partition_map.h"
+
+namespace sigedge::store {
+
+// Succeeds without a change if the map already has exactly `store`.
+Result<> add_store(control::ControlAdmin& control, const StoreNode& store);
+
+// `state` is kDraining, or kLost for a store whose disk will never return. A store that is down can
+// be drained too, unless one of its peers has restarted since. Keep a draining store running until
+// wait_for_rebalance() returns.
+Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state);
+
+// Waits until no move is left, and reports the remaining move count whenever it changes. Fails if
+// it does not change for `stall_timeout`.
+Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,
+                            const std::function<void(std::size_t move_count)>& report_progress);
+
+}  // namespace sigedge::store

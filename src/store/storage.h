@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/flow_record.h"
+#include "store/key_range.h"
+
+namespace sigedge::store {
+
+// What a replica loads from its disk when it starts.
+struct StoredState {
+  std::shared_ptr<const PartitionMap> map;  // Null on a new disk.
+  std::map<BucketId, RangeDigest> digests;  // Of every bucket that has a record.
+};
+
+// One atomic, synced change of a replica's disk.
+struct Commit {
+  std::vector<SealedRecord> records;
+  std::map<BucketId, RangeDigest> digests;  // The new values for the buckets of `records`.
+  std::shared_ptr<const PartitionMap> map;  // If not null, replaces the stored map.
+  // Deletes the segment's records and digests. If it is set, the other members are empty.
+  std::optional<SegmentId> expired_segment;
+};
+
+// A replica's disk. Reads return synced records only, and report damage as an error.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Returns one element for each of `flow_ids`.
+  [[nodiscard]] virtual Result<std::vector<std::optional<SealedRecord>>> read_records(
+      std::span<const FlowId> flow_ids) const = 0;
+  // Returns up to `max_count` records of the bucket of `first`, in order, starting at `first`.
+  [[nodiscard]] virtual Result<std::vector<SealedRecord>> scan_bucket(
+      const FlowId& first, std::size_t max_count) const = 0;
+  // Must lead to one later call of Replica::handle_commit(). One commit runs at a time.
+  virtual void start_commit(std::shared_ptr<const Commit> commit) = 0;
+};
+
+}  // namespace sigedge::store

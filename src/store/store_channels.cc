@@ -1,0 +1,42 @@
+#include "store/store_channels.h"
+
+#include "service/log.h"
+
+namespace sigedge::store {
+
+StoreChannels::StoreChannels(net::EventLoop& loop,
+                             std::shared_ptr<const net::TlsContext> tls_context,
+                             net::Task after_event)
+    : loop_(loop),
+      options_{.tls_context = std::move(tls_context),
+               .peer_roles = {net::NodeRole::kStore},
+               .alpn = kStoreAlpn},
+      after_event_(std::move(after_event)) {}
+
+void StoreChannels::open_connection(const StoreNode& store) {
+  const auto on_open = [this, name = store.name](const net::CertificateInfo&) {
+    links_->handle_connect(net::read_monotonic_time(), name);
+    after_event_();
+  };
+  const auto on_message = [this, name = store.name](ByteView message) {
+    links_->handle_reply(net::read_monotonic_time(), name, message);
+    after_event_();
+  };
+  const auto on_failure = [this, name = store.name](const Error& reason) {
+    service::log_warning("store is unreachable", {{"store", name}, {"error", reason}});
+    links_->handle_disconnect(net::read_monotonic_time(), name);
+    after_event_();
+  };
+  channels_.try_emplace(
+      store.name, loop_, store.address, options_,
+      net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_failure},
+      on_failure);
+}
+
+void StoreChannels::close_connection(const StoreNode& store) { channels_.erase(store.name); }
+
+void StoreChannels::send_request(const StoreNode& store, ByteView message) {
+  if (!channels_.at(store.name).send_message(message)) ++drop_count_;
+}
+
+}  // namespace sigedge::store

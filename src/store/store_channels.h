@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "net/message_channel.h"
+#include "store/store_links.h"
+
+namespace sigedge::store {
+
+// Carries the connections of a StoreLinks over mutual TLS.
+class StoreChannels final : public LinkOutput {
+ public:
+  // `after_event` runs after each event was passed to the links.
+  StoreChannels(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
+                net::Task after_event);
+
+  // Call it before the loop runs again. `links` must stay valid while the loop runs.
+  void set_links(StoreLinks& links) { links_ = &links; }
+
+  void open_connection(const StoreNode& store) override;
+  void close_connection(const StoreNode& store) override;
+  void send_request(const StoreNode& store, ByteView message) override;
+
+  // Counts the requests that a full send queue dropped.
+  [[nodiscard]] std::uint64_t get_drop_count() const { return drop_count_; }
+
+ private:
+  net::EventLoop& loop_;
+  net::ChannelOptions options_;
+  net::Task after_event_;
+  StoreLinks* links_ = nullptr;
+  std::map<std::string, net::ChannelClient> channels_;  // By store name.
+  std::uint64_t drop_count_ = 0;
+};
+
+}  // namespace sigedge::store
