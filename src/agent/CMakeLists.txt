@@ -1,0 +1,1 @@
+add_sigedge_library(agent PUBLIC sigedge_client sigedge_service PRIVATE sigedge_sip_transport)

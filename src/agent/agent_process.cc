@@ -1,0 +1,99 @@
+#include "agent/agent_process.h"
+
+#include <csignal>
+
+#include "agent/agent.h"
+#include "net/signal_watcher.h"
+#include "service/admin_server.h"
+
+namespace sigedge::agent {
+namespace {
+
+client::ConnectionOptions combine_connection_options(
+    const AgentConfig& config, std::shared_ptr<const net::TlsContext> tls_context) {
+  const InstanceId instance =
+      make_instance_id(fmt::format("{} {}", config.device_name, to_string(config.listen_address)));
+  return {.proxies = config.proxies,
+          .handshake = {std::move(tls_context), config.service_name, instance},
+          .has_tcp_fallback = config.has_tcp_fallback,
+          .silence_timeout = config.silence_timeout};
+}
+
+void add_connection_metrics(const client::Connection& connection,
+                            service::MetricsRegistry& metrics) {
+  const auto publish_total = [&metrics](service::Counter& counter, const std::uint64_t& total) {
+    metrics.add_scrape_hook([&counter, &total] { counter.set_total(total); });
+  };
+  const auto publish_handshakes = [&](const char* result, const std::uint64_t& total) {
+    publish_total(metrics.add_counter("sigedge_agent_handshakes_total", "Handshakes, by result.",
+                                      {{"result", result}}),
+                  total);
+  };
+  const client::ConnectionCounters& counters = connection.get_counters();
+  publish_handshakes("established", counters.established_handshakes);
+  publish_handshakes("refused", counters.refused_handshakes);
+  publish_handshakes("failed", counters.failed_handshakes);
+  for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
+    publish_total(metrics.add_counter("sigedge_agent_datagrams_dropped_total",
+                                      "Received datagrams that the agent discarded.",
+                                      {{"reason", std::string(kDropReasonNames[index])}}),
+                  counters.dropped_datagrams[index]);
+  }
+  service::Gauge& route_count =
+      metrics.add_gauge("sigedge_agent_answering_routes", "Routes on which a proxy answers.");
+  metrics.add_scrape_hook([&route_count, &connection] {
+    route_count.set_value(connection.get_status().answering_route_count);
+  });
+}
+
+Result<> check_readiness(const client::Connection& connection) {
+  if (connection.get_status().connectivity == client::Connectivity::kConnected) return {};
+  const auto& failure = connection.get_last_handshake_failure();
+  return failure ? make_error("handshake failed: {}", failure->message) : Error{"no proxy answers"};
+}
+
+}  // namespace
+
+Result<client::ConnectionOptions> make_connection_options(const AgentConfig& config) {
+  const auto tls_context = net::TlsContext::load(config.tls);
+  if (!tls_context) return tls_context.error();
+  return combine_connection_options(config, *tls_context);
+}
+
+Result<> run_agent(const AgentConfig& config) {
+  service::set_log_level(config.log_level);
+  const auto tls_context = net::TlsContext::load(config.tls);
+  if (!tls_context) return tls_context.error();
+
+  net::EventLoop loop;
+  const net::SignalWatcher interrupt_watcher(loop, SIGINT, [&] { loop.stop(); });
+  const net::SignalWatcher termination_watcher(loop, SIGTERM, [&] { loop.stop(); });
+  const net::SignalWatcher reload_watcher(loop, SIGHUP, [&] {
+    if (const Result<> result = (*tls_context)->reload()) {
+      service::log_info("credentials reloaded");
+    } else {
+      service::log_error("reload failed; the previous credentials stay in force",
+                         {{"error", result.error()}});
+    }
+  });
+
+  service::MetricsRegistry metrics;
+  const auto agent =
+      Agent::create(loop, config, combine_connection_options(config, *tls_context), metrics);
+  if (!agent) return agent.error();
+  const client::Connection& connection = (*agent)->get_connection();
+  add_connection_metrics(connection, metrics);
+
+  std::optional<service::AdminServer> admin_server;
+  if (config.admin_address) {
+    auto socket = net::listen_tcp_socket(*config.admin_address);
+    if (!socket) return socket.error();
+    admin_server.emplace(loop, *std::move(socket), metrics,
+                         [&] { return check_readiness(connection); });
+  }
+  service::log_info("agent started", {{"listen_address", config.listen_address}});
+  loop.run();
+  return {};
+}
+
+}  // namespace sigedge::agent

@@ -1,0 +1,1 @@
+add_sigedge_library(sip_transport PUBLIC sigedge_sip sigedge_net sigedge_service)

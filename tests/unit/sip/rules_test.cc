@@ -1,0 +1,303 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "sip/agent_rules.h"
+#include "sip/contact_alias.h"
+#include "sip/gateway_rules.h"
+#include "sip/tokens.h"
+#include "unit/sip/test_messages.h"
+
+namespace sigedge::sip {
+namespace {
+
+using enum HeaderType;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+Peer make_peer(std::string_view address, Transport transport = Transport::kUdp) {
+  return {*parse_socket_address(address), transport};
+}
+
+SecretKey make_key(std::uint8_t seed) { return SecretKey(ByteArray<32>{seed}); }
+
+// The first key is active.
+std::shared_ptr<const KeyRing> make_key_ring(const std::vector<std::uint8_t>& key_ids) {
+  std::vector<ClusterKey> keys;
+  keys.reserve(key_ids.size());
+  for (const std::uint8_t key_id : key_ids) keys.push_back({key_id, make_key(key_id)});
+  return std::make_shared<KeyRing>(*KeyRing::create(keys, key_ids.front()));
+}
+
+std::vector<std::string> get_elements(const Decision& decision, HeaderType type) {
+  const auto elements = parse_message(to_string_view(decision.message)).get_elements(type);
+  return {elements.begin(), elements.end()};
+}
+
+std::uint32_t get_status_code(const Decision& decision) {
+  return parse_message(to_string_view(decision.message)).status_code;
+}
+
+std::string answer_request(const Decision& request, std::uint32_t status_code = 200,
+                           const std::string& headers = "") {
+  const Bytes response =
+      make_response(parse_message(to_string_view(request.message)), {status_code, "Reason"}, "2");
+  return replace_once(copy_text(response), "Content-Length", headers + "Content-Length");
+}
+
+class GatewayRulesTest : public testing::Test {
+ protected:
+  UplinkDecision send_uplink(const std::string& text) {
+    return rules_.route_uplink(alice_, "sip:alice@example.net", text);
+  }
+  DownlinkDecision send_downlink(const std::string& text) {
+    return rules_.route_downlink(core_, {FrameType::kMessage, text});
+  }
+  std::string make_route(const EndpointId& endpoint) {
+    return "<sip:" + make_endpoint_token(*key_ring_, endpoint) + "@edge.test;transport=tcp;lr>";
+  }
+  RequestParts make_downlink_parts() {
+    return {.via = "SIP/2.0/TCP core.test:5080;branch=z9hG4bKcore",
+            .headers = "Route: " + make_route(alice_) + "\r\n"};
+  }
+
+  const EndpointId alice_{{1}};
+  const EndpointId bob_{{2}};
+  const Peer core_ = make_peer("192.0.2.9:40000", Transport::kTcp);
+  std::shared_ptr<const KeyRing> key_ring_ = make_key_ring({1});
+  GatewayRules rules_{{.advertised_address = "edge.test"}, key_ring_, 3};
+};
+
+TEST_F(GatewayRulesTest, ReplacesThePathOfRegister) {
+  const auto decision = send_uplink(
+      make_request({.method = "REGISTER", .headers = "Path: " + make_route(bob_) + "\r\n"}));
+  EXPECT_THAT(get_elements(decision, kPath),
+              ElementsAre(replace_once(make_route(alice_), ">", ";ob>")));
+  EXPECT_THAT(get_elements(decision, kSupported), ElementsAre("path"));
+  EXPECT_THAT(get_elements(decision, kMaxForwards), ElementsAre("70"));
+}
+
+TEST_F(GatewayRulesTest, RecordRoutesOnlyRequestsThatCanCreateDialogs) {
+  for (const char* method : {"INVITE", "SUBSCRIBE", "REFER", "NOTIFY"}) {
+    EXPECT_THAT(get_elements(send_uplink(make_request({.method = method})), kRecordRoute),
+                ElementsAre(make_route(alice_)));
+  }
+  EXPECT_THAT(get_elements(send_uplink(make_request({.to = "sip:b@h;tag=2"})), kRecordRoute),
+              IsEmpty());
+}
+
+TEST_F(GatewayRulesTest, BranchIsSharedWithinTransactionButNotBetweenEndpoints) {
+  const auto get_branch = [](const Decision& decision) {
+    return std::string(parse_message(to_string_view(decision.message)).top_via.branch);
+  };
+  const std::string branch = get_branch(send_uplink(make_request()));
+  rules_.set_key_ring(make_key_ring({2, 1}));
+  EXPECT_EQ(get_branch(send_uplink(make_request({.method = "CANCEL"}))), branch);
+  EXPECT_EQ(get_branch(send_uplink(make_request({.method = "ACK", .to = "sip:b@h;tag=2"}))),
+            branch);
+  EXPECT_NE(get_branch(send_uplink(make_request({.via = std::string(kPhoneVia) + "2"}))), branch);
+  EXPECT_NE(get_branch(rules_.route_uplink(bob_, "bob", make_request())), branch);
+}
+
+TEST_F(GatewayRulesTest, RejectsAnotherEndpointsTokenOnlyAsFirstRoute) {
+  const auto send_routes = [&](const std::string& routes) {
+    return send_uplink(make_request({.headers = "Route: " + routes + "\r\n"}));
+  };
+  EXPECT_EQ(get_status_code(send_routes(make_route(bob_))), 403);
+  EXPECT_THAT(get_elements(send_routes(make_route(alice_) + "," + make_route(bob_)), kRoute),
+              ElementsAre(make_route(bob_)));
+}
+
+TEST_F(GatewayRulesTest, ReplacesAssertedIdentities) {
+  const auto decision = send_uplink(
+      make_request({.headers = "p-asserted-identity :\r\n <sip:forged@h>\r\n"
+                               "P-Preferred-Identity: forged\r\nRemote-Party-ID: forged\r\n"}));
+  EXPECT_THAT(copy_text(decision.message), Not(HasSubstr("forged")));
+  EXPECT_THAT(get_elements(decision, kAssertedIdentity), ElementsAre("<sip:alice@example.net>"));
+}
+
+TEST_F(GatewayRulesTest, WithholdsPrivateIdentityFromPhone) {
+  RequestParts parts = make_downlink_parts();
+  parts.headers += "P-Asserted-Identity: <sip:carol@h>\r\n";
+  EXPECT_THAT(copy_text(send_downlink(make_request(parts)).message), HasSubstr("carol"));
+  parts.headers += "Privacy: header; ID\r\n";
+  const auto decision = send_downlink(make_request(parts));
+  EXPECT_TRUE(decision.is_forwarded());
+  EXPECT_THAT(copy_text(decision.message), Not(HasSubstr("carol")));
+}
+
+TEST(IdentityUriTest, EscapesTextThatCouldEndTheUri) {
+  EXPECT_EQ(make_identity_uri("tel:+15550100", "d"), "tel:+15550100");
+  EXPECT_EQ(make_identity_uri("alice@example.net", "d"), "sip:alice@example.net");
+  EXPECT_EQ(make_identity_uri("Zo\xc3\xab 100%", "d"), "sip:Zo%C3%AB%20100%25@d");
+  EXPECT_EQ(make_identity_uri("a@h>;x", "d"), "sip:a%40h%3E%3Bx@d");
+  EXPECT_EQ(make_identity_uri("sip:a@h>,<b\r\n", "d"), "sip:a@h%3E%2C%3Cb%0D%0A");
+}
+
+TEST_F(GatewayRulesTest, RoutesResponseToTheRequestsEndpoint) {
+  const auto decision = send_downlink(answer_request(send_uplink(make_request())));
+  EXPECT_EQ(decision.endpoint, alice_);
+  EXPECT_THAT(get_elements(decision, kVia), ElementsAre(kPhoneVia));
+}
+
+TEST_F(GatewayRulesTest, AcceptsUplinkResponseOnlyForItsEndpointAndTransaction) {
+  const std::string response = answer_request(send_downlink(make_request(make_downlink_parts())));
+  EXPECT_EQ(send_uplink(response).return_path, (ReturnPath{core_, 5080, 3}));
+  EXPECT_EQ(rules_.route_uplink(bob_, "bob", response).outcome, Outcome::kInvalidRoute);
+  EXPECT_EQ(send_uplink(replace_once(response, "z9hG4bKcore", "z9hG4bKother")).outcome,
+            Outcome::kInvalidRoute);
+  for (std::size_t index = response.find("token="); response[index] != '\r'; ++index) {
+    std::string altered = response;
+    altered[index] = altered[index] == 'A' ? 'B' : 'A';
+    EXPECT_EQ(send_uplink(altered).outcome, Outcome::kInvalidRoute) << altered;
+  }
+}
+
+TEST_F(GatewayRulesTest, TokenIsValidWhileItsKeyIsInTheRing) {
+  const std::string request = make_request(make_downlink_parts());
+  rules_.set_key_ring(make_key_ring({2, 1}));
+  EXPECT_EQ(send_downlink(request).endpoint, alice_);
+  rules_.set_key_ring(make_key_ring({2}));
+  EXPECT_EQ(get_status_code(send_downlink(request)), 403);
+}
+
+TEST_F(GatewayRulesTest, AbsorbsOnlyTheCoresAckOfItsOwn480) {
+  RequestParts parts = make_downlink_parts();
+  const UplinkDecision response =
+      GatewayRules::answer_undelivered_downlink(send_downlink(make_request(parts)).message).value();
+  EXPECT_EQ(get_status_code(response), 480);
+  EXPECT_EQ(response.return_path->source, core_);
+  EXPECT_THAT(get_elements(response, kVia), ElementsAre(parts.via));
+
+  parts.method = "ACK";
+  EXPECT_FALSE(
+      GatewayRules::answer_undelivered_downlink(send_downlink(make_request(parts)).message));
+  parts.to = get_elements(response, kTo).at(0);
+  EXPECT_EQ(send_downlink(make_request(parts)).outcome, Outcome::kLocal);
+  // The core relays the 480 to a caller that is behind the same gateway.
+  EXPECT_TRUE(send_uplink(make_request({.method = "ACK", .to = parts.to})).is_forwarded());
+}
+
+TEST_F(GatewayRulesTest, AnswersOptionsProbeUntilDrain) {
+  const std::string probe = make_request({.method = "OPTIONS", .uri = "sip:edge.test"});
+  EXPECT_EQ(get_status_code(send_downlink(probe)), 200);
+  rules_.start_drain();
+  EXPECT_EQ(get_status_code(send_downlink(probe)), 503);
+}
+
+TEST_F(GatewayRulesTest, DecrementsMaxForwardsAndAnswers483AtZero) {
+  EXPECT_THAT(
+      get_elements(send_uplink(make_request({.headers = "Max-Forwards: 01\r\n"})), kMaxForwards),
+      ElementsAre("0"));
+  EXPECT_EQ(get_status_code(send_uplink(make_request({.headers = "Max-Forwards: 0\r\n"}))), 483);
+}
+
+// Phones share the gateway's connection to the core, so none may be able to desynchronize it.
+TEST_F(GatewayRulesTest, ForwardsMutatedMessageOnlyAsOneWellFramedMessageWithOneIdentity) {
+  const std::string original =
+      make_request({.headers = "Route: " + make_route(alice_) + "\r\nP-Asserted-Identity: x\r\n",
+                    .body = make_request({.headers = "P-Asserted-Identity: y\r\n"})});
+  const std::string_view alphabet = "\r\n \t:;,<>\"\\0l";
+  std::mt19937 random(1);
+  std::size_t forwarded_count = 0;
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    std::string text = original;
+    for (int mutation = 0; mutation < 3; ++mutation) {
+      text.replace(random() % text.size(), random() % 3, random() % 3,
+                   alphabet[random() % alphabet.size()]);
+    }
+    const auto decision = send_uplink(text);
+    if (!decision.is_forwarded()) continue;
+    ++forwarded_count;
+    StreamFramer framer;
+    framer.append_bytes(to_string_view(decision.message));
+    const Frame frame = framer.read_frame().value();
+    ASSERT_EQ(frame.text, to_string_view(decision.message));
+    ASSERT_EQ(parse_message(frame.text).syntax_error, "");
+    ASSERT_THAT(get_elements(decision, kAssertedIdentity), ElementsAre("<sip:alice@example.net>"));
+  }
+  EXPECT_GT(forwarded_count, 1000);
+}
+
+class AgentRulesTest : public testing::Test {
+ protected:
+  Decision send_uplink(const std::string& text) {
+    return rules_.route_uplink(phone_, {FrameType::kMessage, text});
+  }
+  Decision send_register(const std::string& contact_uri) {
+    return send_uplink(
+        make_request({.method = "REGISTER", .headers = "Contact: <" + contact_uri + ">\r\n"}));
+  }
+  static std::string get_contact_uri(const Decision& decision) {
+    return std::string(parse_name_address(get_elements(decision, kContact).at(0)).uri);
+  }
+
+  const AgentOptions options_{*parse_socket_address("127.0.0.1:5060"), make_key(1)};
+  AgentRules rules_{options_};
+  Peer phone_ = make_peer("127.0.0.1:5070");
+};
+
+TEST_F(AgentRulesTest, RespondsToTheSourceRegardlessOfVia) {
+  phone_ = make_peer("127.0.0.1:40000", Transport::kTcp);
+  const Decision request =
+      send_uplink(make_request({.via = "SIP/2.0/UDP h;rport;branch=b;received=192.0.2.1"}));
+  EXPECT_THAT(get_elements(request, kVia),
+              ElementsAre("SIP/2.0/UDP h;branch=b;received=127.0.0.1;rport=40000"));
+  EXPECT_THAT(get_elements(request, kRecordRoute),
+              ElementsAre("<sip:127.0.0.1:5060;transport=tcp;lr>"));
+  const std::string response = answer_request(request);
+  EXPECT_EQ(rules_.route_downlink(response).phone, phone_);
+  EXPECT_EQ(rules_.route_downlink(replace_once(response, "40000", "25")).phone, phone_);
+}
+
+TEST_F(AgentRulesTest, KeepsThePeersRouteWithAnEqualAddress) {
+  const Decision request = send_uplink(
+      make_request({.headers = "Route: <sip:127.0.0.1;lr>,<sip:h;lr>,<sip:127.0.0.1;lr>\r\n"}));
+  EXPECT_THAT(get_elements(request, kRoute), ElementsAre("<sip:h;lr>", "<sip:127.0.0.1;lr>"));
+}
+
+TEST_F(AgentRulesTest, RestoresOnlyItsOwnContactInRegisterResponse) {
+  const Decision request = send_register("sip:a@127.0.0.1:5070");
+  const std::string other_contact =
+      "<sip:a@" + make_host_alias(make_key(2), {"127.0.0.1", 5070}).value() + ":5070>";
+  const std::string contacts = "m: <" + get_contact_uri(request) + ">," + other_contact + "\r\n";
+  EXPECT_THAT(get_elements(rules_.route_downlink(answer_request(request, 200, contacts)), kContact),
+              ElementsAre("<sip:a@127.0.0.1:5070>", other_contact));
+}
+
+TEST_F(AgentRulesTest, DeliversToRegisteredContactAfterRestart) {
+  const std::string contact_uri = "sip:a@[::1]:5070;transport=tcp";
+  const std::string alias_uri = get_contact_uri(send_register(contact_uri));
+  const auto decision = AgentRules(options_).route_downlink(make_request({.uri = alias_uri}));
+  EXPECT_EQ(decision.phone, make_peer("[::1]:5070", Transport::kTcp));
+  EXPECT_EQ(parse_message(to_string_view(decision.message)).request_uri, contact_uri);
+}
+
+TEST_F(AgentRulesTest, Answers480InsteadOfSendingToAnUnverifiedAddress) {
+  const std::string alias_uri = get_contact_uri(send_register("sip:a@127.0.0.1:5070"));
+  for (const std::string& uri :
+       {std::string("sip:a@127.0.0.1:25"), replace_once(alias_uri, ":5070", ":25"),
+        get_contact_uri(send_register("sip:a@192.0.2.1"))}) {
+    EXPECT_EQ(get_status_code(AgentRules(options_).route_downlink(make_request({.uri = uri}))),
+              480);
+  }
+}
+
+TEST_F(AgentRulesTest, ReplacesContactOfSuccessButNotOfRedirection) {
+  send_register("sip:a@127.0.0.1:5070");
+  const Decision request = rules_.route_downlink(make_request());
+  const std::string contact = "Contact: <sip:c@127.0.0.1>\r\n";
+  EXPECT_THAT(get_contact_uri(send_uplink(answer_request(request, 200, contact))),
+              testing::EndsWith(".invalid"));
+  EXPECT_EQ(get_contact_uri(send_uplink(answer_request(request, 302, contact))), "sip:c@127.0.0.1");
+}
+
+TEST_F(AgentRulesTest, DropsResponseWithAnotherTopVia) {
+  EXPECT_EQ(send_uplink(answer_request(send_uplink(make_request()))).outcome,
+            Outcome::kInvalidRoute);
+}
+
+}  // namespace
+}  // namespace sigedge::sip
