@@ -7,6 +7,7 @@
 #include "control/records.h"
 #include "net/event_loop.h"
 #include "protocol/partition_map.h"
+#include "service/metrics.h"
 #include "service/node_config.h"
 
 namespace sigedge::control {
@@ -24,6 +25,8 @@ class ControlClient {
  public:
   ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
                 std::shared_ptr<const net::TlsContext> tls_context);
+  ControlClient(const ControlClient&) = delete;
+  ControlClient& operator=(const ControlClient&) = delete;
   ~ControlClient();
 
   // Increments the generation counter. The first generation is 1. An etcd restore can repeat one.
@@ -39,6 +42,9 @@ class ControlClient {
   [[nodiscard]] bool has_registered() const;
   // Whether the latest request to etcd was answered.
   [[nodiscard]] bool is_connected() const;
+  // Exports is_connected() as sigedge_control_connected. `metrics` must be scraped on the same
+  // loop.
+  void add_metrics(service::MetricsRegistry& metrics);
 
   // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it
   // can register again, or for six times `lease_ttl` if most leases expired. Expiry alone never

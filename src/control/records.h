@@ -1,4 +1,4 @@
-// What nodes register in etcd.
+// The JSON values that are stored in etcd.
 #pragma once
 
 #include <optional>
@@ -33,5 +33,13 @@ struct NodeRecord {
 
 std::string encode_node_record(const NodeRecord& record);
 Result<NodeRecord> decode_node_record(std::string_view text);
+
+struct RevocationRecord {
+  std::uint64_t version = 0;  // Increases with each write for one identity.
+  ClusterTime revoked_until;
+};
+
+std::string encode_revocation_record(const RevocationRecord& record);
+Result<RevocationRecord> decode_revocation_record(std::string_view text);
 
 }  // namespace sigedge::control

@@ -1,0 +1,93 @@
+#include "control/etcd_client.h"
+
+#include "crypto/system_random.h"
+
+namespace sigedge::control {
+namespace {
+
+// The timeout doubles while members do not answer, so that clients do not keep an overloaded
+// cluster busy with requests that they then abandon.
+constexpr Duration kMinResponseTimeout = 1500ms;
+constexpr Duration kMaxResponseTimeout = 6s;
+constexpr Duration kProbeInterval = 2s;
+
+}  // namespace
+
+EtcdClient::EtcdClient(net::EventLoop& loop, std::vector<SocketAddress> members,
+                       std::shared_ptr<const net::TlsContext> tls_context)
+    : loop_(loop),
+      members_(std::move(members)),
+      tls_context_(std::move(tls_context)),
+      member_index_(get_system_random().generate_u64() % members_.size()),
+      response_timeout_(kMinResponseTimeout),
+      timer_(loop, [this] { handle_timeout(); }) {}
+
+void EtcdClient::send_request(EtcdRequest request, ResponseCallback callback) {
+  queue_.push_back({std::move(request), std::move(callback)});
+  if (queue_.size() == 1) start_request();
+}
+
+std::unique_ptr<EtcdConnection> EtcdClient::open_connection(
+    EtcdConnection::Callbacks callbacks) const {
+  return std::make_unique<EtcdConnection>(loop_, members_[member_index_], *tls_context_,
+                                          std::move(callbacks));
+}
+
+void EtcdClient::start_request() {
+  if (!connection_) {
+    connection_ = open_connection(
+        {.on_progress = [this](const auto& response) { handle_progress(response); },
+         .on_failure = [this](const Error& reason) { handle_member_failure(reason); }});
+  }
+  connection_->send_request(queue_.front().request);
+  // With no other member to try, abandoning the request early gains nothing.
+  timer_.start_after(members_.size() == 1 ? kMaxResponseTimeout : response_timeout_);
+}
+
+void EtcdClient::finish_request(Result<EtcdResponse> result) {
+  const ResponseCallback callback = std::move(queue_.front().callback);
+  queue_.pop_front();
+  if (queue_.empty()) {
+    timer_.start_after(kProbeInterval);
+  } else {
+    start_request();
+  }
+  callback(std::move(result));
+}
+
+void EtcdClient::handle_progress(const service::ParsedHttpMessage& response) {
+  if (queue_.empty()) return handle_member_failure({"response without a request"});
+  if (!response.is_complete) return timer_.start_after(kMaxResponseTimeout);
+  Result<EtcdResponse> result = parse_etcd_response(response.body);
+  const bool is_rejected = response.status == 400 || response.status == 404;
+  if (!result && !is_rejected) return handle_member_failure(result.error());
+  is_connected_ = true;
+  response_timeout_ = kMinResponseTimeout;
+  finish_request(std::move(result));
+}
+
+void EtcdClient::handle_timeout() {
+  // A linearizable read shows that the member, and therefore each watch on it, has a quorum.
+  if (queue_.empty()) return send_request(make_get_request("health"), [](const auto&) {});
+  response_timeout_ = std::min(response_timeout_ * 2, kMaxResponseTimeout);
+  handle_member_failure({"request timed out"});
+}
+
+void EtcdClient::handle_member_failure(const Error& reason) {
+  const Error error =
+      make_error("etcd member {}: {}", to_string(members_[member_index_]), reason.message);
+  connection_.reset();
+  member_index_ = (member_index_ + 1) % members_.size();
+  const bool was_connected = std::exchange(is_connected_, false);
+  if (!queue_.empty()) {
+    if (++queue_.front().failure_count < members_.size()) {
+      start_request();
+    } else {
+      finish_request(error);
+    }
+  }
+  if (!was_connected) return;
+  for (const net::Task& hook : disconnect_hooks_) hook();
+}
+
+}  // namespace sigedge::control

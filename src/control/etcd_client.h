@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "control/etcd_connection.h"
+
+namespace sigedge::control {
+
+// Sends requests in order to one etcd member, and moves to the next member when that one fails or
+// is silent. No callback may destroy the client.
+class EtcdClient {
+ public:
+  using ResponseCallback = std::function<void(Result<EtcdResponse>)>;
+
+  EtcdClient(net::EventLoop& loop, std::vector<SocketAddress> members,
+             std::shared_ptr<const net::TlsContext> tls_context);
+
+  // Tries each member at most once, so etcd may apply `request` more than once. If the result is an
+  // error and is_connected() holds, etcd rejected the request. Each caller has one request
+  // outstanding, which bounds the queue.
+  void send_request(EtcdRequest request, ResponseCallback callback);
+
+  // Opens another connection to the current member, for a watch.
+  [[nodiscard]] std::unique_ptr<EtcdConnection> open_connection(
+      EtcdConnection::Callbacks callbacks) const;
+
+  // `hook` runs when a connection that had been answering is lost. An etcd restore always causes
+  // it.
+  void add_disconnect_hook(net::Task hook) { disconnect_hooks_.push_back(std::move(hook)); }
+
+  [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
+
+ private:
+  struct PendingRequest {
+    EtcdRequest request;
+    ResponseCallback callback;
+    std::size_t failure_count = 0;
+  };
+
+  void start_request();
+  void finish_request(Result<EtcdResponse> result);
+  void handle_progress(const service::ParsedHttpMessage& response);
+  void handle_timeout();
+  void handle_member_failure(const Error& reason);
+
+  net::EventLoop& loop_;
+  std::vector<SocketAddress> members_;
+  std::shared_ptr<const net::TlsContext> tls_context_;
+  std::vector<net::Task> disconnect_hooks_;
+
+  std::size_t member_index_;
+  std::unique_ptr<EtcdConnection> connection_;
+  bool is_connected_ = false;
+  std::deque<PendingRequest> queue_;  // The first request is in progress.
+  Duration response_timeout_;
+  net::Timer timer_;  // Times out the request in progress, or probes an idle connection.
+};
+
+}  // namespace sigedge::control

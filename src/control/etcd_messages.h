@@ -1,0 +1,64 @@
+// The subset of etcd's v3 JSON API that the control plane uses.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace sigedge::control {
+
+using Revision = std::int64_t;
+using LeaseId = std::int64_t;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  LeaseId lease = 0;
+  Revision mod_revision = 0;
+  std::int64_t version = 0;  // Counts the writes since the key was created. 0 for a deletion.
+
+  friend bool operator==(const KeyValue&, const KeyValue&) = default;
+};
+
+struct EtcdRequest {
+  std::string path;
+  std::string body;
+};
+
+// The fields of every response type. Those that a response lacks are zero.
+struct EtcdResponse {
+  Revision revision = 0;
+  // A range's entries, a watch's events, or the entry that a put replaced.
+  std::vector<KeyValue> entries;
+  std::size_t key_count = 0;   // Of a range, before its revision filter.
+  bool has_succeeded = false;  // A transaction's comparisons held.
+  LeaseId lease = 0;
+  bool is_lease_alive = false;
+  bool is_watch_canceled = false;
+};
+
+EtcdRequest make_get_request(const std::string& key);
+// Lists `prefix` as of `revision` (0 is the latest), omitting entries below `min_mod_revision`.
+EtcdRequest make_list_request(const std::string& prefix, Revision revision = 0,
+                              Revision min_mod_revision = 0);
+EtcdRequest make_watch_request(const std::string& prefix, Revision start_revision);
+
+EtcdRequest make_put_request(const KeyValue& entry);
+// Writes only if the key's revision is `entry.mod_revision`, which is 0 for an absent key.
+EtcdRequest make_compare_and_swap_request(const KeyValue& entry);
+// Writes only if the value or lease differs, so that a repetition causes no watch event.
+EtcdRequest make_put_if_different_request(const KeyValue& entry);
+// Writes only if the key already has `entry.lease`.
+EtcdRequest make_put_if_leased_request(const KeyValue& entry);
+EtcdRequest make_delete_request(const std::string& key);
+
+EtcdRequest make_lease_grant_request(Duration ttl);
+EtcdRequest make_lease_renewal_request(LeaseId lease);
+
+// Parses a response body, or one line of a stream. An error object becomes an Error.
+Result<EtcdResponse> parse_etcd_response(std::string_view text);
+
+}  // namespace sigedge::control

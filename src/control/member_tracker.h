@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "control/records.h"
+
+namespace sigedge::control {
+
+// Derives the members of one role from their registrations. An expired lease may mean a failure of
+// etcd rather than of the node, so the member stays for a grace period; see ControlClient. It
+// performs no I/O and reads no clock.
+class MemberTracker {
+ public:
+  explicit MemberTracker(Duration lease_ttl) : lease_ttl_(lease_ttl) {}
+
+  // `registrations` maps the name of every registered node to its encoded NodeRecord, or to an
+  // empty value after a clean exit. Returns whether get_members() changed.
+  bool update_members(MonotonicTime now,
+                      const std::map<std::string_view, std::string_view>& registrations);
+
+  // Returns when update_members() would next remove a member.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  template <typename T>
+  [[nodiscard]] std::vector<T> get_members() const {
+    std::vector<T> members;
+    for (const auto& [name, entry] : entries_) {
+      if (const T* member = std::get_if<T>(&entry.member)) members.push_back(*member);
+    }
+    return members;
+  }
+
+ private:
+  struct Entry {
+    std::string encoded;
+    Member member;
+    std::optional<MonotonicTime> expired_at;
+  };
+
+  bool apply_registration(std::string_view name, std::string_view encoded);
+  void count_expired_entries();
+  [[nodiscard]] bool is_majority_expired() const { return 2 * expired_count_ > entry_count_; }
+  [[nodiscard]] MonotonicTime get_removal_time(const Entry& entry) const;
+
+  Duration lease_ttl_;
+  std::map<std::string, Entry, std::less<>> entries_;
+  std::size_t entry_count_ = 0;  // These two are as of count_expired_entries().
+  std::size_t expired_count_ = 0;
+  MonotonicTime majority_expired_until_;
+};
+
+}  // namespace sigedge::control

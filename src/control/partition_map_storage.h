@@ -1,0 +1,14 @@
+#pragma once
+
+#include "control/etcd_client.h"
+#include "protocol/partition_map.h"
+
+namespace sigedge::control {
+
+Result<PartitionMap> decode_stored_partition_map(std::string_view encoded);
+
+// Writes `map` under `key` if the stored map has the preceding version.
+void swap_partition_map(EtcdClient& client, const std::string& key, const PartitionMap& map,
+                        const std::function<void(Result<>)>& callback);
+
+}  // namespace sigedge::control

@@ -1,0 +1,123 @@
+#include "control/records.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/overloaded.h"
+
+namespace sigedge::control {
+namespace {
+
+using nlohmann::json;
+
+std::vector<std::string> encode_addresses(const std::vector<SocketAddress>& addresses) {
+  std::vector<std::string> texts;
+  texts.reserve(addresses.size());
+  for (const SocketAddress& address : addresses) texts.push_back(to_string(address));
+  return texts;
+}
+
+SocketAddress decode_address(const json& text) {
+  const Result<SocketAddress> address = parse_socket_address(text.get<std::string>());
+  if (!address) throw std::invalid_argument(address.error().message);
+  return *address;
+}
+
+std::vector<SocketAddress> decode_addresses(const json& texts) {
+  std::vector<SocketAddress> addresses;
+  for (const json& text : texts) addresses.push_back(decode_address(text));
+  return addresses;
+}
+
+Epoch decode_epoch(const json& text) {
+  const std::optional<Bytes> bytes = decode_hex(text.get<std::string>());
+  if (!bytes || bytes->size() != Epoch::kSize) throw std::invalid_argument("invalid epoch");
+  return {copy_prefix<Epoch::kSize>(*bytes)};
+}
+
+json encode_member(const Member& member) {
+  return std::visit(Overloaded{[](const ProxyMember& proxy) -> json {
+                                 return {{"zone", proxy.zone},
+                                         {"addresses", encode_addresses(proxy.addresses)},
+                                         {"epoch", to_string(proxy.epoch)},
+                                         {"draining", proxy.is_draining}};
+                               },
+                               [](const GatewayMember& gateway) -> json {
+                                 return {{"addresses", encode_addresses(gateway.trunk_addresses)}};
+                               },
+                               [](const StoreRegistration& store) -> json {
+                                 return {{"zone", store.zone},
+                                         {"address", to_string(store.address)},
+                                         {"draining", store.is_draining}};
+                               }},
+                    member);
+}
+
+Member decode_member(const json& object) {
+  const std::optional<net::NodeRole> role = net::parse_node_role(object.value("role", ""));
+  if (role == net::NodeRole::kProxy) {
+    return ProxyMember{object.at("name"), object.at("zone"),
+                       decode_addresses(object.at("addresses")), decode_epoch(object.at("epoch")),
+                       object.at("draining")};
+  }
+  if (role == net::NodeRole::kGateway) {
+    return GatewayMember{object.at("name"), decode_addresses(object.at("addresses"))};
+  }
+  if (role == net::NodeRole::kStore) {
+    return StoreRegistration{object.at("name"), object.at("zone"),
+                             decode_address(object.at("address")), object.at("draining")};
+  }
+  throw std::invalid_argument("invalid role, expected proxy, gateway or store");
+}
+
+}  // namespace
+
+net::NodeRole NodeRecord::get_role() const {
+  return std::visit(Overloaded{[](const ProxyMember&) { return net::NodeRole::kProxy; },
+                               [](const GatewayMember&) { return net::NodeRole::kGateway; },
+                               [](const StoreRegistration&) { return net::NodeRole::kStore; }},
+                    member);
+}
+
+const std::string& NodeRecord::get_name() const {
+  return std::visit([](const auto& node) -> const std::string& { return node.name; }, member);
+}
+
+std::string encode_node_record(const NodeRecord& record) {
+  json object = encode_member(record.member);
+  object["role"] = to_string(record.get_role());
+  object["name"] = record.get_name();
+  object["admin_address"] = to_string(record.admin_address);
+  object["version"] = record.version;
+  return object.dump();
+}
+
+Result<NodeRecord> decode_node_record(std::string_view text) {
+  try {
+    const json object = json::parse(text);
+    NodeRecord record{decode_member(object)};
+    record.admin_address = decode_address(object.at("admin_address"));
+    record.version = object.at("version");
+    return record;
+  } catch (const std::exception& exception) {
+    return make_error("malformed node record: {}", exception.what());
+  }
+}
+
+std::string encode_revocation_record(const RevocationRecord& record) {
+  return json{{"version", record.version},
+              {"revoked_until_us", record.revoked_until.time_since_epoch().count()}}
+      .dump();
+}
+
+Result<RevocationRecord> decode_revocation_record(std::string_view text) {
+  try {
+    const json object = json::parse(text);
+    return RevocationRecord{
+        object.at("version"),
+        ClusterTime(Duration(object.at("revoked_until_us").get<std::int64_t>()))};
+  } catch (const std::exception& exception) {
+    return make_error("malformed revocation record: {}", exception.what());
+  }
+}
+
+}  // namespace sigedge::control

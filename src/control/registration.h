@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/etcd_client.h"
+#include "net/backoff.h"
+
+namespace sigedge::control {
+
+// Keeps one value in etcd under a lease.
+class Registration {
+ public:
+  Registration(EtcdClient& client, std::string key, Duration lease_ttl);
+
+  void set_value(std::string value);
+  // Empties the value and stops renewing the lease. Deleting the key instead would look like a
+  // lease expiry to watchers. Makes one attempt, and then invokes `callback`.
+  void withdraw_value(const net::Task& callback);
+
+  [[nodiscard]] bool has_written() const { return has_written_; }
+  [[nodiscard]] LeaseId get_lease() const { return entry_.lease; }
+
+ private:
+  void send_next_request();
+  void send_request(EtcdRequest request, std::function<void(const EtcdResponse&)> on_success);
+
+  EtcdClient& client_;
+  Duration lease_ttl_;
+  KeyValue entry_;
+  bool needs_write_ = true;
+  bool has_written_ = false;
+  bool is_request_pending_ = false;
+  std::uint64_t renewal_count_ = 0;
+  MonotonicTime next_renewal_time_;
+  net::Backoff backoff_{50ms, 1s};
+  net::Timer timer_;
+};
+
+}  // namespace sigedge::control
