@@ -1,0 +1,65 @@
+// The options, effects and status of a Client.
+#pragma once
+
+#include <vector>
+
+#include "base/socket_address.h"
+#include "messaging/message_types.h"
+#include "protocol/handshake_messages.h"
+#include "protocol/transport.h"
+
+namespace sigedge::client {
+
+struct ClientOptions {
+  // Where handshakes go, and datagrams when every route is dead. Must not be empty.
+  std::vector<SocketAddress> proxy_addresses;
+  // Whether to carry datagrams over TCP while no route answers on UDP.
+  bool has_tcp_fallback = true;
+  // A new handshake starts after every route has been silent for 1 to 1.5 times this long.
+  Duration silence_timeout = 60s;
+};
+
+enum class HandshakeReason : std::uint8_t {
+  kInitial,  // The client has no flow: it just started, or slept past its flow's lifetime.
+  kRenewal,  // The flow has passed half of its lifetime.
+  kSilence,  // No route has answered for ClientOptions::silence_timeout.
+};
+
+struct HandshakeRequest {
+  SocketAddress proxy_address;
+  Preamble preamble;
+  HandshakeReason reason{};
+};
+
+// The effects of a Client. No method may call back into the Client. Views are valid during the
+// call.
+class ClientOutput {
+ public:
+  virtual ~ClientOutput() = default;
+
+  // For Transport::kTcp, uses or opens one connection per destination and flow ID.
+  virtual void send_datagram(const SocketAddress& destination, Transport transport,
+                             ByteView datagram) = 0;
+  // Must lead to one call of handle_handshake_success() or handle_handshake_failure().
+  virtual void start_handshake(const HandshakeRequest& request) = 0;
+  // The message is acknowledged to the gateway after this call.
+  virtual void deliver_message(ByteView message) = 0;
+  virtual void complete_send(std::uint64_t message_number, SendOutcome outcome) = 0;
+};
+
+enum class Connectivity : std::uint8_t {
+  kConnecting,   // There is no flow yet, or no route of it has answered yet.
+  kConnected,    // A proxy with a live trunk has validated this phone's address.
+  kInterrupted,  // The flow has worked, but no route answers now.
+};
+
+struct ClientStatus {
+  Connectivity connectivity = Connectivity::kConnecting;
+  Transport transport = Transport::kUdp;
+  FlowId flow_id;                 // Zero without a flow.
+  SocketAddress serving_address;  // The proxy through which the next message goes first.
+  std::size_t answering_route_count = 0;
+  bool is_probing = false;  // A keepalive is unanswered, so the route count may still change.
+};
+
+}  // namespace sigedge::client

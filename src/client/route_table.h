@@ -1,0 +1,75 @@
+#pragma once
+
+#include <vector>
+
+#include "crypto/aead.h"
+#include "messaging/message_sender.h"
+#include "messaging/rtt_estimator.h"
+#include "protocol/replay_window.h"
+#include "protocol/route_list.h"
+#include "protocol/transport.h"
+
+namespace sigedge::client {
+
+// In order of preference.
+enum class RouteHealth : std::uint8_t {
+  kAnswering,  // Its proxy has a live trunk, and has validated this phone's address.
+  kUntried,
+  kSuspect,  // A datagram was not answered in time; keepalives are being retransmitted.
+  kSilent,   // Every retransmission failed, or its proxy is unavailable.
+};
+
+// One proxy as one flow sees it.
+struct Route {
+  RouteEntry entry;
+  RouteHealth health = RouteHealth::kUntried;
+  Transport transport = Transport::kUdp;  // Of the latest keepalive reply.
+  bool is_listed = true;                  // In the latest route list.
+  bool is_epoch_confirmed = false;        // By the proxy itself, so no route list overrides it.
+  bool is_loaded = false;                 // The proxy has replied since it was last sent a close.
+  std::uint8_t probe_count = 0;           // Keepalives sent since the probe started.
+  // 1 + the index of the configured address that reaches this proxy instead of entry.address, or 0.
+  std::uint16_t configured_address_number = 0;
+
+  // The state of entry.epoch.
+  AeadKey uplink_key;
+  AeadKey downlink_key;
+  SparseReplayWindow window;
+  std::uint64_t min_echo = 0;  // The next unused sequence number when `window` was opened (I6).
+
+  RttEstimator rtt;
+  MonotonicTime probe_deadline = kNoDeadline;
+
+  [[nodiscard]] bool is_probing() const { return probe_deadline != kNoDeadline; }
+};
+
+// The routes of one flow: those of the latest route list in its order, then unlisted ones, which
+// stay until listed routes have replaced them (I9). Pointers are valid until the next insertion.
+class RouteTable {
+ public:
+  auto begin() { return routes_.begin(); }
+  auto end() { return routes_.end(); }
+  [[nodiscard]] auto begin() const { return routes_.begin(); }
+  [[nodiscard]] auto end() const { return routes_.end(); }
+
+  Route* find_route(ProxyId proxy_id);
+  Route* find_route(const Epoch& epoch);
+  // Returns nullptr if the table is empty.
+  [[nodiscard]] const Route* get_preferred_route() const;
+  [[nodiscard]] ProxyIdList rank_proxies() const;
+  [[nodiscard]] std::size_t count_routes(RouteHealth health) const;
+
+  // Reorders the table by `routes`. A route whose epoch is new has min_echo 0, and the caller must
+  // open that epoch.
+  void apply_route_list(const RouteList& routes);
+  Route& add_unlisted_route(const RouteEntry& entry);
+  // Removes the unlisted routes that are neither answering nor being probed.
+  void remove_unused_routes();
+
+ private:
+  void limit_unlisted_routes();
+
+  std::vector<Route> routes_;
+};
+
+}  // namespace sigedge::client
