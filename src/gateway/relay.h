@@ -3,7 +3,11 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "messaging/message_types.h"
+#include "gateway/endpoint_locator.h"
+#include "gateway/proxy_trunks.h"
+#include "messaging/message_receiver.h"
+#include "messaging/message_sender.h"
+#include "protocol/cluster_clock.h"
 #include "protocol/trunk_messages.h"
 
 namespace sigedge::gateway {
@@ -37,7 +41,7 @@ struct RelayStatistics {
 // endpoint, and sends and receives messages reliably. It knows nothing of SIP, performs no I/O and
 // reads no clock. Each gateway worker has its own Relay, and they share nothing. It learns the
 // proxies and the cluster time from its trunks. `now` must not decrease. Not thread-safe.
-class Relay {
+class Relay final : private SenderLink {
  public:
   // The arguments must outlive the Relay.
   Relay(RandomSource& random, RelayOutput& output);
@@ -60,6 +64,31 @@ class Relay {
   void start_drain(MonotonicTime now);
 
   [[nodiscard]] RelayStatistics get_statistics() const;
+
+ private:
+  PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
+  void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
+  void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
+  void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) override;
+  void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
+                     Bytes message) override;
+
+  void handle_status(TrunkId trunk_id, const ProxyStatus& status);
+  void handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed);
+  void handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
+                       const FragmentFrame& fragment);
+  void handle_presence(ProxyId proxy_id, const PresenceReport& report);
+
+  RelayOutput& output_;
+  ProxyTrunks trunks_;
+  EndpointLocator locator_;
+  MessageSender sender_;
+  MessageReceiver receiver_;
+  ClusterClock clock_;  // Set before any trunk is identified.
+  GatewayStatus status_;
+  RelayStatistics statistics_;
+  MonotonicTime now_;
+  MonotonicTime next_maintenance_at_;
 };
 
 }  // namespace sigedge::gateway

@@ -1,0 +1,109 @@
+#include "gateway/endpoint_locator.h"
+
+#include <absl/algorithm/container.h>
+
+#include "protocol/limits.h"
+
+namespace sigedge::gateway {
+namespace {
+
+constexpr std::size_t kMaxHolderCount = 4;
+// Shorter than any NAT timeout, so that a holder's address for the phone is still usable.
+constexpr Duration kStateLifetime = 15s;
+// A phone that is taking over may appear at a proxy soon after that proxy reported it absent.
+constexpr Duration kAbsenceLifetime = 1s;
+constexpr Duration kSearchInterval = 1s;
+
+// A search asks all proxies only from its second attempt, and within a global rate.
+constexpr std::size_t kPartialSearchProxyCount = 24;
+constexpr RateLimit kFullSearchQueryLimit{.rate_per_s = 10'000, .burst = 10'000};
+// After a trunk opened or closed, phones need up to two keepalive intervals to find their routes.
+constexpr Duration kMembershipSettlingTime = 60s;
+
+void append_unique(ProxyIdList& proxies, ProxyId proxy_id) {
+  if (!absl::c_linear_search(proxies, proxy_id)) proxies.push_back(proxy_id);
+}
+
+bool is_unused(MonotonicTime now, const EndpointState& state) {
+  return state.pending_bytes == 0 && now - state.last_used_at > kStateLifetime;
+}
+
+}  // namespace
+
+EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& endpoint) {
+  EndpointState& state = segments_[endpoint.bytes[1]][endpoint];
+  if (is_unused(now, state)) state = {};
+  if (now >= state.absence_expires_at) state.absent_proxies.clear();
+  state.last_used_at = now;
+  return state;
+}
+
+ProxyIdList EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
+  const EndpointState& state = get_state(now, endpoint);
+  ProxyIdList proxies;
+  const auto append_if_usable = [&](ProxyId proxy_id) {
+    if (!absl::c_linear_search(state.absent_proxies, proxy_id) &&
+        trunks_.find_trunk(proxy_id, endpoint)) {
+      append_unique(proxies, proxy_id);
+    }
+  };
+  // Older holders come last: the next proxy by placement is in another zone than the first.
+  if (!state.holders.empty()) append_if_usable(state.holders.front());
+  absl::c_for_each(trunks_.rank_proxies(endpoint, kRouteCount), append_if_usable);
+  absl::c_for_each(state.holders, append_if_usable);
+  return proxies;
+}
+
+void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoint,
+                                     ProxyId proxy_id) {
+  EndpointState& state = get_state(now, endpoint);
+  state.awaited_absence_count = 0;
+  erase_proxy(state.absent_proxies, proxy_id);
+  erase_proxy(state.holders, proxy_id);
+  if (state.holders.size() == kMaxHolderCount) state.holders.pop_back();
+  state.holders.insert(state.holders.begin(), proxy_id);
+}
+
+void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
+  EndpointState& state = get_state(now, endpoint);
+  const std::size_t proxy_count = trunks_.get_proxy_count();
+  if (now < state.next_search_at || proxy_count == 0) return;
+  state.next_search_at = now + kSearchInterval;
+  state.awaited_absence_count = proxy_count;
+  const PresenceQuery query{endpoint, ++state.search_count};
+
+  const bool is_full = proxy_count > kPartialSearchProxyCount && state.search_count > 1 &&
+                       full_search_limiter_.try_acquire(now, kFullSearchQueryLimit,
+                                                        static_cast<std::int64_t>(proxy_count));
+  for (const ProxyId proxy_id : is_full
+                                    ? trunks_.list_proxies()
+                                    : trunks_.rank_proxies(endpoint, kPartialSearchProxyCount)) {
+    trunks_.send_message(proxy_id, endpoint, query);
+  }
+}
+
+bool EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
+                                    const PresenceReport& report) {
+  if (report.is_present) {
+    confirm_holder(now, report.endpoint, proxy_id);
+    return false;
+  }
+  EndpointState& state = get_state(now, report.endpoint);
+  erase_proxy(state.holders, proxy_id);
+  if (report.query_number == 0) {
+    if (state.absent_proxies.empty()) state.absence_expires_at = now + kAbsenceLifetime;
+    append_unique(state.absent_proxies, proxy_id);
+    return false;
+  }
+  if (report.query_number != state.search_count || state.awaited_absence_count == 0) return false;
+  return --state.awaited_absence_count == 0 &&
+         now - trunks_.get_last_change_time() >= kMembershipSettlingTime;
+}
+
+void EndpointLocator::remove_unused_states(MonotonicTime now) {
+  sweep_segment_index_ = (sweep_segment_index_ + 1) % segments_.size();
+  absl::erase_if(segments_[sweep_segment_index_],
+                 [&](const auto& entry) { return is_unused(now, entry.second); });
+}
+
+}  // namespace sigedge::gateway
