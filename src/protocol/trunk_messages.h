@@ -15,7 +15,9 @@ namespace sigedge {
 // Names one connection within a process. Never reused.
 using TrunkId = std::uint64_t;
 
+inline constexpr std::string_view kTrunkAlpn = "sigedge-trunk/1";
 inline constexpr std::size_t kMaxTrunkMessageSize = 1400;
+inline constexpr std::size_t kMaxTrunkQueueSize = std::size_t{32} << 20;
 inline constexpr Duration kTrunkHeartbeatInterval = 1s;
 inline constexpr Duration kTrunkSilenceTimeout = 3s;
 

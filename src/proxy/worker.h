@@ -1,65 +1,16 @@
 #pragma once
 
-#include <memory>
-
-#include "base/rate_limiter.h"
-#include "base/socket_address.h"
 #include "protocol/cluster_clock.h"
-#include "protocol/drop_reason.h"
+#include "protocol/datagram.h"
 #include "protocol/flow_record.h"
-#include "protocol/placement.h"
-#include "protocol/transport.h"
-#include "protocol/trunk_messages.h"
+#include "proxy/flow_table.h"
+#include "proxy/gateway_trunks.h"
+#include "proxy/load_queue.h"
+#include "proxy/path_validator.h"
+#include "proxy/replay_floor_table.h"
+#include "proxy/worker_types.h"
 
 namespace sigedge::proxy {
-
-// Where a datagram came from, and therefore how to reply to it.
-struct PhonePath {
-  SocketAddress address;
-  Transport transport = Transport::kUdp;
-  std::uint8_t local_address_index = 0;  // Which address of a wildcard socket was contacted.
-
-  friend bool operator==(const PhonePath&, const PhonePath&) = default;
-};
-
-struct WorkerOptions {
-  std::string proxy_name;
-  std::string zone;
-  ServiceId service;
-  std::size_t worker_index = 0;
-  std::size_t worker_count = 1;
-
-  Duration idle_timeout = 100s;
-  // A longer gap between two calls means that the process was paused.
-  Duration pause_threshold = 2s;
-  std::size_t max_flow_count = 4'000'000;
-  std::size_t max_replay_floor_count = 32'000'000;
-  std::size_t max_pending_datagram_bytes = std::size_t{512} << 20;
-  std::size_t max_concurrent_reads = 4096;
-  RateLimit flow_datagram_limit{.rate_per_s = 5000, .burst = 2000};
-  std::size_t drain_flows_per_s = 50'000;
-};
-
-// The shared, immutable inputs of a worker. No pointer is null.
-struct WorkerView {
-  std::shared_ptr<const KeyRing> key_ring;
-  std::shared_ptr<const RoutePlanner> route_planner;
-  std::shared_ptr<const Revocations> revocations;
-  std::size_t expected_trunk_count = 0;  // Of all registered gateways' workers.
-};
-
-// The effects of a Worker. No method may call back into the Worker. Views are valid during the
-// call.
-class WorkerOutput : public TrunkOutput {
- public:
-  virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
-  // Must lead to one call of handle_record() or handle_read_failure().
-  virtual void read_record(const FlowId& flow_id) = 0;
-  // Returns an epoch that no worker has used, and makes it the epoch of the whole process.
-  virtual Epoch acquire_epoch() = 0;
-};
-
-enum class ReadFailure : std::uint8_t { kAbsent, kUnavailable };
 
 // The data path for the flows of one shard set: it authenticates datagrams, answers keepalives,
 // and relays message frames between phones and gateways. It performs no I/O and reads no clock.
@@ -92,7 +43,62 @@ class Worker {
   void start_drain(MonotonicTime now);
   [[nodiscard]] bool is_drained() const;
 
-  [[nodiscard]] const Epoch& get_epoch() const;
+  [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+  [[nodiscard]] WorkerStatistics get_statistics() const;
+
+ private:
+  // worker_data_path.cc: what happens to one datagram or frame.
+  void load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram);
+  void receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
+                        ByteView datagram);
+  void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
+  void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
+  void answer_keepalive(const Flow& flow, const PhonePath& source, const KeepaliveFrame& keepalive,
+                        FrameList& reply);
+  void relay_uplink_frame(const Flow& flow, const Frame& frame);
+  void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
+  void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
+                   const FrameList& frames);
+  void send_encoded_frame(const Flow& flow, ByteView frame);
+  void send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext);
+  void count_drop(DropReason reason, std::size_t datagram_count = 1);
+
+  // worker.cc: the lifetime of flows and epochs.
+  void advance_time(MonotonicTime now);
+  std::optional<DropReason> insert_record(const SealedRecord& sealed);
+  void start_reads();
+  std::optional<DropReason> check_validity(Flow& flow) const;
+  void update_epoch(Flow& flow) const;
+  Flow* find_valid_flow(const EndpointId& endpoint);
+  void evict_flow(Flow& flow);
+  void evict_idle_flows();
+  void send_drain_notices();
+  [[nodiscard]] ProxyStatus make_status() const;
+
+  const WorkerOptions options_;
+  const ProxyId proxy_id_;
+  const ClusterClock& clock_;
+  WorkerOutput& output_;
+
+  MonotonicTime now_;
+  ClusterTime cluster_time_;
+  WorkerView view_;
+  std::uint16_t revocation_number_ = 0;
+  Epoch epoch_;
+  std::uint32_t epoch_number_ = 1;
+  DatagramSealer sealer_;
+
+  FlowTable flows_;
+  ReplayFloorTable replay_floors_;
+  LoadQueue load_queue_;
+  PathValidator path_validator_;
+  GatewayTrunks trunks_;
+  WorkerStatistics statistics_;
+
+  std::size_t eviction_segment_index_ = 0;
+  bool is_draining_ = false;
+  std::size_t drain_segment_index_ = 0;
+  MonotonicTime next_drain_notice_at_;
 };
 
 }  // namespace sigedge::proxy

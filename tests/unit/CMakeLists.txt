@@ -13,3 +13,8 @@ foreach(name ${entries})
   target_link_libraries(${name}_test PRIVATE sigedge_${name} GTest::gmock_main rapidcheck)
   add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()
+
+# These tests run both ends of a flow.
+if(TARGET proxy_test)
+  target_link_libraries(proxy_test PRIVATE sigedge_client)
+endif()

@@ -1,0 +1,94 @@
+#include "proxy/config.h"
+
+#include "protocol/limits.h"
+#include "service/config_reader.h"
+
+namespace sigedge::proxy {
+namespace {
+
+using service::ConfigValue;
+
+// Shards are one byte, so more workers would have visibly unequal loads.
+constexpr std::size_t kMaxWorkerCount = 64;
+
+std::vector<SocketAddress> read_advertised_addresses(const ConfigValue& value,
+                                                     const SocketAddress& listen_address) {
+  if (!value.is_present() && !listen_address.ip.is_wildcard()) return {listen_address};
+  std::vector<SocketAddress> addresses = value.read_addresses();
+  std::array<int, 2> counts_by_version{};
+  for (const SocketAddress& address : addresses) {
+    if (address.ip.is_wildcard() || address.port == 0 ||
+        ++counts_by_version[address.ip.is_ipv4() ? 0 : 1] > 1) {
+      value.reject("at most one IPv4 and one IPv6 address, each reachable by phones");
+    }
+  }
+  return addresses;
+}
+
+void read_flow_table(const ConfigValue& table, ProxyConfig& config) {
+  IssuerOptions& issuer = config.handshake.issuer;
+  KeepalivePolicy& keepalive = issuer.keepalive;
+  issuer.flow_lifetime =
+      table["lifetime_s"].read_duration(1s, kMaxFlowLifetime, issuer.flow_lifetime);
+  keepalive.interval = table["keepalive_interval_s"].read_duration(100ms, 1h, keepalive.interval);
+  keepalive.has_standby = table["standby_keepalive"].read_boolean(keepalive.has_standby);
+
+  WorkerOptions& worker = config.worker;
+  const ConfigValue idle_timeout = table["idle_timeout_s"];
+  worker.idle_timeout =
+      idle_timeout.read_duration(1s, kMaxFlowLifetime, 3 * keepalive.interval + 10s);
+  if (worker.idle_timeout <= keepalive.interval) {
+    idle_timeout.reject(
+        fmt::format("more than keepalive_interval_s ({})", keepalive.interval / 1.0s));
+  }
+
+  RateLimit& limit = worker.flow_datagram_limit;
+  limit.rate_per_s =
+      table["datagram_rate_per_s"].read_integer<std::int64_t>(1, 10'000'000, limit.rate_per_s);
+  limit.burst = table["datagram_burst"].read_integer<std::int64_t>(kMaxFragmentCount, 10'000'000,
+                                                                   limit.burst);
+}
+
+void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
+  const auto read_limit = [&](std::string_view key, std::size_t& limit) {
+    limit = table[key].read_integer<std::size_t>(1, 1'000'000'000, limit);
+  };
+  read_limit("max_flows", config.worker.max_flow_count);
+  read_limit("max_replay_floors", config.worker.max_replay_floor_count);
+  read_limit("max_tcp_streams", config.max_stream_count);
+  config.socket_buffer_size =
+      table["socket_buffer_bytes"].read_integer(1 << 16, 1 << 29, config.socket_buffer_size);
+}
+
+}  // namespace
+
+Result<ProxyConfig> load_proxy_config(const std::string& path) {
+  ProxyConfig config;
+  Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
+    config.node = service::read_node_config(root, net::NodeRole::kProxy);
+    config.listen_address = root["listen_address"].read_address();
+    if (config.listen_address.port == 0) root["listen_address"].reject("a port from 1 to 65535");
+    config.advertised_addresses =
+        read_advertised_addresses(root["advertised_addresses"], config.listen_address);
+    config.phone_tls = config.node.tls;
+    config.phone_tls.authority = root["tls"]["phone_authority"].read_path();
+
+    config.worker.proxy_name = config.node.name;
+    config.worker.zone = config.node.zone;
+    config.worker.service = make_service_id(root["service_name"].read_string());
+    config.worker.worker_count = root["workers"].read_integer<std::size_t>(1, kMaxWorkerCount, 1);
+
+    config.handshake = read_handshake_options(root["handshake"]);
+    config.handshake.issuer.proxy_id = make_proxy_id(config.node.name);
+    config.handshake.issuer.service = config.worker.service;
+    read_flow_table(root["flow"], config);
+    read_worker_table(root["worker"], config);
+  });
+  if (result) result = service::check_node_credentials(config.node);
+  if (!result) return result.error();
+  if (const auto context = net::TlsContext::load(config.phone_tls); !context)
+    return context.error();
+  return config;
+}
+
+}  // namespace sigedge::proxy

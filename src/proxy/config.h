@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "proxy/handshake_options.h"
+#include "proxy/worker_types.h"
+#include "service/node_config.h"
+
+namespace sigedge::proxy {
+
+struct ProxyConfig {
+  service::NodeConfig node;
+  SocketAddress listen_address;  // UDP for datagrams; TCP for handshakes and datagram streams.
+  std::vector<SocketAddress> advertised_addresses;
+  net::TlsFiles phone_tls;  // Presented to phones; its authority issues their certificates.
+  int socket_buffer_size = 64 << 20;
+  std::size_t max_stream_count = 100'000;  // Per worker.
+  WorkerOptions worker;
+  HandshakeOptions handshake;
+};
+
+// Also checks the credentials. Opens no socket.
+Result<ProxyConfig> load_proxy_config(const std::string& path);
+
+}  // namespace sigedge::proxy

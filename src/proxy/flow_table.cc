@@ -1,0 +1,69 @@
+#include "proxy/flow_table.h"
+
+#include <bit>
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr std::size_t kMaxSegmentSize = 4096;
+
+}  // namespace
+
+FlowTable::FlowTable(std::size_t max_flow_count)
+    : max_flow_count_(max_flow_count),
+      flows_(std::bit_ceil(max_flow_count / kMaxSegmentSize)),
+      endpoint_flows_(flows_.size()) {}
+
+Flow* FlowTable::find_flow(const FlowId& flow_id) const {
+  const auto& segment = flows_[get_segment_index(flow_id.bytes)];
+  const auto entry = segment.find(flow_id);
+  return entry == segment.end() ? nullptr : entry->get();
+}
+
+Flow* FlowTable::find_endpoint_flow(const EndpointId& endpoint) const {
+  const auto& segment = endpoint_flows_[get_segment_index(endpoint.bytes)];
+  const auto entry = segment.find(endpoint);
+  return entry == segment.end() ? nullptr : *entry;
+}
+
+void FlowTable::insert_flow(Flow::Pointer flow) {
+  auto& segment = flows_[get_segment_index(flow->id.bytes)];
+  const bool is_inserted = segment.insert(std::move(flow)).second;
+  SIGEDGE_CHECK(is_inserted);
+  ++flow_count_;
+}
+
+void FlowTable::erase_flow(Flow& flow) {
+  if (flow.is_endpoint_flow) endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(&flow);
+  --flow_count_;
+  const FlowId flow_id = flow.id;
+  flows_[get_segment_index(flow_id.bytes)].erase(flow_id);
+}
+
+void FlowTable::offer_endpoint_flow(Flow& flow) {
+  auto& segment = endpoint_flows_[get_segment_index(flow.endpoint.bytes)];
+  if (const auto entry = segment.find(flow.endpoint); entry != segment.end()) {
+    const auto get_precedence = [](const Flow& candidate) {
+      return std::pair<bool, ClusterTime>(candidate.has_path, candidate.created_at);
+    };
+    if (get_precedence(flow) <= get_precedence(**entry)) return;
+    (*entry)->is_endpoint_flow = false;
+    segment.erase(entry);
+  }
+  flow.is_endpoint_flow = true;
+  segment.insert(&flow);
+}
+
+std::vector<Flow*> FlowTable::list_segment(std::size_t segment_index) const {
+  std::vector<Flow*> flows;
+  flows.reserve(flows_[segment_index].size());
+  for (const Flow::Pointer& flow : flows_[segment_index]) flows.push_back(flow.get());
+  return flows;
+}
+
+// Bytes 4 to 7 are uniformly distributed in both a flow ID and an endpoint ID.
+std::size_t FlowTable::get_segment_index(ByteView id) const {
+  return ByteReader(id.subspan(4)).read_u32() & (flows_.size() - 1);
+}
+
+}  // namespace sigedge::proxy

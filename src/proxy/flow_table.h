@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <vector>
+
+#include "protocol/flow_id.h"
+#include "proxy/flow.h"
+
+namespace sigedge::proxy {
+
+// A worker's resident flows, indexed by flow ID and by endpoint. Each index is split into segments
+// that grow independently, so that neither a rehash nor a sweep stalls the worker.
+class FlowTable {
+ public:
+  explicit FlowTable(std::size_t max_flow_count);
+
+  [[nodiscard]] Flow* find_flow(const FlowId& flow_id) const;
+  [[nodiscard]] Flow* find_endpoint_flow(const EndpointId& endpoint) const;
+
+  // Requires !is_full(), and that no resident flow has the same ID.
+  void insert_flow(Flow::Pointer flow);
+  void erase_flow(Flow& flow);
+
+  // Makes `flow` its endpoint's flow, unless that has a better one. A flow with a validated path is
+  // better than one without, so that a renewal interrupts nothing; otherwise the newest wins.
+  void offer_endpoint_flow(Flow& flow);
+
+  [[nodiscard]] std::size_t get_flow_count() const { return flow_count_; }
+  [[nodiscard]] bool is_full() const { return flow_count_ >= max_flow_count_; }
+
+  [[nodiscard]] std::size_t get_segment_count() const { return flows_.size(); }
+  [[nodiscard]] std::vector<Flow*> list_segment(std::size_t segment_index) const;
+
+ private:
+  // Hashes and compares pointers to flows by one of their fields, so that a slot takes 8 bytes.
+  template <typename Id, Id Flow::*Field>
+  struct FieldTraits {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming): required by Abseil.
+
+    static const Id& get_id(const Id& id) { return id; }
+    static const Id& get_id(const auto& flow_pointer) { return (*flow_pointer).*Field; }
+    std::size_t operator()(const auto& value) const { return absl::HashOf(get_id(value)); }
+    bool operator()(const auto& left, const auto& right) const {
+      return get_id(left) == get_id(right);
+    }
+  };
+  using FlowIdTraits = FieldTraits<FlowId, &Flow::id>;
+  using EndpointTraits = FieldTraits<EndpointId, &Flow::endpoint>;
+
+  [[nodiscard]] std::size_t get_segment_index(ByteView id) const;
+
+  std::size_t max_flow_count_;
+  std::size_t flow_count_ = 0;
+  std::vector<absl::flat_hash_set<Flow::Pointer, FlowIdTraits, FlowIdTraits>> flows_;
+  std::vector<absl::flat_hash_set<Flow*, EndpointTraits, EndpointTraits>> endpoint_flows_;
+};
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,98 @@
+#include "proxy/gateway_trunks.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "protocol/placement.h"
+
+namespace sigedge::proxy {
+namespace {
+
+// How long after its first trunk a worker waits for the others. Serving earlier would send copies
+// of a message to another gateway than the other proxies do.
+constexpr Duration kTrunkSettlingTime = 1s;
+
+}  // namespace
+
+void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
+  trunks_.push_back({trunk_id, now, now + kTrunkHeartbeatInterval});
+  output_.encode_and_send(trunk_id, own_status);
+}
+
+void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
+                                  const GatewayStatus& status) {
+  for (Trunk& trunk : trunks_) {
+    if (trunk.id != trunk_id) continue;
+    trunk.last_heard_at = now;
+    trunk.status = status;
+  }
+  update_serving(now);
+}
+
+void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
+  std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+  if (count_live_trunks() != 0) return;
+  is_serving_ = false;
+  serving_deadline_ = kNoDeadline;
+}
+
+void GatewayTrunks::close_trunk(TrunkId trunk_id) {
+  remove_trunk(trunk_id);
+  output_.close_trunk(trunk_id);
+}
+
+void GatewayTrunks::close_all_trunks() {
+  while (!trunks_.empty()) close_trunk(trunks_.back().id);
+}
+
+void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
+  std::vector<TrunkId> silent_trunk_ids;
+  for (Trunk& trunk : trunks_) {
+    if (now - trunk.last_heard_at > kTrunkSilenceTimeout) {
+      silent_trunk_ids.push_back(trunk.id);
+    } else if (trunk.next_heartbeat_at <= now && output_.encode_and_send(trunk.id, own_status)) {
+      trunk.next_heartbeat_at = now + kTrunkHeartbeatInterval;
+    }
+  }
+  for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
+  update_serving(now);
+}
+
+std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
+                                                   ClusterTime deadline) const {
+  if (!is_serving_) return std::nullopt;
+  std::tuple<bool, bool, std::uint64_t, TrunkId> best{};
+  for (const Trunk& trunk : trunks_) {
+    if (!trunk.status) continue;
+    const GatewayStatus& status = *trunk.status;
+    best = std::max(best, {deadline <= status.max_deadline, deadline >= status.min_deadline,
+                           compute_rendezvous_weight(endpoint, status.sender_instance), trunk.id});
+  }
+  return std::get<3>(best);
+}
+
+std::optional<TrunkId> GatewayTrunks::find_sender_trunk(std::uint64_t sender_instance) const {
+  for (const Trunk& trunk : trunks_) {
+    if (trunk.status && trunk.status->sender_instance == sender_instance) return trunk.id;
+  }
+  return std::nullopt;
+}
+
+bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
+  return std::any_of(trunks_.begin(), trunks_.end(),
+                     [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+}
+
+std::size_t GatewayTrunks::count_live_trunks() const {
+  return std::count_if(trunks_.begin(), trunks_.end(),
+                       [](const Trunk& trunk) { return trunk.status.has_value(); });
+}
+
+void GatewayTrunks::update_serving(MonotonicTime now) {
+  const std::size_t live_count = count_live_trunks();
+  if (is_serving_ || live_count == 0) return;
+  serving_deadline_ = std::min(serving_deadline_, now + kTrunkSettlingTime);
+  is_serving_ = live_count >= expected_count_ || now >= serving_deadline_;
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/trunk_messages.h"
+
+namespace sigedge::proxy {
+
+// A worker's trunks: their heartbeats, and the choice of a gateway for each frame.
+class GatewayTrunks {
+ public:
+  explicit GatewayTrunks(TrunkOutput& output) : output_(output) {}
+
+  void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
+  void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
+  void remove_trunk(TrunkId trunk_id);
+  void close_trunk(TrunkId trunk_id);
+  void close_all_trunks();
+
+  // Sends the heartbeats that are due, and closes silent trunks.
+  void handle_tick(MonotonicTime now, const ProxyStatus& own_status);
+  void set_expected_count(std::size_t expected_count) { expected_count_ = expected_count; }
+
+  // Every proxy with the same live gateways selects the same one, so that one gateway sees all
+  // copies of a message and can suppress duplicates.
+  [[nodiscard]] std::optional<TrunkId> select_trunk(const EndpointId& endpoint,
+                                                    ClusterTime deadline) const;
+  [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const;
+
+  [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
+  [[nodiscard]] std::size_t count_live_trunks() const;
+  // Returns whether select_trunk() would succeed.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+
+ private:
+  struct Trunk {
+    TrunkId id = 0;
+    MonotonicTime last_heard_at;
+    MonotonicTime next_heartbeat_at;
+    std::optional<GatewayStatus> status;  // A trunk is live once it has one.
+  };
+
+  void update_serving(MonotonicTime now);
+
+  TrunkOutput& output_;
+  std::vector<Trunk> trunks_;
+  std::size_t expected_count_ = 0;
+  MonotonicTime serving_deadline_ = kNoDeadline;
+  bool is_serving_ = false;
+};
+
+}  // namespace sigedge::proxy

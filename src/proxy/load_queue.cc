@@ -1,0 +1,64 @@
+#include "proxy/load_queue.h"
+
+#include "protocol/limits.h"
+
+namespace sigedge::proxy {
+namespace {
+
+// The frames are still encrypted, but only a datagram with a fragment is larger than this.
+constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + 29;
+constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
+// The approximate memory of a held datagram besides its bytes.
+constexpr std::size_t kHeldDatagramOverhead = 160;
+constexpr Duration kCleanupInterval = 5s;
+
+}  // namespace
+
+bool LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
+  if (datagram.size() + kHeldDatagramOverhead > available_bytes_) return false;
+  Load& load = loads_[flow_id];
+  if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return false;
+
+  if (datagram.size() > kMaxControlDatagramSize && load.state == LoadState::kQueued) {
+    load.state = LoadState::kQueuedWithPriority;
+    message_queue_.push_back(flow_id);
+  } else if (load.datagrams.empty()) {
+    keepalive_queue_.push_back(flow_id);
+  }
+  load.datagrams.push_back({source, copy_bytes(datagram)});
+  available_bytes_ -= datagram.size() + kHeldDatagramOverhead;
+  return true;
+}
+
+std::optional<FlowId> LoadQueue::start_read() {
+  for (std::deque<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
+    while (available_read_count_ != 0 && !queue->empty()) {
+      const auto load = loads_.find(queue->front());
+      queue->pop_front();
+      if (load == loads_.end() || load->second.state == LoadState::kReading) continue;
+      load->second.state = LoadState::kReading;
+      --available_read_count_;
+      return load->first;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<HeldDatagram> LoadQueue::finish_read(const FlowId& flow_id) {
+  auto load = loads_.extract(flow_id);
+  SIGEDGE_CHECK(load && load.mapped().state == LoadState::kReading);
+  ++available_read_count_;
+  for (const HeldDatagram& datagram : load.mapped().datagrams) {
+    available_bytes_ += datagram.bytes.size() + kHeldDatagramOverhead;
+  }
+  return std::move(load.mapped().datagrams);
+}
+
+void LoadQueue::handle_tick(MonotonicTime now) {
+  if (now < next_cleanup_at_) return;
+  next_cleanup_at_ = now + kCleanupInterval;
+  unusable_flows_ = {};
+  if (loads_.empty()) loads_ = {};  // Releases the capacity that a mass takeover needed.
+}
+
+}  // namespace sigedge::proxy

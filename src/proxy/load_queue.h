@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "protocol/identifiers.h"
+#include "proxy/phone_path.h"
+
+namespace sigedge::proxy {
+
+struct HeldDatagram {
+  PhonePath source;
+  Bytes bytes;
+};
+
+// Holds the datagrams of flows whose records are being read. It allows one read per flow and a
+// bounded number at a time, and serves flows with a message before flows with only a keepalive.
+class LoadQueue {
+ public:
+  LoadQueue(std::size_t max_held_bytes, std::size_t max_concurrent_reads)
+      : available_bytes_(max_held_bytes), available_read_count_(max_concurrent_reads) {}
+
+  // Returns false if the datagram exceeds the flow's or the queue's limit.
+  [[nodiscard]] bool hold_datagram(const FlowId& flow_id, const PhonePath& source,
+                                   ByteView datagram);
+  // Returns the flow to read next, if one is waiting and the concurrency limit allows it.
+  std::optional<FlowId> start_read();
+  // Returns the flow's datagrams in order of arrival.
+  std::vector<HeldDatagram> finish_read(const FlowId& flow_id);
+
+  // Remembers for a few seconds that `flow_id` has no usable record, to spare the store.
+  void mark_unusable(const FlowId& flow_id) { unusable_flows_.insert(flow_id); }
+  [[nodiscard]] bool is_unusable(const FlowId& flow_id) const {
+    return unusable_flows_.contains(flow_id);
+  }
+  void handle_tick(MonotonicTime now);
+
+ private:
+  enum class LoadState : std::uint8_t { kQueued, kQueuedWithPriority, kReading };
+  struct Load {
+    LoadState state = LoadState::kQueued;
+    std::vector<HeldDatagram> datagrams;
+  };
+
+  std::size_t available_bytes_;
+  std::size_t available_read_count_;
+  absl::flat_hash_map<FlowId, Load> loads_;
+  // A flow that gains priority is in both queues, and its second entry is skipped.
+  std::deque<FlowId> message_queue_;
+  std::deque<FlowId> keepalive_queue_;
+  absl::flat_hash_set<FlowId> unusable_flows_;
+  MonotonicTime next_cleanup_at_;
+};
+
+}  // namespace sigedge::proxy

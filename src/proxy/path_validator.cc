@@ -1,0 +1,105 @@
+#include "proxy/path_validator.h"
+
+#include "protocol/limits.h"
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr Duration kValidationTimeout = 3s;
+constexpr std::size_t kMaxHeldFramesPerFlow = kMaxFragmentCount + 8;
+constexpr std::size_t kMaxHeldFrameCount = 200'000;
+
+}  // namespace
+
+PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow& flow,
+                                                        const PhonePath& candidate) {
+  Challenges challenges;
+  Validation& validation = validations_[flow.id];
+  if (!flow.is_validating) expiry_queue_.emplace_back(now + kValidationTimeout, flow.id);
+
+  if (!flow.is_validating || validation.candidate != candidate) {
+    flow.is_validating = true;
+    validation = {.flow = &flow,
+                  .candidate = candidate,
+                  .previous = flow.path,
+                  .candidate_token = random_.generate_u64(),
+                  .held_frames = std::move(validation.held_frames)};
+    // A phone changes its transport on purpose, possibly while the previous one still works.
+    if (flow.has_path && flow.path.transport == candidate.transport) {
+      validation.previous_token = random_.generate_u64();
+      challenges.for_current_path = PathChallengeFrame{*validation.previous_token};
+    }
+  }
+  if (validation.state == State::kPending) {
+    validation.expires_at = now + kValidationTimeout;
+    challenges.for_candidate = PathChallengeFrame{validation.candidate_token, flow.has_path};
+  }
+  return challenges;
+}
+
+std::vector<Bytes> PathValidator::handle_response(Flow& flow, const PhonePath& source,
+                                                  std::uint64_t token) {
+  if (!flow.is_validating) return {};
+  Validation& validation = validations_.at(flow.id);
+  if (token == validation.previous_token) {
+    validation.state = State::kPreviousAnswered;
+    flow.path = validation.previous;
+    return {};
+  }
+  if (validation.state != State::kPending || token != validation.candidate_token ||
+      source != validation.candidate) {
+    return {};
+  }
+  // The flow moves at once. Waiting for a previous path that is usually dead would delay every
+  // real address change, whereas moving back costs a diverted flow less than one round trip.
+  validation.state = State::kCandidateAnswered;
+  flow.path = source;
+  flow.has_path = true;
+  std::vector<Bytes> frames = release_frames(validation);
+  if (!validation.previous_token) cancel_validation(flow);
+  return frames;
+}
+
+bool PathValidator::hold_frame(const Flow& flow, ByteView frame) {
+  if (!flow.is_validating || held_frame_count_ == kMaxHeldFrameCount) return false;
+  Validation& validation = validations_.at(flow.id);
+  if (validation.state != State::kPending ||
+      validation.held_frames.size() == kMaxHeldFramesPerFlow) {
+    return false;
+  }
+  validation.held_frames.push_back(copy_bytes(frame));
+  ++held_frame_count_;
+  return true;
+}
+
+bool PathValidator::has_rejected(const Flow& flow, const PhonePath& candidate) const {
+  if (!flow.is_validating) return false;
+  const Validation& validation = validations_.at(flow.id);
+  return validation.state == State::kPreviousAnswered && validation.candidate == candidate;
+}
+
+void PathValidator::cancel_validation(Flow& flow) {
+  if (!flow.is_validating) return;
+  flow.is_validating = false;
+  release_frames(validations_.extract(flow.id).mapped());
+}
+
+void PathValidator::remove_expired(MonotonicTime now) {
+  while (!expiry_queue_.empty() && expiry_queue_.front().first <= now) {
+    const auto entry = validations_.find(expiry_queue_.front().second);
+    expiry_queue_.pop_front();
+    if (entry == validations_.end()) continue;
+    if (entry->second.expires_at <= now) {
+      cancel_validation(*entry->second.flow);
+    } else {
+      expiry_queue_.emplace_back(now + kValidationTimeout, entry->first);
+    }
+  }
+}
+
+std::vector<Bytes> PathValidator::release_frames(Validation& validation) {
+  held_frame_count_ -= validation.held_frames.size();
+  return std::exchange(validation.held_frames, {});
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/random_source.h"
+#include "protocol/frames.h"
+#include "proxy/flow.h"
+
+namespace sigedge::proxy {
+
+// Moves a flow to a new path only after that path has answered a challenge (I7). The previous path
+// is challenged too, and wins if it answers, so a raced copy of a datagram cannot divert the flow.
+class PathValidator {
+ public:
+  struct Challenges {
+    std::optional<PathChallengeFrame> for_candidate;
+    std::optional<PathChallengeFrame> for_current_path;
+  };
+
+  explicit PathValidator(RandomSource& random) : random_(random) {}
+
+  // Call for a flow's newest authentic datagram if it came from `candidate` instead of flow.path.
+  Challenges challenge_path(MonotonicTime now, Flow& flow, const PhonePath& candidate);
+
+  // May change flow.path. Returns the held frames that the caller must now send to it.
+  std::vector<Bytes> handle_response(Flow& flow, const PhonePath& source, std::uint64_t token);
+
+  // Keeps a downlink frame for the candidate path. Returns false if there is no unanswered
+  // challenge, or if a limit is reached.
+  bool hold_frame(const Flow& flow, ByteView frame);
+
+  // Returns whether the previous path won against `candidate`, which then needs no more keepalives.
+  [[nodiscard]] bool has_rejected(const Flow& flow, const PhonePath& candidate) const;
+
+  // Call before destroying `flow`.
+  void cancel_validation(Flow& flow);
+  void remove_expired(MonotonicTime now);
+
+ private:
+  enum class State : std::uint8_t { kPending, kCandidateAnswered, kPreviousAnswered };
+  struct Validation {
+    Flow* flow = nullptr;
+    State state = State::kPending;
+    PhonePath candidate;
+    PhonePath previous;
+    std::uint64_t candidate_token = 0;
+    std::optional<std::uint64_t> previous_token;
+    MonotonicTime expires_at;
+    std::vector<Bytes> held_frames;
+  };
+
+  std::vector<Bytes> release_frames(Validation& validation);
+
+  RandomSource& random_;
+  absl::node_hash_map<FlowId, Validation> validations_;
+  std::deque<std::pair<MonotonicTime, FlowId>> expiry_queue_;
+  std::size_t held_frame_count_ = 0;
+};
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,93 @@
+#include "proxy/phone_socket.h"
+
+#include <linux/filter.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "net/clock.h"
+#include "protocol/datagram.h"
+#include "protocol/flow_id.h"
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr std::size_t kReceiveBatchSize = 64;
+// Bounds how long a flood on the socket can delay trunks and timers.
+constexpr int kMaxBatchesPerIteration = 4;
+
+// The program is select_worker(get_shard(flow_id), worker_count).
+Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
+  std::array<sock_filter, 3> instructions = {{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return make_error("cannot steer datagrams to {} workers: {}", worker_count,
+                      net::describe_errno(errno));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
+                                                        std::size_t worker_count, int buffer_size) {
+  const net::SocketOptions options{.reuse_port = worker_count > 1,
+                                   .receive_buffer_size = buffer_size,
+                                   .send_buffer_size = buffer_size};
+  std::vector<net::UdpSocket> sockets;
+  while (sockets.size() < worker_count) {
+    Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
+    if (!socket) return socket.error();
+    sockets.push_back(*std::move(socket));
+  }
+  if (options.reuse_port) {
+    const Result<> attached = attach_steering_program(sockets.front(), worker_count);
+    if (!attached) return attached.error();
+  }
+  return sockets;
+}
+
+PhoneSocket::PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, DatagramHandler handler)
+    : socket_(std::move(socket)),
+      handler_(std::move(handler)),
+      // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
+      receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
+      sender_(socket_),
+      flush_task_(loop, [this] { sender_.flush(); }),
+      watcher_(loop, socket_.get_descriptor(), {.readable = true},
+               [this](net::IoEvents) { receive_datagrams(); }) {}
+
+void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
+  sender_.queue_datagram(path.address, datagram, local_ips_[path.local_address_index]);
+  flush_task_.schedule();
+}
+
+void PhoneSocket::receive_datagrams() {
+  const bool is_wildcard = socket_.get_local_address().ip.is_wildcard();
+  for (int batch_count = 0; batch_count < kMaxBatchesPerIteration; ++batch_count) {
+    const std::span<const net::ReceivedDatagram> batch = receiver_.receive_batch(socket_);
+    // Read after the batch, so that a pause during which it queued up is detected before it.
+    const MonotonicTime now = net::read_monotonic_time();
+    for (const net::ReceivedDatagram& datagram : batch) {
+      PhonePath source{.address = datagram.source};
+      if (is_wildcard) source.local_address_index = find_local_address_index(datagram.local_ip);
+      handler_(now, source, datagram.payload);
+    }
+    if (batch.size() < kReceiveBatchSize) return;
+  }
+}
+
+std::uint8_t PhoneSocket::find_local_address_index(const IpAddress& local_ip) {
+  const std::size_t index =
+      std::find(local_ips_.begin(), local_ips_.end(), local_ip) - local_ips_.begin();
+  if (index > UINT8_MAX) return 0;
+  if (index == local_ips_.size()) local_ips_.push_back(local_ip);
+  return index;
+}
+
+}  // namespace sigedge::proxy

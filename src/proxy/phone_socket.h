@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "net/udp.h"
+#include "proxy/phone_path.h"
+
+namespace sigedge::proxy {
+
+// Returns one socket per worker, all bound to `address`. The kernel gives each datagram to the
+// socket of the worker that owns its flow ID, whatever its source address (I5).
+Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
+                                                        std::size_t worker_count, int buffer_size);
+
+using DatagramHandler =
+    std::function<void(MonotonicTime now, const PhonePath& source, ByteView datagram)>;
+
+// A worker's UDP socket. It receives and sends in batches, and replies from the local address that
+// the phone contacted.
+class PhoneSocket {
+ public:
+  PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, DatagramHandler handler);
+
+  void send_datagram(const PhonePath& path, ByteView datagram);
+
+  [[nodiscard]] std::uint32_t read_receive_drop_count() const {
+    return socket_.read_kernel_drop_count();
+  }
+  [[nodiscard]] std::uint64_t get_send_drop_count() const { return sender_.get_drop_count(); }
+
+ private:
+  void receive_datagrams();
+  std::uint8_t find_local_address_index(const IpAddress& local_ip);
+
+  net::UdpSocket socket_;
+  DatagramHandler handler_;
+  net::UdpReceiver receiver_;
+  net::UdpSender sender_;
+  // Index 0 is the wildcard, with which routing selects the source address.
+  std::vector<IpAddress> local_ips_{IpAddress{}};
+  net::DeferredTask flush_task_;
+  net::DescriptorWatcher watcher_;
+};
+
+}  // namespace sigedge::proxy

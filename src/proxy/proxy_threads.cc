@@ -1,0 +1,96 @@
+#include "proxy/proxy_threads.h"
+
+#include "net/clock.h"
+
+namespace sigedge::proxy {
+
+ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, ProcessEpoch& epoch,
+                           ProxySockets sockets,
+                           const std::shared_ptr<const net::TlsContext>& phone_tls_context,
+                           const ClusterView& view)
+    : epoch_(epoch) {
+  for (std::size_t index = 0; index < sockets.worker_sockets.size(); ++index) {
+    WorkerThread& worker = workers_.emplace_back(fmt::format("worker-{}", index));
+    worker.thread.run_and_wait([&] {
+      worker.runtime.emplace(worker.thread.get_loop(), config, index,
+                             std::move(sockets.worker_sockets[index]), node, epoch);
+    });
+  }
+  handshake_thread_.run_and_wait([&] {
+    net::EventLoop& loop = handshake_thread_.get_loop();
+    handshake_store_.emplace(loop, node.get_tls_context());
+    handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
+                               phone_tls_context, make_issuer_view(view),
+                               make_handshake_callbacks(), node.get_metrics());
+  });
+  set_view(view);
+}
+
+ProxyThreads::~ProxyThreads() {
+  handshake_thread_.stop();
+  for (WorkerThread& worker : workers_) worker.thread.stop();
+}
+
+void ProxyThreads::set_view(const ClusterView& view) {
+  for (WorkerThread& worker : workers_) {
+    worker.thread.get_loop().post([&worker, view] { worker.runtime->set_view(view); });
+  }
+  handshake_thread_.get_loop().post(
+      [this, issuer_view = make_issuer_view(view), partition_map = view.partition_map] {
+        handshake_store_->set_map(partition_map);
+        handshake_service_->set_view(issuer_view);
+      });
+}
+
+void ProxyThreads::start_drain() {
+  handshake_thread_.get_loop().post([this] { handshake_service_->start_drain(); });
+  for (WorkerThread& worker : workers_) {
+    worker.thread.get_loop().post([&worker] { worker.runtime->start_drain(); });
+  }
+}
+
+WorkerRuntime::State ProxyThreads::get_state() const {
+  auto state = WorkerRuntime::State::kDrained;
+  for (const WorkerThread& worker : workers_) state = std::min(state, worker.runtime->get_state());
+  return state;
+}
+
+HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
+  HandshakeCallbacks callbacks;
+  callbacks.get_cluster_time = [this]() -> std::optional<ClusterTime> {
+    const ClusterClock& clock = handshake_store_->get_clock();
+    if (!clock.is_set()) return std::nullopt;
+    return clock.get_time(net::read_monotonic_time());
+  };
+  callbacks.has_store_quorum = [this] { return handshake_store_->has_write_quorum(); };
+  callbacks.write_record = [this](SealedRecord record, std::function<void(bool)> on_complete) {
+    handshake_store_->write_record(std::move(record),
+                                   [on_complete = std::move(on_complete)](const Result<>& result) {
+                                     on_complete(static_cast<bool>(result));
+                                   });
+  };
+  callbacks.get_data_path_load = [this] {
+    double load = 0;
+    for (const WorkerThread& worker : workers_) {
+      load = std::max(load, worker.runtime->get_utilization());
+    }
+    return load;
+  };
+  callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
+                                           const FlowId& flow_id) {
+    WorkerThread& worker = workers_[select_worker(get_shard(flow_id), workers_.size())];
+    // A task must be copyable.
+    worker.thread.get_loop().post(
+        [&worker, peer, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
+          worker.runtime->adopt_stream(std::move(*socket), peer);
+        });
+  };
+  return callbacks;
+}
+
+IssuerView ProxyThreads::make_issuer_view(const ClusterView& view) const {
+  return {view.worker.key_ring, view.worker.route_planner, view.worker.revocations,
+          epoch_.get_epoch()};
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+
+#include "net/loop_thread.h"
+#include "proxy/handshake_service.h"
+#include "proxy/worker_runtime.h"
+
+namespace sigedge::proxy {
+
+struct ProxySockets {
+  net::FileDescriptor listener;
+  std::vector<net::UdpSocket> worker_sockets;
+};
+
+// A proxy's worker threads and its handshake thread. They share no mutable state except the epoch,
+// and receive everything else as posted tasks. Call every method on the main thread.
+class ProxyThreads {
+ public:
+  // The reference arguments must outlive the object.
+  ProxyThreads(const ProxyConfig& config, service::Node& node, ProcessEpoch& epoch,
+               ProxySockets sockets,
+               const std::shared_ptr<const net::TlsContext>& phone_tls_context,
+               const ClusterView& view);
+  ProxyThreads(const ProxyThreads&) = delete;
+  ProxyThreads& operator=(const ProxyThreads&) = delete;
+  ~ProxyThreads();
+
+  void set_view(const ClusterView& view);
+  void start_drain();
+
+  // Returns the state of the least advanced worker.
+  [[nodiscard]] WorkerRuntime::State get_state() const;
+
+ private:
+  struct WorkerThread {
+    explicit WorkerThread(const std::string& name) : thread(name) {}
+
+    net::LoopThread thread;
+    std::optional<WorkerRuntime> runtime;
+  };
+
+  HandshakeCallbacks make_handshake_callbacks();
+  [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
+
+  ProcessEpoch& epoch_;
+  std::deque<WorkerThread> workers_;
+  net::LoopThread handshake_thread_{"handshake-io"};
+  std::optional<store::StoreClient> handshake_store_;
+  std::optional<HandshakeService> handshake_service_;
+};
+
+}  // namespace sigedge::proxy

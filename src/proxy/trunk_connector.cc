@@ -1,0 +1,66 @@
+#include "proxy/trunk_connector.h"
+
+#include "service/log.h"
+
+namespace sigedge::proxy {
+
+TrunkConnector::TrunkConnector(net::EventLoop& loop,
+                               std::shared_ptr<const net::TlsContext> tls_context,
+                               TrunkCallbacks callbacks)
+    : loop_(loop),
+      options_{.tls_context = std::move(tls_context),
+               .peer_roles = {net::NodeRole::kGateway},
+               .alpn = std::string(kTrunkAlpn),
+               .max_message_size = kMaxTrunkMessageSize,
+               .max_queued_bytes = kMaxTrunkQueueSize},
+      callbacks_(std::move(callbacks)) {}
+
+void TrunkConnector::set_addresses(std::set<SocketAddress> addresses) {
+  addresses_ = std::move(addresses);
+  for (const SocketAddress& address : addresses_) {
+    if (!connections_.contains(address)) connect_gateway(address);
+  }
+}
+
+void TrunkConnector::remove_unlisted_connections() {
+  std::erase_if(connections_, [&](const auto& entry) {
+    return !addresses_.contains(entry.first) && !open_trunks_.contains(entry.second.trunk_id);
+  });
+}
+
+bool TrunkConnector::send_message(TrunkId trunk_id, ByteView message) {
+  const auto trunk = open_trunks_.find(trunk_id);
+  return trunk != open_trunks_.end() && trunk->second->send_message(message);
+}
+
+void TrunkConnector::close_trunk(TrunkId trunk_id) {
+  if (const auto trunk = open_trunks_.extract(trunk_id)) {
+    service::log_warning("resetting trunk", {{"trunk_id", trunk_id}});
+    trunk.mapped()->reconnect();
+  }
+}
+
+void TrunkConnector::connect_gateway(const SocketAddress& address) {
+  Connection& connection = connections_[address];
+  net::ChannelCallbacks callbacks;
+  callbacks.on_open = [this, &connection, address](const net::CertificateInfo& /*peer*/) {
+    connection.trunk_id = ++last_trunk_id_;
+    open_trunks_[connection.trunk_id] = connection.channel.get();
+    service::log_info("trunk opened", {{"gateway", address}, {"trunk_id", connection.trunk_id}});
+    callbacks_.on_open(connection.trunk_id);
+  };
+  callbacks.on_message = [this, &connection](ByteView message) {
+    callbacks_.on_message(connection.trunk_id, message);
+  };
+  callbacks.on_close = [this, &connection, address](const Error& reason) {
+    service::log_warning("trunk closed", {{"gateway", address}, {"error", reason}});
+    open_trunks_.erase(connection.trunk_id);
+    callbacks_.on_close(connection.trunk_id);
+  };
+  connection.channel = std::make_unique<net::ChannelClient>(
+      loop_, address, options_, std::move(callbacks), [address](const Error& reason) {
+        service::log_warning("cannot open trunk", {{"gateway", address}, {"error", reason}});
+      });
+}
+
+}  // namespace sigedge::proxy

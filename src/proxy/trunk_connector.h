@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "net/message_channel.h"
+#include "protocol/trunk_messages.h"
+
+namespace sigedge::proxy {
+
+struct TrunkCallbacks {
+  std::function<void(TrunkId)> on_open;
+  std::function<void(TrunkId, ByteView message)> on_message;
+  std::function<void(TrunkId)> on_close;
+};
+
+// Keeps a connection open from one proxy worker to every gateway worker.
+class TrunkConnector {
+ public:
+  TrunkConnector(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
+                 TrunkCallbacks callbacks);
+
+  // An open trunk stays until it closes, even if `addresses` lacks it: a gateway that has only lost
+  // its etcd lease still works.
+  void set_addresses(std::set<SocketAddress> addresses);
+  // Stops reconnecting to the addresses that are no longer listed. Call it periodically.
+  void remove_unlisted_connections();
+
+  bool send_message(TrunkId trunk_id, ByteView message);
+  // Does not invoke on_close.
+  void close_trunk(TrunkId trunk_id);
+
+ private:
+  struct Connection {
+    std::unique_ptr<net::ChannelClient> channel;
+    TrunkId trunk_id = 0;
+  };
+
+  void connect_gateway(const SocketAddress& address);
+
+  net::EventLoop& loop_;
+  net::ChannelOptions options_;
+  TrunkCallbacks callbacks_;
+  std::set<SocketAddress> addresses_;
+  std::map<SocketAddress, Connection> connections_;
+  std::map<TrunkId, net::ChannelClient*> open_trunks_;
+  TrunkId last_trunk_id_ = 0;
+};
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,232 @@
+// The part of Worker that manages the lifetime of flows and epochs.
+
+#include "proxy/worker.h"
+
+#include "base/overloaded.h"
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr int kWorkerIndexShift = 56;
+constexpr int kSweepsPerIdleTimeout = 4;
+// How long a drained worker keeps relaying while the last notified phones validate their new
+// routes.
+constexpr Duration kDrainGracePeriod = 2s;
+
+}  // namespace
+
+Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, WorkerView view,
+               const ClusterClock& clock, RandomSource& random, WorkerOutput& output)
+    : options_(std::move(options)),
+      proxy_id_(make_proxy_id(options_.proxy_name)),
+      clock_(clock),
+      output_(output),
+      now_(now),
+      cluster_time_(clock.get_time(now)),
+      epoch_(epoch),
+      sealer_(Direction::kDownlink, std::uint64_t{options_.worker_index} << kWorkerIndexShift | 1),
+      flows_(options_.max_flow_count),
+      load_queue_(options_.max_pending_datagram_bytes, options_.max_concurrent_reads),
+      path_validator_(random),
+      trunks_(output) {
+  set_view(std::move(view));
+}
+
+void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
+  advance_time(now);
+  const std::vector<HeldDatagram> datagrams = load_queue_.finish_read(sealed.flow_id);
+  start_reads();
+  if (const std::optional<DropReason> reason = insert_record(sealed)) {
+    load_queue_.mark_unusable(sealed.flow_id);
+    return count_drop(*reason, datagrams.size());
+  }
+  // The epoch and the window are checked only now, because either may have changed during the read.
+  for (const HeldDatagram& datagram : datagrams) {
+    if (Flow* flow = flows_.find_flow(sealed.flow_id)) {
+      receive_datagram(*flow, *decode_datagram_header(datagram.bytes), datagram.source,
+                       datagram.bytes);
+    } else {
+      load_flow(sealed.flow_id, datagram.source, datagram.bytes);  // An earlier one was a close.
+    }
+  }
+}
+
+void Worker::handle_read_failure(MonotonicTime now, const FlowId& flow_id, ReadFailure failure) {
+  advance_time(now);
+  const bool is_absent = failure == ReadFailure::kAbsent;
+  if (is_absent) load_queue_.mark_unusable(flow_id);
+  count_drop(is_absent ? DropReason::kUnknownFlow : DropReason::kStoreTimeout,
+             load_queue_.finish_read(flow_id).size());
+  start_reads();
+}
+
+void Worker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id) {
+  advance_time(now);
+  trunks_.add_trunk(now, trunk_id, make_status());
+}
+
+void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
+  advance_time(now);
+  if (!trunks_.has_trunk(trunk_id)) return;
+  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
+  if (!decoded) return trunks_.close_trunk(trunk_id);
+  std::visit(
+      Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
+                 [&](const GatewayStatus& status) { trunks_.update_status(now, trunk_id, status); },
+                 [&](const PresenceQuery& query) {
+                   const bool is_present = find_valid_flow(query.endpoint) != nullptr;
+                   output_.encode_and_send(
+                       trunk_id, PresenceReport{query.endpoint, query.query_number, is_present});
+                 },
+                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
+      *decoded);
+}
+
+void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
+  trunks_.remove_trunk(trunk_id);
+}
+
+void Worker::handle_tick(MonotonicTime now) {
+  advance_time(now);
+  trunks_.handle_tick(now, make_status());
+  load_queue_.handle_tick(now);
+  path_validator_.remove_expired(now);
+  replay_floors_.remove_expired(cluster_time_);
+  evict_idle_flows();
+  if (is_draining_) send_drain_notices();
+}
+
+void Worker::set_view(WorkerView view) {
+  if (view.revocations != view_.revocations) ++revocation_number_;
+  trunks_.set_expected_count(view.expected_trunk_count);
+  view_ = std::move(view);
+}
+
+// Epoch, keys, windows and floors change in this one step (I4). The keys and the window of each
+// resident flow are replaced when it is next used.
+void Worker::adopt_epoch(const Epoch& epoch) {
+  epoch_ = epoch;
+  ++epoch_number_;
+  replay_floors_ = {};
+}
+
+void Worker::start_drain(MonotonicTime now) {
+  if (!std::exchange(is_draining_, true)) next_drain_notice_at_ = now;
+}
+
+bool Worker::is_drained() const {
+  return drain_segment_index_ == flows_.get_segment_count() &&
+         (flows_.get_flow_count() == 0 || now_ >= next_drain_notice_at_ + kDrainGracePeriod);
+}
+
+WorkerStatistics Worker::get_statistics() const {
+  WorkerStatistics statistics = statistics_;
+  statistics.flow_count = flows_.get_flow_count();
+  statistics.replay_floor_count = replay_floors_.get_floor_count();
+  statistics.trunk_count = trunks_.count_live_trunks();
+  statistics.is_serving = trunks_.is_serving();
+  return statistics;
+}
+
+void Worker::advance_time(MonotonicTime now) {
+  if (now == now_) return;
+  // Fencing: whatever queued up in the sockets during a pause is never forwarded.
+  if (now - now_ > options_.pause_threshold) {
+    adopt_epoch(output_.acquire_epoch());
+    trunks_.close_all_trunks();
+  }
+  now_ = now;
+  cluster_time_ = clock_.get_time(now);
+}
+
+// Returns why the record is unusable, or nothing if its flow is now resident.
+std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
+  const std::optional<FlowRecord> record = open_record(*view_.key_ring, sealed);
+  if (!record || record->service != options_.service) return DropReason::kUnknownFlow;
+  if (flows_.is_full()) return DropReason::kOverload;
+
+  Flow::Pointer flow = Flow::create(*record);
+  flow->revocation_number = revocation_number_ - 1;
+  if (const std::optional<DropReason> reason = check_validity(*flow)) return reason;
+  update_epoch(*flow);
+  flow->window = DenseReplayWindow(replay_floors_.get_floor(flow->id, flow->expires_at));
+  flow->last_active_at = std::chrono::ceil<Seconds32>(now_);
+  flows_.insert_flow(std::move(flow));
+  return std::nullopt;
+}
+
+void Worker::start_reads() {
+  while (const std::optional<FlowId> flow_id = load_queue_.start_read()) {
+    ++statistics_.record_read_count;
+    output_.read_record(*flow_id);
+  }
+}
+
+// Returns why `flow` may no longer be used, or nothing. Checking on use makes a revocation take
+// effect at once, with no scan of the table.
+std::optional<DropReason> Worker::check_validity(Flow& flow) const {
+  if (flow.expires_at <= cluster_time_) return DropReason::kExpired;
+  if (flow.revocation_number != revocation_number_) {
+    flow.revocation_number = revocation_number_;
+    flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.created_at);
+  }
+  if (flow.is_revoked) return DropReason::kRevoked;
+  return std::nullopt;
+}
+
+void Worker::update_epoch(Flow& flow) const {
+  if (flow.epoch_number == epoch_number_) return;
+  flow.epoch_number = epoch_number_;
+  flow.uplink_key = derive_traffic_key(flow.secret, Direction::kUplink, flow.id, epoch_);
+  flow.downlink_key = derive_traffic_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
+  flow.window = DenseReplayWindow();
+}
+
+Flow* Worker::find_valid_flow(const EndpointId& endpoint) {
+  Flow* flow = flows_.find_endpoint_flow(endpoint);
+  return flow == nullptr || check_validity(*flow) ? nullptr : flow;
+}
+
+void Worker::evict_flow(Flow& flow) {
+  if (flow.epoch_number == epoch_number_ && flow.window.get_highest() != 0 &&
+      flow.expires_at > cluster_time_) {
+    replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
+  }
+  path_validator_.cancel_validation(flow);
+  flows_.erase_flow(flow);
+  if (replay_floors_.get_floor_count() > options_.max_replay_floor_count) {
+    adopt_epoch(output_.acquire_epoch());
+  }
+}
+
+void Worker::evict_idle_flows() {
+  const std::size_t segment_count = flows_.get_segment_count();
+  const std::size_t ticks_per_sweep =
+      std::max<std::size_t>(options_.idle_timeout / kSweepsPerIdleTimeout / kTickInterval, 1);
+  for (std::size_t count = 0; count * ticks_per_sweep < segment_count; ++count) {
+    eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
+    for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
+      if (check_validity(*flow) || now_ - flow->last_active_at >= options_.idle_timeout) {
+        evict_flow(*flow);
+      }
+    }
+  }
+}
+
+void Worker::send_drain_notices() {
+  while (drain_segment_index_ < flows_.get_segment_count() && next_drain_notice_at_ <= now_) {
+    const std::vector<Flow*> flows = flows_.list_segment(drain_segment_index_++);
+    next_drain_notice_at_ = std::max(next_drain_notice_at_, now_ - kTickInterval);
+    next_drain_notice_at_ += Duration(1s) * flows.size() / options_.drain_flows_per_s;
+    for (Flow* flow : flows) {
+      if (!flow->has_path || check_validity(*flow)) continue;
+      update_epoch(*flow);
+      const RouteList routes =
+          view_.route_planner->plan_routes(flow->endpoint, flow->path.address.ip);
+      send_frames(*flow, flow->path, flow->window.get_highest(),
+                  {UnavailableFrame{}, RoutesFrame{routes}});
+    }
+  }
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,185 @@
+// The part of Worker that handles one datagram or one relayed frame.
+
+#include "proxy/worker.h"
+
+namespace sigedge::proxy {
+
+void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteView datagram) {
+  advance_time(now);
+  ++statistics_.received_datagram_count;
+  const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+  if (!header || header->direction != Direction::kUplink) return count_drop(DropReason::kMalformed);
+
+  if (Flow* flow = flows_.find_flow(header->flow_id)) {
+    receive_datagram(*flow, *header, source, datagram);
+  } else {
+    load_flow(header->flow_id, source, datagram);
+  }
+}
+
+void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
+  if (select_worker(get_shard(flow_id), options_.worker_count) != options_.worker_index) {
+    return count_drop(DropReason::kWrongWorker);
+  }
+  if (!verify_flow_id(*view_.key_ring, flow_id, cluster_time_)) {
+    return count_drop(DropReason::kInvalidFlowId);
+  }
+  if (load_queue_.is_unusable(flow_id)) return count_drop(DropReason::kUnknownFlow);
+  if (flows_.is_full() || !load_queue_.hold_datagram(flow_id, source, datagram)) {
+    return count_drop(DropReason::kOverload);
+  }
+  start_reads();
+}
+
+void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
+                              ByteView datagram) {
+  if (const std::optional<DropReason> reason = check_validity(flow)) return count_drop(*reason);
+  update_epoch(flow);
+
+  const bool has_current_epoch = header.epoch == epoch_;
+  PlaintextBuffer buffer;
+  const std::optional<ByteView> plaintext =
+      has_current_epoch ? open_datagram(flow.uplink_key, datagram, buffer)
+                        : open_datagram(derive_traffic_key(flow.secret, Direction::kUplink, flow.id,
+                                                           header.epoch),
+                                        datagram, buffer);
+  if (!plaintext) return count_drop(DropReason::kAuthentication);
+
+  // Only under its own epoch does a worker know which datagrams were already accepted (I3).
+  if (!has_current_epoch) {
+    send_frames(flow, source, header.sequence_number, {ResyncFrame{proxy_id_}});
+    return count_drop(DropReason::kStaleEpoch);
+  }
+
+  ByteReader reader(*plaintext);
+  const FrameList frames = read_frames(reader);
+  if (!reader.is_valid() || header.sequence_number >= kUplinkSequenceLimit) {
+    return count_drop(DropReason::kMalformed);
+  }
+  if (!flow.window.try_accept(header.sequence_number)) return count_drop(DropReason::kReplay);
+  // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
+  if (!flow.datagram_limiter.try_acquire(now_, options_.flow_datagram_limit)) {
+    return count_drop(DropReason::kRateLimit);
+  }
+
+  flow.last_active_at = std::chrono::ceil<Seconds32>(now_);
+  handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
+}
+
+// Sends at most one reply to `source`. Unless that path is validated, the reply is less than twice
+// the size of the smallest datagram, and nothing else is sent there (I7).
+void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
+                           bool is_newest) {
+  for (const Frame& frame : frames) relay_uplink_frame(flow, frame);
+  if (find_frame<CloseFrame>(frames) != nullptr) {
+    if (is_newest) evict_flow(flow);
+    return;
+  }
+
+  FrameList reply;
+  if (const auto* response = find_frame<PathResponseFrame>(frames)) {
+    handle_path_response(flow, source, response->token);
+  } else if (is_newest && !flow.is_validated_path(source)) {
+    const PathValidator::Challenges challenges = path_validator_.challenge_path(now_, flow, source);
+    if (challenges.for_candidate) reply.emplace_back(*challenges.for_candidate);
+    if (challenges.for_current_path) {
+      send_frames(flow, flow.path, flow.window.get_highest(), {*challenges.for_current_path});
+    }
+  }
+  if (!flow.is_endpoint_flow) flows_.offer_endpoint_flow(flow);
+
+  const auto* keepalive = find_frame<KeepaliveFrame>(frames);
+  if (keepalive != nullptr) answer_keepalive(flow, source, *keepalive, reply);
+  // A draining worker still relays, so it need not make the phone resend a fragment.
+  const bool needs_trunk = keepalive != nullptr || find_frame<FragmentFrame>(frames) != nullptr;
+  if ((needs_trunk && !trunks_.is_serving()) || (keepalive != nullptr && is_draining_)) {
+    reply.emplace_back(UnavailableFrame{});
+  }
+  if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
+}
+
+void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token) {
+  const bool was_validated = flow.is_validated_path(source);
+  for (const Bytes& frame : path_validator_.handle_response(flow, source, token)) {
+    send_encoded_frame(flow, frame);
+  }
+  if (!was_validated && flow.is_validated_path(source)) ++statistics_.path_validation_count;
+}
+
+void Worker::answer_keepalive(const Flow& flow, const PhonePath& source,
+                              const KeepaliveFrame& keepalive, FrameList& reply) {
+  ++statistics_.keepalive_count;
+  const bool is_validated = flow.is_validated_path(source);
+  reply.emplace_back(
+      KeepaliveReplyFrame{keepalive.timestamp, cluster_time_,
+                          is_validated || path_validator_.has_rejected(flow, source)});
+  const RoutePlanner& planner = *view_.route_planner;
+  if (is_validated && keepalive.membership_digest != 0 &&
+      keepalive.membership_digest != planner.get_membership_digest()) {
+    reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, source.address.ip)});
+  }
+}
+
+void Worker::relay_uplink_frame(const Flow& flow, const Frame& frame) {
+  const auto* fragment = std::get_if<FragmentFrame>(&frame);
+  const auto* ack = std::get_if<AckFrame>(&frame);
+  if (fragment == nullptr && ack == nullptr) return;
+  const std::optional<TrunkId> trunk_id =
+      fragment != nullptr ? trunks_.select_trunk(flow.endpoint, fragment->deadline)
+                          : trunks_.find_sender_trunk(ack->message_id.sender_instance);
+  if (!trunk_id) return count_drop(DropReason::kNoGateway);
+
+  PlaintextBuffer buffer;
+  ByteWriter encoded(buffer);
+  write_frame(encoded, frame);
+  const RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written()};
+  if (!output_.encode_and_send(*trunk_id, relayed)) return count_drop(DropReason::kOverload);
+  if (fragment != nullptr) ++statistics_.uplink_fragment_count;
+}
+
+void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
+  Flow* flow = find_valid_flow(relayed.endpoint);
+  if (flow == nullptr) {
+    output_.encode_and_send(trunk_id, PresenceReport{relayed.endpoint});
+    return;
+  }
+  update_epoch(*flow);
+  const bool is_held = path_validator_.hold_frame(*flow, relayed.frame);
+  if (flow->has_path) {
+    send_encoded_frame(*flow, relayed.frame);
+  } else if (!is_held) {
+    return count_drop(DropReason::kUnvalidatedPath);
+  }
+  if (ByteReader(relayed.frame).read_u8() == FragmentFrame::kType) {
+    ++statistics_.downlink_fragment_count;
+  }
+}
+
+void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
+                         const FrameList& frames) {
+  PlaintextBuffer buffer;
+  ByteWriter plaintext(buffer);
+  plaintext.write_u64(echo);
+  for (const Frame& frame : frames) write_frame(plaintext, frame);
+  send_plaintext(flow, path, plaintext.get_written());
+}
+
+void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
+  PlaintextBuffer buffer;
+  ByteWriter plaintext(buffer);
+  plaintext.write_u64(flow.window.get_highest());
+  plaintext.write_bytes(frame);
+  send_plaintext(flow, flow.path, plaintext.get_written());
+}
+
+void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {
+  DatagramBuffer buffer;
+  output_.send_datagram(
+      path, sealer_.seal_datagram(flow.downlink_key, flow.id, epoch_, plaintext, buffer));
+}
+
+void Worker::count_drop(DropReason reason, std::size_t datagram_count) {
+  statistics_.drop_counts[static_cast<std::size_t>(reason)] += datagram_count;
+}
+
+}  // namespace sigedge::proxy

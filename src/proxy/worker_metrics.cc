@@ -1,0 +1,63 @@
+#include "proxy/worker_metrics.h"
+
+namespace sigedge::proxy {
+namespace {
+
+service::Counter& add_drop_counter(service::MetricsRegistry& registry, std::string_view reason) {
+  return registry.add_counter("sigedge_datagrams_dropped_total", "Datagrams discarded, by reason.",
+                              {{"reason", std::string(reason)}});
+}
+
+service::Counter& add_frame_counter(service::MetricsRegistry& registry, const char* direction) {
+  return registry.add_counter("sigedge_relayed_frames_total",
+                              "Message fragments relayed between phones and gateways.",
+                              {{"direction", direction}});
+}
+
+}  // namespace
+
+WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
+    : flows_(registry.add_gauge("sigedge_flows", "Resident flows, as primary or standby.")),
+      replay_floors_(registry.add_gauge("sigedge_replay_floors",
+                                        "Evicted flows whose highest sequence number is kept.")),
+      trunks_(registry.add_gauge("sigedge_trunks", "Live trunks.")),
+      streams_(registry.add_gauge("sigedge_tcp_streams", "TCP connections that carry datagrams.")),
+      cpu_seconds_(registry.add_fractional_counter("sigedge_worker_cpu_seconds_total",
+                                                   "User and kernel time of the data path.")),
+      received_datagrams_(registry.add_counter("sigedge_datagrams_received_total",
+                                               "Datagrams received from phones.")),
+      keepalives_(registry.add_counter("sigedge_keepalives_total", "Keepalives answered.")),
+      uplink_frames_(add_frame_counter(registry, "uplink")),
+      downlink_frames_(add_frame_counter(registry, "downlink")),
+      record_reads_(registry.add_counter("sigedge_record_reads_total",
+                                         "Flow records requested from the store.")),
+      path_validations_(registry.add_counter("sigedge_path_validations_total",
+                                             "Phone addresses that answered a challenge.")),
+      receive_drops_(add_drop_counter(registry, "receive_buffer")),
+      send_drops_(add_drop_counter(registry, "send_error")) {
+  for (const std::string_view reason : kDropReasonNames) {
+    drops_by_reason_.push_back(&add_drop_counter(registry, reason));
+  }
+}
+
+void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
+                                       const WorkerIoStatistics& io) {
+  flows_.set_value(worker.flow_count);
+  replay_floors_.set_value(worker.replay_floor_count);
+  trunks_.set_value(worker.trunk_count);
+  streams_.set_value(io.stream_count);
+  cpu_seconds_.set_value(io.cpu_time / 1.0s);
+  received_datagrams_.set_total(worker.received_datagram_count);
+  keepalives_.set_total(worker.keepalive_count);
+  uplink_frames_.set_total(worker.uplink_fragment_count);
+  downlink_frames_.set_total(worker.downlink_fragment_count);
+  record_reads_.set_total(worker.record_read_count);
+  path_validations_.set_total(worker.path_validation_count);
+  receive_drops_.set_total(io.receive_drop_count);
+  send_drops_.set_total(io.send_drop_count);
+  for (std::size_t reason = 0; reason < drops_by_reason_.size(); ++reason) {
+    drops_by_reason_[reason]->set_total(worker.drop_counts[reason]);
+  }
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "proxy/worker_types.h"
+#include "service/metrics.h"
+
+namespace sigedge::proxy {
+
+// What a worker's sockets and thread measure, as opposed to its state machine.
+struct WorkerIoStatistics {
+  std::uint64_t receive_drop_count = 0;
+  std::uint64_t send_drop_count = 0;
+  std::size_t stream_count = 0;
+  Duration cpu_time{};
+};
+
+// One worker's shards of the proxy metrics. The data path counts in plain integers, and publishes
+// them here periodically.
+class WorkerMetrics {
+ public:
+  explicit WorkerMetrics(service::MetricsRegistry& registry);
+
+  void publish_statistics(const WorkerStatistics& worker, const WorkerIoStatistics& io);
+
+ private:
+  service::Gauge& flows_;
+  service::Gauge& replay_floors_;
+  service::Gauge& trunks_;
+  service::Gauge& streams_;
+  service::Gauge& cpu_seconds_;
+  service::Counter& received_datagrams_;
+  service::Counter& keepalives_;
+  service::Counter& uplink_frames_;
+  service::Counter& downlink_frames_;
+  service::Counter& record_reads_;
+  service::Counter& path_validations_;
+  service::Counter& receive_drops_;
+  service::Counter& send_drops_;
+  std::vector<service::Counter*> drops_by_reason_;
+};
+
+}  // namespace sigedge::proxy

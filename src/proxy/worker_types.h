@@ -1,0 +1,69 @@
+// The options, inputs, effects and statistics of a Worker.
+#pragma once
+
+#include <memory>
+
+#include "base/rate_limiter.h"
+#include "crypto/key_ring.h"
+#include "protocol/drop_reason.h"
+#include "protocol/placement.h"
+#include "protocol/trunk_messages.h"
+#include "proxy/phone_path.h"
+
+namespace sigedge::proxy {
+
+struct WorkerOptions {
+  std::string proxy_name;
+  std::string zone;
+  ServiceId service;
+  std::size_t worker_index = 0;
+  std::size_t worker_count = 1;
+
+  Duration idle_timeout = 100s;
+  // A longer gap between two calls means that the process was paused.
+  Duration pause_threshold = 2s;
+  std::size_t max_flow_count = 4'000'000;
+  std::size_t max_replay_floor_count = 32'000'000;
+  std::size_t max_pending_datagram_bytes = std::size_t{512} << 20;
+  std::size_t max_concurrent_reads = 4096;
+  RateLimit flow_datagram_limit{.rate_per_s = 5000, .burst = 2000};
+  std::size_t drain_flows_per_s = 50'000;
+};
+
+// The shared, immutable inputs of a worker. No pointer is null.
+struct WorkerView {
+  std::shared_ptr<const KeyRing> key_ring;
+  std::shared_ptr<const RoutePlanner> route_planner;
+  std::shared_ptr<const Revocations> revocations;
+  std::size_t expected_trunk_count = 0;  // Of all registered gateways' workers.
+};
+
+// The effects of a Worker. No method may call back into the Worker. Views are valid during the
+// call.
+class WorkerOutput : public TrunkOutput {
+ public:
+  virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
+  // Must lead to one call of handle_record() or handle_read_failure().
+  virtual void read_record(const FlowId& flow_id) = 0;
+  // Returns an epoch that no worker has used, and makes it the epoch of the whole process.
+  virtual Epoch acquire_epoch() = 0;
+};
+
+enum class ReadFailure : std::uint8_t { kAbsent, kUnavailable };
+
+struct WorkerStatistics {
+  std::size_t flow_count = 0;
+  std::size_t replay_floor_count = 0;
+  std::size_t trunk_count = 0;
+  bool is_serving = false;  // It has a gateway for uplink messages.
+
+  std::uint64_t received_datagram_count = 0;
+  std::uint64_t keepalive_count = 0;
+  std::uint64_t uplink_fragment_count = 0;
+  std::uint64_t downlink_fragment_count = 0;
+  std::uint64_t record_read_count = 0;
+  std::uint64_t path_validation_count = 0;
+  std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};  // By DropReason.
+};
+
+}  // namespace sigedge::proxy
