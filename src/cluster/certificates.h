@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "net/certificate.h"
+#include "net/file.h"
 
 namespace sigedge::cluster {
 
@@ -49,6 +50,9 @@ class Authority {
 
   // Generates a key and certifies it.
   [[nodiscard]] Result<Credential> issue_credential(const CertificateProfile& profile) const;
+  // Generates a credential and saves it with save_credential().
+  Result<> issue_files(const CertificateProfile& profile, const std::filesystem::path& path_prefix,
+                       net::IfExists if_exists = net::IfExists::kFail) const;
   // Certifies the key of a PKCS #10 request. Names and extensions come only from `profile`.
   [[nodiscard]] Result<std::string> sign_request(std::string_view request_pem,
                                                  const CertificateProfile& profile) const;
@@ -60,7 +64,11 @@ class Authority {
   std::shared_ptr<const State> state_;
 };
 
-// Writes `path_prefix`.crt and `path_prefix`.key with mode 0600. If either exists, writes nothing.
-Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix);
+// Writes `path_prefix`.crt and `path_prefix`.key with mode 0600. With kFail, writes both or
+// neither.
+Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,
+                         net::IfExists if_exists = net::IfExists::kFail);
+Result<> save_certificate(std::string_view pem, const std::filesystem::path& path_prefix,
+                          net::IfExists if_exists = net::IfExists::kFail);
 
 }  // namespace sigedge::cluster

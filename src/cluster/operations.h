@@ -5,22 +5,35 @@
 #include <functional>
 
 #include "cluster/plan.h"
+#include "control/control_admin.h"
 
 namespace sigedge::cluster {
 
 struct OperationOptions {
-  Duration timeout = 1h;
+  Duration timeout = 5min;  // Without progress.
   // Receives one line of text for each step.
   std::function<void(const std::string&)> report_progress = [](const std::string&) {};
+  // For drain_node(): the node and its disk are destroyed, so no move waits for them.
+  bool is_lost = false;
 };
 
+struct AdminConnection {
+  std::shared_ptr<const net::TlsContext> tls_context;
+  control::ControlAdmin control;
+};
+
+// `credential_name` selects a certificate in the plan's credentials/.
+Result<AdminConnection> open_admin_connection(const Plan& plan,
+                                              const std::string& credential_name = "admin");
+
 // Writes the partition map of the plan's stores to etcd, unless etcd has one.
-Result<> publish_initial_partition_map(const Plan& plan);
+Result<> publish_initial_partition_map(const Plan& plan,
+                                       const std::string& credential_name = "admin");
 
 // Waits until the started `node` is ready. A store then receives its share of the partitions.
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 
-// Moves the flows or partitions of `node` to other nodes. Afterwards its process can be stopped.
+// Moves the flows or partitions of `node` to other nodes. Its process then exits.
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 
 }  // namespace sigedge::cluster

@@ -1,6 +1,6 @@
 // A cluster's nodes, credentials and configuration files, in one relocatable directory:
 //
-//   plan.json  admin.toml  agent.toml  config/proxy-0.toml ...
+//   plan.json  agent.toml  config/proxy-0.toml ...
 //   credentials/{node-ca,phone-ca,admin,phone,proxy-0,...}.{crt,key}  credentials/cluster-keys.toml
 //   data/store-0/ ...  logs/proxy-0.log ...  cluster.json      (written when the cluster runs)
 #pragma once
@@ -23,6 +23,7 @@ namespace sigedge::cluster {
 using Role = net::NodeRole;
 
 Result<Role> parse_role(std::string_view name);
+std::string make_node_name(Role role, std::size_t index);
 
 struct Host {
   std::string name;
@@ -45,7 +46,7 @@ struct RoleOptions {
 
 struct PlanOptions {
   RoleOptions proxies{.count = 3};
-  RoleOptions stores{.count = 3};
+  RoleOptions stores{.count = 3, .worker_count = 2};
   RoleOptions gateways;
   std::size_t control_count = 1;
   // Node i of each role, and host i, are in zone i % zone_count. A node runs on a host of its
@@ -67,7 +68,7 @@ struct PlanOptions {
   std::optional<Duration> keepalive_interval;
   std::optional<Duration> flow_lifetime;
   // Each is TARGET.KEY=VALUE. TARGET is a role, a node name or "agent"; KEY is a dotted TOML key
-  // and VALUE a TOML value: "proxy:1.log.level=\"debug\"". For control, KEY is an etcd flag.
+  // and VALUE a TOML value: "proxy:1.log_level=\"debug\"". For control, KEY is an etcd flag.
   std::vector<std::string> overrides;
 };
 
@@ -78,6 +79,7 @@ struct Node {
   std::optional<std::size_t> zone_index;  // A gateway is in no zone.
   std::string host_name;
   bool is_spare = false;
+  std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
   // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
   SocketAddress address;
   SocketAddress admin_address;
@@ -89,6 +91,8 @@ struct Node {
   [[nodiscard]] std::string get_file_stem() const;
 };
 
+inline constexpr std::string_view kKeyRingFileName = "cluster-keys.toml";
+
 class PortReservation;
 
 struct Plan {
@@ -99,6 +103,10 @@ struct Plan {
   std::shared_ptr<PortReservation> port_reservation;
 
   [[nodiscard]] Result<const Node*> find_node(std::string_view name) const;
+  // Returns at least one node. An empty `host_name` selects every host.
+  [[nodiscard]] Result<std::vector<const Node*>> find_host_nodes(std::string_view host_name) const;
+  // Returns the `address` of each node of `role`, except spares.
+  [[nodiscard]] std::vector<SocketAddress> get_addresses(Role role) const;
 
   // Returns the path of, for example, "node-ca.crt", or the path prefix "phone-ca".
   [[nodiscard]] std::filesystem::path get_credential_path(std::string_view file_name) const;
@@ -110,6 +118,15 @@ struct Plan {
 // Writes fresh credentials and configuration files. `directory` must hold no plan.
 Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path& directory);
 Result<Plan> load_plan(const std::filesystem::path& directory);
+// Writes a key ring with one fresh key to `path`, which must not exist.
+Result<> create_key_ring(const std::string& path);
+// Replaces the key and certificate of every node and of the admin.
+Result<> renew_node_credentials(const Plan& plan);
+// Returns the files and subdirectories of `directory` that belong to a plan.
+std::vector<std::filesystem::path> list_plan_entries(const std::filesystem::path& directory);
+// Copies the plan without the private keys that the nodes of `host_name` do not need.
+Result<> export_plan(const Plan& plan, std::string_view host_name,
+                     const std::filesystem::path& output_directory);
 
 // Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
 // ROLE selects the first spare, or else a new node. A new node runs on `host` if that is given.

@@ -12,6 +12,9 @@ namespace sigedge::cluster {
 
 using Command = std::vector<std::string>;
 
+// Returns null-terminated pointers into `command`, as exec takes them.
+std::vector<char*> make_argument_vector(Command& command);
+
 // The error says why `node` is unreachable or not ready. Blocks, and is thread-safe.
 Result<> check_readiness(const Node& node, Duration timeout = 2s);
 
@@ -39,9 +42,10 @@ class Supervisor {
   ~Supervisor();
 
   [[nodiscard]] const Plan& get_plan() const { return plan_; }
+  [[nodiscard]] Command make_command(const Node& node) const;
 
   // Starts the host's nodes except spares, publishes the initial partition map, waits until the
-  // nodes are ready, and writes agent.toml and cluster.json.
+  // nodes are ready, and writes cluster.json.
   Result<> start_cluster();
   // Reads the plan again, and starts the nodes that `sigedge add` activated.
   Result<> start_added_nodes();
@@ -62,16 +66,15 @@ class Supervisor {
  private:
   struct Child {
     pid_t pid = 0;
+    std::size_t activation_count = 0;
     bool is_running = true;
   };
 
-  // Starts the host's nodes of `roles` that were never started, and waits until they are ready.
-  Result<> start_roles(std::initializer_list<Role> roles);
-  Result<> create_directories() const;
+  // Starts the host's nodes of `roles` that were never started, and returns them.
+  Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
+  Result<> start_roles_and_wait(std::initializer_list<Role> roles);
+  Result<> prepare_directories() const;
   Result<> write_process_list() const;
-  // Fails early if `required_node` is given and exits.
-  Result<> retry_until_success(const std::function<Result<>()>& attempt, const Node* required_node);
-  [[nodiscard]] Command make_command(const Node& node) const;
   [[nodiscard]] std::filesystem::path get_log_path(const Node& node) const;
 
   Plan plan_;

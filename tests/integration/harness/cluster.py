@@ -18,7 +18,7 @@ class Cluster:
     etcd_members=1, zones=3, proxy_workers=1, gateway_workers=1, spare_proxies=0, spare_stores=0,
     spare_gateways=0, core=Address(...), core_transport="tcp", cold_takeover=True,
     keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True.
-    `overrides` sets configuration keys by role or node: {"proxy:1.log.level": "debug"}.
+    `overrides` sets configuration keys by role or node: {"proxy:1.log_level": "debug"}.
     """
 
     def __init__(
@@ -52,12 +52,15 @@ class Cluster:
         self.supervisor = ChildProcess(command, directory / "cluster-up.log")
 
     def wait_until_started(self) -> None:
-        wait_until(
-            lambda: self.supervisor.check_running() and (self.directory / "cluster.json").exists(),
-            "sigedge cluster up has written cluster.json",
-            timeout_s=150,
-        )
+        self.supervisor.wait_for_log("is ready.", timeout_s=150)
         self.load_nodes()
+
+    def wait_until_healthy(self) -> None:
+        wait_until(
+            lambda: self.run_admin_command("status", expected_status=None).returncode == 0,
+            "sigedge status reports a healthy cluster",
+            interval_s=0.3,
+        )
 
     def load_nodes(self) -> None:
         """Add the nodes that are new in cluster.json, as after `sigedge add`."""

@@ -1,0 +1,273 @@
+#include "cluster/certificates.h"
+
+#include <absl/strings/match.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+
+#include "base/socket_address.h"
+#include "crypto/openssl_pointer.h"
+#include "net/file.h"
+
+namespace sigedge::cluster {
+namespace {
+
+using BioPointer = OpensslPointer<BIO, BIO_free>;
+using CertificatePointer = OpensslPointer<X509, X509_free>;
+using KeyPointer = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
+
+// A certificate is valid from this long before its issue, for peers whose clocks are behind.
+constexpr std::chrono::seconds kBackdatingInterval = 24h;
+constexpr int kSerialNumberBits = 127;
+constexpr int kMinKeySecurityBits = 112;
+constexpr std::size_t kMaxCommonNameSize = 64;
+
+Error make_openssl_error(std::string_view operation) {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return make_error("cannot {}: {}", operation, reason != nullptr ? reason : "invalid argument");
+}
+
+// Without a password callback, OpenSSL would prompt on the terminal for an encrypted key.
+int refuse_password(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
+  return -1;
+}
+
+auto decode_pem(std::string_view pem, auto read_object) {
+  const BioPointer input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+  return read_object(input.get(), nullptr, refuse_password, nullptr);
+}
+
+std::string encode_pem(auto write_object, auto... arguments) {
+  const BioPointer output(BIO_new(BIO_s_mem()));
+  SIGEDGE_CHECK(write_object(output.get(), arguments...) == 1);
+  char* data = nullptr;
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(output.get(), &data));
+  return {data, size};
+}
+
+KeyPointer generate_key() {
+  KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  SIGEDGE_CHECK(key != nullptr);
+  return key;
+}
+
+std::string encode_private_key(const KeyPointer& key) {
+  return encode_pem(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+}
+
+// Builds the extension from objects: in OpenSSL's text syntax, a comma would start another name.
+bool add_alternative_names(X509* certificate, const CertificateProfile& profile) {
+  const OpensslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
+  const auto add_name = [&](int type, const std::string& text) {
+    GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr, type, text.c_str(), 0);
+    return name != nullptr && sk_GENERAL_NAME_push(names.get(), name) > 0;
+  };
+  if (!profile.uri.empty() && !add_name(GEN_URI, profile.uri)) return false;
+  for (const std::string& host : profile.hosts) {
+    const Result<IpAddress> ip = parse_ip_address(host);
+    if (!(ip ? add_name(GEN_IPADD, to_string(*ip)) : add_name(GEN_DNS, host))) return false;
+  }
+  return sk_GENERAL_NAME_num(names.get()) == 0 ||
+         X509_add1_ext_i2d(certificate, NID_subject_alt_name, names.get(), 0, 0) == 1;
+}
+
+Result<> validate_profile(const CertificateProfile& profile) {
+  if (profile.common_name.empty() || profile.common_name.size() > kMaxCommonNameSize) {
+    return make_error("common name {:?} has {} bytes, expected 1 to {}", profile.common_name,
+                      profile.common_name.size(), kMaxCommonNameSize);
+  }
+  std::vector<std::string> names = profile.hosts;
+  names.push_back(profile.uri);
+  for (const std::string& name : names) {
+    if (!std::ranges::all_of(name, [](char byte) { return byte > ' ' && byte <= '~'; })) {
+      return make_error("URI or host name is {:?}, expected printable ASCII without spaces", name);
+    }
+  }
+  return {};
+}
+
+// A null `issuer` makes a self-signed authority.
+Result<std::string> sign_certificate(const CertificateProfile& profile, EVP_PKEY* subject_key,
+                                     X509* issuer, EVP_PKEY* issuer_key) {
+  if (Result<> valid = validate_profile(profile); !valid) return valid.error();
+  const CertificatePointer owner(X509_new());
+  X509* certificate = owner.get();
+  const bool is_authority = issuer == nullptr;
+  if (is_authority) issuer = certificate;
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const auto add_extension = [&](int nid, const char* value) {
+    const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_nconf_nid(nullptr, &context, nid, value));
+    return extension && X509_add_ext(certificate, extension.get(), -1);
+  };
+  const OpensslPointer<BIGNUM, BN_free> serial_number(BN_new());
+  const bool is_signed =
+      X509_set_version(certificate, X509_VERSION_3) &&
+      BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+      BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
+      X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                                 to_byte_view(profile.common_name).data(), -1, -1, 0) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+      X509_gmtime_adj(X509_getm_notBefore(certificate), -kBackdatingInterval.count()) &&
+      X509_gmtime_adj(X509_getm_notAfter(certificate), profile.lifetime.count()) &&
+      X509_set_pubkey(certificate, subject_key) &&
+      add_extension(NID_basic_constraints,
+                    is_authority ? "critical,CA:TRUE" : "critical,CA:FALSE") &&
+      add_extension(NID_key_usage,
+                    is_authority ? "critical,keyCertSign,cRLSign" : "critical,digitalSignature") &&
+      (is_authority || add_extension(NID_ext_key_usage,
+                                     profile.is_server ? "serverAuth,clientAuth" : "clientAuth")) &&
+      add_extension(NID_subject_key_identifier, "hash") &&
+      (is_authority || add_extension(NID_authority_key_identifier, "keyid,issuer")) &&
+      add_alternative_names(certificate, profile) &&
+      X509_sign(certificate, issuer_key, EVP_sha256()) > 0;
+  if (!is_signed) return make_openssl_error("sign certificate");
+  return encode_pem(PEM_write_bio_X509, certificate);
+}
+
+std::string get_certificate_path(const std::filesystem::path& path_prefix) {
+  return path_prefix.string() + ".crt";
+}
+
+std::string get_key_path(const std::filesystem::path& path_prefix) {
+  return path_prefix.string() + ".key";
+}
+
+}  // namespace
+
+CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
+                                     std::vector<std::string> hosts) {
+  // etcd can restrict its peers only by common name, which therefore names the role.
+  return {.common_name = fmt::format("sigedge-{}", to_string(role)),
+          .uri = net::make_node_uri(role, node_name),
+          .hosts = std::move(hosts),
+          .is_server = role != net::NodeRole::kAdmin};
+}
+
+CertificateProfile make_phone_profile(std::string_view identity) {
+  const std::string name(identity);
+  for (const char* scheme : {"sip:", "sips:", "tel:"}) {
+    if (absl::StartsWithIgnoreCase(name, scheme))
+      return {.common_name = "sigedge-phone", .uri = name};
+  }
+  return {.common_name = name};
+}
+
+struct Authority::State {
+  Credential credential;
+  CertificatePointer certificate;
+  KeyPointer key;
+  std::string intermediates_pem;
+
+  Result<std::string> certify_key(EVP_PKEY* subject_key, const CertificateProfile& profile) const {
+    Result<std::string> pem = sign_certificate(profile, subject_key, certificate.get(), key.get());
+    if (pem) *pem += intermediates_pem;
+    return pem;
+  }
+};
+
+Result<Authority> Authority::create(std::string_view common_name, std::chrono::seconds lifetime) {
+  const KeyPointer key = generate_key();
+  const Result<std::string> pem =
+      sign_certificate({.common_name = std::string(common_name), .lifetime = lifetime}, key.get(),
+                       nullptr, key.get());
+  if (!pem) return pem.error();
+  return parse({*pem, encode_private_key(key)});
+}
+
+Result<Authority> Authority::parse(const Credential& credential) {
+  auto state = std::make_shared<State>(State{.credential = credential});
+  // Each certificate is encoded again, so that a private key in the same file is never copied.
+  const BioPointer chain(BIO_new_mem_buf(credential.certificate_pem.c_str(), -1));
+  while (
+      CertificatePointer certificate{PEM_read_bio_X509(chain.get(), nullptr, nullptr, nullptr)}) {
+    if (X509_self_signed(certificate.get(), 0) != 1) {
+      state->intermediates_pem += encode_pem(PEM_write_bio_X509, certificate.get());
+    }
+    if (!state->certificate) state->certificate = std::move(certificate);
+  }
+  state->key.reset(decode_pem(credential.private_key_pem, PEM_read_bio_PrivateKey));
+  const bool is_key_pair = state->certificate && state->key &&
+                           X509_check_private_key(state->certificate.get(), state->key.get()) == 1;
+  ERR_clear_error();
+
+  if (!state->certificate) return Error{"certificate is invalid, expected PEM"};
+  if (!state->key) return Error{"private key is invalid or encrypted, expected unencrypted PEM"};
+  if (!is_key_pair) return Error{"private key does not match the first certificate"};
+  if (X509_check_ca(state->certificate.get()) == 0) {
+    return Error{"certificate has CA:FALSE, expected an authority's certificate"};
+  }
+  if (X509_cmp_current_time(X509_get0_notAfter(state->certificate.get())) < 0) {
+    return Error{"certificate has expired"};
+  }
+  return Authority(std::move(state));
+}
+
+Result<Authority> Authority::load(const std::filesystem::path& path_prefix) {
+  const Result<std::string> certificate = net::read_text_file(get_certificate_path(path_prefix));
+  if (!certificate) return certificate.error();
+  const Result<std::string> key = net::read_text_file(get_key_path(path_prefix));
+  if (!key) return key.error();
+  Result<Authority> authority = parse({*certificate, *key});
+  if (!authority) {
+    return make_error("cannot load authority {}: {}", path_prefix.string(),
+                      authority.error().message);
+  }
+  return authority;
+}
+
+const Credential& Authority::get_credential() const { return state_->credential; }
+
+Result<Credential> Authority::issue_credential(const CertificateProfile& profile) const {
+  const KeyPointer key = generate_key();
+  Result<std::string> pem = state_->certify_key(key.get(), profile);
+  if (!pem) return pem.error();
+  return Credential{*std::move(pem), encode_private_key(key)};
+}
+
+Result<> Authority::issue_files(const CertificateProfile& profile,
+                                const std::filesystem::path& path_prefix,
+                                net::IfExists if_exists) const {
+  const Result<Credential> credential = issue_credential(profile);
+  if (!credential) return credential.error();
+  return save_credential(*credential, path_prefix, if_exists);
+}
+
+Result<std::string> Authority::sign_request(std::string_view request_pem,
+                                            const CertificateProfile& profile) const {
+  const OpensslPointer<X509_REQ, X509_REQ_free> request(
+      decode_pem(request_pem, PEM_read_bio_X509_REQ));
+  if (!request) return make_openssl_error("parse request, expected a PEM CERTIFICATE REQUEST");
+  EVP_PKEY* key = X509_REQ_get0_pubkey(request.get());
+  if (key == nullptr || X509_REQ_verify(request.get(), key) != 1) {
+    return make_openssl_error("verify the request's signature");
+  }
+  if (EVP_PKEY_get_security_bits(key) < kMinKeySecurityBits) {
+    return make_error("request has a {}-bit key, expected at least RSA 2048 or ECDSA P-256",
+                      EVP_PKEY_get_bits(key));
+  }
+  return state_->certify_key(key, profile);
+}
+
+Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,
+                         net::IfExists if_exists) {
+  const std::string key_path = get_key_path(path_prefix);
+  Result<> saved =
+      net::write_file_atomically(key_path, credential.private_key_pem, 0600, if_exists);
+  if (!saved) return saved;
+  saved = save_certificate(credential.certificate_pem, path_prefix, if_exists);
+  if (!saved && if_exists == net::IfExists::kFail) std::remove(key_path.c_str());
+  return saved;
+}
+
+Result<> save_certificate(std::string_view pem, const std::filesystem::path& path_prefix,
+                          net::IfExists if_exists) {
+  return net::write_file_atomically(get_certificate_path(path_prefix), pem, 0600, if_exists);
+}
+
+}  // namespace sigedge::cluster

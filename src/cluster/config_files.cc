@@ -1,0 +1,203 @@
+#include "cluster/config_files.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/certificates.h"
+#include "net/file.h"
+
+namespace sigedge::cluster {
+namespace {
+
+constexpr std::string_view kAgentTarget = "agent";
+// An agent needs only one live proxy, from which it learns its routes.
+constexpr std::size_t kMaxAgentProxyCount = 12;
+
+// Maps a dotted TOML key to a TOML value, or an etcd flag to its value.
+using Settings = std::map<std::string, std::string>;
+
+struct Override {
+  std::string target;
+  std::string key;
+  std::string value;
+};
+
+Result<Override> parse_override(const std::string& text) {
+  const std::size_t dot_index = text.find('.');
+  const std::size_t equals_index = text.find('=');
+  if (equals_index == std::string::npos || dot_index > equals_index) {
+    return make_error("override is {:?}, expected TARGET.KEY=VALUE", text);
+  }
+  return Override{text.substr(0, dot_index),
+                  text.substr(dot_index + 1, equals_index - dot_index - 1),
+                  text.substr(equals_index + 1)};
+}
+
+void apply_overrides(const Plan& plan, std::string_view target, Settings& settings) {
+  for (const std::string& text : plan.options.overrides) {
+    const Result<Override> entry = parse_override(text);
+    if (entry && entry->target == target) settings[entry->key] = entry->value;
+  }
+}
+
+void apply_overrides(const Plan& plan, const Node& node, Settings& settings) {
+  apply_overrides(plan, to_string(node.role), settings);
+  apply_overrides(plan, node.name, settings);
+}
+
+std::string format_value(std::string_view text) { return fmt::format("{:?}", text); }
+std::string format_value(const SocketAddress& address) { return format_value(to_string(address)); }
+std::string format_value(Duration duration) { return fmt::to_string(duration / 1.0s); }
+
+std::string format_value(const std::vector<SocketAddress>& addresses) {
+  std::string list;
+  for (const SocketAddress& address : addresses)
+    list += (list.empty() ? "" : ", ") + format_value(address);
+  return "[" + list + "]";
+}
+
+// A plan for other hosts has relative paths, so that it can be copied. A local cluster has absolute
+// ones, so that a single file can.
+std::string format_path(const Plan& plan, const std::filesystem::path& config_path,
+                        const std::filesystem::path& path) {
+  return format_value(
+      (plan.options.hosts.empty() ? path : path.lexically_relative(config_path.parent_path()))
+          .string());
+}
+
+Settings make_tls_settings(const Plan& plan, const std::filesystem::path& config_path,
+                           const std::string& credential_name) {
+  const auto format_credential = [&](const std::string& file_name) {
+    return format_path(plan, config_path, plan.get_credential_path(file_name));
+  };
+  return {{"tls.certificate", format_credential(credential_name + ".crt")},
+          {"tls.key", format_credential(credential_name + ".key")},
+          {"tls.authority", format_credential("node-ca.crt")}};
+}
+
+void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) {
+  const PlanOptions& options = plan.options;
+  settings["listen_address"] = format_value(node.address);
+  settings["workers"] = fmt::to_string(options.proxies.worker_count);
+  settings["service_name"] = format_value(options.service_name);
+  settings["tls.phone_authority"] =
+      format_path(plan, plan.get_config_path(node), plan.get_credential_path("phone-ca.crt"));
+  settings["flow.standby_keepalive"] = fmt::to_string(options.standby_keepalive);
+  if (options.keepalive_interval)
+    settings["flow.keepalive_interval_s"] = format_value(*options.keepalive_interval);
+  if (options.flow_lifetime) settings["flow.lifetime_s"] = format_value(*options.flow_lifetime);
+}
+
+void add_store_settings(const Plan& plan, const Node& node, Settings& settings) {
+  settings["listen_address"] = format_value(node.address);
+  settings["workers"] = fmt::to_string(plan.options.stores.worker_count);
+  settings["data_directory"] =
+      format_path(plan, plan.get_config_path(node), *plan.get_data_directory(node));
+}
+
+void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings) {
+  settings["workers"] = fmt::to_string(plan.options.gateways.worker_count);
+  settings["trunk.listen_address"] = format_value(node.peer_address);
+  settings["sip.listen_address"] = format_value(node.address);
+  settings["core.address"] = format_value(plan.options.core_address);
+  settings["core.transport"] =
+      format_value(plan.options.core_transport == Transport::kTcp ? "tcp" : "udp");
+}
+
+Result<> write_toml_file(const std::filesystem::path& path, const Settings& settings) {
+  std::map<std::string, std::string> lines_by_heading;
+  for (const auto& [key, value] : settings) {
+    const std::size_t name_index = key.rfind('.') + 1;  // 0 for a top-level key.
+    const std::string heading =
+        name_index == 0 ? "" : fmt::format("\n[{}]\n", key.substr(0, name_index - 1));
+    lines_by_heading[heading] += fmt::format("{} = {}\n", key.substr(name_index), value);
+  }
+  std::string text;
+  for (const auto& [heading, lines] : lines_by_heading) text += heading + lines;
+  return net::write_file_atomically(path, text, 0644, net::IfExists::kFail);
+}
+
+std::string make_https_url(const SocketAddress& address) { return "https://" + to_string(address); }
+
+}  // namespace
+
+Result<> validate_overrides(const Plan& plan) {
+  for (const std::string& text : plan.options.overrides) {
+    const Result<Override> entry = parse_override(text);
+    if (!entry) return entry.error();
+    if (entry->target != kAgentTarget && !parse_role(entry->target) &&
+        !plan.find_node(entry->target)) {
+      return make_error("override target is {:?}, expected a role, a planned node or agent",
+                        entry->target);
+    }
+  }
+  return {};
+}
+
+Result<> write_node_config(const Plan& plan, const Node& node) {
+  const std::filesystem::path path = plan.get_config_path(node);
+  Settings settings = make_tls_settings(plan, path, node.get_file_stem());
+  settings["name"] = format_value(node.name);
+  settings["zone"] = format_value(node.get_zone_name());
+  settings["admin_address"] = format_value(node.admin_address);
+  settings["control.endpoints"] = format_value(plan.get_addresses(Role::kControl));
+  if (node.role != Role::kStore)
+    settings["key_ring"] = format_path(plan, path, plan.get_credential_path(kKeyRingFileName));
+  if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
+  if (node.role == Role::kStore) add_store_settings(plan, node, settings);
+  if (node.role == Role::kGateway) add_gateway_settings(plan, node, settings);
+  apply_overrides(plan, node, settings);
+  return write_toml_file(path, settings);
+}
+
+Result<> write_agent_config(const Plan& plan) {
+  const std::filesystem::path path = plan.directory / kAgentConfigFileName;
+  std::vector<SocketAddress> proxies = plan.get_addresses(Role::kProxy);
+  proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
+  Settings settings = make_tls_settings(plan, path, "phone");
+  settings["proxies"] = format_value(proxies);
+  settings["service_name"] = format_value(plan.options.service_name);
+  apply_overrides(plan, kAgentTarget, settings);
+  return write_toml_file(path, settings);
+}
+
+std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node) {
+  std::vector<std::string> members;
+  for (const Node& member : plan.nodes) {
+    if (member.role == Role::kControl)
+      members.push_back(member.get_file_stem() + "=" + make_https_url(member.peer_address));
+  }
+  Settings flags = {
+      {"name", node.get_file_stem()},
+      {"data-dir", *plan.get_data_directory(node)},
+      {"listen-client-urls", make_https_url(node.address)},
+      {"advertise-client-urls", make_https_url(node.address)},
+      {"listen-peer-urls", make_https_url(node.peer_address)},
+      {"initial-advertise-peer-urls", make_https_url(node.peer_address)},
+      {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
+      {"listen-metrics-urls", "http://" + to_string(node.admin_address)},
+      {"peer-cert-allowed-cn", make_node_profile(node.role, node.name, {}).common_name},
+      {"auto-compaction-retention", "1h"},
+      {"pre-vote", "true"},
+      {"logger", "zap"}};
+  for (const std::string prefix : {"", "peer-"}) {
+    flags[prefix + "cert-file"] = plan.get_credential_path(node.get_file_stem() + ".crt");
+    flags[prefix + "key-file"] = plan.get_credential_path(node.get_file_stem() + ".key");
+    flags[prefix + "trusted-ca-file"] = plan.get_credential_path("node-ca.crt");
+    flags[prefix + "client-cert-auth"] = "true";
+  }
+  if (members.size() == 1) {
+    // A single member loses no election, but waits for up to one timeout before its first.
+    flags["heartbeat-interval"] = "40";
+    flags["election-timeout"] = "200";
+  }
+  apply_overrides(plan, node, flags);
+
+  std::vector<std::string> arguments;
+  for (const auto& [name, value] : flags) arguments.push_back(fmt::format("--{}={}", name, value));
+  return arguments;
+}
+
+}  // namespace sigedge::cluster

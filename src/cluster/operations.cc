@@ -1,0 +1,116 @@
+#include "cluster/operations.h"
+
+#include "cluster/polling.h"
+#include "cluster/supervisor.h"
+#include "store/rebalance.h"
+
+namespace sigedge::cluster {
+namespace {
+
+StoreNode make_store_node(const Node& node) {
+  return {.name = node.name, .zone = node.get_zone_name(), .address = node.address};
+}
+
+bool contains_node(const std::vector<control::NodeRecord>& records, const Node& node) {
+  return std::ranges::count(records, node.name, &control::NodeRecord::get_name) != 0;
+}
+
+Result<> wait_for_registration(control::ControlAdmin& control, const Node& node, bool is_expected,
+                               Duration timeout) {
+  return poll_until_success(
+      [&]() -> Result<> {
+        const auto records = control.read_nodes();
+        if (!records) return records.error();
+        if (contains_node(*records, node) == is_expected) return {};
+        return make_error("{} is {} registered", node.name, is_expected ? "not" : "still");
+      },
+      timeout);
+}
+
+Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
+  return store::wait_for_rebalance(control, options.timeout, [&](std::size_t move_count) {
+    options.report_progress(fmt::format("Partition moves remaining: {}", move_count));
+  });
+}
+
+Result<> remove_partitions(control::ControlAdmin& control, const Node& node,
+                           const OperationOptions& options) {
+  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
+  if (!map) return map.error();
+  if (*map && !(*map)->find_node(node.name)) return {};
+  const Result<> removed = store::remove_store(
+      control, node.name, options.is_lost ? StoreState::kLost : StoreState::kDraining);
+  return removed ? wait_for_moves(control, options) : removed;
+}
+
+}  // namespace
+
+Result<AdminConnection> open_admin_connection(const Plan& plan,
+                                              const std::string& credential_name) {
+  const auto context =
+      net::TlsContext::load({.certificate = plan.get_credential_path(credential_name + ".crt"),
+                             .key = plan.get_credential_path(credential_name + ".key"),
+                             .authority = plan.get_credential_path("node-ca.crt")});
+  if (!context) return context.error();
+  return AdminConnection{
+      *context, control::ControlAdmin({.endpoints = plan.get_addresses(Role::kControl)}, *context)};
+}
+
+Result<> publish_initial_partition_map(const Plan& plan, const std::string& credential_name) {
+  Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
+  if (!admin) return admin.error();
+  const Result<std::optional<PartitionMap>> existing_map = admin->control.read_partition_map();
+  if (!existing_map) return existing_map.error();
+  if (*existing_map) return {};
+
+  std::vector<StoreNode> stores;
+  for (const Node& node : plan.nodes) {
+    if (node.role == Role::kStore && !node.is_spare) stores.push_back(make_store_node(node));
+  }
+  const Result<PartitionMap> map = make_initial_partition_map(stores);
+  return map ? admin->control.write_partition_map(*map) : map.error();
+}
+
+Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options) {
+  options.report_progress(fmt::format("Waiting for {} on host {}", node.name, node.host_name));
+  Result<> result;
+  if (node.role == Role::kStore) {
+    Result<AdminConnection> admin = open_admin_connection(plan);
+    if (!admin) return admin.error();
+    result = wait_for_registration(admin->control, node, /*is_expected=*/true, options.timeout);
+    if (result) result = store::add_store(admin->control, make_store_node(node));
+    if (result) result = wait_for_moves(admin->control, options);
+  }
+  if (result) result = poll_until_success([&] { return check_readiness(node); }, options.timeout);
+  if (result) options.report_progress(node.name + " is ready");
+  return result;
+}
+
+Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
+  if (node.role == Role::kControl)
+    return make_error("node is {}, expected a proxy, store or gateway", node.name);
+  Result<AdminConnection> admin = open_admin_connection(plan);
+  if (!admin) return admin.error();
+  control::ControlAdmin& control = admin->control;
+  if (node.role == Role::kStore) {
+    if (Result<> removed = remove_partitions(control, node, options); !removed) return removed;
+  }
+
+  const auto records = control.read_nodes();
+  if (!records) return records.error();
+  if (!contains_node(*records, node) || options.is_lost) {
+    options.report_progress(node.name + " is not running");
+    return {};
+  }
+  if (std::ranges::count(*records, node.role, &control::NodeRecord::get_role) == 1) {
+    return make_error("cannot drain {0}: it is the only {1}, expected another running {1}",
+                      node.name, to_string(node.role));
+  }
+  options.report_progress("Draining " + node.name);
+  Result<> result = control.request_drain(node.role, node.name);
+  if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options.timeout);
+  if (result) options.report_progress(node.name + " has drained");
+  return result;
+}
+
+}  // namespace sigedge::cluster

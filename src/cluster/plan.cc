@@ -1,0 +1,105 @@
+#include "cluster/plan.h"
+
+#include <absl/strings/str_split.h>
+
+#include "cluster/plan_file.h"
+#include "net/socket.h"
+
+namespace sigedge::cluster {
+
+Result<Role> parse_role(std::string_view name) {
+  const std::optional<Role> role = net::parse_node_role(name);
+  if (!role || role == Role::kAdmin) {
+    return make_error("role is {:?}, expected proxy, store, gateway or control", name);
+  }
+  return *role;
+}
+
+std::string make_node_name(Role role, std::size_t index) {
+  return fmt::format("{}:{}", to_string(role), index);
+}
+
+Result<Host> resolve_host(std::string_view text) {
+  using StringPair = std::pair<std::string, std::string>;
+  const StringPair host_and_targets = absl::StrSplit(std::string(text), absl::MaxSplits('/', 1));
+  const StringPair name_and_address =
+      absl::StrSplit(host_and_targets.first, absl::MaxSplits('=', 1));
+  Host host{.name = name_and_address.first};
+  if (host.name.empty()) return make_error("host is {:?}, expected NAME[=ADDRESS][/ROLES]", text);
+
+  const std::string address = name_and_address.second.empty() ? host.name : name_and_address.second;
+  if (const Result<IpAddress> ip = parse_ip_address(address)) {
+    host.ip = *ip;
+  } else {
+    const auto resolved = net::resolve_addresses(address + ":1");
+    if (!resolved) return resolved.error();
+    host.ip = resolved->front().ip;
+  }
+  if (host.ip.is_wildcard()) {
+    return make_error("host {} has address {}, expected one that other hosts can reach", host.name,
+                      address);
+  }
+
+  const std::vector<std::string> targets =
+      absl::StrSplit(host_and_targets.second, '+', absl::SkipEmpty());
+  for (const std::string& target : targets) {
+    if (target.find(':') != std::string::npos) {
+      host.node_names.push_back(target);
+      continue;
+    }
+    const Result<Role> role = parse_role(target);
+    if (!role) return make_error("host {}: {}", host.name, role.error().message);
+    host.roles.push_back(*role);
+  }
+  return host;
+}
+
+std::string Node::get_zone_name() const {
+  return zone_index ? fmt::format("zone-{}", *zone_index) : "core";
+}
+
+std::string Node::get_file_stem() const { return fmt::format("{}-{}", to_string(role), index); }
+
+Result<const Node*> Plan::find_node(std::string_view name) const {
+  const auto node = std::ranges::find(nodes, name, &Node::name);
+  if (node == nodes.end()) {
+    return make_error("node is {:?}, expected the ROLE:INDEX of a node in {}", name,
+                      (directory / kPlanFileName).string());
+  }
+  return &*node;
+}
+
+Result<std::vector<const Node*>> Plan::find_host_nodes(std::string_view host_name) const {
+  std::vector<const Node*> host_nodes;
+  for (const Node& node : nodes) {
+    if (host_name.empty() || node.host_name == host_name) host_nodes.push_back(&node);
+  }
+  if (host_nodes.empty()) {
+    return make_error("host is {:?}, expected a host that has a node in {}", host_name,
+                      (directory / kPlanFileName).string());
+  }
+  return host_nodes;
+}
+
+std::vector<SocketAddress> Plan::get_addresses(Role role) const {
+  std::vector<SocketAddress> addresses;
+  for (const Node& node : nodes) {
+    if (node.role == role && !node.is_spare) addresses.push_back(node.address);
+  }
+  return addresses;
+}
+
+std::filesystem::path Plan::get_credential_path(std::string_view file_name) const {
+  return directory / "credentials" / file_name;
+}
+
+std::filesystem::path Plan::get_config_path(const Node& node) const {
+  return directory / "config" / (node.get_file_stem() + ".toml");
+}
+
+std::optional<std::filesystem::path> Plan::get_data_directory(const Node& node) const {
+  if (node.role != Role::kStore && node.role != Role::kControl) return std::nullopt;
+  return directory / "data" / node.get_file_stem();
+}
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,250 @@
+// Creates, changes and copies the files of a plan.
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "cluster/certificates.h"
+#include "cluster/config_files.h"
+#include "cluster/layout.h"
+#include "cluster/plan_file.h"
+#include "net/socket.h"
+#include "protocol/partition_map.h"
+#include "service/key_ring_file.h"
+
+namespace sigedge::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> validate_hosts(const PlanOptions& options) {
+  std::set<std::string> names;
+  std::set<IpAddress> ips;
+  for (const Host& host : options.hosts) {
+    if (!names.insert(host.name).second ||
+        (options.base_port != 0 && !ips.insert(host.ip).second)) {
+      return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
+                        to_string(host.ip));
+    }
+  }
+  return {};
+}
+
+Result<> assign_nodes(Plan& plan) {
+  const PlanOptions& options = plan.options;
+  if (options.zone_count == 0) return Error{"zone count is 0, expected at least 1"};
+  if (options.stores.count < kReplicaCount || options.stores.count > kMaxStoreCount) {
+    return make_error("store count is {}, expected {} to {}", options.stores.count, kReplicaCount,
+                      kMaxStoreCount);
+  }
+  if (Result<> valid = validate_hosts(options); !valid) return valid;
+  for (const auto& [role, counts] :
+       {std::pair(Role::kControl, RoleOptions{.count = options.control_count}),
+        std::pair(Role::kStore, options.stores), std::pair(Role::kGateway, options.gateways),
+        std::pair(Role::kProxy, options.proxies)}) {
+    for (std::size_t index = 0; index < counts.count + counts.spare_count; ++index) {
+      if (Result<> added = append_node(plan, role, index >= counts.count); !added) return added;
+    }
+  }
+  for (const Host& host : options.hosts) {
+    for (const std::string& name : host.node_names) {
+      if (const auto node = plan.find_node(name); !node) return node.error();
+    }
+  }
+  return validate_overrides(plan);
+}
+
+Result<Authority> create_authority(const Plan& plan, std::string_view name) {
+  Result<Authority> authority = Authority::create(fmt::format("sigedge {}", name));
+  if (!authority) return authority;
+  const Result<> saved =
+      save_credential(authority->get_credential(), plan.get_credential_path(name));
+  return saved ? authority : saved.error();
+}
+
+CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
+  std::vector<std::string> hosts = {to_string(node.address.ip)};
+  if (node.role == Role::kProxy) hosts.push_back(plan.options.service_name);
+  // etcd checks a peer's certificate against the source address of its connection.
+  if (node.role == Role::kControl && hosts.front().starts_with("127."))
+    hosts.emplace_back("127.0.0.1");
+  return make_node_profile(node.role, node.name, hosts);
+}
+
+Result<> write_node_files(const Plan& plan, const Node& node, const Authority& authority) {
+  const Result<> issued = authority.issue_files(make_planned_profile(plan, node),
+                                                plan.get_credential_path(node.get_file_stem()));
+  return issued && node.role != Role::kControl ? write_node_config(plan, node) : issued;
+}
+
+Result<> write_plan_files(const Plan& plan) {
+  std::error_code error;
+  fs::create_directories(plan.directory / "config", error);
+  if (!error) fs::create_directory(plan.get_credential_path(""), error);
+  if (!error) fs::permissions(plan.get_credential_path(""), fs::perms::owner_all, error);
+  if (error) return make_error("cannot create {}: {}", plan.directory.string(), error.message());
+
+  const Result<Authority> node_authority = create_authority(plan, "node-ca");
+  if (!node_authority) return node_authority.error();
+  const Result<Authority> phone_authority = create_authority(plan, "phone-ca");
+  if (!phone_authority) return phone_authority.error();
+  for (const Node& node : plan.nodes) {
+    if (Result<> written = write_node_files(plan, node, *node_authority); !written) return written;
+  }
+  Result<> result = node_authority->issue_files(make_node_profile(Role::kAdmin, "admin", {}),
+                                                plan.get_credential_path("admin"));
+  if (!result) return result;
+  result =
+      phone_authority->issue_files(make_phone_profile("sip:phone@" + plan.options.service_name),
+                                   plan.get_credential_path("phone"));
+  if (!result) return result;
+  result = create_key_ring(plan.get_credential_path(kKeyRingFileName));
+  if (result) result = write_agent_config(plan);
+  return result ? save_plan(plan) : result;
+}
+
+// Applies `change` to the plan as it is on disk, excluding concurrent changes.
+Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
+  const net::FileDescriptor lock(::open(plan.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
+    return make_error("cannot lock {}: {}", plan.directory.string(), net::describe_errno(errno));
+  }
+  Result<Plan> stored = load_plan(plan.directory);
+  if (!stored) return stored.error();
+  stored->port_reservation = plan.port_reservation;
+  plan = *std::move(stored);
+  const Result<> changed = change();
+  return changed ? save_plan(plan) : changed;
+}
+
+Result<> append_new_node(Plan& plan, Role role, std::string_view target,
+                         const std::optional<Host>& host) {
+  const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
+  if (target != name && target != to_string(role)) {
+    return make_error("node is {:?}, expected a planned node or {}", target, name);
+  }
+  const Host* required_host = nullptr;
+  if (host) {
+    std::vector<Host>& hosts = plan.options.hosts;
+    if (hosts.empty())
+      return make_error("host is {}, expected none for a local cluster", host->name);
+    auto entry = std::ranges::find(hosts, host->name, &Host::name);
+    if (entry == hosts.end()) entry = hosts.insert(entry, *host);
+    required_host = &*entry;
+    if (Result<> valid = validate_hosts(plan.options); !valid) return valid;
+  }
+  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
+  if (!authority) return authority.error();
+  const Result<> appended = append_node(plan, role, /*is_spare=*/false, required_host);
+  return appended ? write_node_files(plan, plan.nodes.back(), *authority) : appended;
+}
+
+}  // namespace
+
+Result<> create_key_ring(const std::string& path) {
+  return service::write_key_ring_file(
+      path, {.keys = {service::generate_cluster_key(1)}, .active_key_id = 1}, net::IfExists::kFail);
+}
+
+Result<> renew_node_credentials(const Plan& plan) {
+  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
+  if (!authority) return authority.error();
+  Result<> result =
+      authority->issue_files(make_node_profile(Role::kAdmin, "admin", {}),
+                             plan.get_credential_path("admin"), net::IfExists::kReplace);
+  for (const Node& node : plan.nodes) {
+    if (!result) break;
+    result = authority->issue_files(make_planned_profile(plan, node),
+                                    plan.get_credential_path(node.get_file_stem()),
+                                    net::IfExists::kReplace);
+  }
+  return result;
+}
+
+std::vector<fs::path> list_plan_entries(const fs::path& directory) {
+  std::vector<fs::path> entries;
+  for (const std::string_view name : std::initializer_list<std::string_view>{
+           kPlanFileName, kProcessListFileName, kAgentConfigFileName, "config", "credentials",
+           "data", "logs"}) {
+    std::error_code error;
+    if (fs::exists(directory / name, error)) entries.push_back(directory / name);
+  }
+  return entries;
+}
+
+Result<Plan> create_plan(const PlanOptions& options, const fs::path& directory) {
+  if (const std::vector<fs::path> entries = list_plan_entries(directory); !entries.empty()) {
+    return make_error("cannot create a plan: {} exists, expected a new directory",
+                      entries.front().string());
+  }
+  Plan plan{.directory = fs::absolute(directory).lexically_normal(), .options = options};
+  Result<> result = assign_nodes(plan);
+  if (result) result = write_plan_files(plan);
+  if (!result) return result.error();
+  return plan;
+}
+
+Result<> export_plan(const Plan& plan, std::string_view host_name,
+                     const fs::path& output_directory) {
+  const Result<std::vector<const Node*>> nodes = plan.find_host_nodes(host_name);
+  if (!nodes) return nodes.error();
+  std::set<fs::path> paths = {plan.directory / kPlanFileName,
+                              plan.get_credential_path("node-ca.crt")};
+  for (const Node* node : *nodes) {
+    paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
+    paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
+    if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));
+    if (node->role == Role::kProxy) paths.insert(plan.get_credential_path("phone-ca.crt"));
+    if (node->role == Role::kProxy || node->role == Role::kGateway) {
+      paths.insert(plan.get_credential_path(kKeyRingFileName));
+    }
+  }
+  for (const fs::path& path : paths) {
+    const fs::path copy_path = output_directory / path.lexically_relative(plan.directory);
+    std::error_code error;
+    fs::create_directories(copy_path.parent_path(), error);
+    if (!error) fs::copy_file(path, copy_path, fs::copy_options::overwrite_existing, error);
+    if (error) {
+      return make_error("cannot copy {} to {}: {}", path.string(), copy_path.string(),
+                        error.message());
+    }
+  }
+  return {};
+}
+
+Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host) {
+  const Result<Role> role = parse_role(target.substr(0, target.find(':')));
+  if (!role || *role == Role::kControl) {
+    return make_error("node is {:?}, expected a proxy, store or gateway", target);
+  }
+  auto node = plan.nodes.end();
+  const Result<> updated = update_plan(plan, [&]() -> Result<> {
+    node = std::ranges::find_if(plan.nodes, [&](const Node& planned) {
+      return planned.name == target || (planned.is_spare && to_string(planned.role) == target &&
+                                        (!host || host->name == planned.host_name));
+    });
+    if (node == plan.nodes.end()) {
+      if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
+      node = std::prev(plan.nodes.end());
+    }
+    if (host && host->name != node->host_name) {
+      return make_error("host is {}, expected {} for {}", host->name, node->host_name, node->name);
+    }
+    node->is_spare = false;
+    ++node->activation_count;
+    return {};
+  });
+  if (!updated) return updated.error();
+  return *node;
+}
+
+Result<> deactivate_node(Plan& plan, std::string_view name) {
+  return update_plan(plan, [&plan, name = std::string(name)]() -> Result<> {
+    for (Node& node : plan.nodes) node.is_spare = node.is_spare || node.name == name;
+    return {};
+  });
+}
+
+}  // namespace sigedge::cluster

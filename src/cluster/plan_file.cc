@@ -1,0 +1,110 @@
+#include "cluster/plan_file.h"
+
+#include <nlohmann/json.hpp>
+
+#include "net/file.h"
+
+namespace sigedge::cluster {
+
+// Represents T as a JSON string.
+template <typename T, Result<T> (*ParseText)(std::string_view)>
+struct TextSerializer {
+  static void to_json(nlohmann::json& output, const T& value) { output = to_string(value); }
+  static void from_json(const nlohmann::json& input, T& value) {
+    const Result<T> parsed = ParseText(input.get<std::string>());
+    if (!parsed) throw std::invalid_argument(parsed.error().message);
+    value = *parsed;
+  }
+};
+
+}  // namespace sigedge::cluster
+
+template <>
+struct nlohmann::adl_serializer<sigedge::IpAddress>
+    : sigedge::cluster::TextSerializer<sigedge::IpAddress, sigedge::parse_ip_address> {};
+template <>
+struct nlohmann::adl_serializer<sigedge::SocketAddress>
+    : sigedge::cluster::TextSerializer<sigedge::SocketAddress, sigedge::parse_socket_address> {};
+template <>
+struct nlohmann::adl_serializer<sigedge::cluster::Role>
+    : sigedge::cluster::TextSerializer<sigedge::cluster::Role, sigedge::cluster::parse_role> {};
+
+template <>
+struct nlohmann::adl_serializer<sigedge::Duration> {
+  static void to_json(json& output, sigedge::Duration value) {
+    output = {{"microseconds", value.count()}};
+  }
+  static void from_json(const json& input, sigedge::Duration& value) {
+    value = sigedge::Duration(input.at("microseconds").get<std::int64_t>());
+  }
+};
+
+template <typename T>
+struct nlohmann::adl_serializer<std::optional<T>> {
+  static void to_json(json& output, const std::optional<T>& value) {
+    if (value) output = *value;
+  }
+  static void from_json(const json& input, std::optional<T>& value) {
+    if (!input.is_null()) value = input.get<T>();
+  }
+};
+
+namespace sigedge {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Transport, {{Transport::kUdp, "udp"}, {Transport::kTcp, "tcp"}})
+
+}  // namespace sigedge
+
+namespace sigedge::cluster {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, control_count,
+                                   zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
+                                   service_name, core_address, core_transport, standby_keepalive,
+                                   keepalive_interval, flow_lifetime, overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
+                                   activation_count, address, admin_address, peer_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes)
+
+namespace {
+
+Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json& document) {
+  const std::string text = document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+  return net::write_file_atomically(path, text + "\n", 0644, net::IfExists::kReplace);
+}
+
+}  // namespace
+
+Result<> save_plan(const Plan& plan) {
+  return write_json_file(plan.directory / kPlanFileName, plan);
+}
+
+Result<Plan> load_plan(const std::filesystem::path& directory) {
+  const std::string path = directory / kPlanFileName;
+  const Result<std::string> text = net::read_text_file(path);
+  if (!text) return text.error();
+  try {
+    auto plan = nlohmann::json::parse(*text).get<Plan>();
+    plan.directory = std::filesystem::absolute(directory).lexically_normal();
+    return plan;
+  } catch (const std::exception& exception) {
+    return make_error("cannot load {}: {}", path, exception.what());
+  }
+}
+
+Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> processes) {
+  nlohmann::json entries = nlohmann::json::array();
+  for (const auto& [node, pid, command] : processes) {
+    entries.push_back({{"name", node->name},
+                       {"role", node->role},
+                       {"pid", pid},
+                       {"address", node->address},
+                       {"admin_address", node->admin_address},
+                       {"command", command},
+                       {"data_directory", plan.get_data_directory(*node)}});
+  }
+  return write_json_file(plan.directory / kProcessListFileName, {{"processes", entries}});
+}
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,24 @@
+// plan.json and cluster.json.
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+
+#include "cluster/plan.h"
+
+namespace sigedge::cluster {
+
+inline constexpr std::string_view kPlanFileName = "plan.json";
+inline constexpr std::string_view kProcessListFileName = "cluster.json";
+
+struct ProcessEntry {
+  const Node* node = nullptr;
+  pid_t pid = 0;
+  std::vector<std::string> command;
+};
+
+Result<> save_plan(const Plan& plan);
+Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> processes);
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,259 @@
+#include "cluster/supervisor.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include "cluster/config_files.h"
+#include "cluster/operations.h"
+#include "cluster/plan_file.h"
+#include "cluster/polling.h"
+#include "net/file.h"
+#include "net/socket.h"
+#include "service/admin_client.h"
+
+namespace sigedge::cluster {
+namespace {
+
+constexpr std::size_t kLogExcerptSize = 1500;
+
+// The child has its own process group, so that a terminal's SIGINT reaches only the supervisor.
+Result<pid_t> spawn_process(Command command, const std::filesystem::path& log_path) {
+  const std::vector<char*> arguments = make_argument_vector(command);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0644);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  const int error_number =
+      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) {
+    return make_error("cannot run {} with log file {}: {}", command[0], log_path.string(),
+                      net::describe_errno(error_number));
+  }
+  return pid;
+}
+
+std::string read_log_excerpt(const std::filesystem::path& log_path) {
+  const Result<std::string> log = net::read_text_file(log_path);
+  if (!log) return log.error().message;
+  return fmt::format("{} ends with:\n{}", log_path.string(),
+                     log->substr(log->size() - std::min(log->size(), kLogExcerptSize)));
+}
+
+// A proxy that has not yet seen the others would give the first phones incomplete route lists.
+Result<> check_proxy_views(std::vector<const Node*> nodes) {
+  std::erase_if(nodes,
+                [](const Node* node) { return node->role != Role::kProxy || node->is_spare; });
+  for (const Node* proxy : nodes) {
+    const Result<service::MetricSamples> metrics = service::fetch_metrics(proxy->admin_address);
+    if (!metrics) return metrics.error();
+    const auto known_count = static_cast<std::size_t>(metrics->sum_values("sigedge_known_proxies"));
+    if (known_count < nodes.size()) {
+      return make_error("{} knows {} proxies, expected at least {}", proxy->name, known_count,
+                        nodes.size());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<char*> make_argument_vector(Command& command) {
+  std::vector<char*> arguments;
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  return arguments;
+}
+
+Result<> check_readiness(const Node& node, Duration timeout) {
+  const Result<service::HttpResponse> response = service::fetch_http(
+      node.admin_address, node.role == Role::kControl ? "/health" : "/ready", timeout);
+  if (!response) return response.error();
+  if (response->status != 200)
+    return Error{std::string(absl::StripAsciiWhitespace(response->body))};
+  return {};
+}
+
+Supervisor::Supervisor(Plan plan, SupervisorOptions options)
+    : plan_(std::move(plan)), options_(std::move(options)) {
+  if (options_.sigedge_path.empty()) {
+    options_.sigedge_path =
+        std::filesystem::read_symlink("/proc/self/exe").replace_filename("sigedge");
+  }
+  if (options_.log_directory.empty()) options_.log_directory = plan_.directory / "logs";
+}
+
+Supervisor::~Supervisor() { stop_cluster(0s); }
+
+Result<> Supervisor::start_cluster() {
+  const auto nodes = plan_.find_host_nodes(options_.host_name);
+  if (!nodes) return nodes.error();
+  // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
+  Result<> result = prepare_directories();
+  if (result) result = start_roles_and_wait({Role::kControl});
+  if (result) {
+    result = poll_until_success(
+        [&] { return publish_initial_partition_map(plan_, nodes->front()->get_file_stem()); },
+        options_.ready_timeout, options_.is_cancelled);
+  }
+  if (result) result = start_roles_and_wait({Role::kStore});
+  if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
+  if (result) {
+    result = poll_until_success([&] { return check_proxy_views(*nodes); }, options_.ready_timeout,
+                                options_.is_cancelled);
+  }
+  return result ? write_process_list() : result;
+}
+
+Result<> Supervisor::start_added_nodes() {
+  Result<Plan> plan = load_plan(plan_.directory);
+  if (!plan) return plan.error();
+  plan_.nodes = std::move(plan->nodes);
+  for (const Node& node : plan_.nodes) {
+    const auto child = children_.find(node.name);
+    if (child == children_.end()) continue;
+    const bool is_reactivated = std::exchange(child->second.activation_count,
+                                              node.activation_count) != node.activation_count;
+    if (is_reactivated && !find_pid(node)) children_.erase(child);
+  }
+  const auto started = start_roles({Role::kStore, Role::kGateway, Role::kProxy});
+  const Result<> written = write_process_list();
+  return started ? written : started.error();
+}
+
+void Supervisor::stop_cluster(Duration timeout) {
+  const auto check_exited = [&]() -> Result<> {
+    for (const Node& node : plan_.nodes) {
+      if (find_pid(node)) return Error{node.name + " is running"};
+    }
+    return {};
+  };
+  // A second signal skips the drain, which has no destination when every node stops.
+  for (const int signal_number : {SIGTERM, SIGINT, SIGCONT}) {
+    for (const Node& node : plan_.nodes) send_signal(node, signal_number);
+  }
+  if (poll_until_success(check_exited, timeout)) return;
+  for (const Node& node : plan_.nodes) kill_node(node);
+}
+
+Result<> Supervisor::start_node(const Node& node) {
+  if (find_pid(node)) return make_error("cannot start {}: it is running", node.name);
+  if (children_.empty()) {
+    if (Result<> prepared = prepare_directories(); !prepared) return prepared;
+  }
+  Command command = options_.get_command_prefix ? options_.get_command_prefix(node) : Command{};
+  command.insert(command.end(), {"setpriv", "--pdeathsig", "KILL"});
+  std::ranges::move(make_command(node), std::back_inserter(command));
+  const Result<pid_t> pid = spawn_process(std::move(command), get_log_path(node));
+  if (!pid) return pid.error();
+  children_[node.name] = {.pid = *pid, .activation_count = node.activation_count};
+  return {};
+}
+
+Result<> Supervisor::wait_until_ready(const Node& node) {
+  const Result<> ready =
+      poll_until_success([&] { return check_readiness(node); }, options_.ready_timeout,
+                         [&] { return options_.is_cancelled() || !find_pid(node); });
+  if (ready) return {};
+  return make_error("{} is not ready: {}; {}", node.name,
+                    find_pid(node) ? ready.error().message : "its process exited",
+                    read_log_excerpt(get_log_path(node)));
+}
+
+void Supervisor::send_signal(const Node& node, int signal_number) {
+  if (const std::optional<pid_t> pid = find_pid(node)) ::kill(*pid, signal_number);
+}
+
+void Supervisor::kill_node(const Node& node) {
+  if (const std::optional<pid_t> pid = find_pid(node)) {
+    ::kill(*pid, SIGKILL);
+    TEMP_FAILURE_RETRY(::waitpid(*pid, nullptr, 0));
+    children_[node.name].is_running = false;
+  }
+}
+
+std::optional<pid_t> Supervisor::find_pid(const Node& node) {
+  const auto entry = children_.find(node.name);
+  if (entry == children_.end()) return std::nullopt;
+  Child& child = entry->second;
+  child.is_running = child.is_running && ::waitpid(child.pid, nullptr, WNOHANG) == 0;
+  return child.is_running ? std::optional(child.pid) : std::nullopt;
+}
+
+Result<std::vector<const Node*>> Supervisor::start_roles(std::initializer_list<Role> roles) {
+  Result<std::vector<const Node*>> nodes = plan_.find_host_nodes(options_.host_name);
+  if (!nodes) return nodes.error();
+  std::erase_if(*nodes, [&](const Node* node) {
+    return !absl::c_linear_search(roles, node->role) || node->is_spare ||
+           children_.contains(node->name);
+  });
+  for (const Node* node : *nodes) {
+    if (Result<> started = start_node(*node); !started) return started.error();
+  }
+  return nodes;
+}
+
+Result<> Supervisor::start_roles_and_wait(std::initializer_list<Role> roles) {
+  const auto nodes = start_roles(roles);
+  if (!nodes) return nodes.error();
+  for (const Node* node : *nodes) {
+    if (Result<> ready = wait_until_ready(*node); !ready) return ready;
+  }
+  return {};
+}
+
+Result<> Supervisor::prepare_directories() const {
+  namespace fs = std::filesystem;
+  try {
+    const fs::path data_path = plan_.directory / "data";
+    if (!options_.data_directory.empty()) {
+      fs::create_directories(options_.data_directory);
+      if (fs::is_symlink(data_path)) fs::remove(data_path);
+      fs::create_directory_symlink(fs::absolute(options_.data_directory), data_path);
+    }
+    fs::create_directories(data_path);
+    fs::create_directories(options_.log_directory);
+    fs::remove(plan_.directory / kProcessListFileName);
+    return {};
+  } catch (const fs::filesystem_error& exception) {
+    return Error{exception.what()};
+  }
+}
+
+Result<> Supervisor::write_process_list() const {
+  std::vector<ProcessEntry> processes;
+  for (const Node& node : plan_.nodes) {
+    if (const auto child = children_.find(node.name); child != children_.end()) {
+      processes.push_back({&node, child->second.pid, make_command(node)});
+    }
+  }
+  return save_process_list(plan_, processes);
+}
+
+Command Supervisor::make_command(const Node& node) const {
+  if (node.role == Role::kControl) {
+    Command command = make_etcd_arguments(plan_, node);
+    command.insert(command.begin(), options_.etcd_path);
+    return command;
+  }
+  return {options_.sigedge_path, std::string(to_string(node.role)), "--config",
+          plan_.get_config_path(node)};
+}
+
+std::filesystem::path Supervisor::get_log_path(const Node& node) const {
+  return options_.log_directory / (node.get_file_stem() + ".log");
+}
+
+}  // namespace sigedge::cluster
