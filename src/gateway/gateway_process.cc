@@ -1,0 +1,168 @@
+#include "gateway/gateway_process.h"
+
+#include <algorithm>
+#include <latch>
+
+#include "control/control_client.h"
+#include "gateway/worker.h"
+#include "net/loop_thread.h"
+
+namespace sigedge::gateway {
+namespace {
+
+// Phones and proxies need this long to move their messages to other gateways.
+constexpr Duration kMinDrainTime = 2s;
+// A drain ends once no worker has had a message for this long.
+constexpr Duration kDrainIdleTime = 500ms;
+constexpr Duration kDrainPollInterval = 50ms;
+
+SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
+  address.port += offset;
+  return address;
+}
+
+// Owns the workers, and runs everything else on the main loop.
+class GatewayProcess {
+ public:
+  GatewayProcess(const GatewayConfig& config, service::Node& node)
+      : config_(config),
+        node_(node),
+        workers_created_(static_cast<std::ptrdiff_t>(config.worker_count)),
+        context_{config, node},
+        control_(node.get_loop(), config.node, node.get_tls_context()),
+        drain_timer_(node.get_loop(), [this] { check_drain(); }) {}
+
+  ~GatewayProcess() {
+    for (const auto& thread : threads_) thread->stop();
+  }
+
+  Result<> start_services() {
+    auto listener =
+        net::TcpListener::listen(node_.get_loop(), config_.sip_listen_address,
+                                 std::bind_front(&GatewayProcess::assign_connection, this));
+    if (!listener) return listener.error();
+    sip_listener_ = *std::move(listener);
+    if (config_.hep) {
+      auto exporter = HepExporter::create(config_, node_.get_metrics());
+      if (!exporter) return exporter.error();
+      context_.hep_exporter = *std::move(exporter);
+    }
+    if (Result<> result = create_workers(); !result) return result;
+
+    register_gateway();
+    control_.watch_drain_request([this] { node_.start_drain(); });
+    node_.set_drain_hook([this] { start_drain(); });
+    node_.set_readiness_check([this] { return check_readiness(); });
+    node_.add_reload_hook([this] {
+      post_to_workers(&Worker::set_key_ring, node_.get_key_ring());
+      return Result<>();
+    });
+    service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
+                                          {"core_address", config_.core_address},
+                                          {"workers", config_.worker_count}});
+    return {};
+  }
+
+ private:
+  Result<> create_workers() {
+    std::vector<std::pair<net::FileDescriptor, net::UdpSocket>> sockets;
+    for (std::size_t index = 0; index < config_.worker_count; ++index) {
+      auto trunk_listener =
+          net::listen_tcp_socket(add_to_port(config_.trunk_listen_address, index));
+      if (!trunk_listener) return trunk_listener.error();
+      auto sip_socket =
+          sip_transport::bind_sip_socket(config_.sip_listen_address, config_.worker_count > 1);
+      if (!sip_socket) return sip_socket.error();
+      sockets.emplace_back(*std::move(trunk_listener), *std::move(sip_socket));
+    }
+    context_.workers.resize(config_.worker_count);
+    for (std::size_t index = 0; index < config_.worker_count; ++index) {
+      net::LoopThread& thread = *threads_.emplace_back(
+          std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
+      thread.get_loop().post([&, &loop = thread.get_loop(), index] {
+        context_.workers[index] =
+            std::make_unique<Worker>(loop, context_, index, std::move(sockets[index].first),
+                                     std::move(sockets[index].second));
+        // Workers call each other, so none may run before all exist.
+        workers_created_.arrive_and_wait();
+      });
+    }
+    workers_created_.wait();
+    return {};
+  }
+
+  void register_gateway() {
+    GatewayMember member{config_.node.name};
+    for (std::size_t index = 0; index < config_.worker_count; ++index) {
+      member.trunk_addresses.push_back(add_to_port(config_.trunk_advertised_address, index));
+    }
+    control_.register_member(std::move(member));
+  }
+
+  // A core opens few connections, which SO_REUSEPORT's hash would spread unevenly.
+  void assign_connection(net::FileDescriptor socket, const SocketAddress& remote_address) {
+    Worker& worker = *context_.workers[connection_count_++ % context_.workers.size()];
+    worker.post_task([&worker, remote_address,
+                      socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
+      worker.accept_connection(std::move(*socket), remote_address);
+    });
+  }
+
+  void post_to_workers(auto method, const auto&... arguments) {
+    for (const auto& worker : context_.workers) {
+      worker->post_task(std::bind_front(method, worker.get(), arguments...));
+    }
+  }
+
+  [[nodiscard]] Result<> check_readiness() const {
+    const std::size_t ready_count = std::ranges::count_if(context_.workers, &Worker::has_trunk);
+    if (ready_count == config_.worker_count) return {};
+    return make_error("{} workers have a trunk from a proxy, expected {}", ready_count,
+                      config_.worker_count);
+  }
+
+  void start_drain() {
+    sip_listener_.reset();
+    post_to_workers(&Worker::start_drain);
+    drain_started_at_ = net::read_monotonic_time();
+    drain_timer_.start_periodic(kDrainPollInterval);
+  }
+
+  void check_drain() {
+    const MonotonicTime now = net::read_monotonic_time();
+    if (now - drain_started_at_ < std::min(kMinDrainTime, config_.drain_timeout)) return;
+    MonotonicTime last_busy_time;
+    for (const auto& worker : context_.workers) {
+      last_busy_time = std::max(last_busy_time, worker->get_last_busy_time());
+    }
+    if (now - last_busy_time < kDrainIdleTime) {
+      if (now - drain_started_at_ < config_.drain_timeout) return;
+      service::log_warning("the gateway is not idle after drain_timeout_s");
+    }
+    drain_timer_.cancel();
+    control_.unregister_member([this] { node_.stop(); });
+  }
+
+  const GatewayConfig& config_;
+  service::Node& node_;
+  std::latch workers_created_;
+  std::vector<std::unique_ptr<net::LoopThread>> threads_;  // Their loops outlive the workers.
+  WorkerContext context_;
+  std::unique_ptr<net::TcpListener> sip_listener_;
+  std::size_t connection_count_ = 0;
+  control::ControlClient control_;
+  MonotonicTime drain_started_at_;
+  net::Timer drain_timer_;
+};
+
+}  // namespace
+
+Result<> run_gateway(const GatewayConfig& config) {
+  const auto node = service::Node::create(config.node);
+  if (!node) return node.error();
+  GatewayProcess process(config, **node);
+  if (Result<> result = process.start_services(); !result) return result;
+  return (*node)->run();
+}
+
+}  // namespace sigedge::gateway

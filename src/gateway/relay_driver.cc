@@ -1,0 +1,116 @@
+#include "gateway/relay_driver.h"
+
+#include "crypto/system_random.h"
+
+namespace sigedge::gateway {
+namespace {
+
+service::Counter& add_drop_counter(service::Node& node, const char* reason) {
+  return node.get_metrics().add_counter("sigedge_gateway_frames_dropped_total",
+                                        "Trunk frames that the gateway discarded.",
+                                        {{"reason", reason}});
+}
+
+}  // namespace
+
+RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
+                         net::FileDescriptor trunk_listener, RelayCallbacks callbacks)
+    : callbacks_(std::move(callbacks)),
+      relay_(get_system_random(), *this),
+      trunks_(loop, std::move(trunk_listener),
+              {.tls_context = node.get_tls_context(),
+               .peer_roles = {net::NodeRole::kProxy},
+               .alpn = std::string(kTrunkAlpn),
+               .max_message_size = kMaxTrunkMessageSize,
+               .max_queued_bytes = kMaxTrunkQueueSize},
+              make_trunk_callbacks()),
+      flush_task_(loop, [this] { flush_queues(); }),
+      timer_(loop, [this] { relay_.handle_timeout(prepare_relay_call()); }),
+      trunk_count_(node.get_metrics().add_gauge("sigedge_gateway_trunks",
+                                                "Live trunks from proxy workers.")),
+      pending_send_count_(node.get_metrics().add_gauge(
+          "sigedge_gateway_pending_messages", "Messages that await a phone's acknowledgement.")),
+      retransmission_count_(node.get_metrics().add_counter("sigedge_gateway_retransmissions_total",
+                                                           "Retransmissions toward phones.")),
+      duplicate_fragment_count_(add_drop_counter(node, "duplicate")),
+      rejected_fragment_count_(add_drop_counter(node, "rejected")),
+      trunk_overflow_count_(add_drop_counter(node, "trunk_overflow")) {}
+
+void RelayDriver::send_message(const EndpointId& endpoint, Bytes message) {
+  queued_messages_.push_back({endpoint, std::move(message)});
+  flush_task_.schedule();
+}
+
+void RelayDriver::confirm_delivery(const MessageKey& key) {
+  queued_confirmations_.push_back(key);
+  flush_task_.schedule();
+}
+
+void RelayDriver::start_drain() { relay_.start_drain(prepare_relay_call()); }
+
+RelayStatistics RelayDriver::publish_statistics() {
+  const RelayStatistics statistics = relay_.get_statistics();
+  trunk_count_.set_value(statistics.trunk_count);
+  pending_send_count_.set_value(statistics.pending_send_count);
+  retransmission_count_.set_total(statistics.retransmission_count);
+  duplicate_fragment_count_.set_total(statistics.duplicate_fragment_count);
+  rejected_fragment_count_.set_total(statistics.rejected_fragment_count);
+  trunk_overflow_count_.set_total(statistics.trunk_overflow_count);
+  return statistics;
+}
+
+bool RelayDriver::send_trunk_message(TrunkId trunk_id, ByteView message) {
+  return trunks_.send_message(trunk_id, message);
+}
+
+void RelayDriver::close_trunk(TrunkId trunk_id) {
+  service::log_warning("closed a silent or invalid trunk", {{"trunk", trunk_id}});
+  trunks_.close_channel(trunk_id);
+}
+
+void RelayDriver::deliver_message(const UplinkMessage& message) { callbacks_.on_message(message); }
+
+void RelayDriver::complete_send(std::uint64_t /*message_number*/, SendOutcome outcome,
+                                Bytes message) {
+  callbacks_.on_send_complete(outcome, message);
+}
+
+net::ChannelServerCallbacks RelayDriver::make_trunk_callbacks() {
+  net::ChannelServerCallbacks callbacks;
+  callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& peer) {
+    service::log_info("trunk opened", {{"trunk", trunk_id}, {"proxy", peer.identity}});
+    relay_.handle_trunk_open(prepare_relay_call(), trunk_id);
+  };
+  callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
+    relay_.handle_trunk_message(prepare_relay_call(), trunk_id, message);
+  };
+  callbacks.on_close = [this](TrunkId trunk_id, const Error& reason) {
+    service::log_info("trunk closed", {{"trunk", trunk_id}, {"error", reason}});
+    relay_.handle_trunk_close(prepare_relay_call(), trunk_id);
+  };
+  callbacks.on_reject = [](const SocketAddress& peer, const Error& reason) {
+    service::log_warning("trunk rejected", {{"peer", peer}, {"error", reason}});
+  };
+  return callbacks;
+}
+
+MonotonicTime RelayDriver::prepare_relay_call() {
+  flush_task_.schedule();
+  return net::read_monotonic_time();
+}
+
+void RelayDriver::flush_queues() {
+  const MonotonicTime now = net::read_monotonic_time();
+  for (const MessageKey& key : std::exchange(queued_confirmations_, {})) {
+    relay_.confirm_delivery(now, key);
+  }
+  for (const DownlinkMessage& message : std::exchange(queued_messages_, {})) {
+    // The content is copied, because a Relay does not return a message that it refuses.
+    if (!relay_.send_message(now, message.endpoint, message.content)) {
+      callbacks_.on_send_complete(std::nullopt, message.content);
+    }
+  }
+  timer_.start_at(relay_.get_next_deadline());
+}
+
+}  // namespace sigedge::gateway

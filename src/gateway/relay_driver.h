@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "gateway/relay.h"
+#include "net/message_channel.h"
+#include "service/node.h"
+
+namespace sigedge::gateway {
+
+// As in RelayOutput, except that these may call the RelayDriver.
+struct RelayCallbacks {
+  std::function<void(const UplinkMessage& message)> on_message;
+  // `outcome` is empty if the Relay refused the message.
+  std::function<void(std::optional<SendOutcome> outcome, ByteView message)> on_send_complete;
+};
+
+// Runs a Relay on an event loop, with TLS trunks, a timer and metrics.
+class RelayDriver final : private RelayOutput {
+ public:
+  RelayDriver(net::EventLoop& loop, service::Node& node, net::FileDescriptor trunk_listener,
+              RelayCallbacks callbacks);
+
+  // Both take effect at the end of the loop iteration.
+  void send_message(const EndpointId& endpoint, Bytes message);
+  void confirm_delivery(const MessageKey& key);
+
+  void start_drain();
+  // Updates the metrics, and returns their source.
+  RelayStatistics publish_statistics();
+
+ private:
+  struct DownlinkMessage {
+    EndpointId endpoint;
+    Bytes content;
+  };
+
+  bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
+  void close_trunk(TrunkId trunk_id) override;
+  void deliver_message(const UplinkMessage& message) override;
+  void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
+
+  net::ChannelServerCallbacks make_trunk_callbacks();
+  // Returns the `now` argument for a call of the Relay, and schedules the flush that follows it.
+  MonotonicTime prepare_relay_call();
+  void flush_queues();
+
+  RelayCallbacks callbacks_;
+  Relay relay_;
+  net::ChannelServer trunks_;
+  std::vector<DownlinkMessage> queued_messages_;
+  std::vector<MessageKey> queued_confirmations_;
+  net::DeferredTask flush_task_;
+  net::Timer timer_;
+
+  service::Gauge& trunk_count_;
+  service::Gauge& pending_send_count_;
+  service::Counter& retransmission_count_;
+  service::Counter& duplicate_fragment_count_;
+  service::Counter& rejected_fragment_count_;
+  service::Counter& trunk_overflow_count_;
+};
+
+}  // namespace sigedge::gateway
