@@ -1,1 +1,2 @@
 add_sigedge_library(client PUBLIC sigedge_messaging sigedge_net)
+add_subdirectory(library)

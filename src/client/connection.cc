@@ -72,10 +72,10 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
     Bytes bytes;
   };
 
-  void handle_datagram(Transport /*transport*/, ByteView datagram) {
+  void handle_datagram(Transport transport, ByteView datagram) {
     ++counters_.received_datagrams;
     const auto drop_reason =
-        client_.handle_datagram(net::read_monotonic_time(), datagram);
+        client_.handle_datagram(net::read_monotonic_time(), datagram, transport);
     if (drop_reason) ++counters_.dropped_datagrams[static_cast<std::size_t>(*drop_reason)];
     flush_task_.schedule();
   }

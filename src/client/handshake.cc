@@ -36,20 +36,26 @@ Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
 }
 
 std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
-  if (has_verdict()) return handle_tls_input(input);
+  if (!has_verdict()) {
+    const std::size_t size = std::min(input.size(), Verdict::kSize - verdict_bytes_.size());
+    ByteWriter(verdict_bytes_).write_bytes(input.first(size));
+    input = input.subspan(size);
+    if (!has_verdict()) return std::nullopt;
 
-  const std::size_t size = std::min(input.size(), Verdict::kSize - verdict_bytes_.size());
-  ByteWriter(verdict_bytes_).write_bytes(input.first(size));
-  if (!has_verdict()) return std::nullopt;
-
-  const std::optional<Verdict> verdict = decode_verdict(verdict_bytes_);
-  if (!verdict) {
-    return HandshakeFailure{fmt::format("the server's first bytes are {}, expected a {} verdict",
-                                        encode_hex(verdict_bytes_), kAlpnProtocol)};
+    const std::optional<Verdict> verdict = decode_verdict(verdict_bytes_);
+    if (!verdict) {
+      return HandshakeFailure{fmt::format("the server's first bytes are {}, expected a {} verdict",
+                                          encode_hex(verdict_bytes_), kAlpnProtocol)};
+    }
+    if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
+    if (!tls_session_) start_tls_session();
   }
-  if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
-  if (!tls_session_) start_tls_session();
-  return handle_tls_input(input.subspan(size));
+
+  std::optional<HandshakeResult> result = handle_tls_input(input);
+  if (!result || *result) return result;
+  HandshakeFailure failure = result->error();
+  failure.was_admitted = true;
+  return failure;
 }
 
 Bytes Handshake::take_output() {

@@ -29,6 +29,7 @@ struct HandshakeFailure {
   std::string message;
   std::optional<Duration> retry_after;  // The proxy's hint, if it refused.
   bool is_credential_error = false;     // Either side rejected the other's certificate or identity.
+  bool was_admitted = false;            // If not, the proxy has written no record.
 };
 
 using HandshakeResult = Result<HandshakeSuccess, HandshakeFailure>;

@@ -46,7 +46,9 @@ void HandshakeDriver::handle_timeout() {
 }
 
 void HandshakeDriver::report_result(std::string_view reason) {
-  HandshakeResult result = result_ ? *std::move(result_) : HandshakeFailure{std::string(reason)};
+  HandshakeResult result = result_ ? *std::move(result_)
+                                   : HandshakeFailure{.message = std::string(reason),
+                                                      .was_admitted = handshake_.has_verdict()};
   if (!result) {
     HandshakeFailure failure = result.error();
     failure.message =

@@ -1,6 +1,7 @@
 #include "client/tcp_carrier.h"
 
 #include "protocol/datagram.h"
+#include "protocol/datagram_stream.h"
 #include "protocol/handshake_messages.h"
 
 namespace sigedge::client {
@@ -22,11 +23,8 @@ bool TcpCarrier::send_datagram(const SocketAddress& destination, ByteView datagr
   Stream& stream = entry->second;
   if (is_new) open_stream(entry->first, stream);
 
-  ByteArray<sizeof(std::uint16_t) + kMaxDatagramSize> buffer;
-  ByteWriter writer(buffer);
-  writer.write_u16(static_cast<std::uint16_t>(datagram.size()));
-  writer.write_bytes(datagram);
-  const bool is_queued = stream.connection->write(writer.get_written());
+  FramedDatagramBuffer buffer;
+  const bool is_queued = stream.connection->write(frame_datagram(datagram, buffer));
   stream.last_sent_at = net::read_monotonic_time();
   if (!stream.expected_acknowledged_count) arm_timer(stream);
   return is_queued;
@@ -54,14 +52,10 @@ void TcpCarrier::open_stream(const StreamKey& key, Stream& stream) {
 }
 
 std::size_t TcpCarrier::deliver_datagrams(Stream& stream, ByteView data) const {
-  ByteReader reader(data);
-  while (true) {
-    const std::size_t consumed_size = data.size() - reader.peek_remaining().size();
-    const ByteView datagram = reader.read_bytes(reader.read_u16());
-    if (!reader.is_valid()) return consumed_size;
+  return consume_framed_datagrams(data, [&](ByteView datagram) {
     stream.has_received = true;
     callbacks_.on_datagram(datagram);
-  }
+  });
 }
 
 void TcpCarrier::arm_timer(Stream& stream) const {
