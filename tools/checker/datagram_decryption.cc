@@ -1,0 +1,17 @@
+#include "checker/datagram_decryption.h"
+
+namespace sigedge::checker {
+
+FrameList decrypt_frames(const SecretKey& flow_secret, ByteView datagram, PlaintextBuffer& buffer) {
+  const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+  if (!header) return {};
+  const AeadKey key =
+      derive_traffic_key(flow_secret, header->direction, header->flow_id, header->epoch);
+  const std::optional<ByteView> plaintext = open_datagram(key, datagram, buffer);
+  if (!plaintext) return {};
+  ByteReader reader(*plaintext);
+  if (header->direction == Direction::kDownlink) reader.read_u64();  // The echoed sequence number.
+  return read_frames(reader);
+}
+
+}  // namespace sigedge::checker

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "checker/run_record.h"
+#include "cluster/plan.h"
+
+namespace sigedge::checker {
+
+using cluster::Role;
+
+// P2: every message is delivered within this time, not counting the access network's delay.
+inline constexpr Duration kDeliveryBound = 5s;
+
+struct NodeId {
+  Role role = Role::kProxy;
+  std::size_t index = 0;
+
+  friend auto operator<=>(const NodeId&, const NodeId&) = default;
+};
+
+// A set of the parties from which a node can be isolated.
+using PeerMask = std::uint8_t;
+inline constexpr PeerMask kPhonePeers = 1;
+inline constexpr PeerMask kStorePeers = 2;
+inline constexpr PeerMask kCorePeers = 4;
+inline constexpr PeerMask kControlPeers = 8;
+inline constexpr PeerMask kAllPeers = 0xff;
+
+enum class FaultKind : std::uint8_t {
+  kCrash,     // From SIGKILL until the node is ready again.
+  kDiskLoss,  // From a wipe or rollback until the node is ready again.
+  kPause,
+  kIsolation,
+  kAbsence,  // The node is drained or not yet added. This is not a failure.
+};
+
+struct Fault {
+  NodeId node;
+  FaultKind kind = FaultKind::kCrash;
+  Interval interval;
+  PeerMask lost_peers = kAllPeers;
+  // From the completed injection to the start of the repair: the node certainly did not work.
+  Interval confirmed_interval{kNever, kNever};
+
+  friend bool operator==(const Fault&, const Fault&) = default;
+
+  // Returns whether the node cannot do its main job. A proxy that has lost only its stores can.
+  [[nodiscard]] bool stops_service() const;
+  [[nodiscard]] bool is_failure_of(Role role) const {
+    return node.role == role && kind != FaultKind::kAbsence && stops_service();
+  }
+};
+
+struct Topology {
+  EnumArray<std::size_t, Role::kControl> node_counts;  // Including the nodes that are added later.
+  std::size_t zone_count = 3;
+  bool has_standby = true;
+  Duration keepalive_interval = 30s;
+};
+
+// Derives from the injected faults when the conditions of each promise held.
+class FaultTimeline {
+ public:
+  FaultTimeline(const Topology& topology, std::vector<Fault> faults);
+
+  [[nodiscard]] bool has_failure(Role role, const Interval& interval) const;
+  [[nodiscard]] bool has_any_fault(const Interval& interval) const;
+
+  // Returns whether a message scheduled at `time` may have lacked a route, a gateway or its record.
+  [[nodiscard]] bool is_in_outage(RunTime time) const;
+  // Returns whether a phone whose serving proxy failed may have lacked an open NAT mapping.
+  [[nodiscard]] bool is_in_standby_gap(RunTime time) const;
+  // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
+  [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
+  // Returns the start of an outage that has not ended.
+  [[nodiscard]] std::optional<RunTime> find_ongoing_outage() const;
+
+  // Returns whether fewer than 2 stores worked throughout `interval`.
+  [[nodiscard]] bool lacks_store_quorum(const Interval& interval) const;
+  // Returns how many replicas must hold the record of a flow whose handshake began at `time`.
+  [[nodiscard]] std::size_t get_required_copies(RunTime time) const;
+
+ private:
+  using FaultFilter = std::function<bool(const Fault&)>;
+
+  struct NodeCount {
+    std::size_t node_count = 0;
+    std::size_t zone_count = 0;
+  };
+
+  // Counts the nodes of `role` that have, at `time`, a fault that passes `filter`.
+  [[nodiscard]] NodeCount count_faulty_nodes(Role role, RunTime time,
+                                             const FaultFilter& filter) const;
+  // Returns whether `count` nodes can be all 3 routes of a flow or all 3 replicas of a record.
+  [[nodiscard]] bool can_cover_placement(const NodeCount& count) const;
+  [[nodiscard]] bool are_all_faulty(Role role, RunTime time, const FaultFilter& filter) const;
+  [[nodiscard]] bool lacks_route(RunTime time) const;
+  [[nodiscard]] bool lacks_replica(RunTime time) const;
+  [[nodiscard]] bool may_lack_standby(const Fault& failure, RunTime lookback_start) const;
+  [[nodiscard]] Duration get_keepalive_bound() const;
+  [[nodiscard]] Duration get_route_update_bound() const;
+
+  // Returns the maximal intervals in which `condition` holds.
+  [[nodiscard]] std::vector<Interval> find_intervals(
+      const std::function<bool(RunTime)>& condition) const;
+  void add_standby_gap(const Fault& failure, const std::vector<Interval>& store_outages);
+
+  Topology topology_;
+  std::vector<Fault> faults_;
+  std::vector<Interval> outages_;
+  std::vector<Interval> standby_gaps_;
+  std::vector<Interval> quorum_losses_;
+};
+
+}  // namespace sigedge::checker

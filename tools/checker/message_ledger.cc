@@ -1,0 +1,213 @@
+#include "checker/message_ledger.h"
+
+namespace sigedge::checker {
+namespace {
+
+// The time series is coarse, to keep the record of a shard small.
+constexpr int kTimeSeriesPrecisionBits = 4;
+
+std::string describe_message(const SentMessage& message) {
+  return fmt::format("{} message of phone {} at {:.3f} s", get_direction_name(message.direction),
+                     message.phone_index, to_seconds(message.scheduled_at));
+}
+
+}  // namespace
+
+MessageLedger::MessageLedger(std::size_t phone_count, RunRecord& record)
+    : record_(record), phones_(phone_count) {}
+
+MessageIndex MessageLedger::record_send(const SentMessage& message) {
+  ++record_.counters[Counter::kMessagesSent];
+  ++phones_[message.phone_index].in_flight_count;
+  ++in_flight_count_;
+  entries_.push_back({.message = message});
+  sample_first_message(entries_.back());
+  return first_index_ + entries_.size() - 1;
+}
+
+void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_t receiver_id) {
+  Entry* const entry = find_entry(index);
+  if (entry != nullptr) {
+    const bool is_same_receiver = std::exchange(entry->receiver_id, receiver_id) == receiver_id;
+    if (entry->delivered_at == kNever) {
+      entry->delivered_at = now;
+      end_flight(*entry);
+      ++record_.counters[Counter::kMessagesDelivered];
+    } else if (is_same_receiver) {
+      duplicates_.push_back({entry->message.scheduled_at, now});
+    }
+  } else if (index >= first_index_) {
+    record_.add_violation("P4: a message that nobody sent was delivered",
+                          fmt::format("message {} at {:.3f} s", index, to_seconds(now)));
+  } else if (retired_undelivered_.erase(index) != 0) {
+    ++record_.counters[Counter::kMessagesDelivered];
+  } else {
+    duplicates_.push_back({now - 2 * kRetention, now});
+  }
+}
+
+void MessageLedger::record_acknowledgement(MessageIndex index) {
+  if (Entry* const entry = find_entry(index)) entry->is_acknowledged = true;
+}
+
+void MessageLedger::record_rejection(MessageIndex index) {
+  if (Entry* const entry = find_entry(index)) entry->is_rejected = true;
+}
+
+void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index) {
+  if (Entry* const entry = find_entry(index)) entry->gateway_index = gateway_index;
+}
+
+void MessageLedger::record_transmission(MessageIndex index) {
+  if (Entry* const entry = find_entry(index)) ++entry->transmission_count;
+}
+
+void MessageLedger::record_exclusion(MessageIndex index) {
+  Entry* const entry = find_entry(index);
+  if (entry != nullptr && entry->delivered_at == kNever) entry->is_excluded = true;
+}
+
+void MessageLedger::record_datagram_loss(std::uint32_t phone_index, RunTime now) {
+  if (now < 0s) return;
+  phones_[phone_index].last_loss_at = std::chrono::ceil<std::chrono::milliseconds>(now);
+}
+
+void MessageLedger::record_proxy_failure(std::size_t event_index, RunTime time,
+                                         std::span<const std::uint32_t> phone_indexes) {
+  failure_times_by_event_[event_index] = time;
+  for (const std::uint32_t phone_index : phone_indexes) {
+    phones_[phone_index].failure_event = event_index;
+    phones_[phone_index].awaits_first_message.values.fill(true);
+  }
+  for (Entry& entry : entries_) {
+    if (entry.delivered_at <= time) continue;
+    if (phones_[entry.message.phone_index].failure_event != event_index) continue;
+    if (entry.message.scheduled_at >= time) {
+      sample_first_message(entry);
+    } else if (entry.takeover_event == kNoEvent) {
+      entry.takeover_event = event_index;
+    }
+  }
+}
+
+void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline) {
+  for (; !entries_.empty() && entries_.front().message.scheduled_at < time; ++first_index_) {
+    const Entry& entry = entries_.front();
+    if (entry.delivered_at == kNever) {
+      end_flight(entry);
+      retired_undelivered_.insert(first_index_);
+    }
+    measure_message(entry, timeline);
+    judge_message(entry, timeline);
+    entries_.pop_front();
+  }
+  for (; !duplicates_.empty() && duplicates_.front().end < time; duplicates_.pop_front()) {
+    ++record_.counters[Counter::kMessagesDuplicated];
+    if (timeline.has_failure(Role::kGateway, duplicates_.front())) continue;
+    record_.add_violation("I8: a message was delivered twice although no gateway failed",
+                          fmt::format("at {:.3f} s", to_seconds(duplicates_.front().end)));
+  }
+}
+
+const SentMessage* MessageLedger::find_message(MessageIndex index) {
+  const Entry* const entry = find_entry(index);
+  return entry == nullptr ? nullptr : &entry->message;
+}
+
+bool MessageLedger::is_in_flight(MessageIndex index) {
+  const Entry* const entry = find_entry(index);
+  return entry != nullptr && entry->delivered_at == kNever && !entry->is_rejected;
+}
+
+MessageLedger::Entry* MessageLedger::find_entry(MessageIndex index) {
+  return index - first_index_ < entries_.size() ? &entries_[index - first_index_] : nullptr;
+}
+
+void MessageLedger::sample_first_message(Entry& entry) {
+  const SentMessage& message = entry.message;
+  PhoneState& phone = phones_[message.phone_index];
+  if (!phone.awaits_first_message[message.direction]) return;
+  const RunTime failed_at = failure_times_by_event_.at(phone.failure_event);
+  if (message.scheduled_at >= failed_at) phone.awaits_first_message[message.direction] = false;
+  if (message.scheduled_at <= failed_at + kDeliveryBound) {
+    entry.takeover_event = phone.failure_event;
+  }
+}
+
+void MessageLedger::end_flight(const Entry& entry) {
+  --phones_[entry.message.phone_index].in_flight_count;
+  --in_flight_count_;
+}
+
+void MessageLedger::measure_message(const Entry& entry, const FaultTimeline& timeline) {
+  const SentMessage& message = entry.message;
+  TimeBin& bin = *record_.find_bin(std::min(message.scheduled_at, record_.duration - 1us));
+  ++bin.sent_count;
+  if (entry.delivered_at == kNever) ++bin.undelivered_count;
+  if (entry.is_excluded) {
+    ++record_.counters[Counter::kMessagesExcluded];
+    return;
+  }
+  if (entry.delivered_at == kNever) {
+    if (entry.takeover_event != kNoEvent) ++record_.counters[Counter::kUndeliveredTakeoverSamples];
+    return;
+  }
+
+  const Duration latency = entry.delivered_at - message.scheduled_at;
+  const Duration added_delay = latency - message.network_delay;
+  record_.latency.add_value(latency);
+  record_.added_delay.add_value(added_delay);
+  bin.added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
+  if (entry.takeover_event != kNoEvent) {
+    record_.takeover_by_event[entry.takeover_event][message.direction].add_value(added_delay);
+  }
+  if (entry.transmission_count > 1 &&
+      phones_[message.phone_index].last_loss_at < message.scheduled_at &&
+      !timeline.has_any_fault({message.scheduled_at, entry.delivered_at + latency})) {
+    record_.counters[Counter::kSpuriousRetransmissions] += entry.transmission_count - 1;
+  }
+}
+
+void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timeline) {
+  const SentMessage& message = entry.message;
+  const Duration delay = entry.delivered_at - message.scheduled_at - message.network_delay;
+  if (delay <= kDeliveryBound) return;
+
+  const bool is_lost = entry.delivered_at == kNever;
+  if (is_lost && entry.is_acknowledged) {
+    record_.add_violation("P5: an acknowledged message was not delivered",
+                          describe_message(message));
+  }
+  // A gateway that got no acknowledgement answers the core, unless it failed itself.
+  if (is_lost && message.direction == Direction::kDownlink && !entry.is_rejected &&
+      !timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at) &&
+      !timeline.has_failure(Role::kGateway,
+                            {message.scheduled_at, message.scheduled_at + kRetention}) &&
+      !timeline.is_in_outage(message.scheduled_at)) {
+    record_.add_violation("P5: a message was neither delivered nor reported as failed",
+                          describe_message(message));
+  }
+
+  if (entry.is_excluded) return;
+  if (is_exempt(entry, timeline)) {
+    ++record_.counters[Counter::kMessagesExempt];
+  } else if (is_lost) {
+    record_.add_violation("P2: a message was not delivered",
+                          describe_message(message) + (entry.is_rejected ? ", rejected" : ""));
+  } else {
+    record_.add_violation(
+        "P2: a message was delayed by more than 5 s",
+        fmt::format("{}, by {:.0f} ms", describe_message(message), to_milliseconds(delay)));
+  }
+}
+
+bool MessageLedger::is_exempt(const Entry& entry, const FaultTimeline& timeline) const {
+  const SentMessage& message = entry.message;
+  if (timeline.is_in_outage(message.scheduled_at)) return true;
+  if (message.direction == Direction::kUplink) return false;
+  return timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at) ||
+         (phones_[message.phone_index].failure_event != kNoEvent &&
+          timeline.is_in_standby_gap(message.scheduled_at));
+}
+
+}  // namespace sigedge::checker

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <span>
+
+#include "checker/fault_timeline.h"
+#include "protocol/limits.h"
+
+namespace sigedge::checker {
+
+// Counts from 0 within one ledger.
+using MessageIndex = std::uint64_t;
+
+struct SentMessage {
+  RunTime scheduled_at{};
+  Duration network_delay{};  // One way, in the phone's access network.
+  std::uint32_t phone_index = 0;
+  std::uint32_t size = 0;
+  Direction direction = Direction::kUplink;
+};
+
+// Checks P2, P4, P5 and I8 for the messages of one thread's phones, and measures their delay. It
+// judges a message kRetention after it was sent and then forgets it, so its memory follows the
+// message rate and not the length of the run. Not thread-safe.
+class MessageLedger {
+ public:
+  static constexpr Duration kRetention = kSendTimeout + 2s;
+
+  // `record` must outlive the ledger.
+  MessageLedger(std::size_t phone_count, RunRecord& record);
+
+  MessageIndex record_send(const SentMessage& message);
+  // `receiver_id` distinguishes the successive clients of one phone, because I8 is per process.
+  void record_delivery(MessageIndex index, RunTime now, std::uint8_t receiver_id = 0);
+  // The sending phone was told that the message had been delivered.
+  void record_acknowledgement(MessageIndex index);
+  // The sender was told that the message had failed.
+  void record_rejection(MessageIndex index);
+  // The core wrote the message to a connection.
+  void record_gateway(MessageIndex index, std::size_t gateway_index);
+  // The message's first fragment entered the access network.
+  void record_transmission(MessageIndex index);
+  // The access network lost a datagram of the message.
+  void record_exclusion(MessageIndex index);
+  // The access network lost a datagram of the phone, so a retransmission may be necessary.
+  void record_datagram_loss(std::uint32_t phone_index, RunTime now);
+
+  // The serving proxy of `phone_indexes` failed at `time`, which may be slightly in the past. Their
+  // messages then in flight, and their first in each direction within 5 s, are takeover samples.
+  void record_proxy_failure(std::size_t event_index, RunTime time,
+                            std::span<const std::uint32_t> phone_indexes);
+
+  // Judges and forgets the messages that were scheduled before `time`.
+  void retire_messages(RunTime time, const FaultTimeline& timeline);
+
+  // Returns nullptr if the message is retired or was never sent.
+  [[nodiscard]] const SentMessage* find_message(MessageIndex index);
+  [[nodiscard]] bool is_in_flight(MessageIndex index);
+  [[nodiscard]] bool has_message_in_flight(std::uint32_t phone_index) const {
+    return phones_[phone_index].in_flight_count > 0;
+  }
+  [[nodiscard]] std::size_t get_in_flight_count() const { return in_flight_count_; }
+
+ private:
+  static constexpr std::uint16_t kNoEvent = 0xffff;
+
+  struct Entry {
+    SentMessage message;
+    RunTime delivered_at = kNever;
+    std::uint16_t takeover_event = kNoEvent;
+    std::uint16_t gateway_index = 0;
+    std::uint16_t transmission_count = 0;
+    std::uint8_t receiver_id = 0;
+    bool is_acknowledged : 1 = false;
+    bool is_rejected : 1 = false;
+    bool is_excluded : 1 = false;
+  };
+
+  struct PhoneState {
+    std::uint32_t in_flight_count = 0;
+    std::chrono::duration<std::int32_t, std::milli> last_loss_at{-1};
+    std::uint16_t failure_event = kNoEvent;  // The latest failure of its serving proxy.
+    PerDirection<bool> awaits_first_message;
+  };
+
+  Entry* find_entry(MessageIndex index);
+  void sample_first_message(Entry& entry);
+  void end_flight(const Entry& entry);
+  void measure_message(const Entry& entry, const FaultTimeline& timeline);
+  void judge_message(const Entry& entry, const FaultTimeline& timeline);
+  [[nodiscard]] bool is_exempt(const Entry& entry, const FaultTimeline& timeline) const;
+
+  RunRecord& record_;
+  std::vector<PhoneState> phones_;
+  std::map<std::size_t, RunTime> failure_times_by_event_;
+  std::deque<Entry> entries_;
+  MessageIndex first_index_ = 0;
+  std::size_t in_flight_count_ = 0;
+  absl::flat_hash_set<MessageIndex> retired_undelivered_;
+  // From the earliest possible send to the repeated delivery. Judged once the faults are known.
+  std::deque<Interval> duplicates_;
+};
+
+}  // namespace sigedge::checker

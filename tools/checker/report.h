@@ -1,0 +1,27 @@
+// The three presentations of a verdict.
+#pragma once
+
+#include "checker/verdict.h"
+
+namespace sigedge::checker {
+
+struct SummaryRow {
+  std::string label;
+  std::string value;
+};
+
+// Returns "PASSED", "FAILED" or "INVALID".
+std::string_view get_outcome_name(const Verdict& verdict);
+// Returns one line for each violated rule.
+std::vector<std::string> describe_violations(const RunRecord& record);
+// CPU time and datagrams are totals; memory and flows are those of the last bin.
+ResourceBin summarize_resources(const std::vector<ResourceBin>& bins);
+std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
+                                          const Verdict& verdict);
+
+std::string format_summary_table(const RunDescription& description, const Verdict& verdict);
+std::string format_json_report(const RunDescription& description, const Verdict& verdict);
+// The page has no scripts and no external resources.
+std::string format_html_report(const RunDescription& description, const Verdict& verdict);
+
+}  // namespace sigedge::checker

@@ -1,0 +1,110 @@
+#include <nlohmann/json.hpp>
+
+#include "checker/report.h"
+
+namespace sigedge::checker {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json make_delay_object(const Histogram& histogram) {
+  return {{"count", histogram.get_count()},
+          {"p50", to_milliseconds(histogram.get_quantile(0.5))},
+          {"p99", to_milliseconds(histogram.get_quantile(0.99))},
+          {"p999", to_milliseconds(histogram.get_quantile(0.999))},
+          {"max", to_milliseconds(histogram.maximum)}};
+}
+
+Json make_takeover_object(const PerDirection<Histogram>& histograms) {
+  return {{"uplink", make_delay_object(histograms[Direction::kUplink])},
+          {"downlink", make_delay_object(histograms[Direction::kDownlink])}};
+}
+
+Json make_resource_object(const std::string& role, const ResourceBin& bin) {
+  Json object = {{"cpu_s", bin.cpu_s}, {"rss_bytes", bin.rss_bytes}};
+  if (role == "proxy") {
+    object["datagrams_received"] = bin.datagrams_received;
+    object["resident_flows"] = bin.resident_flows;
+  }
+  return object;
+}
+
+Json make_event_array(const RunDescription& description, const RunRecord& record) {
+  Json events = Json::array();
+  for (const EventSummary& event : description.events) {
+    events.push_back({{"at_s", to_seconds(event.interval.start)}, {"event", event.description}});
+  }
+  for (const auto& [event_index, histograms] : record.takeover_by_event) {
+    events.at(event_index)["takeover_ms"] = make_takeover_object(histograms);
+  }
+  return events;
+}
+
+Json make_time_series(const RunRecord& record) {
+  Json series = Json::array();
+  for (std::size_t index = 0; index < record.bins.size(); ++index) {
+    const TimeBin& bin = record.bins[index];
+    Json point = {{"start_s", index * to_seconds(record.bin_width)},
+                  {"messages_sent", bin.sent_count},
+                  {"messages_undelivered", bin.undelivered_count},
+                  {"handshakes_established", bin.established_count},
+                  {"handshakes_refused", bin.refused_count},
+                  {"added_delay_ms", make_delay_object(bin.added_delay)}};
+    for (const auto& [role, bins] : record.resources_by_role) {
+      point[role] = make_resource_object(role, bins.at(index));
+    }
+    series.push_back(std::move(point));
+  }
+  return series;
+}
+
+}  // namespace
+
+std::string format_json_report(const RunDescription& description, const Verdict& verdict) {
+  using enum Counter;
+  const RunRecord& record = verdict.record;
+  const Counters& counters = record.counters;
+  Json report = {
+      {"scenario", description.name},
+      {"passed", verdict.has_passed()},
+      {"violations", describe_violations(record)},
+      {"invalid_reasons", record.invalid_reasons},
+      {"flows", counters[kInitialFlows]},
+      {"connect_s", to_seconds(record.connect_duration)},
+      {"disconnected_phones", counters[kDisconnectedPhones]},
+      {"rehandshakes", counters[kRehandshakes]},
+      {"handshakes_established", counters[kHandshakesEstablished]},
+      {"handshakes_refused", counters[kHandshakesRefused]},
+      {"handshakes_failed", counters[kHandshakesFailed]},
+      {"handshake_goodput_per_s",
+       {{"peak", verdict.goodput.peak}, {"overload", verdict.goodput.overload}}},
+      {"store_writes_per_flow", verdict.stores.writes_per_flow},
+      {"record_bytes_max", verdict.stores.max_record_size},
+      {"messages",
+       {{"sent", counters[kMessagesSent]},
+        {"delivered", counters[kMessagesDelivered]},
+        {"undelivered", counters[kMessagesSent] - counters[kMessagesDelivered]},
+        {"duplicated", counters[kMessagesDuplicated]},
+        {"excluded", counters[kMessagesExcluded]},
+        {"exempt", counters[kMessagesExempt]},
+        {"unassigned", counters[kMessagesUnassigned]},
+        {"spurious_retransmissions", counters[kSpuriousRetransmissions]}}},
+      {"floods",
+       {{"replays", counters[kReplaysSent]},
+        {"forgeries", counters[kForgeriesSent]},
+        {"stalled_connections", counters[kConnectionsStalled]}}},
+      {"latency_ms", make_delay_object(record.latency)},
+      {"added_delay_ms", make_delay_object(record.added_delay)},
+      {"takeover_ms", make_takeover_object(verdict.takeover)},
+      {"generator_lag_ms", make_delay_object(record.generator_lag)},
+      {"proxy", make_resource_object("proxy", {})},
+  };
+  for (const auto& [role, bins] : record.resources_by_role) {
+    report[role] = make_resource_object(role, summarize_resources(bins));
+  }
+  report["events"] = make_event_array(description, record);
+  report["time_series"] = make_time_series(record);
+  return report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace sigedge::checker

@@ -1,0 +1,96 @@
+#include "checker/report.h"
+
+namespace sigedge::checker {
+namespace {
+
+std::string describe_delays(const Histogram& histogram) {
+  const auto get_ms = [&](double quantile) {
+    return to_milliseconds(histogram.get_quantile(quantile));
+  };
+  return fmt::format("p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f}, max {:.1f} ms ({} samples)",
+                     get_ms(0.5), get_ms(0.99), get_ms(0.999), get_ms(1), histogram.get_count());
+}
+
+}  // namespace
+
+std::string_view get_outcome_name(const Verdict& verdict) {
+  if (!verdict.is_valid()) return "INVALID";
+  return verdict.has_passed() ? "PASSED" : "FAILED";
+}
+
+std::vector<std::string> describe_violations(const RunRecord& record) {
+  std::vector<std::string> lines;
+  lines.reserve(record.violations.size());
+  for (const auto& [rule, violation] : record.violations) {
+    lines.push_back(fmt::format("{}: {}", rule, violation.example));
+    if (violation.count > 1) lines.back() += fmt::format(" (and {} more)", violation.count - 1);
+  }
+  return lines;
+}
+
+ResourceBin summarize_resources(const std::vector<ResourceBin>& bins) {
+  ResourceBin total;
+  for (const ResourceBin& bin : bins) {
+    total = {total.cpu_s + bin.cpu_s, total.datagrams_received + bin.datagrams_received,
+             bin.rss_bytes, bin.resident_flows};
+  }
+  return total;
+}
+
+std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
+                                          const Verdict& verdict) {
+  using enum Counter;
+  const RunRecord& record = verdict.record;
+  const Counters& counters = record.counters;
+  std::vector<SummaryRow> rows = {
+      {"flows", fmt::format("{} connected in {:.1f} s", counters[kInitialFlows],
+                            to_seconds(record.connect_duration))},
+      {"handshakes", fmt::format("{} established, {} refused, {} failed, {} rehandshakes",
+                                 counters[kHandshakesEstablished], counters[kHandshakesRefused],
+                                 counters[kHandshakesFailed], counters[kRehandshakes])},
+      {"store", fmt::format("{:.3f} writes per flow, records up to {} bytes",
+                            verdict.stores.writes_per_flow, verdict.stores.max_record_size)},
+      {"messages",
+       fmt::format("{} sent, {} undelivered, {} duplicated, {} excluded, {} exempt",
+                   counters[kMessagesSent], counters[kMessagesSent] - counters[kMessagesDelivered],
+                   counters[kMessagesDuplicated], counters[kMessagesExcluded],
+                   counters[kMessagesExempt])},
+      {"retransmissions", fmt::format("{} spurious", counters[kSpuriousRetransmissions])},
+      {"latency", describe_delays(record.latency)},
+      {"added delay", describe_delays(record.added_delay)},
+  };
+  for (const auto& [event_index, histograms] : record.takeover_by_event) {
+    const EventSummary& event = description.events.at(event_index);
+    for (const Direction direction : kDirections) {
+      rows.push_back({fmt::format("takeover {}", get_direction_name(direction)),
+                      fmt::format("{}: {} at {:g} s", describe_delays(histograms[direction]),
+                                  event.description, to_seconds(event.interval.start))});
+    }
+  }
+  if (verdict.goodput.overload > 0) {
+    rows.push_back(
+        {"handshake goodput", fmt::format("{:.0f}/s under overload, {:.0f}/s at peak",
+                                          verdict.goodput.overload, verdict.goodput.peak)});
+  }
+  for (const auto& [role, bins] : record.resources_by_role) {
+    const ResourceBin total = summarize_resources(bins);
+    rows.push_back(
+        {role, fmt::format("{:.2f} cores, {:.0f} MB", total.cpu_s / to_seconds(record.duration),
+                           total.rss_bytes / 1e6)});
+  }
+  rows.push_back({"generator lag", describe_delays(record.generator_lag)});
+  return rows;
+}
+
+std::string format_summary_table(const RunDescription& description, const Verdict& verdict) {
+  std::string table;
+  for (const SummaryRow& row : summarize_verdict(description, verdict)) {
+    table += fmt::format("{:<19}{}\n", row.label, row.value);
+  }
+  table += fmt::format("\n{}: {}\n", description.name, get_outcome_name(verdict));
+  for (const std::string& reason : verdict.record.invalid_reasons) table += "  " + reason + "\n";
+  for (const std::string& line : describe_violations(verdict.record)) table += "  " + line + "\n";
+  return table;
+}
+
+}  // namespace sigedge::checker

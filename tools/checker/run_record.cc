@@ -1,0 +1,95 @@
+#include "checker/run_record.h"
+
+#include <algorithm>
+
+namespace sigedge::checker {
+namespace {
+
+constexpr int kMaxBinCount = 300;
+
+template <typename T>
+void append_elements(std::vector<T>& destination, std::vector<T>& source) {
+  destination.insert(destination.end(), std::make_move_iterator(source.begin()),
+                     std::make_move_iterator(source.end()));
+}
+
+void merge_bin(TimeBin& total, const TimeBin& bin) {
+  total.sent_count += bin.sent_count;
+  total.undelivered_count += bin.undelivered_count;
+  total.established_count += bin.established_count;
+  total.refused_count += bin.refused_count;
+  total.added_delay.merge_from(bin.added_delay);
+}
+
+void merge_bin(ResourceBin& total, const ResourceBin& bin) {
+  total.cpu_s += bin.cpu_s;
+  total.datagrams_received += bin.datagrams_received;
+  total.rss_bytes += bin.rss_bytes;
+  total.resident_flows += bin.resident_flows;
+}
+
+template <typename Bin>
+void merge_bins(std::vector<Bin>& total, const std::vector<Bin>& bins) {
+  total.resize(std::max(total.size(), bins.size()));
+  for (std::size_t index = 0; index < bins.size(); ++index) merge_bin(total[index], bins[index]);
+}
+
+}  // namespace
+
+void add_counters(Counters& total, const Counters& addend) {
+  for (std::size_t index = 0; index < total.values.size(); ++index) {
+    total.values[index] += addend.values[index];
+  }
+}
+
+RunRecord::RunRecord(Duration duration)
+    : duration(duration),
+      bin_width(std::chrono::ceil<std::chrono::seconds>(duration / kMaxBinCount)),
+      bins((duration + bin_width - 1us) / bin_width) {}
+
+void RunRecord::add_violation(const std::string& rule, std::string example, std::uint64_t count) {
+  Violation& violation = violations[rule];
+  if (violation.count == 0) violation.example = std::move(example);
+  violation.count += count;
+}
+
+TimeBin* RunRecord::find_bin(RunTime time) {
+  return time < 0s || time >= duration ? nullptr : &bins[time / bin_width];
+}
+
+void RunRecord::merge_from(RunRecord other) {
+  SIGEDGE_CHECK(duration == other.duration);
+  shard_count = std::max(shard_count, other.shard_count);
+  append_elements(shard_indexes, other.shard_indexes);
+  for (std::string& reason : other.invalid_reasons) {
+    if (std::count(invalid_reasons.begin(), invalid_reasons.end(), reason) == 0) {
+      invalid_reasons.push_back(std::move(reason));
+    }
+  }
+  for (auto& [rule, violation] : other.violations) {
+    add_violation(rule, std::move(violation.example), violation.count);
+  }
+
+  add_counters(counters, other.counters);
+  connect_duration = std::max(connect_duration, other.connect_duration);
+  latency.merge_from(other.latency);
+  added_delay.merge_from(other.added_delay);
+  generator_lag.merge_from(other.generator_lag);
+  for (const auto& [event_index, histograms] : other.takeover_by_event) {
+    for (const Direction direction : kDirections) {
+      takeover_by_event[event_index][direction].merge_from(histograms[direction]);
+    }
+  }
+  merge_bins(bins, other.bins);
+  for (const auto& [role, role_bins] : other.resources_by_role) {
+    merge_bins(resources_by_role[role], role_bins);
+  }
+
+  for (std::size_t copies = 0; copies < flows_by_required_copies.size(); ++copies) {
+    append_elements(flows_by_required_copies[copies].values,
+                    other.flows_by_required_copies[copies].values);
+  }
+  append_elements(stores, other.stores);
+}
+
+}  // namespace sigedge::checker

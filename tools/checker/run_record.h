@@ -1,0 +1,131 @@
+// What a thread or a machine observed during a run. Records merge in any order, and the verdict
+// and the report are functions of the merged record.
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "checker/fingerprints.h"
+#include "checker/histogram.h"
+#include "checker/run_time.h"
+#include "protocol/datagram.h"
+
+namespace sigedge::checker {
+
+inline constexpr std::array kDirections = {Direction::kUplink, Direction::kDownlink};
+
+inline std::string_view get_direction_name(Direction direction) {
+  return direction == Direction::kUplink ? "uplink" : "downlink";
+}
+
+// An array that is indexed by the consecutive enumerators from `First` to `Last`.
+template <typename T, auto Last, decltype(Last) First = decltype(Last){}>
+struct EnumArray {
+  static constexpr std::size_t get_index(decltype(Last) key) {
+    return static_cast<std::size_t>(key) - static_cast<std::size_t>(First);
+  }
+  T& operator[](decltype(Last) key) { return values[get_index(key)]; }
+  const T& operator[](decltype(Last) key) const { return values[get_index(key)]; }
+
+  std::array<T, get_index(Last) + 1> values{};
+};
+
+template <typename T>
+using PerDirection = EnumArray<T, Direction::kDownlink, Direction::kUplink>;
+
+enum class Counter : std::uint8_t {
+  kInitialFlows,
+  kDisconnectedPhones,  // At the end of the run.
+  kMessagesSent,
+  kMessagesDelivered,
+  kMessagesDuplicated,
+  kMessagesExcluded,    // The access network lost one of their datagrams.
+  kMessagesExempt,      // Late or undelivered while the conditions of P2 did not hold.
+  kMessagesUnassigned,  // Not sent, because hardly any phone had a flow.
+  kSpuriousRetransmissions,
+  kUndeliveredTakeoverSamples,
+  kHandshakesEstablished,
+  kHandshakesRefused,
+  kHandshakesFailed,
+  kHandshakesInconclusive,  // Not established, although the proxy may have written a record.
+  kRehandshakes,
+  kDatagramsReceived,
+  kDatagramsOverflowed,  // Dropped by the generator's own sockets.
+  kReplaysSent,
+  kForgeriesSent,
+  kConnectionsStalled,
+};
+using Counters = EnumArray<std::uint64_t, Counter::kConnectionsStalled>;
+
+void add_counters(Counters& total, const Counters& addend);
+
+struct Violation {
+  std::uint64_t count = 0;
+  std::string example;
+};
+
+// One point of the time series. Messages are binned by their scheduled time.
+struct TimeBin {
+  std::uint64_t sent_count = 0;
+  std::uint64_t undelivered_count = 0;
+  std::uint64_t established_count = 0;
+  std::uint64_t refused_count = 0;
+  Histogram added_delay;
+};
+
+// The sum over the processes of one role, for one time bin.
+struct ResourceBin {
+  double cpu_s = 0;
+  std::uint64_t datagrams_received = 0;
+  std::uint64_t rss_bytes = 0;  // This and `resident_flows` are read at the end of the bin.
+  std::uint64_t resident_flows = 0;
+};
+
+// The contents of one store's disk after the run.
+struct StoreListing {
+  std::string name;
+  Fingerprints records;
+  std::size_t max_record_size = 0;
+  std::uint64_t write_count = 0;  // Write requests received, across restarts.
+};
+
+struct RunRecord {
+  RunRecord() = default;
+  // Divides `duration` into bins of whole seconds.
+  explicit RunRecord(Duration duration);
+
+  // `rule` starts with the promise or invariant. Only its first `example` is kept.
+  void add_violation(const std::string& rule, std::string example, std::uint64_t count = 1);
+  // Returns nullptr outside the timed part of the run.
+  TimeBin* find_bin(RunTime time);
+  // Requires that both records have the same duration.
+  void merge_from(RunRecord other);
+
+  Duration duration{};
+  Duration bin_width = 1s;
+  std::size_t shard_count = 0;  // 0 in a record that covers no phones.
+  std::vector<std::size_t> shard_indexes;
+  std::vector<std::string> invalid_reasons;
+  std::map<std::string, Violation> violations;
+
+  Counters counters;
+  Duration connect_duration{};
+  Histogram latency;      // From the scheduled send to delivery.
+  Histogram added_delay;  // The latency minus the one-way delay of the access network.
+  Histogram generator_lag;
+  std::map<std::size_t, PerDirection<Histogram>> takeover_by_event;
+  std::vector<TimeBin> bins;
+  std::map<std::string, std::vector<ResourceBin>> resources_by_role;
+
+  // Established flows, indexed by the number of replicas that must still hold their record.
+  std::array<Fingerprints, 3> flows_by_required_copies;
+  std::vector<StoreListing> stores;
+};
+
+Bytes encode_run_record(const RunRecord& record);
+Result<RunRecord> decode_run_record(ByteView encoding);
+
+}  // namespace sigedge::checker

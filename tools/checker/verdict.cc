@@ -1,0 +1,217 @@
+#include "checker/verdict.h"
+
+#include <absl/algorithm/container.h>
+
+#include <numeric>
+#include <set>
+
+#include "protocol/limits.h"
+
+namespace sigedge::checker {
+namespace {
+
+constexpr std::size_t kReplicaCount = 3;
+constexpr std::size_t kGoodputWindowBinCount = 5;
+constexpr double kMaxOverflowFraction = 0.001;
+
+void check_validity(const RunDescription& description, RunRecord& record) {
+  std::vector<std::size_t> expected_indexes(std::max<std::size_t>(record.shard_count, 1));
+  absl::c_iota(expected_indexes, 0);
+  absl::c_sort(record.shard_indexes);
+  if (record.shard_indexes != expected_indexes) {
+    record.invalid_reasons.push_back(
+        fmt::format("there are {} shard records, expected one for each of {} shards",
+                    record.shard_indexes.size(), expected_indexes.size()));
+  }
+  std::set<std::string> store_names;
+  for (const StoreListing& store : record.stores) store_names.insert(store.name);
+  if (store_names.empty() || store_names.size() != record.stores.size()) {
+    record.invalid_reasons.push_back(
+        fmt::format("there are {} listings of {} stores, expected one for each store",
+                    record.stores.size(), store_names.size()));
+  }
+
+  const Duration lag_p99 = record.generator_lag.get_quantile(0.99);
+  const Duration limit = description.max_generator_lag;
+  if (lag_p99 > limit || record.generator_lag.maximum > kMaxLagToP99Ratio * limit) {
+    record.invalid_reasons.push_back(fmt::format(
+        "the generator fell behind: its lag is {:.0f} ms at p99 and {:.0f} ms at most, expected at "
+        "most {:.0f} ms (run.max_generator_lag_ms) and {:.0f} ms",
+        to_milliseconds(lag_p99), to_milliseconds(record.generator_lag.maximum),
+        to_milliseconds(limit), to_milliseconds(kMaxLagToP99Ratio * limit)));
+  }
+  const std::uint64_t overflow_count = record.counters[Counter::kDatagramsOverflowed];
+  if (overflow_count > kMaxOverflowFraction * record.counters[Counter::kDatagramsReceived]) {
+    record.invalid_reasons.push_back(fmt::format(
+        "the generator fell behind: its sockets dropped {} datagrams; raise net.core.rmem_max or "
+        "generator.phone_threads",
+        overflow_count));
+  }
+}
+
+// Checks P1 and P7 against the stores' disks.
+StoreSummary check_stores(const RunDescription& description, RunRecord& record) {
+  StoreSummary summary;
+  if (record.stores.empty()) return summary;
+  std::vector<Fingerprint> copies;
+  std::uint64_t write_count = 0;
+  for (StoreListing& store : record.stores) {
+    const Fingerprints records = std::move(store.records);
+    copies.insert(copies.end(), records.values.begin(), records.values.end());
+    write_count += store.write_count;
+    summary.max_record_size = std::max(summary.max_record_size, store.max_record_size);
+  }
+  absl::c_sort(copies);
+  if (summary.max_record_size > kMaxRecordSize) {
+    record.add_violation("P1: a record has 256 bytes or more",
+                         fmt::format("{} bytes", summary.max_record_size));
+  }
+
+  for (std::size_t required = 1; required < record.flows_by_required_copies.size(); ++required) {
+    std::vector<Fingerprint>& flows = record.flows_by_required_copies[required].values;
+    absl::c_sort(flows);
+    auto first = copies.begin();
+    for (const Fingerprint flow : flows) {
+      first = std::find_if(first, copies.end(), [&](Fingerprint copy) { return copy >= flow; });
+      const auto last =
+          std::find_if(first, copies.end(), [&](Fingerprint copy) { return copy > flow; });
+      if (std::cmp_greater_equal(last - first, required)) continue;
+      record.add_violation("P1: the record of an established flow is on too few disks",
+                           fmt::format("{} copies, expected at least {}", last - first, required));
+    }
+  }
+
+  const std::uint64_t record_count = std::unique(copies.begin(), copies.end()) - copies.begin();
+  const std::uint64_t flow_count = record.counters[Counter::kHandshakesEstablished];
+  const std::uint64_t quorum_write_count = std::max(record_count, write_count / kReplicaCount);
+  if (flow_count > 0)
+    summary.writes_per_flow = static_cast<double>(quorum_write_count) / flow_count;
+
+  std::uint64_t allowed_count = flow_count + record.counters[Counter::kHandshakesInconclusive];
+  if (description.may_repeat_writes) {
+    allowed_count += allowed_count - record.counters[Counter::kInitialFlows];
+  }
+  if (quorum_write_count > allowed_count) {
+    record.add_violation("P7: the stores received more than one write per flow",
+                         fmt::format("{} writes for {} flows", quorum_write_count, flow_count));
+  }
+  return summary;
+}
+
+HandshakeGoodput measure_goodput(const RunDescription& description, const RunRecord& record) {
+  HandshakeGoodput goodput;
+  if (record.connect_duration > 0s) {
+    goodput.peak = record.counters[Counter::kInitialFlows] / to_seconds(record.connect_duration);
+  }
+  const auto get_rate = [&](std::size_t index) {
+    return record.bins[index].established_count / to_seconds(record.bin_width);
+  };
+  double window_sum = 0;
+  std::size_t overload_bin_count = 0;
+  for (std::size_t index = 0; index < record.bins.size(); ++index) {
+    window_sum += get_rate(index);
+    if (index >= kGoodputWindowBinCount) window_sum -= get_rate(index - kGoodputWindowBinCount);
+    goodput.peak = std::max(goodput.peak, window_sum / kGoodputWindowBinCount);
+
+    const RunTime start = record.bin_width * static_cast<std::int64_t>(index);
+    if (absl::c_any_of(description.events, [&](const EventSummary& event) {
+          return event.is_handshake_overload &&
+                 event.interval.contains({start, start + record.bin_width});
+        })) {
+      goodput.overload += get_rate(index);
+      ++overload_bin_count;
+    }
+  }
+  if (overload_bin_count > 0) goodput.overload /= overload_bin_count;
+  return goodput;
+}
+
+// Compares the peak of the last quarter with that of the second; the first is the warm-up.
+double measure_rss_growth_percent(const std::vector<ResourceBin>& bins) {
+  const auto get_peak = [&](std::size_t quarter) {
+    std::uint64_t peak = 1;
+    for (std::size_t index = bins.size() * quarter / 4; index < bins.size() * (quarter + 1) / 4;
+         ++index) {
+      peak = std::max(peak, bins[index].rss_bytes);
+    }
+    return static_cast<double>(peak);
+  };
+  return 100 * (get_peak(3) / get_peak(1) - 1);
+}
+
+void check_expectations(const Expectations& expected, Verdict& verdict) {
+  RunRecord& record = verdict.record;
+  const Counters& counters = record.counters;
+  const auto check_limit = [&](std::string_view key, std::string_view quantity, double value,
+                               double limit) {
+    const bool is_maximum = key.starts_with("max_");
+    if (is_maximum ? value <= limit : value >= limit) return;
+    record.add_violation(fmt::format("expect.{}", key),
+                         fmt::format("{} is {:g}, expected at {} {:g}", quantity, value,
+                                     is_maximum ? "most" : "least", limit));
+  };
+  const auto check_delay = [&](std::string_view key, std::string_view quantity, Duration value,
+                               std::optional<Duration> limit) {
+    if (limit) check_limit(key, quantity, to_milliseconds(value), to_milliseconds(*limit));
+  };
+
+  std::uint64_t sample_count = 0;
+  for (const Direction direction : kDirections) {
+    const Histogram& takeover = verdict.takeover[direction];
+    const std::string quantity =
+        fmt::format("the {} takeover delay", get_direction_name(direction));
+    check_delay("max_takeover_ms", quantity, takeover.maximum, expected.max_takeover);
+    check_delay("max_takeover_p999_ms", quantity, takeover.get_quantile(0.999),
+                expected.max_takeover_p999);
+    sample_count += takeover.get_count();
+  }
+  if (expected.max_takeover) {
+    check_limit("max_takeover_ms", "the number of undelivered takeover samples",
+                counters[Counter::kUndeliveredTakeoverSamples], 0);
+  }
+  check_limit("min_takeover_samples", "the sample count", sample_count,
+              expected.min_takeover_samples);
+  check_delay("max_p99_ms", "the latency", record.latency.get_quantile(0.99), expected.max_p99);
+  check_limit("max_rehandshakes", "the count", counters[Counter::kRehandshakes],
+              expected.max_rehandshakes);
+  if (expected.max_undelivered) {
+    check_limit("max_undelivered", "the count",
+                counters[Counter::kMessagesSent] - counters[Counter::kMessagesDelivered],
+                *expected.max_undelivered);
+  }
+  if (expected.max_disconnected_phones) {
+    check_limit("max_disconnected_phones", "the count", counters[Counter::kDisconnectedPhones],
+                *expected.max_disconnected_phones);
+  }
+  check_limit("min_handshakes_refused", "the count", counters[Counter::kHandshakesRefused],
+              expected.min_handshakes_refused);
+  if (expected.min_goodput_percent) {
+    check_limit("min_goodput_percent", "the handshake goodput under overload",
+                100 * verdict.goodput.overload / verdict.goodput.peak,
+                *expected.min_goodput_percent);
+  }
+  if (expected.max_rss_growth_percent) {
+    for (const auto& [role, bins] : record.resources_by_role) {
+      check_limit("max_rss_growth_percent", fmt::format("the {} memory growth", role),
+                  measure_rss_growth_percent(bins), *expected.max_rss_growth_percent);
+    }
+  }
+}
+
+}  // namespace
+
+Verdict judge_run(const RunDescription& description, RunRecord record) {
+  Verdict verdict{.record = std::move(record)};
+  check_validity(description, verdict.record);
+  verdict.stores = check_stores(description, verdict.record);
+  verdict.goodput = measure_goodput(description, verdict.record);
+  for (const auto& [event_index, histograms] : verdict.record.takeover_by_event) {
+    for (const Direction direction : kDirections) {
+      verdict.takeover[direction].merge_from(histograms[direction]);
+    }
+  }
+  check_expectations(description.expectations, verdict);
+  return verdict;
+}
+
+}  // namespace sigedge::checker

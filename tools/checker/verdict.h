@@ -1,0 +1,66 @@
+// The checks that need the merged record of a whole run.
+#pragma once
+
+#include <optional>
+
+#include "checker/run_record.h"
+
+namespace sigedge::checker {
+
+// A valid run's generator never lags by more than this multiple of its limit at p99.
+inline constexpr int kMaxLagToP99Ratio = 20;
+
+// A scenario's own limits, which apply in addition to the promises.
+struct Expectations {
+  std::optional<Duration> max_takeover;
+  std::optional<Duration> max_takeover_p999;
+  std::optional<Duration> max_p99;
+  std::uint64_t max_rehandshakes = 0;
+  std::optional<std::uint64_t> max_undelivered;
+  std::optional<std::uint64_t> max_disconnected_phones;
+  std::uint64_t min_takeover_samples = 0;
+  std::uint64_t min_handshakes_refused = 0;
+  std::optional<double> min_goodput_percent;
+  std::optional<double> max_rss_growth_percent;
+};
+
+struct EventSummary {
+  std::string description;
+  Interval interval;
+  bool is_handshake_overload = false;
+};
+
+// What the checker needs to know of a scenario.
+struct RunDescription {
+  std::string name;
+  std::vector<EventSummary> events;
+  Expectations expectations;
+  Duration max_generator_lag = 100ms;  // At the 99th percentile.
+  // A proxy may repeat a write after a store connection broke or the partition map changed.
+  bool may_repeat_writes = false;
+};
+
+struct StoreSummary {
+  double writes_per_flow = 0;
+  std::size_t max_record_size = 0;
+};
+
+// Established flows per second.
+struct HandshakeGoodput {
+  double peak = 0;      // The highest of the initial connection's mean and of every 5-bin mean.
+  double overload = 0;  // The mean during handshake floods and reconnections.
+};
+
+struct Verdict {
+  RunRecord record;  // With the violations and invalid reasons of the whole run.
+  StoreSummary stores;
+  HandshakeGoodput goodput;
+  PerDirection<Histogram> takeover;
+
+  [[nodiscard]] bool is_valid() const { return record.invalid_reasons.empty(); }
+  [[nodiscard]] bool has_passed() const { return is_valid() && record.violations.empty(); }
+};
+
+Verdict judge_run(const RunDescription& description, RunRecord record);
+
+}  // namespace sigedge::checker
