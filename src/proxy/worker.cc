@@ -215,7 +215,10 @@ void Worker::evict_idle_flows() {
 
 void Worker::send_drain_notices() {
   while (drain_segment_index_ < flows_.get_segment_count() && next_drain_notice_at_ <= now_) {
-    const std::vector<Flow*> flows = flows_.list_segment(drain_segment_index_++);
+    std::vector<Flow*> flows = flows_.list_segment(drain_segment_index_++);
+    // Hash order would differ between simulations of one seed.
+    std::sort(flows.begin(), flows.end(),
+              [](Flow* left, Flow* right) { return left->id < right->id; });
     next_drain_notice_at_ = std::max(next_drain_notice_at_, now_ - kTickInterval);
     next_drain_notice_at_ += Duration(1s) * flows.size() / options_.drain_flows_per_s;
     for (Flow* flow : flows) {
@@ -227,6 +230,11 @@ void Worker::send_drain_notices() {
                   {UnavailableFrame{}, RoutesFrame{routes}});
     }
   }
+}
+
+ProxyStatus Worker::make_status() const {
+  return {proxy_id_, static_cast<std::uint16_t>(options_.worker_index),
+          static_cast<std::uint16_t>(options_.worker_count), cluster_time_, options_.zone};
 }
 
 }  // namespace sigedge::proxy
