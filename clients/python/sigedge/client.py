@@ -1,0 +1,179 @@
+"""The public client: handshake retries, and the succession of flows."""
+
+import asyncio
+import itertools
+import logging
+import random
+
+from sigedge.clock import SECOND, ClusterClock, get_local_time
+from sigedge.datagram import parse_downlink_datagram
+from sigedge.flow import Flow
+from sigedge.handshake import (
+    NEW_FLOW_PREAMBLE,
+    Config,
+    HandshakeDeniedError,
+    HandshakeError,
+    RetryAfterError,
+    create_tls_context,
+    encode_renewal_preamble,
+    request_flow,
+)
+from sigedge.messages import MessageReceiver, MessageSender
+from sigedge.route import Route, RouteState
+from sigedge.transport import UdpTransport
+from sigedge.wire import Address, ProtocolError
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT_S = 10
+INITIAL_RETRY_DELAY_S = 0.25
+MAX_RETRY_DELAY_S = 60
+FLOW_CHECK_INTERVAL_S = 0.5
+FLOW_OVERLAP_S = 5
+
+
+class Client:
+    """A phone's connection to a cluster, for use in one `async with` statement.
+
+    Entering makes the first handshake. It raises HandshakeDeniedError on a denial, and
+    HandshakeError if no attempt has succeeded within `connect_timeout_s`.
+    """
+
+    def __init__(self, config: Config, connect_timeout_s: float | None = 30) -> None:
+        self.handshake_count = 0
+        self.dropped_datagram_count = 0
+        self._config = config
+        self._connect_timeout_s = connect_timeout_s
+        self._tls_context = create_tls_context(config)
+        self._addresses = random.sample(config.proxy_addresses, len(config.proxy_addresses))
+        self._handshake_addresses = itertools.cycle(self._addresses)
+        self._last_handshake_error: OSError | None = None
+        self._flows: list[Flow] = []  # Newest first.
+        self._clock = ClusterClock()
+        self._transport = UdpTransport(self._handle_datagram)
+        self._sender = MessageSender(self._clock, self._rank_routes)
+        self._receiver = MessageReceiver(self._clock)
+        self._tasks: list[asyncio.Task[None]] = []
+
+    async def __aenter__(self) -> "Client":
+        if self._tasks:
+            raise RuntimeError("a Client can be entered only once")
+        try:
+            async with asyncio.timeout(self._connect_timeout_s):
+                await self._open_flow_with_retries()
+        except TimeoutError:
+            raise HandshakeError(
+                f"no flow within connect_timeout_s={self._connect_timeout_s}; "
+                f"last error: {self._last_handshake_error!r}"
+            ) from self._last_handshake_error
+        self._tasks = [
+            asyncio.create_task(self._renew_flows()),
+            asyncio.create_task(self._retire_flows()),
+        ]
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        for task in self._tasks:
+            task.cancel()
+        while self._flows:
+            self._flows.pop().close()
+        self._sender.close()
+        self._receiver.close()
+        self._transport.close()
+        await asyncio.wait(self._tasks)
+
+    async def send_message(self, content: bytes) -> None:
+        """Send one SIP message of 1 to 65,536 bytes, and wait for the gateway's acknowledgement.
+
+        After 10 s it raises TimeoutError; the message may or may not have been delivered.
+        """
+        if not self._tasks:
+            raise RuntimeError("send_message was called before entering the Client")
+        await self._sender.send_message(content)
+
+    async def receive_message(self) -> bytes:
+        """Return the next SIP message. Each is returned at most once, in any order."""
+        return await self._receiver.receive_message()
+
+    def notify_network_change(self) -> None:
+        """Call this when the local address has changed or the device has woken."""
+        for flow in self._flows:
+            flow.probe_active_routes()
+
+    @property
+    def answering_addresses(self) -> list[Address]:
+        """The proxies that answer keepalives. New messages go to the first."""
+        routes = self._rank_routes()
+        return [route.address for route in routes if route.state is RouteState.ANSWERING]
+
+    @property
+    def dropped_fragment_count(self) -> int:
+        return self._receiver.dropped_fragment_count
+
+    def _rank_routes(self) -> list[Route]:
+        """Return the routes of the newest flow that has answered, or else of the newest flow."""
+        flows = [flow for flow in self._flows if flow.first_answer_time is not None] or self._flows
+        return flows[0].rank_routes() if flows else []
+
+    def _handle_datagram(self, data: bytes) -> None:
+        try:
+            datagram = parse_downlink_datagram(data)
+            for flow in self._flows:
+                if flow.grant.flow_id == datagram.flow_id and flow.handle_datagram(datagram):
+                    return
+        except ProtocolError as error:
+            logger.debug("dropped a datagram: %s", error)
+        self.dropped_datagram_count += 1
+
+    async def _open_flow(self, address: Address) -> None:
+        preamble = NEW_FLOW_PREAMBLE
+        if self._flows and not self._flows[0].is_expired():
+            preamble = encode_renewal_preamble(self._flows[0].grant, self._clock.get_time())
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            grant, cipher = await request_flow(self._config, self._tls_context, address, preamble)
+        self.handshake_count += 1
+        self._clock.set_time(grant.issue_time)
+        flow = Flow(
+            grant, cipher, self._addresses,
+            self._clock, self._transport, self._sender, self._receiver,
+        )
+        self._flows.insert(0, flow)
+
+    async def _open_flow_with_retries(self) -> None:
+        backoff_s = INITIAL_RETRY_DELAY_S
+        for address in self._handshake_addresses:
+            try:
+                return await self._open_flow(address)
+            except HandshakeDeniedError:
+                raise
+            except OSError as error:
+                logger.warning("handshake with %s failed: %r", address, error)
+                self._last_handshake_error = error
+                if isinstance(error, RetryAfterError):
+                    delay_s = max(error.retry_after_ms / 1000, INITIAL_RETRY_DELAY_S)
+                else:
+                    delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S / 1.5)
+            await asyncio.sleep(min(delay_s * random.uniform(1, 1.5), MAX_RETRY_DELAY_S))
+
+    async def _renew_flows(self) -> None:
+        while True:
+            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
+            if not self._flows or self._flows[0].needs_handshake():
+                try:
+                    await self._open_flow_with_retries()
+                except HandshakeDeniedError as error:
+                    logger.error("cannot renew the flow: %s", error)
+                    await asyncio.sleep(MAX_RETRY_DELAY_S)
+
+    async def _retire_flows(self) -> None:
+        while True:
+            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
+            overlap_start_time = get_local_time() - FLOW_OVERLAP_S * SECOND
+            is_superseded = False
+            for index, flow in enumerate(list(self._flows)):
+                answer_time = flow.first_answer_time
+                if is_superseded or flow.is_expired() or (index > 0 and answer_time is None):
+                    self._flows.remove(flow)
+                    flow.close()
+                elif answer_time is not None and answer_time <= overlap_start_time:
+                    is_superseded = True

@@ -1,0 +1,254 @@
+"""One flow: its route list, the receive rules, resync and discovery."""
+
+import asyncio
+import itertools
+import logging
+import random
+from collections import deque
+from collections.abc import Sequence
+from typing import Protocol
+
+from sigedge.clock import SECOND, ClusterClock, get_local_time
+from sigedge.datagram import DownlinkDatagram, FlowCipher, OpenEpoch
+from sigedge.frames import (
+    Ack,
+    DownlinkFrame,
+    Fragment,
+    KeepaliveReply,
+    PathChallenge,
+    Resync,
+    Unavailable,
+    decode_downlink_plaintext,
+    encode_ack,
+)
+from sigedge.handshake import Grant
+from sigedge.messages import MESSAGE_LIFETIME_S, MessageReceiver, MessageSender
+from sigedge.route import Route, RouteState
+from sigedge.wire import EPOCH_SIZE, Address, RouteEntry, RouteList
+
+logger = logging.getLogger(__name__)
+
+RENEWAL_DATAGRAM_COUNT = 2**23
+MAX_CLOCK_SAMPLE_ROUND_TRIP_S = 2
+MAX_DISCOVERY_PROBE_COUNT = 8
+INITIAL_RECOVERY_BACKOFF_S = 1.0
+STATE_PREFERENCE = (RouteState.ANSWERING, RouteState.UNCONFIRMED, RouteState.SILENT)
+
+
+class Transport(Protocol):
+    def send_datagram(self, datagram: bytes, address: Address) -> None: ...
+
+
+class Flow:
+    def __init__(
+        self,
+        grant: Grant,
+        cipher: FlowCipher,
+        configured_addresses: Sequence[Address],
+        clock: ClusterClock,
+        transport: Transport,
+        sender: MessageSender,
+        receiver: MessageReceiver,
+    ) -> None:
+        self.grant = grant
+        self.first_answer_time: int | None = None
+        self._cipher = cipher
+        self._clock = clock
+        self._transport = transport
+        self._sender = sender
+        self._receiver = receiver
+        self._routes: list[Route] = []
+        self._active_routes: list[Route] = []
+        self._active_route_limit = 2 if grant.standby else 1
+        self._discovery_addresses = itertools.cycle(configured_addresses)
+        self._discovery_probes = deque[tuple[int, Address]](maxlen=MAX_DISCOVERY_PROBE_COUNT)
+        self._next_stale_probe_time = 0
+        self._silence_deadline: int | None = None
+        lifetime = grant.expiry_time - grant.issue_time
+        self._renewal_time = grant.issue_time + int(lifetime * random.uniform(0.5, 0.75))
+        self._apply_route_list(grant.route_list)
+        self.update_active_routes()
+        self._tasks = [
+            asyncio.create_task(self._run_keepalives()),
+            asyncio.create_task(self._run_recovery()),
+        ]
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for route in self._routes:
+            route.close()
+
+    def is_expired(self) -> bool:
+        return self._clock.get_time() >= self.grant.expiry_time
+
+    def needs_handshake(self) -> bool:
+        return (
+            self._clock.get_time() >= self._renewal_time
+            or self._cipher.next_sequence_number > RENEWAL_DATAGRAM_COUNT
+            or (self._silence_deadline is not None and get_local_time() >= self._silence_deadline)
+        )
+
+    def get_routes(self, state: RouteState) -> list[Route]:
+        return [route for route in self._routes if route.state is state]
+
+    def rank_routes(self) -> list[Route]:
+        return [route for state in STATE_PREFERENCE for route in self.get_routes(state)]
+
+    def probe_active_routes(self) -> None:
+        for route in self._active_routes or self._routes:
+            route.start_probe()
+
+    def send_datagram(self, datagram: bytes, address: Address) -> None:
+        self._transport.send_datagram(datagram, address)
+
+    def get_keepalive_digest(self, route: Route) -> int:
+        # While no route answers, the best one gets the digest, so discovery yields a list at once.
+        return self._route_list.membership_digest if route in self.rank_routes()[:1] else 0
+
+    def update_active_routes(self) -> None:
+        answering_routes = self.get_routes(RouteState.ANSWERING)
+        if answering_routes and self.first_answer_time is None:
+            self.first_answer_time = get_local_time()
+        if not answering_routes and self._silence_deadline is None:
+            self._silence_deadline = get_local_time() + random.randint(60 * SECOND, 90 * SECOND)
+
+        listed_ids = {entry.proxy_id for entry in self._route_list.entries}
+        listed_answer_count = sum(route.proxy_id in listed_ids for route in answering_routes)
+        for route in [route for route in self._routes if route.proxy_id not in listed_ids]:
+            if route.state is RouteState.SILENT or listed_answer_count >= self._get_target_count():
+                self._routes.remove(route)
+                route.close()
+
+        previous_routes = self._active_routes
+        usable_routes = [route for route in self._routes if route.state is not RouteState.SILENT]
+        self._active_routes = usable_routes[:self._active_route_limit]
+        for route in self._active_routes:
+            if route not in previous_routes:
+                route.start_probe()
+
+    def handle_datagram(self, datagram: DownlinkDatagram) -> bool:
+        """Return False if `datagram` may be a replay. Raise ProtocolError if it is invalid."""
+        route = next((route for route in self._routes if route.epoch.value == datagram.epoch), None)
+        epoch = route.epoch if route else OpenEpoch(self._cipher, datagram.epoch)
+        echo, frames = decode_downlink_plaintext(epoch.downlink_key.decrypt_payload(datagram))
+        for frame in frames:
+            if isinstance(frame, Resync):
+                return self._handle_resync(frame.proxy_id, datagram.epoch, echo)
+        if route is None or echo < epoch.min_echo:
+            if get_local_time() >= self._next_stale_probe_time:
+                self._next_stale_probe_time = get_local_time() + SECOND
+                self.probe_active_routes()
+            return False
+        if not epoch.window.accept_sequence_number(datagram.sequence_number):
+            return False
+        route.has_accepted_datagram = True
+        self._silence_deadline = None
+        # UNAVAILABLE goes last, because it overrides a KEEPALIVE_REPLY in the same datagram.
+        for frame in sorted(frames, key=lambda frame: isinstance(frame, Unavailable)):
+            self._handle_frame(route, frame)
+        self.update_active_routes()
+        return True
+
+    def _handle_frame(self, route: Route, frame: DownlinkFrame) -> None:
+        match frame:
+            case Fragment():
+                if ack := self._receiver.handle_fragment(frame):
+                    route.send_frames(encode_ack(ack))
+            case Ack():
+                self._sender.handle_ack(frame, route)
+            case KeepaliveReply():
+                self._handle_keepalive_reply(route, frame)
+            case RouteList():
+                self._apply_route_list(frame)
+            case Unavailable():
+                route.stop_probe()
+                # Resending only on the transition avoids a busy loop if no route is available.
+                if route.state is not RouteState.SILENT:
+                    route.state = RouteState.SILENT
+                    self._sender.resend_messages(route)
+            case PathChallenge():
+                route.answer_challenge(frame.token)
+                if frame.address_changed:
+                    self.probe_active_routes()
+
+    def _handle_keepalive_reply(self, route: Route, reply: KeepaliveReply) -> None:
+        if route.measure_round_trip(reply.timestamp) <= MAX_CLOCK_SAMPLE_ROUND_TRIP_S:
+            self._clock.set_time(reply.cluster_time)
+        if reply.path_validated:
+            route.stop_probe()
+            route.state = RouteState.ANSWERING
+        elif route.state is RouteState.ANSWERING:
+            route.state = RouteState.UNCONFIRMED
+
+    def _handle_resync(self, proxy_id: int, epoch: bytes, echo: int) -> bool:
+        route = next((route for route in self._routes if route.proxy_id == proxy_id), None)
+        discovered_address = dict(self._discovery_probes).get(echo)
+        if route is not None and echo >= route.epoch.min_echo:
+            route.epoch = OpenEpoch(self._cipher, epoch)
+        elif route is None and discovered_address is not None:
+            route = Route(RouteEntry(proxy_id, discovered_address, epoch), self._cipher, self)
+            self._routes.append(route)
+        else:
+            return False
+        if discovered_address is not None:
+            self._discovery_probes.remove((echo, discovered_address))
+            route.address = discovered_address
+        logger.info("resync: proxy_id=%#x, address=%s", proxy_id, route.address)
+        self._silence_deadline = None
+        route.has_accepted_datagram = True
+        route.state = RouteState.UNCONFIRMED
+        route.stop_probe()
+        route.start_probe()
+        self.update_active_routes()
+        self._sender.resend_messages(route)
+        return True
+
+    def _apply_route_list(self, route_list: RouteList) -> None:
+        unlisted_routes = {route.proxy_id: route for route in self._routes}
+        listed_routes = []
+        for entry in route_list.entries:
+            route = unlisted_routes.pop(entry.proxy_id, None) or Route(entry, self._cipher, self)
+            # Opening the same epoch again would raise min_echo above the replies in flight.
+            if not route.has_accepted_datagram and route.epoch.value != entry.epoch:
+                route.epoch = OpenEpoch(self._cipher, entry.epoch)
+            if route.state is not RouteState.ANSWERING:
+                route.address = entry.address
+            listed_routes.append(route)
+        self._routes = [*listed_routes, *unlisted_routes.values()]
+        self._route_list = route_list
+
+    def _get_target_count(self) -> int:
+        """Return the number of routes that should answer."""
+        return max(1, min(self._active_route_limit, len(self._route_list.entries)))
+
+    async def _run_keepalives(self) -> None:
+        while True:
+            await asyncio.sleep(self.grant.keepalive_interval_ms / 1000 * random.uniform(0.8, 1))
+            probe_count = max(map(self._routes.index, self._active_routes), default=-1) + 1
+            for route in self._routes[:probe_count]:
+                route.start_probe()
+            # An inactive route may have carried a retransmission whose ACK is still due.
+            idle_threshold = get_local_time() - MESSAGE_LIFETIME_S * SECOND
+            for route in self._routes[probe_count:]:
+                is_idle = (route.last_send_time or 0) < idle_threshold
+                if is_idle and route.state is RouteState.ANSWERING:
+                    route.close()
+
+    async def _run_recovery(self) -> None:
+        backoff_s = INITIAL_RECOVERY_BACKOFF_S
+        while True:
+            await asyncio.sleep(backoff_s * random.uniform(1, 1.25))
+            if len(self.get_routes(RouteState.ANSWERING)) >= self._get_target_count():
+                backoff_s = INITIAL_RECOVERY_BACKOFF_S
+                continue
+            backoff_s = min(2 * backoff_s, self.grant.keepalive_interval_ms / 1000)
+            for route in self.get_routes(RouteState.SILENT):
+                route.start_probe()
+            if not self._active_routes:
+                self._send_discovery_probe()
+
+    def _send_discovery_probe(self) -> None:
+        address = next(self._discovery_addresses)
+        self._discovery_probes.append((self._cipher.next_sequence_number, address))
+        Route(RouteEntry(0, address, bytes(EPOCH_SIZE)), self._cipher, self).send_keepalive()

@@ -1,0 +1,197 @@
+"""Fragmentation, retransmission, reassembly and deduplication. This state outlives flows."""
+
+import asyncio
+import heapq
+import itertools
+import secrets
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from sigedge.clock import SECOND, ClusterClock
+from sigedge.frames import FRAGMENT_SIZE, Ack, Fragment, MessageId, encode_fragment
+from sigedge.route import INITIAL_TIMEOUT_S, Route
+
+MAX_MESSAGE_SIZE = 65536
+MESSAGE_LIFETIME_S = 10
+MAX_DEADLINE_DISTANCE_S = 30
+MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
+MAX_INCOMPLETE_MESSAGES = 64
+MAX_QUEUED_MESSAGES = 256
+MAX_REMEMBERED_MESSAGES = 65536
+
+
+@dataclass
+class _OutgoingMessage:
+    frames: list[bytes]
+    missing_bitmap: int
+    route: Route | None = None
+    can_fast_retransmit: bool = False
+    wakeup: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def send_fragments(self, route: Route) -> None:
+        self.route = route
+        for index, frame in enumerate(self.frames):
+            if self.missing_bitmap >> index & 1 or index == len(self.frames) - 1:
+                route.send_frames(frame)
+
+
+class MessageSender:
+    def __init__(self, clock: ClusterClock, rank_routes: Callable[[], list[Route]]) -> None:
+        self._clock = clock
+        self._rank_routes = rank_routes
+        self._instance = secrets.randbits(64)
+        self._message_numbers = itertools.count(1)
+        self._messages: dict[MessageId, _OutgoingMessage] = {}
+        self._semaphore = asyncio.Semaphore(MAX_OUTGOING_MESSAGES)
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        for message in self._messages.values():
+            message.wakeup.set()
+
+    async def send_message(self, content: bytes) -> None:
+        if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
+            raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
+        message_id = self._instance, next(self._message_numbers)
+        deadline = self._clock.get_time() + MESSAGE_LIFETIME_S * SECOND
+        try:
+            async with asyncio.timeout(MESSAGE_LIFETIME_S), self._semaphore:
+                frames = _split_message(message_id, deadline, content)
+                self._messages[message_id] = _OutgoingMessage(frames, (1 << len(frames)) - 1)
+                await self._transmit_message(self._messages[message_id])
+        except TimeoutError:
+            raise TimeoutError(
+                f"message {message_id[1]} was not acknowledged within {MESSAGE_LIFETIME_S} s"
+            ) from None
+        finally:
+            self._messages.pop(message_id, None)
+
+    def handle_ack(self, ack: Ack, route: Route) -> None:
+        message = self._messages.get(ack.message_id)
+        if message is None or message.missing_bitmap == 0:
+            return
+        message.missing_bitmap = ack.missing_bitmap
+        if ack.missing_bitmap == 0:
+            message.wakeup.set()
+        elif message.can_fast_retransmit:
+            message.can_fast_retransmit = False
+            message.send_fragments(route)
+
+    def resend_messages(self, route: Route) -> None:
+        """End the timeout of each message that was last sent through `route`."""
+        for message in self._messages.values():
+            if message.route is route:
+                message.wakeup.set()
+
+    async def _transmit_message(self, message: _OutgoingMessage) -> None:
+        tried_routes: set[Route] = set()
+        backoff_factor = 1
+        while message.missing_bitmap:
+            if self._is_closed:
+                raise ConnectionError("cannot send a message: the client is closed")
+            if not (routes := self._rank_routes()):
+                await asyncio.sleep(INITIAL_TIMEOUT_S)
+                continue
+            if tried_routes.issuperset(routes):
+                tried_routes.clear()
+                backoff_factor *= 2
+            route = next(route for route in routes if route not in tried_routes)
+            tried_routes.add(route)
+            message.wakeup.clear()
+            message.can_fast_retransmit = True
+            message.send_fragments(route)
+            try:
+                async with asyncio.timeout(route.timeout_s * backoff_factor):
+                    await message.wakeup.wait()
+            except TimeoutError:
+                if route in self._rank_routes():
+                    route.start_probe()
+
+
+def _split_message(message_id: MessageId, deadline: int, content: bytes) -> list[bytes]:
+    offsets = range(0, len(content), FRAGMENT_SIZE)
+    chunks = [content[offset:offset + FRAGMENT_SIZE] for offset in offsets]
+    return [
+        encode_fragment(Fragment(message_id, deadline, index, len(chunks), chunk))
+        for index, chunk in enumerate(chunks)
+    ]
+
+
+@dataclass
+class _IncompleteMessage:
+    deadline: int
+    chunks: list[bytes]  # Empty for a missing fragment.
+
+
+class MessageReceiver:
+    def __init__(self, clock: ClusterClock) -> None:
+        self.dropped_fragment_count = 0
+        self._clock = clock
+        self._incomplete_messages: dict[MessageId, _IncompleteMessage] = {}
+        self._delivered_ids: set[MessageId] = set()
+        self._deadline_heap: list[tuple[int, MessageId]] = []
+        self._latest_forgotten_deadline = 0
+        self._queue = deque[bytes]()
+        self._wakeup = asyncio.Event()
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._wakeup.set()
+
+    async def receive_message(self) -> bytes:
+        while not self._queue:
+            if self._is_closed:
+                raise ConnectionError("cannot receive a message: the client is closed")
+            self._wakeup.clear()
+            await self._wakeup.wait()
+        return self._queue.popleft()
+
+    def handle_fragment(self, fragment: Fragment) -> Ack | None:
+        """Return the ACK that `fragment` requires, if any."""
+        now = self._clock.get_time()
+        self._forget_messages(now)
+        message_id = fragment.message_id
+        is_last = fragment.index == fragment.count - 1
+        if not self._is_acceptable(fragment, now):
+            self.dropped_fragment_count += 1
+            return None
+        if message_id in self._delivered_ids:
+            return Ack(message_id, 0) if is_last else None
+
+        if message_id not in self._incomplete_messages:
+            heapq.heappush(self._deadline_heap, (fragment.deadline, message_id))
+        chunks = self._incomplete_messages.setdefault(
+            message_id, _IncompleteMessage(fragment.deadline, [b""] * fragment.count)
+        ).chunks
+        chunks[fragment.index] = fragment.content
+        if missing_bitmap := sum(1 << index for index, chunk in enumerate(chunks) if not chunk):
+            return Ack(message_id, missing_bitmap) if is_last else None
+
+        del self._incomplete_messages[message_id]
+        self._delivered_ids.add(message_id)
+        self._queue.append(b"".join(chunks))
+        self._wakeup.set()
+        return Ack(message_id, 0)
+
+    def _is_acceptable(self, fragment: Fragment, now: int) -> bool:
+        max_deadline = now + MAX_DEADLINE_DISTANCE_S * SECOND
+        if not max(now, self._latest_forgotten_deadline) < fragment.deadline <= max_deadline:
+            return False
+        if fragment.message_id in self._delivered_ids:
+            return True
+        if len(self._queue) >= MAX_QUEUED_MESSAGES:
+            return False
+        if message := self._incomplete_messages.get(fragment.message_id):
+            return (message.deadline, len(message.chunks)) == (fragment.deadline, fragment.count)
+        return len(self._deadline_heap) < MAX_REMEMBERED_MESSAGES and (
+            fragment.count == 1 or len(self._incomplete_messages) < MAX_INCOMPLETE_MESSAGES
+        )
+
+    def _forget_messages(self, now: int) -> None:
+        while self._deadline_heap and self._deadline_heap[0][0] <= now:
+            self._latest_forgotten_deadline, message_id = heapq.heappop(self._deadline_heap)
+            self._incomplete_messages.pop(message_id, None)
+            self._delivered_ids.discard(message_id)
