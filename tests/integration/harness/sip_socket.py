@@ -1,0 +1,140 @@
+"""A scripted phone and a scripted core, which send and receive exactly what a test specifies."""
+
+import collections
+import select
+import socket
+import time
+from collections.abc import Sequence
+from typing import NamedTuple, Self
+
+from harness.ports import Address
+from harness.sip_message import SipMessage, make_request
+
+
+class Peer(NamedTuple):
+    address: Address
+    transport: str = "udp"
+
+
+class SipSocket:
+    """Listens on `address`, and sends to `default_peer` unless a call names another peer."""
+
+    def __init__(self, address: Address, default_peer: Peer, accepts_tcp: bool = True) -> None:
+        self.address = address
+        self.default_peer = default_peer
+        self.last_source = default_peer  # Of the message that was returned last.
+        self._messages: collections.deque[tuple[SipMessage, Peer]] = collections.deque()
+        self._connections: dict[Address, socket.socket] = {}
+        self._stream_buffers: dict[Address, bytes] = collections.defaultdict(bytes)
+        self.udp_socket = socket.socket(address.family, socket.SOCK_DGRAM)
+        self.udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        self.udp_socket.bind(address)
+        self._server_sockets = [self.udp_socket]
+        if accepts_tcp:
+            self._server_sockets.append(socket.create_server(address, family=address.family))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close_connections()
+        for server_socket in self._server_sockets:
+            server_socket.close()
+
+    def close_connections(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
+        self._connections.clear()
+        self._stream_buffers.clear()
+
+    def get_connection(self, address: Address) -> socket.socket:
+        """Return the TCP connection with `address`, which is opened if there is none."""
+        if address not in self._connections:
+            connection = socket.create_connection(address, 30, (self.address.host, 0))
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._connections[address] = connection
+        return self._connections[address]
+
+    def make_request(
+        self,
+        method: str = "MESSAGE",
+        uri: str = "sip:callee@sigedge.test",
+        headers: Sequence[str] = (),
+        body: bytes = b"",
+    ) -> SipMessage:
+        via = f"{self.default_peer.transport.upper()} {self.address}"
+        return make_request(method, uri, via, headers, body)
+
+    def send_message(self, message: SipMessage, peer: Peer | None = None) -> None:
+        address, transport = peer or self.default_peer
+        if transport == "udp":
+            self.udp_socket.sendto(message.data, address)
+        else:
+            self.get_connection(address).sendall(message.data)
+
+    def receive_message(self, like: SipMessage | None = None, timeout_s: float = 30) -> SipMessage:
+        """Return the next message; with `like`, the next one that has its Call-ID."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            while self._messages:
+                message, self.last_source = self._messages.popleft()
+                if like is None or message.get_values("Call-ID") == like.get_values("Call-ID"):
+                    return message
+            if (remaining_s := deadline - time.monotonic()) <= 0:
+                raise TimeoutError(f"{self.address} received no message in timeout_s={timeout_s}")
+            self._poll_sockets(remaining_s)
+
+    def _poll_sockets(self, timeout_s: float) -> None:
+        addresses = {connection: address for address, connection in self._connections.items()}
+        for readable in select.select([*self._server_sockets, *addresses], [], [], timeout_s)[0]:
+            if readable is self.udp_socket:
+                data, source = readable.recvfrom(65536)
+                self._messages.append((SipMessage(data), Peer(Address(*source[:2]))))
+            elif readable in addresses:
+                self._read_stream(addresses[readable])
+            else:
+                connection, source = readable.accept()
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self._connections[Address(*source[:2])] = connection
+
+    def _read_stream(self, address: Address) -> None:
+        try:
+            data = self._connections[address].recv(1 << 18)
+        except ConnectionResetError:
+            data = b""
+        if not data:
+            self._connections.pop(address).close()
+        buffer = self._stream_buffers[address] + data
+        while b"\r\n\r\n" in buffer and (size := SipMessage(buffer).declared_size) <= len(buffer):
+            self._messages.append((SipMessage(buffer[:size]), Peer(address, "tcp")))
+            buffer = buffer[size:]
+        self._stream_buffers[address] = buffer
+
+
+def complete_transaction(client: SipSocket, server: SipSocket, request: SipMessage) -> SipMessage:
+    """Send `request` and a 200 response, and return the request as `server` received it."""
+    client.send_message(request)
+    received_request = server.receive_message(like=request)
+    server.send_message(received_request.make_response(), server.last_source)
+    assert client.receive_message(like=request).status_code == 200
+    return received_request
+
+
+class Binding(NamedTuple):
+    """What a registrar stores for a phone."""
+
+    contact_uri: str
+    path: str
+
+    def make_request(
+        self, core: SipSocket, method: str = "MESSAGE", body: bytes = b""
+    ) -> SipMessage:
+        return core.make_request(method, self.contact_uri, [f"Route: {self.path}"], body)
+
+
+def register_phone(phone: SipSocket, core: SipSocket) -> Binding:
+    contact = f"Contact: <sip:phone@{phone.address};transport={phone.default_peer.transport}>"
+    request = complete_transaction(
+        phone, core, phone.make_request("REGISTER", "sip:sigedge.test", [contact])
+    )
+    return Binding(request.get_value("Contact").strip("<>"), request.get_value("Path"))
