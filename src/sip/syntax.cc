@@ -29,11 +29,13 @@ constexpr CharacterSet kTokenCharacters = {kAlphanumerics, "-.!%*_+`'~"};
 constexpr CharacterSet kHostNameCharacters = {kAlphanumerics, "-._"};
 constexpr CharacterSet kIpv6Characters = {"0123456789abcdefABCDEF:."};
 
-std::string_view consume_characters(std::string_view& text, const CharacterSet& characters) {
-  std::size_t size = 0;
-  while (size < text.size() && characters.contains(text[size])) ++size;
-  const std::string_view prefix = text.substr(0, size);
-  text.remove_prefix(size);
+// Most calls consume zero or one character, so the call itself would dominate.
+[[gnu::always_inline]] inline std::string_view consume_characters(std::string_view& text,
+                                                                  const CharacterSet& characters) {
+  const char* end = text.begin();
+  while (end != text.end() && characters.contains(*end)) ++end;
+  const std::string_view prefix(text.begin(), end);
+  text = {end, text.end()};
   return prefix;
 }
 

@@ -1,0 +1,34 @@
+# Confirming delivery to a core on TCP
+
+## Problem
+
+P5 lets the gateway acknowledge a message only after the core's TCP has. A core answers many
+requests at once, so Linux puts its socket into delayed-ACK mode. A message that gets no immediate
+answer (ACK, BYE, any response) is then acknowledged about 40 ms late. On a 50 ms path that makes
+the phone's round-trip time bimodal, which causes spurious retransmissions or a slower takeover.
+
+## Options
+
+`alternatives/0061-tcp-ack-delay.py`, loopback, 100 messages each, on a busy 2-core machine:
+
+| How the message is written | Median until acknowledged | Maximum |
+|---|---|---|
+| One segment | 43.96 ms | 51.82 ms |
+| The message, then a CRLF | 0.03 ms | 20.30 ms |
+| The message, with its last byte in a second segment | 0.03 ms | 0.16 ms |
+
+`TCP_QUICKACK` would have to be set by the core. A second small segment makes Linux acknowledge as
+soon as the application has read it. The CRLF is legal, but visible to the core's parser, and two
+of them are a ping. Splitting changes no byte of the stream, so we chose it. It costs one more
+`send` for each batch, not for each message. A core on another kernel may still delay its ACK, which
+costs time but not correctness.
+
+The gateway learns of the ACK by polling `SIOCOUTQ`: after 0.5 ms, then at a quarter of the time
+without progress, up to 20 ms, and only while something is unacknowledged. `SOF_TIMESTAMPING_TX_ACK`
+would avoid the polling, but needs an error-queue read for each write; we did not build it.
+
+## A broken connection
+
+Unacknowledged messages are neither confirmed nor sent again. The core may have read them, and I8
+allows a duplicate only when a gateway fails. Messages that arrive while there is no connection wait
+for up to the send timeout.
