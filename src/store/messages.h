@@ -70,6 +70,8 @@ struct ReplicaStatus {
   PartitionSet serving;           // It acknowledges writes and returns records for these.
   // It has caught up on these with every peer and its map is on disk, so a move may copy them.
   PartitionSet copyable;
+
+  friend bool operator==(const ReplicaStatus&, const ReplicaStatus&) = default;
 };
 
 struct StatusReply {

@@ -24,6 +24,9 @@ struct Commit {
   std::shared_ptr<const PartitionMap> map;  // If not null, replaces the stored map.
   // Deletes the segment's records and digests. If it is set, the other members are empty.
   std::optional<SegmentId> expired_segment;
+
+  // A disk that is almost full still accepts such a commit.
+  [[nodiscard]] bool is_maintenance() const { return records.empty() && (map || expired_segment); }
 };
 
 // A replica's disk. Reads return synced records only, and report damage as an error.
@@ -40,5 +43,12 @@ class Storage {
   // Must lead to one later call of Replica::handle_commit(). One commit runs at a time.
   virtual void start_commit(std::shared_ptr<const Commit> commit) = 0;
 };
+
+inline std::vector<FlowId> list_flow_ids(const std::vector<SealedRecord>& records) {
+  std::vector<FlowId> flow_ids;
+  flow_ids.reserve(records.size());
+  for (const SealedRecord& record : records) flow_ids.push_back(record.flow_id);
+  return flow_ids;
+}
 
 }  // namespace sigedge::store

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "store/digest_index.h"
+#include "store/storage.h"
+
+namespace sigedge::store {
+
+// Group commit: changes collect in one batch while the previous batch is being synced. The queue
+// keeps records immutable, and keeps its DigestIndex equal to the disk.
+class CommitQueue {
+ public:
+  static constexpr std::size_t kMaxQueuedRecordCount = 131'072;
+
+  enum class Insertion : std::uint8_t {
+    kNew,
+    kDuplicate,  // An equal record is stored or queued.
+    kConflict,   // A different record has the flow ID.
+    kRefused,    // The queue is full, or the disk is unreadable.
+  };
+  using Callback = std::function<void(bool is_durable)>;
+
+  // `storage` must outlive the queue.
+  CommitQueue(Storage& storage, const std::map<BucketId, RangeDigest>& stored_digests);
+
+  std::vector<Insertion> insert_records(std::vector<SealedRecord> records);
+  void insert_map(std::shared_ptr<const PartitionMap> map);
+  // Invokes `callback`, possibly during this call, once everything inserted so far is on disk or
+  // has failed.
+  void commit_changes(Callback callback);
+  // Before the next batch, deletes one segment whose records all expired before `cutoff`, if any.
+  void delete_expired_segment(ClusterTime cutoff);
+  // Commits a batch even if it is empty, to update is_writable().
+  void probe_disk();
+
+  // The running commit has ended.
+  void handle_commit(bool is_durable);
+
+  [[nodiscard]] const DigestIndex& get_index() const { return index_; }
+  [[nodiscard]] std::size_t get_queued_record_count() const { return open_.indexes.size(); }
+  // Whether the latest batch reached the disk.
+  [[nodiscard]] bool is_writable() const { return is_writable_; }
+
+ private:
+  struct Batch {
+    std::shared_ptr<Commit> commit = std::make_shared<Commit>();
+    absl::flat_hash_map<FlowId, std::size_t> indexes;  // Into commit->records.
+    std::vector<Callback> callbacks;
+    bool is_probe = false;
+
+    [[nodiscard]] bool has_changes() const { return !indexes.empty() || commit->map || is_probe; }
+    [[nodiscard]] const SealedRecord* find_record(const FlowId& flow_id) const;
+  };
+
+  void start_next_commit();
+
+  Storage& storage_;
+  DigestIndex index_;
+  Batch open_;
+  std::optional<Batch> running_;
+  std::optional<ClusterTime> expiry_cutoff_;
+  bool is_writable_ = true;
+};
+
+}  // namespace sigedge::store

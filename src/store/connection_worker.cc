@@ -1,0 +1,82 @@
+#include "store/connection_worker.h"
+
+#include "service/log.h"
+
+namespace sigedge::store {
+
+ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
+                                   const Storage& storage,
+                                   const SharedValue<ReplicaSnapshot>& snapshot,
+                                   StoreMetrics& metrics, ForwardRequest forward_request)
+    : options_{.tls_context = std::move(tls_context),
+               .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
+               .alpn = kStoreAlpn},
+      storage_(storage),
+      snapshot_(snapshot),
+      metrics_(metrics),
+      forward_request_(std::move(forward_request)) {}
+
+ConnectionWorker::~ConnectionWorker() {
+  thread_.stop();
+  metrics_.connections.add_value(-static_cast<double>(connections_.size()));
+}
+
+void ConnectionWorker::add_connection(ConnectionId connection_id, net::FileDescriptor socket) {
+  const auto shared_socket = std::make_shared<net::FileDescriptor>(std::move(socket));
+  thread_.get_loop().post([=, this] { open_channel(connection_id, std::move(*shared_socket)); });
+}
+
+void ConnectionWorker::post_reply(ConnectionId connection_id, Bytes message) {
+  thread_.get_loop().post(
+      [this, connection_id, message = std::move(message)] { send_reply(connection_id, message); });
+}
+
+void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescriptor socket) {
+  Connection& connection = connections_[connection_id];
+  const auto on_open = [&connection](const net::CertificateInfo& peer) {
+    connection.requester =
+        peer.role == net::NodeRole::kProxy ? Requester::kClient : Requester::kStore;
+  };
+  const auto on_message = [this, connection_id, &connection](ByteView message) {
+    handle_message(connection_id, *connection.requester, message);
+  };
+  const auto on_close = [this, connection_id, &connection](const Error& reason) {
+    if (!connection.requester) service::log_warning("connection rejected", {{"error", reason}});
+    metrics_.connections.add_value(-1);
+    connections_.erase(connection_id);
+  };
+  connection.channel.emplace(
+      thread_.get_loop(), std::move(socket), options_,
+      net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_close});
+  metrics_.connections.add_value(1);
+}
+
+void ConnectionWorker::handle_message(ConnectionId connection_id, Requester requester,
+                                      ByteView message) {
+  std::optional<Request> request = decode_permitted_request(message, requester);
+  if (!request) return metrics_.invalid_requests.increment();
+  const std::optional<Reply> reply =
+      answer_query(net::read_monotonic_time(), *snapshot_.get_value(), storage_, *request);
+  if (!reply) return forward_request_(connection_id, *std::move(request), message.size());
+  if (const auto* reads = std::get_if<ReadReply>(&reply->body)) count_reads(*reads);
+  send_reply(connection_id, encode_reply(*reply));
+}
+
+void ConnectionWorker::count_reads(const ReadReply& reply) {
+  const auto count_outcome = [&](Outcome outcome) {
+    return std::count_if(reply.results.begin(), reply.results.end(),
+                         [&](const OperationResult& result) { return result.outcome == outcome; });
+  };
+  metrics_.found_reads.increment(count_outcome(Outcome::kFound));
+  metrics_.absent_reads.increment(count_outcome(Outcome::kAbsent));
+  metrics_.unavailable_reads.increment(count_outcome(Outcome::kUnavailable));
+}
+
+void ConnectionWorker::send_reply(ConnectionId connection_id, ByteView message) {
+  const auto entry = connections_.find(connection_id);
+  if (entry != connections_.end() && !entry->second.channel->send_message(message)) {
+    metrics_.send_queue_drops.increment();
+  }
+}
+
+}  // namespace sigedge::store

@@ -1,0 +1,106 @@
+#include "store/disk_storage.h"
+
+#include "service/log.h"
+
+namespace sigedge::store {
+namespace {
+
+// 86 million records take 3 hours, which is half of their default lifetime.
+constexpr std::size_t kScrubbedRecordsPerSecond = 8192;
+constexpr std::uintmax_t kMaxReserveDivisor = 20;
+
+}  // namespace
+
+DiskStorage::DiskStorage(DiskOptions options, std::unique_ptr<RecordDatabase> database,
+                         std::function<void(bool, Duration)> on_commit)
+    : options_(std::move(options)),
+      database_(std::move(database)),
+      on_commit_(std::move(on_commit)) {
+  scrub_thread_.run_and_wait([this] {
+    scrub_timer_.emplace(scrub_thread_.get_loop(), [this] { scrub_records(); }).start_periodic(1s);
+  });
+}
+
+DiskStorage::~DiskStorage() { scrub_thread_.stop(); }
+
+Result<std::vector<std::optional<SealedRecord>>> DiskStorage::read_records(
+    std::span<const FlowId> flow_ids) const {
+  auto records = database_->read_records(flow_ids);
+  if (!records) return report_read_error(records.error());
+  return *std::move(records);
+}
+
+Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
+                                                           std::size_t max_count) const {
+  std::vector<SealedRecord> records;
+  const DatabaseResult<> scanned = database_->scan_records(first, [&](SealedRecord& record) {
+    if (get_bucket(record.flow_id) != get_bucket(first)) return false;
+    records.push_back(std::move(record));
+    return records.size() < max_count;
+  });
+  if (!scanned) return report_read_error(scanned.error());
+  return records;
+}
+
+void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
+  commit_thread_.get_loop().post([this, commit = std::move(commit)] {
+    const MonotonicTime started_at = net::read_monotonic_time();
+    const bool is_durable = run_commit(*commit);
+    on_commit_(is_durable, net::read_monotonic_time() - started_at);
+  });
+}
+
+bool DiskStorage::run_commit(const Commit& commit) {
+  if (get_fault()) return false;
+  if (const Result<> has_space = check_free_space(options_);
+      !has_space && !commit.is_maintenance()) {
+    service::log_warning("store refuses writes", {{"error", has_space.error()}});
+    return false;
+  }
+  const DatabaseResult<> written = database_->write_commit(commit);
+  if (written) return true;
+  service::log_error("commit failed", {{"error", written.error().message}});
+  fault_.set_value(written.error());
+  return false;
+}
+
+void DiskStorage::scrub_records() {
+  std::size_t record_count = 0;
+  const FlowId first = std::exchange(scrub_position_, {});
+  const DatabaseResult<> scanned = database_->scan_records(first, [&](const SealedRecord& record) {
+    if (++record_count <= kScrubbedRecordsPerSecond) return true;
+    scrub_position_ = record.flow_id;
+    return false;
+  });
+  if (!scanned) report_read_error(scanned.error());
+}
+
+Error DiskStorage::report_read_error(const DatabaseError& error) const {
+  // A file that cannot be read is as damaged as one with a wrong checksum.
+  fault_.set_value(DatabaseError{DatabaseError::Kind::kCorrupt, error.message});
+  return {error.message};
+}
+
+Result<> check_free_space(const DiskOptions& options) {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(options.data_directory, error);
+  if (error) return make_error("cannot examine {}: {}", options.data_directory, error.message());
+  const std::uintmax_t reserve =
+      std::min(options.min_free_bytes, space.capacity / kMaxReserveDivisor);
+  if (space.available > reserve) return {};
+  return make_error("data_directory {} has {} free bytes, expected more than {}",
+                    options.data_directory, space.available, reserve);
+}
+
+Result<> quarantine_database(const std::string& data_directory) {
+  const std::filesystem::path path = get_database_path(data_directory);
+  const std::filesystem::path quarantine_path = path.parent_path() / "quarantine";
+  std::error_code error;
+  std::filesystem::remove_all(quarantine_path, error);
+  if (!error) std::filesystem::rename(path, quarantine_path, error);
+  if (!error) return {};
+  return make_error("cannot move {} to {}: {}", path.string(), quarantine_path.string(),
+                    error.message());
+}
+
+}  // namespace sigedge::store

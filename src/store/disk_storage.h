@@ -1,0 +1,49 @@
+#pragma once
+
+#include "net/loop_thread.h"
+#include "store/disk_options.h"
+#include "store/record_database.h"
+
+namespace sigedge::store {
+
+// The Storage of a store process: a RecordDatabase with a thread that commits, and one that reads
+// it continually to find damage before a client does. Thread-safe.
+class DiskStorage final : public Storage {
+ public:
+  // `on_commit` runs on the commit thread.
+  DiskStorage(DiskOptions options, std::unique_ptr<RecordDatabase> database,
+              std::function<void(bool is_durable, Duration elapsed)> on_commit);
+  ~DiskStorage() override;
+
+  [[nodiscard]] Result<std::vector<std::optional<SealedRecord>>> read_records(
+      std::span<const FlowId> flow_ids) const override;
+  [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(const FlowId& first,
+                                                              std::size_t max_count) const override;
+  void start_commit(std::shared_ptr<const Commit> commit) override;
+
+  // Returns the error after which the database must be opened again. Until then every commit fails,
+  // and reads continue.
+  [[nodiscard]] std::optional<DatabaseError> get_fault() const { return *fault_.get_value(); }
+
+ private:
+  bool run_commit(const Commit& commit);
+  void scrub_records();
+  Error report_read_error(const DatabaseError& error) const;
+
+  DiskOptions options_;
+  std::unique_ptr<RecordDatabase> database_;
+  std::function<void(bool, Duration)> on_commit_;
+  mutable SharedValue<std::optional<DatabaseError>> fault_;
+  FlowId scrub_position_;
+  net::LoopThread commit_thread_{"store-commit"};
+  net::LoopThread scrub_thread_{"store-scrub"};
+  std::optional<net::Timer> scrub_timer_;
+};
+
+// Fails if the free space of the data directory is below the reserve.
+Result<> check_free_space(const DiskOptions& options);
+
+// Moves the closed database to the subdirectory "quarantine", replacing an earlier one.
+Result<> quarantine_database(const std::string& data_directory);
+
+}  // namespace sigedge::store

@@ -1,0 +1,78 @@
+#include "store/query.h"
+
+namespace sigedge::store {
+namespace {
+
+ReadReply answer_read(const ReplicaSnapshot& snapshot, const Storage& storage,
+                      std::uint64_t map_version, const ReadRequest& request) {
+  auto records = storage.read_records(request.flow_ids);
+  ReadReply reply;
+  reply.results.resize(request.ids.size());
+  for (std::size_t index = 0; index < request.ids.size(); ++index) {
+    OperationResult& result = reply.results[index];
+    result.id = request.ids[index];
+    const std::size_t partition_index = get_partition_index(request.flow_ids[index]);
+    if (!records || !snapshot.status.serving[partition_index]) continue;
+    result.record = std::move((*records)[index]);
+    if (result.record) {
+      result.outcome = Outcome::kFound;
+    } else if (snapshot.complete[partition_index] &&
+               snapshot.is_current(partition_index, map_version)) {
+      result.outcome = Outcome::kAbsent;
+    }
+  }
+  return reply;
+}
+
+std::optional<FetchReply> answer_fetch(const Storage& storage, const FetchRequest& request) {
+  auto records = storage.scan_bucket(request.first, kMaxBatchSize + 1);
+  if (!records) return std::nullopt;
+  FetchReply reply{.id = request.id, .records = *std::move(records)};
+  if (reply.records.size() > kMaxBatchSize) {
+    reply.next = reply.records.back().flow_id;
+    reply.records.pop_back();
+  }
+  std::erase_if(reply.records, [&](const SealedRecord& record) {
+    return std::binary_search(request.known_flow_ids.begin(), request.known_flow_ids.end(),
+                              record.flow_id);
+  });
+  return reply;
+}
+
+}  // namespace
+
+std::optional<Request> decode_permitted_request(ByteView message, Requester requester) {
+  std::optional<Request> request = decode_request(message);
+  if (!request || requester == Requester::kStore) return request;
+  const bool is_for_clients = std::holds_alternative<StatusRequest>(request->body) ||
+                              std::holds_alternative<WriteRequest>(request->body) ||
+                              std::holds_alternative<ReadRequest>(request->body);
+  return is_for_clients ? std::move(request) : std::nullopt;
+}
+
+std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,
+                                  const Storage& storage, const Request& request) {
+  const auto make_reply = [&](Reply::Body body) {
+    return Reply{snapshot.get_map_version(), request.sent_at, std::move(body)};
+  };
+  if (const auto* read = std::get_if<ReadRequest>(&request.body)) {
+    return make_reply(answer_read(snapshot, storage, request.map_version, *read));
+  }
+  if (const auto* fetch = std::get_if<FetchRequest>(&request.body)) {
+    if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
+  }
+  // A replica without cluster time needs to see the requester's.
+  if (std::holds_alternative<StatusRequest>(request.body) && snapshot.status.has_cluster_time) {
+    return make_reply(make_status_reply(now, snapshot, request.map_version));
+  }
+  return std::nullopt;
+}
+
+StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
+                              std::uint64_t requester_map_version) {
+  return {.status = snapshot.status,
+          .time = ClusterTime(now.time_since_epoch() + snapshot.clock_offset),
+          .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr};
+}
+
+}  // namespace sigedge::store

@@ -1,0 +1,38 @@
+// The requests that need no mutable replica state, so that any number of threads can answer them.
+#pragma once
+
+#include "store/messages.h"
+#include "store/storage.h"
+
+namespace sigedge::store {
+
+struct ReplicaSnapshot {
+  std::shared_ptr<const PartitionMap> map;  // Null until the replica has one.
+  ReplicaStatus status;
+  PartitionSet complete;  // Only for these may it answer kAbsent (I11).
+  Duration clock_offset{};
+
+  [[nodiscard]] std::uint64_t get_map_version() const { return map ? map->version : 0; }
+  // Whether the partition has not changed since `map_version` (I12).
+  [[nodiscard]] bool is_current(std::size_t partition_index, std::uint64_t map_version) const {
+    return map && map->partitions[partition_index].version <= map_version;
+  }
+  friend bool operator==(const ReplicaSnapshot&, const ReplicaSnapshot&) = default;
+};
+
+enum class Requester : std::uint8_t {
+  kClient,  // A proxy. It can neither list records nor change the map.
+  kStore,   // Another store or an administrator.
+};
+
+// Returns nothing if `message` is malformed, or of a kind that `requester` may not send.
+std::optional<Request> decode_permitted_request(ByteView message, Requester requester);
+
+// Returns nothing if `request` is for Replica::handle_request().
+std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,
+                                  const Storage& storage, const Request& request);
+
+StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
+                              std::uint64_t requester_map_version);
+
+}  // namespace sigedge::store

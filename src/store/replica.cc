@@ -1,0 +1,187 @@
+#include "store/replica.h"
+
+namespace sigedge::store {
+namespace {
+
+constexpr Duration kPeerStatusInterval = 250ms;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kProposalInterval = 200ms;
+
+}  // namespace
+
+Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions options,
+                 const StoredState& state, Storage& storage, LinkOutput& link_output,
+                 ReplicaOutput& output)
+    : options_(std::move(options)),
+      storage_(storage),
+      output_(output),
+      queue_(storage, state.digests),
+      links_(options_.name, kPeerStatusInterval, link_output, *this),
+      clock_(now, wall_time),
+      synchronizer_(now, options_, storage, queue_, links_),
+      saved_map_version_(state.map ? state.map->version : 0) {
+  set_map(now, state.map);
+  advance_state(now);
+}
+
+void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+  if (!links_.set_map(now, std::move(map))) return;
+  synchronizer_.handle_map_change();
+  // Writes under the old map are rejected from here on, and those accepted so far reach the disk
+  // no later than the new map does.
+  if (links_.get_map()->version != saved_map_version_) save_map();
+  advance_state(now);
+}
+
+void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Request request) {
+  const auto send_reply = [&](Reply::Body body) {
+    output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(), request.sent_at,
+                                                    std::move(body)}));
+  };
+  if (std::optional<Reply> reply = answer_query(now, snapshot_, storage_, request)) {
+    send_reply(std::move(reply->body));
+  } else if (auto* write = std::get_if<WriteRequest>(&request.body)) {
+    handle_write(connection_id, request, *write);
+  } else if (const auto* digest = std::get_if<DigestRequest>(&request.body)) {
+    send_reply(DigestReply{digest->id,
+                           queue_.get_index().get_children(digest->range, digest->partitions)});
+  } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
+    set_map(now, std::move(offer->map));
+  } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
+    if (status->cluster_time) clock_.add_client_sample(now, *status->cluster_time);
+    send_reply(make_status_reply(now, snapshot_, request.map_version));
+  }
+}
+
+void Replica::handle_commit(MonotonicTime now, bool is_durable) {
+  queue_.handle_commit(is_durable);
+  advance_state(now);
+}
+
+void Replica::handle_tick(MonotonicTime now) {
+  const std::shared_ptr<const PartitionMap>& map = links_.get_map();
+  if (!map) return;
+  links_.check_links(now);
+  if (map->find_node(options_.name)) clock_.try_start(now, options_.name, links_);
+  advance_state(now);
+
+  if (now >= next_maintenance_at_) {
+    next_maintenance_at_ = now + kMaintenanceInterval;
+    if (saved_map_version_ != map->version) save_map();
+    if (!queue_.is_writable()) queue_.probe_disk();
+    if (clock_.has_cluster_time()) {
+      queue_.delete_expired_segment(clock_.get_time(now) - options_.expiry_margin);
+    }
+  }
+  const SyncProgress& progress = synchronizer_.get_progress();
+  const PartitionSet copied = progress.joining & progress.caught_up;
+  if (copied.any() && now >= next_proposal_at_) {
+    next_proposal_at_ = now + kProposalInterval;
+    output_.propose_map(finish_partition_moves(*map, copied));
+  }
+}
+
+Result<> Replica::check_readiness() const {
+  if (snapshot_.status.is_ready) return {};
+  if (!snapshot_.map) return make_error("waiting for the partition map from etcd or another store");
+  if (!clock_.has_cluster_time()) return make_error("waiting for another store's time");
+  const SyncProgress& progress = synchronizer_.get_progress();
+  return make_error("catching up: {} of {} partitions are synced, {} records copied",
+                    (progress.owned & progress.caught_up).count(), progress.owned.count(),
+                    synchronizer_.get_copied_record_count());
+}
+
+std::optional<ClusterTime> Replica::get_cluster_time(MonotonicTime now) const {
+  return clock_.has_cluster_time() ? std::optional(clock_.get_time(now)) : std::nullopt;
+}
+
+std::uint64_t Replica::count_records(MonotonicTime now) const {
+  const SyncProgress& progress = synchronizer_.get_progress();
+  return queue_.get_index().count_records(progress.owned | progress.joining, clock_.get_time(now));
+}
+
+void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {
+  if (const auto* status = std::get_if<StatusReply>(&reply.body)) {
+    const std::shared_ptr<const PartitionMap>& map = links_.get_map();
+    clock_.add_peer_sample(now, map->nodes[node].name, reply.request_sent_at, *status);
+    if (reply.map_version < map->version) links_.send_request(now, node, MapOffer{map});
+  }
+  synchronizer_.handle_reply(now, reply);
+  advance_state(now);
+}
+
+void Replica::handle_link_failure(MonotonicTime /*now*/, NodeIndex node) {
+  synchronizer_.handle_link_failure(node);
+}
+
+void Replica::handle_write(ConnectionId connection_id, const Request& request,
+                           WriteRequest& write) {
+  struct AcceptedWrite {
+    std::size_t result_index;
+    bool may_acknowledge;
+  };
+  const SyncProgress& progress = synchronizer_.get_progress();
+  const PartitionSet held = progress.owned | progress.joining;
+  WriteReply reply;
+  std::vector<AcceptedWrite> accepted;
+  std::vector<SealedRecord> records;
+  for (std::size_t index = 0; index < write.ids.size(); ++index) {
+    reply.results.push_back({.id = write.ids[index]});
+    const std::size_t partition_index = get_partition_index(write.records[index].flow_id);
+    if (!held[partition_index] || !snapshot_.is_current(partition_index, request.map_version)) {
+      continue;
+    }
+    // A replica that is catching up stores new records too, or it would fall behind again.
+    accepted.push_back({index, snapshot_.status.serving[partition_index]});
+    records.push_back(std::move(write.records[index]));
+  }
+  queue_.commit_changes(
+      [this, connection_id, sent_at = request.sent_at, reply = std::move(reply),
+       accepted = std::move(accepted),
+       insertions = queue_.insert_records(std::move(records))](bool is_durable) mutable {
+        for (std::size_t index = 0; index < accepted.size(); ++index) {
+          const Outcome outcome = count_write(insertions[index], is_durable);
+          const auto [result_index, may_acknowledge] = accepted[index];
+          if (may_acknowledge) reply.results[result_index].outcome = outcome;
+        }
+        output_.send_reply(connection_id,
+                           encode_reply({snapshot_.get_map_version(), sent_at, std::move(reply)}));
+      });
+}
+
+Outcome Replica::count_write(CommitQueue::Insertion insertion, bool is_durable) {
+  using enum CommitQueue::Insertion;
+  if (is_durable && (insertion == kNew || insertion == kDuplicate)) {
+    ++(insertion == kNew ? counters_.new_write_count : counters_.repeated_write_count);
+    return Outcome::kStored;
+  }
+  ++counters_.failed_write_count;
+  return is_durable && insertion == kConflict ? Outcome::kConflict : Outcome::kUnavailable;
+}
+
+void Replica::save_map() {
+  queue_.insert_map(links_.get_map());
+  queue_.commit_changes([this, version = links_.get_map()->version](bool is_durable) {
+    if (is_durable) saved_map_version_ = version;
+  });
+}
+
+void Replica::advance_state(MonotonicTime now) {
+  const bool has_time = clock_.has_cluster_time();
+  if (has_time) synchronizer_.advance_syncs(now, clock_.get_time(now));
+
+  const SyncProgress& progress = synchronizer_.get_progress();
+  const bool is_ready = has_time && (progress.owned & ~progress.caught_up).none();
+  snapshot_.map = links_.get_map();
+  snapshot_.complete = progress.complete;
+  snapshot_.clock_offset = clock_.get_offset();
+  const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();
+  snapshot_.status = {
+      .is_ready = is_ready,
+      .is_writable = queue_.is_writable(),
+      .has_cluster_time = has_time,
+      .serving = progress.caught_up | (is_ready ? progress.joining : PartitionSet()),
+      .copyable = is_map_saved ? progress.complete : PartitionSet()};
+}
+
+}  // namespace sigedge::store

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "store/query.h"
+#include "store/store_clock.h"
+#include "store/synchronizer.h"
+
+namespace sigedge::store {
+
+// Names an incoming connection. The caller chooses it and never reuses it.
+using ConnectionId = std::uint64_t;
+
+// The effects of a Replica besides its links. No method may call back into the Replica.
+class ReplicaOutput {
+ public:
+  virtual ~ReplicaOutput() = default;
+  // The connection may have closed.
+  virtual void send_reply(ConnectionId connection_id, Bytes message) = 0;
+  // Asks the control plane to store `map` unless it already has that version or a later one. The
+  // request may be lost.
+  virtual void propose_map(const PartitionMap& map) = 0;
+};
+
+struct ReplicaCounters {
+  // Records in client writes, by what became of them.
+  std::uint64_t new_write_count = 0;
+  std::uint64_t repeated_write_count = 0;
+  std::uint64_t failed_write_count = 0;
+};
+
+// One store node. It performs no I/O and reads no clock. `now` must not decrease between calls. Not
+// thread-safe.
+class Replica final : private LinkObserver {
+ public:
+  static constexpr Duration kTickInterval = 50ms;
+
+  // `state` is what `storage` holds. The references must outlive the Replica.
+  Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions options,
+          const StoredState& state, Storage& storage, LinkOutput& link_output,
+          ReplicaOutput& output);
+
+  // Ignores a null or older `map`. Newer maps also arrive from peers.
+  void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
+  // `request` comes from decode_permitted_request().
+  void handle_request(MonotonicTime now, ConnectionId connection_id, Request request);
+  // Receives the events of the connections that `link_output` opens.
+  [[nodiscard]] StoreLinks& get_links() { return links_; }
+  // The commit that Storage::start_commit() began has ended. A failed one changed nothing that
+  // reads can see.
+  void handle_commit(MonotonicTime now, bool is_durable);
+  // Call every kTickInterval.
+  void handle_tick(MonotonicTime now);
+
+  // Any of the calls above can change it.
+  [[nodiscard]] const ReplicaSnapshot& get_snapshot() const { return snapshot_; }
+  // The error says what the replica is waiting for.
+  Result<> check_readiness() const;
+  [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
+  // Counts the unexpired records of its partitions, in time proportional to the slot count.
+  [[nodiscard]] std::uint64_t count_records(MonotonicTime now) const;
+  [[nodiscard]] const ReplicaCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const Synchronizer& get_synchronizer() const { return synchronizer_; }
+
+ private:
+  void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
+  void handle_link_failure(MonotonicTime now, NodeIndex node) override;
+
+  void handle_write(ConnectionId connection_id, const Request& request, WriteRequest& write);
+  Outcome count_write(CommitQueue::Insertion insertion, bool is_durable);
+  void save_map();
+  // Continues the syncs and updates the snapshot.
+  void advance_state(MonotonicTime now);
+
+  ReplicaOptions options_;
+  const Storage& storage_;
+  ReplicaOutput& output_;
+  CommitQueue queue_;
+  StoreLinks links_;
+  StoreClock clock_;
+  Synchronizer synchronizer_;
+  ReplicaSnapshot snapshot_;
+  ReplicaCounters counters_;
+  std::uint64_t saved_map_version_;
+  MonotonicTime next_maintenance_at_;
+  MonotonicTime next_proposal_at_;
+};
+
+}  // namespace sigedge::store

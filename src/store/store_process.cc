@@ -1,0 +1,117 @@
+#include "store/store_process.h"
+
+#include "net/tcp.h"
+#include "store/store_server.h"
+
+namespace sigedge::store {
+namespace {
+
+constexpr Duration kSupervisionInterval = 500ms;
+
+// Keeps a StoreServer running, and replaces it after a disk fault.
+class StoreProcess {
+ public:
+  StoreProcess(const StoreConfig& config, service::Node& node, net::FileDescriptor listen_socket)
+      : config_(config),
+        node_(node),
+        metrics_(node.get_metrics()),
+        control_(node.get_loop(), config.node, node.get_tls_context()),
+        listener_(node.get_loop(), std::move(listen_socket),
+                  [this](net::FileDescriptor socket, const SocketAddress&) {
+                    if (server_) server_->add_connection(std::move(socket));
+                  }),
+        supervision_timer_(node.get_loop(), [this] { supervise_server(); }) {
+    node.set_readiness_check([this] { return server_ ? server_->check_readiness() : open_error_; });
+    node.get_metrics().add_scrape_hook([this] {
+      if (server_) server_->update_metrics();
+    });
+    node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
+    control_.register_member(
+        control::StoreRegistration{config.node.name, config.node.zone, config.listen_address});
+    control_.watch_drain_request([this] { node_.start_drain(); });
+    control_.watch_partition_map([this](std::shared_ptr<const PartitionMap> map) {
+      control_map_ = std::move(map);
+      if (server_) server_->handle_control_map(*control_map_);
+    });
+    supervision_timer_.start_after(0s);
+  }
+
+ private:
+  void supervise_server() {
+    supervision_timer_.start_after(kSupervisionInterval);
+    if (const auto fault = server_ ? server_->get_fault() : std::nullopt) close_server(*fault);
+    if (!server_) {
+      if (const DatabaseResult<> opened = open_server(); !opened) handle_open_error(opened.error());
+    }
+    if (server_ && control_map_ && control_.is_connected())
+      server_->handle_control_map(*control_map_);
+  }
+
+  DatabaseResult<> open_server() {
+    auto database =
+        RecordDatabase::open(config_.disk.data_directory, RecordDatabase::Access::kReadWrite);
+    if (!database) return database.error();
+    DatabaseResult<StoredState> state = (*database)->load_state();
+    if (!state) return state.error();
+    server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
+    return {};
+  }
+
+  void close_server(const DatabaseError& fault) {
+    const bool is_corrupt = fault.kind == DatabaseError::Kind::kCorrupt;
+    // On a full disk the database could not be opened again, and until it is closed it serves
+    // reads.
+    if (!is_corrupt && !check_free_space(config_.disk)) return;
+    server_->update_metrics();
+    server_.reset();
+    if (is_corrupt) handle_corruption(fault);
+  }
+
+  void handle_open_error(const DatabaseError& error) {
+    open_error_ = Error{error.message};
+    switch (error.kind) {
+      case DatabaseError::Kind::kCorrupt:
+        return handle_corruption(error);
+      case DatabaseError::Kind::kDiskFull:
+        return service::log_error("waiting for free disk space", {{"error", error.message}});
+      case DatabaseError::Kind::kOther:
+        return node_.stop(open_error_);
+    }
+  }
+
+  void handle_corruption(const DatabaseError& cause) {
+    service::log_error("database is corrupt; moving it to quarantine", {{"error", cause.message}});
+    metrics_.quarantines.increment();
+    if (Result<> moved = quarantine_database(config_.disk.data_directory); !moved)
+      node_.stop(moved);
+  }
+
+  const StoreConfig& config_;
+  service::Node& node_;
+  StoreMetrics metrics_;
+  control::ControlClient control_;
+  std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.
+  std::optional<StoreServer> server_;
+  Result<> open_error_ = Error{"opening the database"};
+  net::TcpListener listener_;
+  net::Timer supervision_timer_;
+};
+
+}  // namespace
+
+Result<> run_store(const StoreConfig& config) {
+  const Result<std::unique_ptr<service::Node>> node = service::Node::create(config.node);
+  if (!node) return node.error();
+  Result<net::FileDescriptor> listen_socket = net::listen_tcp_socket(config.listen_address);
+  if (!listen_socket) return listen_socket.error();
+  std::error_code error;
+  std::filesystem::create_directories(config.disk.data_directory, error);
+  if (error) {
+    return make_error("cannot create data_directory {}: {}", config.disk.data_directory,
+                      error.message());
+  }
+  StoreProcess process(config, **node, *std::move(listen_socket));
+  return (*node)->run();
+}
+
+}  // namespace sigedge::store

@@ -1,0 +1,117 @@
+#include "store/store_server.h"
+
+#include "service/log.h"
+
+namespace sigedge::store {
+namespace {
+
+constexpr std::size_t kMaxForwardedBytes = std::size_t{32} << 20;
+
+}  // namespace
+
+StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
+                         control::ControlClient& control, StoreMetrics& metrics,
+                         std::unique_ptr<RecordDatabase> database, const StoredState& state)
+    : loop_(node.get_loop()),
+      control_(control),
+      metrics_(metrics),
+      storage_(config.disk, std::move(database),
+               [this](bool is_durable, Duration elapsed) {
+                 metrics_.commit_duration.observe_duration(elapsed);
+                 post_to_replica([=, this](auto now) { replica_.handle_commit(now, is_durable); });
+               }),
+      peer_channels_(loop_, node.get_tls_context(), [this] { publish_snapshot(); }),
+      replica_(net::read_monotonic_time(), net::read_wall_time(), config.replica, state, storage_,
+               peer_channels_, *this),
+      tick_timer_(loop_, [this] {
+        replica_.handle_tick(net::read_monotonic_time());
+        publish_snapshot();
+      }) {
+  peer_channels_.set_links(replica_.get_links());
+  publish_snapshot();
+  tick_timer_.start_periodic(Replica::kTickInterval);
+  for (std::size_t index = 0; index < config.worker_count; ++index) {
+    workers_.emplace_back(node.get_tls_context(), storage_, snapshot_, metrics_,
+                          std::bind_front(&StoreServer::forward_request, this));
+  }
+}
+
+void StoreServer::add_connection(net::FileDescriptor socket) {
+  const ConnectionId connection_id = next_connection_id_++;
+  workers_[connection_id % workers_.size()].add_connection(connection_id, std::move(socket));
+}
+
+void StoreServer::handle_control_map(const std::shared_ptr<const PartitionMap>& map) {
+  replica_.set_map(net::read_monotonic_time(), map);
+  publish_snapshot();
+  // etcd is behind the disk after a restore from an old snapshot.
+  const std::shared_ptr<const PartitionMap>& own_map = replica_.get_snapshot().map;
+  if (own_map && (!map || map->version < own_map->version)) propose_map(*own_map);
+}
+
+void StoreServer::update_metrics() {
+  const auto publish_total = [this](service::Counter& counter, std::uint64_t total) {
+    counter.increment(total - std::exchange(published_totals_[&counter], total));
+  };
+  const ReplicaCounters& counters = replica_.get_counters();
+  publish_total(metrics_.new_writes, counters.new_write_count);
+  publish_total(metrics_.repeated_writes, counters.repeated_write_count);
+  publish_total(metrics_.failed_writes, counters.failed_write_count);
+  publish_total(metrics_.copied_records, replica_.get_synchronizer().get_copied_record_count());
+  publish_total(metrics_.send_queue_drops, peer_channels_.get_drop_count());
+
+  const MonotonicTime now = net::read_monotonic_time();
+  if (const std::optional<ClusterTime> time = replica_.get_cluster_time(now)) {
+    metrics_.clock_offset.set_value((*time - net::read_wall_time()) / 1.0s);
+  }
+  const SyncProgress& progress = replica_.get_synchronizer().get_progress();
+  metrics_.complete_partitions.set_value((progress.owned & progress.complete).count());
+  metrics_.incomplete_partitions.set_value((progress.owned & ~progress.complete).count());
+  metrics_.joining_partitions.set_value(progress.joining.count());
+  metrics_.writable.set_value(replica_.get_snapshot().status.is_writable);
+  metrics_.map_version.set_value(replica_.get_snapshot().get_map_version());
+  metrics_.records.set_value(replica_.count_records(now));
+}
+
+void StoreServer::send_reply(ConnectionId connection_id, Bytes message) {
+  workers_[connection_id % workers_.size()].post_reply(connection_id, std::move(message));
+}
+
+void StoreServer::propose_map(const PartitionMap& map) {
+  control_.write_partition_map(map, [](const Result<>& written) {
+    if (!written) service::log_debug("partition map not written", {{"error", written.error()}});
+  });
+}
+
+void StoreServer::forward_request(ConnectionId connection_id, Request request, std::size_t size) {
+  if (forwarded_byte_count_ > kMaxForwardedBytes) return metrics_.request_queue_drops.increment();
+  forwarded_byte_count_ += size;
+  post_to_replica([=, this, request = std::move(request)](MonotonicTime now) mutable {
+    forwarded_byte_count_ -= size;
+    replica_.handle_request(now, connection_id, std::move(request));
+  });
+}
+
+void StoreServer::post_to_replica(std::function<void(MonotonicTime now)> task) {
+  loop_.post([this, lifetime = std::weak_ptr(lifetime_), task = std::move(task)] {
+    if (lifetime.expired()) return;
+    task(net::read_monotonic_time());
+    publish_snapshot();
+  });
+}
+
+void StoreServer::publish_snapshot() {
+  const ReplicaSnapshot& current = replica_.get_snapshot();
+  const std::shared_ptr<const ReplicaSnapshot> published = snapshot_.get_value();
+  if (current == *published) return;
+  snapshot_.set_value(current);
+  if (current.map != published->map) {
+    service::log_info("partition map adopted", {{"version", current.get_map_version()}});
+  }
+  if (current.status.is_ready && !published->status.is_ready) {
+    service::log_info("store is ready",
+                      {{"copied_records", replica_.get_synchronizer().get_copied_record_count()}});
+  }
+}
+
+}  // namespace sigedge::store

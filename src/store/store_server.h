@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "control/control_client.h"
+#include "service/node.h"
+#include "store/config.h"
+#include "store/connection_worker.h"
+#include "store/disk_storage.h"
+#include "store/store_channels.h"
+
+namespace sigedge::store {
+
+// Runs a Replica on the main loop, over one open database. Destroying it closes every connection,
+// so to other nodes a new StoreServer is the same as a restart of the process.
+class StoreServer final : private ReplicaOutput {
+ public:
+  // `state` was loaded from `database`. The other references must outlive the server.
+  StoreServer(const StoreConfig& config, service::Node& node, control::ControlClient& control,
+              StoreMetrics& metrics, std::unique_ptr<RecordDatabase> database,
+              const StoredState& state);
+
+  void add_connection(net::FileDescriptor socket);
+  // `map` is the one in etcd, or null if etcd has none.
+  void handle_control_map(const std::shared_ptr<const PartitionMap>& map);
+  void update_metrics();
+
+  Result<> check_readiness() const { return replica_.check_readiness(); }
+  [[nodiscard]] std::optional<DatabaseError> get_fault() const { return storage_.get_fault(); }
+
+ private:
+  void send_reply(ConnectionId connection_id, Bytes message) override;
+  void propose_map(const PartitionMap& map) override;
+
+  // These two are thread-safe.
+  void forward_request(ConnectionId connection_id, Request request, std::size_t size);
+  void post_to_replica(std::function<void(MonotonicTime now)> task);
+  void publish_snapshot();
+
+  net::EventLoop& loop_;
+  control::ControlClient& control_;
+  StoreMetrics& metrics_;
+  std::map<service::Counter*, std::uint64_t> published_totals_;
+  // Expires with the server, which cancels its posted tasks.
+  std::shared_ptr<const void> lifetime_ = std::make_shared<char>();
+  std::atomic<std::size_t> forwarded_byte_count_ = 0;
+  ConnectionId next_connection_id_ = 0;
+
+  DiskStorage storage_;
+  StoreChannels peer_channels_;
+  Replica replica_;
+  SharedValue<ReplicaSnapshot> snapshot_;
+  net::Timer tick_timer_;
+  std::deque<ConnectionWorker> workers_;  // A connection ID modulo their count selects one.
+};
+
+}  // namespace sigedge::store

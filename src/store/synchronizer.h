@@ -1,0 +1,87 @@
+#pragma once
+
+#include "store/replica_options.h"
+#include "store/store_links.h"
+#include "store/sync_session.h"
+
+namespace sigedge::store {
+
+// How far a replica has come with each of its partitions since its process started.
+struct SyncProgress {
+  PartitionSet owned;    // It is one of their current replicas.
+  PartitionSet joining;  // They are moving here.
+  // It has synced with every reachable peer and at least one (I11), or for a joining partition,
+  // with 2 current replicas that have it as copyable (I12).
+  PartitionSet caught_up;
+  // It has synced with every peer, so it has each record that it ever acknowledged.
+  PartitionSet complete;
+};
+
+// Decides which peer a replica syncs with next, for catch-up, anti-entropy and partition moves, and
+// derives the replica's progress from the syncs that finished.
+class Synchronizer {
+ public:
+  // The references must outlive it.
+  Synchronizer(MonotonicTime now, const ReplicaOptions& options, const Storage& storage,
+               CommitQueue& queue, StoreLinks& links);
+
+  // Call it after the map of the links changed.
+  void handle_map_change();
+  void handle_reply(MonotonicTime now, Reply& reply);
+  void handle_link_failure(NodeIndex node);
+  // Ends and starts syncs, and sends their requests.
+  void advance_syncs(MonotonicTime now, ClusterTime cluster_time);
+
+  [[nodiscard]] const SyncProgress& get_progress() const { return progress_; }
+  [[nodiscard]] std::uint64_t get_copied_record_count() const { return copied_record_count_; }
+
+ private:
+  // The partitions for which syncs with one peer have finished.
+  struct Coverage {
+    PartitionSet synced;
+    // The sync started after every write that an earlier process had acknowledged was decided.
+    PartitionSet verified;
+    PartitionSet copied;  // The peer had them as copyable.
+
+    void remove_partitions(const PartitionSet& partitions);
+  };
+
+  struct Peer {
+    NodeIndex node = 0;
+    PartitionSet shared;  // Both nodes hold these.
+    PartitionSet owned;   // Those of `shared` of which the peer is a current replica.
+    Coverage coverage;
+    MonotonicTime last_sync_at;
+    MonotonicTime retry_at;
+    bool has_timed_out = false;
+  };
+
+  // Syncs of one kind run one at a time, so that a record is not fetched from two peers.
+  struct Lane {
+    bool is_for_moves = false;
+    std::shared_ptr<SyncSession> session;
+    Coverage coverage;  // What the session adds if it finishes.
+  };
+
+  void advance_lane(MonotonicTime now, ClusterTime cluster_time, Lane& lane);
+  void finish_session(MonotonicTime now, Lane& lane);
+  void start_session(MonotonicTime now, ClusterTime cluster_time, Lane& lane);
+  // Returns what a sync with `peer` that starts now would cover.
+  [[nodiscard]] Coverage predict_coverage(MonotonicTime now, const Lane& lane,
+                                          const Peer& peer) const;
+  void update_progress();
+
+  const ReplicaOptions& options_;
+  const Storage& storage_;
+  CommitQueue& queue_;
+  StoreLinks& links_;
+  MonotonicTime started_at_;
+  std::uint64_t map_version_ = 0;
+  std::map<std::string, Peer> peers_;  // By name.
+  std::array<Lane, 2> lanes_{Lane{.is_for_moves = false}, Lane{.is_for_moves = true}};
+  SyncProgress progress_;
+  RequestId next_request_id_ = 1;
+  std::uint64_t copied_record_count_ = 0;
+};
+
+}  // namespace sigedge::store

@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "store/query.h"
+#include "unit/store/test_records.h"
+
+namespace sigedge::store {
+namespace {
+
+std::vector<int> count_partitions_by_node(const PartitionMap& map) {
+  std::vector<int> counts(map.nodes.size());
+  for (const Partition& partition : map.partitions) {
+    for (const NodeIndex node : partition.replicas) ++counts[node];
+  }
+  return counts;
+}
+
+TEST(PartitionMapTest, InitialMapSpansZonesAndIsEvenWithinEachZone) {
+  for (const std::size_t zone_count : {1, 2, 3, 4}) {
+    for (const std::size_t store_count : {3, 4, 5, 6, 7, 12, 31}) {
+      SCOPED_TRACE(fmt::format("{} stores in {} zones", store_count, zone_count));
+      const PartitionMap map = make_test_map(store_count, zone_count);
+      EXPECT_EQ(count_zone_dependent_partitions(map), zone_count < 3 ? kPartitionCount : 0);
+      EXPECT_EQ(count_remaining_moves(map), 0);
+      const std::vector<int> counts = count_partitions_by_node(map);
+      for (std::size_t index = 0; index < store_count; ++index) {
+        EXPECT_NEAR(counts[index], counts[index % zone_count], 1);
+      }
+    }
+  }
+}
+
+TEST(PartitionMapTest, AddingAndDrainingMoveOnlyThatStoresShare) {
+  EXPECT_EQ(count_remaining_moves(*add_store_node(make_test_map(3), make_test_node(3))), 32);
+  EXPECT_EQ(count_remaining_moves(*add_store_node(make_test_map(9), make_test_node(9))), 16);
+  const auto draining = remove_store_node(make_test_map(6), "store:1", StoreState::kDraining);
+  EXPECT_EQ(count_remaining_moves(*draining), 32);
+}
+
+TEST(PartitionMapTest, RejectsRepeatedStoreAndRemovalBelowThreeStores) {
+  const PartitionMap map = make_test_map(3);
+  StoreNode renamed = make_test_node(0);
+  renamed.name = "other";
+  EXPECT_FALSE(add_store_node(map, renamed));
+  EXPECT_FALSE(remove_store_node(map, "other", StoreState::kLost));
+  EXPECT_EQ(remove_store_node(map, "store:0", StoreState::kDraining).error().message,
+            "cannot remove store 'store:0' before another is added: without it, active store count "
+            "is 2, expected at least 3");
+}
+
+TEST(PartitionMapTest, EveryVersionOfRandomHistoryRoundTrips) {
+  std::mt19937 random(1);
+  PartitionMap map = make_test_map(3);
+  for (int step = 0; step < 2000; ++step) {
+    const StoreNode node = make_test_node(random() % 9);
+    const StoreState state = random() % 2 == 0 ? StoreState::kLost : StoreState::kDraining;
+    const auto changed =
+        random() % 2 == 0 ? add_store_node(map, node) : remove_store_node(map, node.name, state);
+    map =
+        finish_partition_moves(changed ? *changed : map, std::uint64_t{random()} << 32 | random());
+    const Result<PartitionMap> decoded = decode_partition_map(encode_partition_map(map));
+    ASSERT_TRUE(decoded && *decoded == map);
+  }
+}
+
+TEST(PartitionMapTest, DecoderRejectsRepeatedOrUnknownReplica) {
+  for (const NodeIndex replica : {NodeIndex{0}, NodeIndex{3}}) {
+    PartitionMap map = make_test_map(3);
+    map.partitions[5].replicas = {0, 1, replica};
+    EXPECT_FALSE(decode_partition_map(encode_partition_map(map)));
+  }
+}
+
+template <typename Message>
+void expect_strict_round_trip(const Message& message, Bytes (*encode)(const Message&),
+                              std::optional<Message> (*decode)(ByteView)) {
+  Bytes encoded = encode(message);
+  EXPECT_EQ(encode(decode(encoded).value()), encoded);
+  for (std::size_t index = 0; index < encoded.size(); ++index) {
+    EXPECT_FALSE(decode(ByteView(encoded).first(index)));
+    Bytes altered = encoded;
+    altered[index] ^= 0x81;
+    const std::optional<Message> decoded = decode(altered);
+    EXPECT_TRUE(!decoded || encode(*decoded) == altered);
+  }
+  encoded.push_back(0);
+  EXPECT_FALSE(decode(encoded));
+}
+
+TEST(StoreMessageTest, EveryMessageRoundTripsAndTruncationIsRejected) {
+  const SealedRecord record = make_test_record(1);
+  const auto map = std::make_shared<const PartitionMap>(make_test_map(4));
+  const KeyRange range{RangeLevel::kSlot, 77};
+  for (const Request::Body& body : std::vector<Request::Body>{
+           StatusRequest{kTestStartTime}, WriteRequest{{1}, {record}},
+           ReadRequest{{2}, {record.flow_id}}, MapOffer{map}, DigestRequest{3, range, 0xf0},
+           FetchRequest{4, record.flow_id, {record.flow_id}}}) {
+    expect_strict_round_trip(Request{9, MonotonicTime(1s), body}, encode_request, decode_request);
+  }
+  for (const Reply::Body& body : std::vector<Reply::Body>{
+           StatusReply{{true, false, true, 3, 1}, kTestStartTime, map},
+           WriteReply{{{1, Outcome::kStored}}}, ReadReply{{{2, Outcome::kFound, record}}},
+           DigestReply{3, {{range, {1, 2, kTestStartTime}}}},
+           FetchReply{4, {record}, record.flow_id}}) {
+    expect_strict_round_trip(Reply{9, MonotonicTime(1s), body}, encode_reply, decode_reply);
+  }
+}
+
+TEST(StoreMessageTest, RejectsRequestWithMoreIdsThanItems) {
+  EXPECT_FALSE(decode_request(encode_request({.body = ReadRequest{{1, 2}, {FlowId()}}})));
+  EXPECT_FALSE(decode_request(encode_request({.body = WriteRequest{{1}, {}}})));
+}
+
+TEST(StoreMessageTest, ClientMayNotListRecordsOrOfferMap) {
+  for (const Request::Body& body :
+       std::vector<Request::Body>{MapOffer{}, DigestRequest{}, FetchRequest{}}) {
+    const Bytes message = encode_request({.body = body});
+    EXPECT_TRUE(decode_permitted_request(message, Requester::kStore));
+    EXPECT_FALSE(decode_permitted_request(message, Requester::kClient));
+  }
+}
+
+}  // namespace
+}  // namespace sigedge::store

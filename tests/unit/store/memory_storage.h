@@ -1,0 +1,65 @@
+#pragma once
+
+#include "store/storage.h"
+
+namespace sigedge::store {
+
+// The contents of a simulated disk. Copy it for a snapshot, and assign to it to roll back or wipe.
+struct MemoryDisk {
+  StoredState state;
+  std::map<FlowId, SealedRecord> records;
+};
+
+// One process's access to a MemoryDisk. A commit stays pending until the test ends it.
+class MemoryStorage final : public Storage {
+ public:
+  explicit MemoryStorage(MemoryDisk& disk) : disk_(disk) {}
+
+  [[nodiscard]] Result<std::vector<std::optional<SealedRecord>>> read_records(
+      std::span<const FlowId> flow_ids) const override {
+    std::vector<std::optional<SealedRecord>> records;
+    for (const FlowId& flow_id : flow_ids) {
+      const auto entry = disk_.records.find(flow_id);
+      records.push_back(entry == disk_.records.end() ? std::nullopt : std::optional(entry->second));
+    }
+    return records;
+  }
+
+  [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(
+      const FlowId& first, std::size_t max_count) const override {
+    std::vector<SealedRecord> records;
+    for (auto entry = disk_.records.lower_bound(first); entry != disk_.records.end(); ++entry) {
+      if (get_bucket(entry->first) != get_bucket(first) || records.size() == max_count) break;
+      records.push_back(entry->second);
+    }
+    return records;
+  }
+
+  void start_commit(std::shared_ptr<const Commit> commit) override {
+    SIGEDGE_CHECK(!pending_commit_);
+    pending_commit_ = std::move(commit);
+  }
+
+  [[nodiscard]] bool has_pending_commit() const { return pending_commit_ != nullptr; }
+
+  // Ends the pending commit. The caller then passes `is_durable` to Replica::handle_commit().
+  void finish_commit(bool is_durable) {
+    const std::shared_ptr<const Commit> commit = std::exchange(pending_commit_, nullptr);
+    if (!is_durable) return;
+    if (const std::optional<SegmentId> segment = commit->expired_segment) {
+      std::erase_if(disk_.records,
+                    [&](const auto& entry) { return get_segment(entry.first) == segment; });
+      std::erase_if(disk_.state.digests,
+                    [&](const auto& entry) { return entry.first / kBucketsPerSegment == segment; });
+    }
+    for (const SealedRecord& record : commit->records) disk_.records[record.flow_id] = record;
+    for (const auto& [bucket, digest] : commit->digests) disk_.state.digests[bucket] = digest;
+    if (commit->map) disk_.state.map = commit->map;
+  }
+
+ private:
+  MemoryDisk& disk_;
+  std::shared_ptr<const Commit> pending_commit_;
+};
+
+}  // namespace sigedge::store

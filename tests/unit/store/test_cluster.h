@@ -1,0 +1,94 @@
+#pragma once
+
+#include "store/quorum_client.h"
+#include "store/replica.h"
+#include "unit/store/memory_storage.h"
+#include "unit/store/test_records.h"
+
+namespace sigedge::store {
+
+// Replicas and one client in simulated time. A message or a commit takes one step.
+class TestCluster {
+ public:
+  static constexpr Duration kStep = 2ms;
+  static constexpr std::size_t kMaxStores = 6;
+
+  struct Connection {
+    std::optional<ConnectionId> id;  // Set while it is open.
+    MonotonicTime next_attempt_at;
+    std::vector<Bytes> requests;
+  };
+
+  // The outgoing connections of one process, by store index.
+  struct Connections final : LinkOutput {
+    std::map<std::size_t, Connection> by_store;
+
+    void open_connection(const StoreNode& store) override;
+    void close_connection(const StoreNode& store) override;
+    void send_request(const StoreNode& store, ByteView message) override;
+  };
+
+  struct Store final : ReplicaOutput {
+    MemoryDisk disk;
+    bool is_paused = false;
+    bool is_disk_full = false;
+    bool is_disk_stalled = false;
+    Duration wall_clock_error{};
+
+    std::optional<MemoryStorage> storage;
+    Connections connections;
+    std::optional<Replica> replica;                             // Empty while the store is down.
+    std::map<ConnectionId, std::vector<Bytes>> unsent_replies;  // Of each open connection.
+    std::optional<PartitionMap> proposal;
+
+    void send_reply(ConnectionId connection_id, Bytes message) override;
+    void propose_map(const PartitionMap& proposed) override { proposal = proposed; }
+  };
+
+  // The map has the first 3 stores. None is running.
+  TestCluster();
+
+  void start_stores(std::initializer_list<std::size_t> indexes);
+  void kill_store(std::size_t index);
+  // Writes `next_map` to the control plane.
+  void publish_map(const Result<PartitionMap>& next_map);
+
+  void run_for(Duration duration);
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout = 30s);
+  // Runs until the client has seen every running store ready.
+  [[nodiscard]] bool wait_until_ready();
+  [[nodiscard]] bool wait_until_balanced();
+
+  SealedRecord make_record(Duration lifetime = 6h);
+  Result<> write_record(const SealedRecord& record);
+  // Writes `count` new records at once, and returns those that were acknowledged.
+  std::vector<SealedRecord> write_records(std::size_t count);
+  ReadResult read_record(const FlowId& flow_id);
+
+  [[nodiscard]] ClusterTime get_true_time() const {
+    return kTestStartTime + now.time_since_epoch();
+  }
+  [[nodiscard]] bool is_ready(std::size_t index) const;
+  // Counts the record's replicas in `map` that have it on disk.
+  [[nodiscard]] std::size_t count_copies(const SealedRecord& record) const;
+
+  MonotonicTime now{100s};
+  std::array<Store, kMaxStores> stores;
+  // The control plane's. Stores watch it, and the client learns later versions from the stores.
+  std::shared_ptr<const PartitionMap> map;
+  bool is_control_down = false;
+  Connections client_connections;
+  QuorumClient client{client_connections};
+  std::size_t sync_byte_count = 0;  // Of digest and fetch replies.
+
+ private:
+  void run_step();
+  void run_store(Store& store);
+  void run_connection(Connections& connections, StoreLinks& links, std::size_t store_index,
+                      Requester requester);
+
+  ConnectionId next_connection_id_ = 1;
+  std::uint64_t next_record_number_ = 1;
+};
+
+}  // namespace sigedge::store
