@@ -1,0 +1,241 @@
+#include "cli/cluster_commands.h"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+
+#include <csignal>
+#include <set>
+#include <sstream>
+
+#include "cli/node_commands.h"
+#include "cli/table.h"
+#include "cluster/config_files.h"
+#include "cluster/operations.h"
+#include "net/file.h"
+#include "net/socket.h"
+
+namespace sigedge::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using cluster::Node;
+using cluster::Plan;
+
+constexpr Duration kStopTimeout = 2s;
+// `cluster up` holds a record lock on this file, which also tells `add` its PID.
+constexpr std::string_view kLockFileName = "cluster-up.lock";
+
+Result<net::FileDescriptor> lock_cluster_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) return make_error("cannot create {}: {}", directory.string(), error.message());
+  const std::string path = directory / kLockFileName;
+  net::FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return make_error("cannot create {}: {}", path, net::describe_errno(errno));
+  const struct flock lock = {.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_SETLK, &lock) != 0) {
+    return make_error("a cluster is running in {}, expected another --dir", directory.string());
+  }
+  return file;
+}
+
+// Makes the `cluster up` of `directory`, if there is one, start its added nodes.
+void notify_supervisor(const fs::path& directory) {
+  const net::FileDescriptor file(::open((directory / kLockFileName).c_str(), O_RDWR | O_CLOEXEC));
+  struct flock lock = {.l_type = F_WRLCK};
+  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0)
+    ::kill(lock.l_pid, SIGUSR1);
+}
+
+// Moves the files of an earlier local cluster to DIRECTORY/previous-N.
+Result<> archive_local_plan(const fs::path& directory) {
+  const Result<Plan> previous = cluster::load_plan(directory);
+  if (!previous || !previous->options.hosts.empty()) return {};
+  std::error_code error;
+  fs::path archive;
+  for (int number = 1; !error; ++number) {
+    archive = directory / fmt::format("previous-{}", number);
+    if (fs::create_directory(archive, error)) break;
+  }
+  for (const fs::path& entry : cluster::list_plan_entries(directory)) {
+    if (!error) fs::rename(entry, archive / entry.filename(), error);
+  }
+  if (error) return make_error("cannot move files to {}: {}", archive.string(), error.message());
+  fmt::print("Moved the previous cluster's files to {}\n", archive.string());
+  return {};
+}
+
+Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments) {
+  std::vector<std::string> entries = arguments.hosts;
+  if (!arguments.hosts_path.empty()) {
+    const Result<std::string> text = net::read_text_file(arguments.hosts_path);
+    if (!text) return text.error();
+    std::istringstream lines(*text);
+    for (std::string line; std::getline(lines, line);) {
+      line = line.substr(0, line.find('#'));
+      absl::StripAsciiWhitespace(&line);
+      if (!line.empty()) entries.push_back(line);
+    }
+    if (entries.empty())
+      return make_error("{} is empty, expected one host per line", arguments.hosts_path);
+  }
+  std::vector<cluster::Host> hosts;
+  for (const std::string& entry : entries) {
+    const Result<cluster::Host> host = cluster::resolve_host(entry);
+    if (!host) return host.error();
+    hosts.push_back(*host);
+  }
+  return hosts;
+}
+
+Result<> check_plan_configs(const Plan& plan) {
+  Result<> result = run_agent(
+      {.config_path = plan.directory / cluster::kAgentConfigFileName, .check_only = true});
+  for (const Node& node : plan.nodes) {
+    if (result && node.role != cluster::Role::kControl) {
+      result = run_node(node.role, {.config_path = plan.get_config_path(node), .check_only = true});
+    }
+  }
+  return result;
+}
+
+Result<Plan> create_checked_plan(const fs::path& directory, const PlanArguments& arguments) {
+  cluster::PlanOptions options = arguments.options;
+  const auto core_addresses = net::resolve_addresses(arguments.core_address);
+  if (!core_addresses) return make_error("--core: {}", core_addresses.error().message);
+  options.core_address = core_addresses->front();
+  const Result<std::vector<cluster::Host>> hosts = resolve_hosts(arguments);
+  if (!hosts) return hosts.error();
+  options.hosts = *hosts;
+
+  Result<Plan> plan = cluster::create_plan(options, directory);
+  if (!plan) return plan;
+  if (const Result<> checked = check_plan_configs(*plan); !checked) {
+    // create_plan() made all of these entries, so the corrected command can reuse the directory.
+    for (const fs::path& entry : cluster::list_plan_entries(directory)) fs::remove_all(entry);
+    return checked.error();
+  }
+  return plan;
+}
+
+void print_nodes(const std::vector<const Node*>& nodes) {
+  Table table = {{"NAME", "HOST", "ZONE", "ADDRESS", "ADMIN"}};
+  for (const Node* node : nodes) {
+    table.push_back({node->name + (node->is_spare ? " (spare)" : ""), node->host_name,
+                     node->get_zone_name(), to_string(node->address),
+                     to_string(node->admin_address)});
+  }
+  print_table(table);
+}
+
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  return signals;
+}
+
+Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options) {
+  const sigset_t stop_signals = make_signal_set({SIGINT, SIGTERM});
+  const sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGUSR1, SIGCHLD});
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  bool is_stopping = false;
+  options.is_cancelled = [&] {
+    const timespec no_wait{};
+    is_stopping = is_stopping || ::sigtimedwait(&stop_signals, nullptr, &no_wait) > 0;
+    return is_stopping;
+  };
+
+  cluster::Supervisor supervisor(plan, options);
+  if (Result<> started = supervisor.start_cluster(); !started)
+    return is_stopping ? Result<>() : started;
+  print_nodes(*plan.find_host_nodes(options.host_name));
+  fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
+
+  std::set<std::string> running_names;
+  while (!is_stopping) {
+    for (const Node& node : supervisor.get_plan().nodes) {
+      if (supervisor.find_pid(node)) {
+        running_names.insert(node.name);
+      } else if (running_names.erase(node.name) != 0) {
+        fmt::print("{} exited\n", node.name);
+      }
+    }
+    const int signal_number = ::sigwaitinfo(&signals, nullptr);
+    is_stopping = signal_number == SIGINT || signal_number == SIGTERM;
+    if (signal_number == SIGUSR1) {
+      const Result<> started = supervisor.start_added_nodes();
+      if (!started) fmt::print(stderr, "{}\n", started.error().message);
+    }
+  }
+  supervisor.stop_cluster(kStopTimeout);
+  return {};
+}
+
+cluster::OperationOptions make_operation_options(const MembershipArguments& arguments) {
+  return {.timeout = arguments.timeout,
+          .report_progress = [](const std::string& line) { fmt::print("{}\n", line); },
+          .is_lost = arguments.is_lost};
+}
+
+}  // namespace
+
+Result<> plan_cluster(const std::string& directory, const PlanArguments& arguments) {
+  const Result<Plan> plan = create_checked_plan(directory, arguments);
+  if (!plan) return plan.error();
+  print_nodes(*plan->find_host_nodes({}));
+  return {};
+}
+
+Result<> run_local_cluster(const std::string& directory, const PlanArguments& arguments,
+                           const cluster::SupervisorOptions& options) {
+  const Result<net::FileDescriptor> lock = lock_cluster_directory(directory);
+  if (!lock) return lock.error();
+  if (Result<> archived = archive_local_plan(directory); !archived) return archived;
+  const Result<Plan> plan = create_checked_plan(directory, arguments);
+  return plan ? supervise_cluster(*plan, options) : plan.error();
+}
+
+Result<> run_planned_cluster(const Plan& plan, const cluster::SupervisorOptions& options) {
+  if (options.host_name.empty() && plan.options.hosts.size() > 1) {
+    return make_error("--host is missing, expected one of the plan's {} hosts",
+                      plan.options.hosts.size());
+  }
+  const Result<net::FileDescriptor> lock = lock_cluster_directory(plan.directory);
+  return lock ? supervise_cluster(plan, options) : lock.error();
+}
+
+Result<> execute_node(const Plan& plan, const std::string& name,
+                      const cluster::SupervisorOptions& options) {
+  const Result<const Node*> node = plan.find_node(name);
+  if (!node) return node.error();
+  cluster::Command command = cluster::Supervisor(plan, options).make_command(**node);
+  ::execvp(command.front().c_str(), cluster::make_argument_vector(command).data());
+  return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
+}
+
+Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
+  std::optional<cluster::Host> host;
+  if (!arguments.host.empty()) {
+    const auto known = std::ranges::find(plan.options.hosts, arguments.host, &cluster::Host::name);
+    const Result<cluster::Host> resolved =
+        known != plan.options.hosts.end() ? *known : cluster::resolve_host(arguments.host);
+    if (!resolved) return resolved.error();
+    host = *resolved;
+  }
+  const Result<Node> node = cluster::activate_node(plan, arguments.target, host);
+  if (!node) return node.error();
+  print_nodes({&*node});
+  notify_supervisor(plan.directory);
+  if (!arguments.wait_until_ready) return {};
+  return cluster::join_node(plan, *node, make_operation_options(arguments));
+}
+
+Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
+  const Result<const Node*> node = plan.find_node(arguments.target);
+  if (!node) return node.error();
+  const Result<> drained = cluster::drain_node(plan, **node, make_operation_options(arguments));
+  return drained ? cluster::deactivate_node(plan, arguments.target) : drained;
+}
+
+}  // namespace sigedge::cli

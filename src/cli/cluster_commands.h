@@ -1,0 +1,37 @@
+// sigedge cluster, sigedge add and sigedge drain.
+#pragma once
+
+#include "cluster/operations.h"
+#include "cluster/supervisor.h"
+
+namespace sigedge::cli {
+
+struct PlanArguments {
+  cluster::PlanOptions options;
+  std::string core_address;
+  std::vector<std::string> hosts;
+  std::string hosts_path;
+};
+
+struct MembershipArguments {
+  std::string target;  // ROLE:INDEX. `add` also accepts ROLE.
+  std::string host;
+  bool wait_until_ready = true;
+  bool is_lost = false;
+  Duration timeout = cluster::OperationOptions().timeout;
+};
+
+Result<> plan_cluster(const std::string& directory, const PlanArguments& arguments);
+// Plans a cluster on this machine's loopback interface, and runs it.
+Result<> run_local_cluster(const std::string& directory, const PlanArguments& arguments,
+                           const cluster::SupervisorOptions& options);
+// Returns on SIGINT or SIGTERM.
+Result<> run_planned_cluster(const cluster::Plan& plan, const cluster::SupervisorOptions& options);
+// Replaces this process with the node's.
+Result<> execute_node(const cluster::Plan& plan, const std::string& name,
+                      const cluster::SupervisorOptions& options);
+
+Result<> add_member(cluster::Plan& plan, const MembershipArguments& arguments);
+Result<> drain_member(cluster::Plan& plan, const MembershipArguments& arguments);
+
+}  // namespace sigedge::cli

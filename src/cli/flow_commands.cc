@@ -1,0 +1,97 @@
+#include "cli/flow_commands.h"
+
+#include <fmt/chrono.h>
+
+#include "cli/table.h"
+#include "cluster/operations.h"
+#include "net/clock.h"
+#include "service/key_ring_file.h"
+#include "store/record_listing.h"
+
+namespace sigedge::cli {
+namespace {
+
+struct IdentityState {
+  cluster::AdminConnection admin;
+  Revocations revocations;
+};
+
+Result<IdentityState> read_identity_state(const cluster::Plan& plan, const std::string& identity) {
+  if (const Result<> valid = validate_identity(identity); !valid) return valid.error();
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  if (!admin) return admin.error();
+  Result<Revocations> revocations = admin->control.read_revocations();
+  if (!revocations) return revocations.error();
+  return IdentityState{*std::move(admin), *std::move(revocations)};
+}
+
+// Stores cannot read identities and so have no index of them: this decrypts every record.
+Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan,
+                                                       cluster::AdminConnection& admin,
+                                                       const std::string& identity) {
+  const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
+  if (!key_ring) return key_ring.error();
+  const ClusterTime now = net::read_wall_time();
+  std::map<FlowId, FlowRecord> records;
+  const auto visit_record = [&](const SealedRecord& sealed) {
+    const std::optional<FlowRecord> record = open_record(**key_ring, sealed);
+    if (record && record->identity == identity && record->expires_at > now)
+      records.emplace(record->flow_id, *record);
+  };
+  for (const cluster::Node& node : plan.nodes) {
+    if (node.role != cluster::Role::kStore || node.is_spare) continue;
+    const Result<> listed = store::list_records(*plan.get_data_directory(node), visit_record);
+    if (!listed) return listed.error();
+  }
+  return records;
+}
+
+std::string format_time(ClusterTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch() / 1s));
+}
+
+}  // namespace
+
+Result<> show_flows(const cluster::Plan& plan, const std::string& identity) {
+  Result<IdentityState> state = read_identity_state(plan, identity);
+  if (!state) return state.error();
+  const auto records = find_flow_records(plan, state->admin, identity);
+  if (!records) return records.error();
+
+  const bool is_revoked = state->revocations.is_revoked(identity, net::read_wall_time());
+  fmt::print("{} is {}revoked. Unexpired flow records: {}\n", identity, is_revoked ? "" : "not ",
+             records->size());
+  Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
+  for (const auto& [flow_id, record] : *records) {
+    table.push_back(
+        {to_string(flow_id), to_string(make_endpoint_id(identity, record.instance)),
+         format_time(record.created_at), format_time(record.expires_at),
+         state->revocations.is_revoked(identity, record.created_at) ? "revoked" : "valid"});
+  }
+  if (!records->empty()) print_table(table);
+  return {};
+}
+
+Result<> revoke_identity(const cluster::Plan& plan, const std::string& identity) {
+  Result<IdentityState> state = read_identity_state(plan, identity);
+  if (!state) return state.error();
+  Result<> written = state->admin.control.write_revocation(identity, ClusterTime::max());
+  if (written) fmt::print("{} is revoked.\n", identity);
+  return written;
+}
+
+Result<> restore_identity(const cluster::Plan& plan, const std::string& identity) {
+  Result<IdentityState> state = read_identity_state(plan, identity);
+  if (!state) return state.error();
+  // A restoration invalidates every earlier flow, so repeating it would end valid ones.
+  const ClusterTime now = net::read_wall_time();
+  if (!state->revocations.is_revoked(identity, now)) {
+    return make_error("identity is {}, expected a revoked identity", identity);
+  }
+  Result<> written = state->admin.control.write_revocation(identity, now);
+  if (written)
+    fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", identity);
+  return written;
+}
+
+}  // namespace sigedge::cli

@@ -1,0 +1,429 @@
+// The command line of `sigedge`. This file only parses arguments and prints errors.
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "cli/cluster_commands.h"
+#include "cli/credential_commands.h"
+#include "cli/flow_commands.h"
+#include "cli/node_commands.h"
+#include "cli/status_command.h"
+#include "cluster/operations.h"
+#include "service/version.h"
+
+namespace sigedge::cli {
+namespace {
+
+constexpr int kFailureStatus = 1;
+constexpr int kUsageStatus = 2;
+constexpr int kMaxNodeCount = 10'000;
+constexpr int kMaxWorkerCount = 64;
+constexpr std::uint16_t kDefaultBasePort = 7400;
+
+class CommandLine {
+ public:
+  CommandLine();
+  int run_command(int argument_count, char** arguments);
+
+ private:
+  using Action = std::function<Result<>()>;
+  using PlanAction = std::function<Result<>(cluster::Plan&)>;
+
+  struct Help {
+    std::string name;
+    std::string description;
+    std::string example_arguments;
+  };
+
+  CLI::App& add_group(const std::string& name, const std::string& description);
+  CLI::App& add_command(CLI::App& parent, const Help& help, const Action& action);
+  // The command has the option --dir, and `action` receives the plan in that directory.
+  CLI::App& add_plan_command(CLI::App& parent, Help help, const PlanAction& action);
+
+  void add_node_commands();
+  void add_cluster_commands();
+  CLI::Option* add_plan_options(CLI::App& command);
+  void add_operation_commands();
+  void add_certificate_commands();
+  void add_key_commands();
+
+  CLI::App root_{"Secure edge proxies that keep phones' signalling flows alive when a proxy fails.",
+                 "sigedge"};
+  Action selected_action_;
+
+  NodeArguments node_;
+  PlanArguments plan_;
+  cluster::SupervisorOptions supervisor_;
+  MembershipArguments membership_;
+  CertificateArguments certificate_;
+  std::string directory_;
+  std::string output_directory_;
+  std::string node_name_;
+  std::string identity_;
+  std::string key_ring_path_;
+  KeyId key_id_ = 0;
+  std::uint16_t base_port_ = kDefaultBasePort;
+  Duration probe_timeout_ = 10s;
+  bool use_json_ = false;
+};
+
+// `target` is a Duration or an optional one.
+void add_seconds_option(CLI::App& command, const std::string& name, auto& target,
+                        const std::string& description) {
+  const auto assign_target = [&target](double seconds) {
+    target = std::chrono::round<Duration>(seconds * 1s);
+  };
+  command.add_option_function<double>(name, assign_target, description)
+      ->check(CLI::Range(0.001, 1e7))
+      ->option_text("SECONDS");
+}
+
+void add_count_option(CLI::App& command, const std::string& name, std::size_t& target, int minimum,
+                      int maximum, const std::string& description) {
+  command.add_option(name, target, fmt::format("{} (default {})", description, target))
+      ->check(CLI::Range(minimum, maximum))
+      ->option_text("COUNT");
+}
+
+CLI::Option* add_text_option(CLI::App& command, const std::string& name,
+                             const std::string& value_name, auto& target,
+                             const std::string& description) {
+  const auto assign_target = [&target](const std::string& text) { target = text; };
+  return command.add_option_function<std::string>(name, assign_target, description)
+      ->type_name(value_name);
+}
+
+CommandLine::CommandLine() {
+  root_.set_version_flag("--version", "sigedge " + service::get_version());
+  root_.get_formatter()->column_width(34);
+  root_.require_subcommand(0, 1);
+  supervisor_.sigedge_path = std::filesystem::read_symlink("/proc/self/exe");
+  add_node_commands();
+  add_cluster_commands();
+  add_operation_commands();
+  add_certificate_commands();
+  add_key_commands();
+  root_.footer(
+      "Examples:\n"
+      "  sigedge cluster up --dir edge --proxies 3 --core 127.0.0.1:5060\n"
+      "  sigedge agent --config edge/agent.toml --listen 127.0.0.1:5070\n"
+      "  sigedge status --dir edge");
+}
+
+int CommandLine::run_command(int argument_count, char** arguments) {
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? 0 : kUsageStatus;
+  }
+  if (!selected_action_) {
+    fmt::print(stderr, "{}", root_.help());
+    return kUsageStatus;
+  }
+  const Result<> result = selected_action_();
+  if (!result) fmt::print(stderr, "sigedge: {}\n", result.error().message);
+  return result ? 0 : kFailureStatus;
+}
+
+CLI::App& CommandLine::add_group(const std::string& name, const std::string& description) {
+  return *root_.add_subcommand(name, description);
+}
+
+CLI::App& CommandLine::add_command(CLI::App& parent, const Help& help, const Action& action) {
+  const std::string group = &parent == &root_ ? "" : parent.get_name() + " ";
+  return *parent.add_subcommand(help.name, help.description)
+              ->footer(fmt::format("Example:\n  sigedge {}{} {}", group, help.name,
+                                   help.example_arguments))
+              ->callback([this, action] { selected_action_ = action; });
+}
+
+CLI::App& CommandLine::add_plan_command(CLI::App& parent, Help help, const PlanAction& action) {
+  help.example_arguments += help.example_arguments.empty() ? "--dir edge" : " --dir edge";
+  CLI::App& command = add_command(parent, help, [this, action] {
+    Result<cluster::Plan> plan = cluster::load_plan(directory_);
+    return plan ? action(*plan) : plan.error();
+  });
+  add_text_option(command, "--dir", "DIR", directory_, "The cluster's directory")->required();
+  return command;
+}
+
+void CommandLine::add_node_commands() {
+  const auto add_node_command = [this](const Help& help, const Action& action) -> CLI::App& {
+    CLI::App& command = add_command(root_, help, action);
+    add_text_option(command, "--config", "FILE", node_.config_path, "TOML configuration")
+        ->required();
+    command.add_flag("--check", node_.check_only, "Validate the configuration and exit");
+    return command;
+  };
+  add_node_command({"proxy", "Run an edge proxy", "--config edge/config/proxy-0.toml"},
+                   [this] { return run_node(net::NodeRole::kProxy, node_); });
+  add_node_command({"store", "Run a flow record store", "--config edge/config/store-0.toml"},
+                   [this] { return run_node(net::NodeRole::kStore, node_); });
+  add_node_command(
+      {"gateway", "Run a gateway to the SIP core", "--config edge/config/gateway-0.toml"},
+      [this] { return run_node(net::NodeRole::kGateway, node_); });
+  CLI::App& agent = add_node_command({"agent", "Connect a local SIP phone to a cluster",
+                                      "--config edge/agent.toml --listen 127.0.0.1:5070"},
+                                     [this] { return run_agent(node_); });
+  add_text_option(agent, "--listen", "HOST:PORT", node_.listen_address,
+                  "Serve SIP over UDP and TCP");
+  add_text_option(agent, "--admin-listen", "HOST:PORT", node_.admin_address,
+                  "Serve /ready and /metrics");
+}
+
+// Returns the option --core, which each of the others needs.
+CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
+  cluster::PlanOptions& options = plan_.options;
+  CLI::Option* core =
+      add_text_option(command, "--core", "HOST:PORT", plan_.core_address, "The SIP core");
+  const std::size_t first_index = command.get_options().size();
+  command
+      .add_option_function<std::string>(
+          "--core-transport",
+          [&options](const std::string& name) {
+            options.core_transport = name == "tcp" ? Transport::kTcp : Transport::kUdp;
+          },
+          "Transport to the core (default udp)")
+      ->transform(CLI::IsMember({"udp", "tcp"}, CLI::ignore_case))
+      ->option_text("udp|tcp");
+  add_count_option(command, "--proxies", options.proxies.count, 1, kMaxNodeCount, "Proxies");
+  add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
+                   "Stores");
+  add_count_option(command, "--gateways", options.gateways.count, 1, kMaxNodeCount, "Gateways");
+  add_count_option(command, "--etcd-members", options.control_count, 1, 9, "etcd members");
+  add_count_option(command, "--zones", options.zone_count, 1, kMaxNodeCount,
+                   "Zones; node i of a role is in zone i % COUNT");
+  add_count_option(command, "--proxy-workers", options.proxies.worker_count, 1, kMaxWorkerCount,
+                   "Worker threads per proxy");
+  add_count_option(command, "--store-workers", options.stores.worker_count, 1, kMaxWorkerCount,
+                   "Worker threads per store");
+  add_count_option(command, "--gateway-workers", options.gateways.worker_count, 1, kMaxWorkerCount,
+                   "Worker threads per gateway");
+  for (const auto& [name, role] :
+       {std::pair("proxies", &options.proxies), std::pair("stores", &options.stores),
+        std::pair("gateways", &options.gateways)}) {
+    add_count_option(command, fmt::format("--spare-{}", name), role->spare_count, 0, kMaxNodeCount,
+                     "Configured for a later `sigedge add`");
+  }
+  add_text_option(command, "--service-name", "NAME", options.service_name,
+                  "The DNS name that phones verify");
+  command
+      .add_flag("!--cold-takeover", options.standby_keepalive,
+                "Phones send no keepalives to their standby proxy")
+      ->option_text(" ");
+  add_seconds_option(command, "--keepalive-interval-s", options.keepalive_interval,
+                     "Phones' keepalive interval");
+  add_seconds_option(command, "--flow-lifetime-s", options.flow_lifetime, "Lifetime of a flow");
+  command.add_option("--set", options.overrides, "Set a TOML key of a role, a node or the agent")
+      ->option_text("TARGET.KEY=VALUE");
+
+  const std::vector<CLI::Option*> all_options = command.get_options();
+  for (CLI::Option* option : std::span(all_options).subspan(first_index)) option->needs(core);
+  return core;
+}
+
+void CommandLine::add_cluster_commands() {
+  CLI::App& group = add_group("cluster", "Plan and start a cluster");
+
+  CLI::App& up = add_command(group,
+                             {"up", "Run a new local cluster, or without --core the one in DIR",
+                              "--dir edge --proxies 3 --core 127.0.0.1:5060"},
+                             [this] {
+                               if (!plan_.core_address.empty())
+                                 return run_local_cluster(directory_, plan_, supervisor_);
+                               const Result<cluster::Plan> plan = cluster::load_plan(directory_);
+                               return plan ? run_planned_cluster(*plan, supervisor_)
+                                           : make_error("{}; a new cluster needs --core",
+                                                        plan.error().message);
+                             });
+  add_text_option(up, "--dir", "DIR", directory_, "The cluster's directory")->required();
+  CLI::Option* core = add_plan_options(up);
+  up.add_flag("--ipv6", plan_.options.use_ipv6, "Listen on ::1")->needs(core);
+  up.add_flag("--distinct-ips", plan_.options.use_distinct_ips,
+              "Give each node its own loopback address")
+      ->needs(core)
+      ->excludes("--ipv6");
+  add_text_option(up, "--host", "NAME", supervisor_.host_name, "Run this host's share of the plan")
+      ->excludes(core);
+  add_text_option(up, "--data-dir", "DIR", supervisor_.data_directory,
+                  "Where stores and etcd keep data");
+  add_text_option(up, "--log-dir", "DIR", supervisor_.log_directory, "Where nodes write logs");
+  add_text_option(up, "--etcd", "FILE", supervisor_.etcd_path, "The etcd executable");
+  add_seconds_option(up, "--timeout-s", supervisor_.ready_timeout,
+                     "Timeout for a node to become ready");
+
+  CLI::App& plan = add_command(
+      group,
+      {"plan", "Write credentials and configuration for several hosts",
+       "--dir edge --hosts edge0,edge1,edge2 --proxies 6 --gateways 2 --core 192.0.2.10:5060"},
+      [this, &group] {
+        plan_.options.base_port = base_port_;
+        // One member tolerates no failure, and is only the default of a local cluster.
+        if (group.get_subcommand("plan")->count("--etcd-members") == 0)
+          plan_.options.control_count = 3;
+        return plan_cluster(directory_, plan_);
+      });
+  add_text_option(plan, "--dir", "DIR", directory_, "The directory to write")->required();
+  add_plan_options(plan)->required();
+  plan.get_option("--etcd-members")->description("etcd members (default 3)");
+  plan.add_option("--base-port", base_port_, "First port of each host; 0 selects free local ports")
+      ->capture_default_str();
+  CLI::App& hosts =
+      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][/ROLE+ROLE...]")->require_option(1);
+  hosts.add_option("--hosts", plan_.hosts, "Hosts; host i is in zone i % zones")
+      ->delimiter(',')
+      ->option_text("HOST,...");
+  add_text_option(hosts, "--hosts-file", "FILE", plan_.hosts_path, "One host per line");
+
+  CLI::App& export_command = add_plan_command(
+      group, {"export", "Copy the files that one host needs", "--host edge0 --out edge0"},
+      [this](cluster::Plan& source) {
+        return cluster::export_plan(source, supervisor_.host_name, output_directory_);
+      });
+  add_text_option(export_command, "--host", "NAME", supervisor_.host_name, "The host")->required();
+  add_text_option(export_command, "--out", "DIR", output_directory_,
+                  "The directory to write or update")
+      ->required();
+
+  CLI::App& exec = add_plan_command(
+      group,
+      {"exec", "Run one planned node in this process, as a service manager does", "control:0"},
+      [this](cluster::Plan& source) { return execute_node(source, node_name_, supervisor_); });
+  add_text_option(exec, "node", "ROLE:INDEX", node_name_, "The node")->required();
+  add_plan_command(
+      group, {"init", "Publish the first partition map, if `cluster up` is not used"},
+      [](cluster::Plan& source) { return cluster::publish_initial_partition_map(source); });
+}
+
+void CommandLine::add_operation_commands() {
+  add_plan_command(root_, {"status", "Show cluster health; exit with status 1 if degraded"},
+                   [this](cluster::Plan& plan) { return print_status(plan, use_json_); })
+      .add_flag("--json", use_json_, "Print JSON");
+
+  CLI::App& probe = add_command(
+      root_,
+      {"probe", "Establish a flow and send SIP OPTIONS to the core", "--config edge/agent.toml"},
+      [this] { return probe_cluster(node_.config_path, probe_timeout_); });
+  add_text_option(probe, "--config", "FILE", node_.config_path, "An agent's configuration")
+      ->required();
+  add_seconds_option(probe, "--timeout-s", probe_timeout_, "Timeout (default 10)");
+
+  CLI::App& add = add_plan_command(
+      root_, {"add", "Add a proxy, gateway or store to a running cluster", "store"},
+      [this](cluster::Plan& plan) { return add_member(plan, membership_); });
+  add_text_option(add, "node", "ROLE[:INDEX]", membership_.target, "A spare or new node")
+      ->required();
+  add_text_option(add, "--host", "NAME[=ADDRESS]", membership_.host, "The host of a new node");
+  add.add_flag("!--no-wait", membership_.wait_until_ready,
+               "Only write its files; repeat the command once it runs")
+      ->option_text(" ");
+
+  CLI::App& drain =
+      add_plan_command(root_, {"drain", "Move a node's flows or records to other nodes", "proxy:1"},
+                       [this](cluster::Plan& plan) { return drain_member(plan, membership_); });
+  add_text_option(drain, "node", "ROLE:INDEX", membership_.target, "The node")->required();
+  drain.add_flag("--lost", membership_.is_lost, "The node and its disk are destroyed");
+  for (CLI::App* command : {&add, &drain}) {
+    add_seconds_option(*command, "--timeout-s", membership_.timeout,
+                       "Timeout without progress (default 300)");
+  }
+
+  CLI::App& flow = add_group("flow", "Inspect or revoke a phone's flows");
+  const auto add_flow_command = [&](const char* name, const char* description, auto function) {
+    CLI::App& command = add_plan_command(
+        flow, {name, description, "sip:alice@example.com"},
+        [this, function](cluster::Plan& plan) { return function(plan, identity_); });
+    add_text_option(command, "identity", "TEXT", identity_, "As in the phone's certificate")
+        ->required();
+  };
+  add_flow_command("show", "List an identity's unexpired flows", show_flows);
+  add_flow_command("revoke", "End an identity's flows and refuse its handshakes", revoke_identity);
+  add_flow_command("restore", "Let a revoked identity establish new flows", restore_identity);
+}
+
+void CommandLine::add_certificate_commands() {
+  CLI::App& group = add_group("cert", "Create authorities and certificates");
+  CLI::App& authority = add_command(
+      group, {"authority", "Create a certificate authority", "'Example phones' --out phone-ca"},
+      [this] { return create_authority(certificate_); });
+  CLI::App& node =
+      add_command(group,
+                  {"node", "Issue a node's certificate",
+                   "proxy:0 --host edge.example.com --authority node-ca --out proxy-0"},
+                  [this] { return issue_node_certificate(certificate_); });
+  CLI::App& phone = add_command(group,
+                                {"phone", "Issue a phone's certificate",
+                                 "sip:alice@example.com --authority phone-ca --out alice"},
+                                [this] { return issue_phone_certificate(certificate_); });
+  add_text_option(authority, "name", "TEXT", certificate_.subject, "Its common name")->required();
+  add_text_option(node, "node", "ROLE:INDEX", certificate_.subject, "Its role and name")
+      ->required();
+  add_text_option(phone, "identity", "TEXT", certificate_.subject,
+                  "A sip:, sips: or tel: URI, or a name")
+      ->required();
+  node.add_option("--host", certificate_.hosts, "A DNS name or IP address; repeatable")
+      ->allow_extra_args(false);
+
+  const std::map<std::string, std::int64_t> seconds_by_unit = {
+      {"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
+  for (CLI::App* command : {&authority, &node, &phone}) {
+    add_text_option(*command, "--out", "PREFIX", certificate_.output_prefix,
+                    "Write PREFIX.crt and PREFIX.key, which must not exist")
+        ->required();
+    command
+        ->add_option_function<std::int64_t>(
+            "--lifetime",
+            [this](std::int64_t seconds) { certificate_.lifetime = std::chrono::seconds(seconds); },
+            "Such as 90d, 12h, 30m or 5s (default 365d; 3650d for an authority)")
+        ->transform(CLI::AsNumberWithUnit(seconds_by_unit, CLI::AsNumberWithUnit::UNIT_REQUIRED))
+        ->check(CLI::Range(std::int64_t{1}, std::chrono::seconds(std::chrono::years(100)).count()))
+        ->option_text("DURATION");
+  }
+  for (CLI::App* command : {&node, &phone}) {
+    add_text_option(*command, "--authority", "PREFIX", certificate_.authority_prefix,
+                    "Sign with PREFIX.crt and PREFIX.key")
+        ->required();
+    add_text_option(*command, "--request", "FILE", certificate_.request_path,
+                    "Sign this PKCS #10 request instead of generating a key");
+  }
+  add_plan_command(group, {"renew", "Replace the key and certificate of every node of a cluster"},
+                   cluster::renew_node_credentials);
+}
+
+void CommandLine::add_key_commands() {
+  CLI::App& group = add_group("key", "Create and rotate the cluster keys");
+  const auto add_key_command = [&](Help help, const Action& action) -> CLI::App& {
+    help.example_arguments += "--file edge/credentials/cluster-keys.toml";
+    CLI::App& command = add_command(group, help, action);
+    add_text_option(command, "--file", "FILE", key_ring_path_, "The key ring")->required();
+    return command;
+  };
+  add_key_command({"create", "Write a new key ring with one key"},
+                  [this] { return cluster::create_key_ring(key_ring_path_); });
+  add_key_command({"list", "List the key IDs"}, [this] { return list_keys(key_ring_path_); });
+  add_key_command({"add", "Rotation step 1: add a key that nodes accept"},
+                  [this] { return add_key(key_ring_path_); });
+  add_key_command({"activate", "Step 2: protect new flows and tokens with a key", "2 "},
+                  [this] { return activate_key(key_ring_path_, key_id_); })
+      .add_option("id", key_id_, "The key ID")
+      ->required();
+  add_key_command(
+      {"remove", "Step 3: remove a key once its flows and registrations have expired", "1 "},
+      [this] { return remove_key(key_ring_path_, key_id_); })
+      .add_option("id", key_id_, "The key ID")
+      ->required();
+}
+
+}  // namespace
+}  // namespace sigedge::cli
+
+int main(int argument_count, char** arguments) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  try {
+    return sigedge::cli::CommandLine().run_command(argument_count, arguments);
+  } catch (const std::system_error& exception) {
+    // std::filesystem and fmt report I/O errors this way.
+    std::fprintf(stderr, "sigedge: %s\n", exception.what());
+    return sigedge::cli::kFailureStatus;
+  }
+}

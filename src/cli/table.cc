@@ -1,0 +1,23 @@
+#include "cli/table.h"
+
+#include <fmt/core.h>
+
+namespace sigedge::cli {
+
+void print_table(const Table& table) {
+  // The last column is not padded.
+  std::vector<std::size_t> widths(table.front().size() - 1);
+  for (const std::vector<std::string>& row : table) {
+    for (std::size_t column = 0; column < widths.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const std::vector<std::string>& row : table) {
+    for (std::size_t column = 0; column < widths.size(); ++column) {
+      fmt::print("{:{}}  ", row[column], widths[column]);
+    }
+    fmt::print("{}\n", row.back());
+  }
+}
+
+}  // namespace sigedge::cli
