@@ -16,5 +16,5 @@ endforeach()
 
 # These tests run both ends of a flow.
 if(TARGET proxy_test)
-  target_link_libraries(proxy_test PRIVATE sigedge_client)
+  target_link_libraries(proxy_test PRIVATE sigedge_client sigedge_cluster)
 endif()

@@ -1,0 +1,178 @@
+#include <gmock/gmock.h>
+
+#include "messaging/message_receiver.h"
+#include "messaging/message_sender.h"
+#include "protocol/limits.h"
+
+namespace sigedge {
+namespace {
+
+using testing::ElementsAre;
+using Status = FragmentResult::Status;
+
+constexpr EndpointId kPeer{{1}};
+constexpr EndpointId kOtherPeer{{2}};
+constexpr std::uint64_t kInstance = 77;
+constexpr ProxyId kPrimary{1};
+constexpr ProxyId kStandby{2};
+constexpr ClusterTime kStartTime{1000s};
+
+class MessageSenderTest : public testing::Test, public SenderLink {
+ protected:
+  PeerRoutes get_routes(MonotonicTime now, const EndpointId& /*peer*/) override {
+    return {.proxies = proxies_, .cluster_time = kStartTime + now.time_since_epoch()};
+  }
+  void send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) override {
+    const auto& fragment = std::get<FragmentFrame>(frame);
+    EXPECT_EQ(fragment.deadline, kStartTime + kSendTimeout);
+    sent_.push_back(fmt::format("{} ms, proxy {}, fragment {}", now_.time_since_epoch() / 1ms,
+                                static_cast<int>(proxy_id), fragment.index));
+  }
+  void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
+  void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}
+  void complete_send(const EndpointId&, std::uint64_t, SendOutcome outcome, Bytes) override {
+    outcomes_.push_back(outcome);
+  }
+
+  MessageId send_message(std::size_t size) {
+    return {kInstance, *sender_.send_message(now_, kPeer, Bytes(size))};
+  }
+  void advance_time(Duration duration) {
+    const MonotonicTime end = now_ + duration;
+    while (sender_.get_next_deadline() <= end) {
+      sender_.handle_timeout(now_ = sender_.get_next_deadline());
+    }
+    now_ = end;
+  }
+
+  MonotonicTime now_;
+  ProxyIdList proxies_ = {kPrimary, kStandby};
+  std::vector<std::string> sent_;
+  std::vector<SendOutcome> outcomes_;
+  MessageSender sender_{kInstance, 1 << 20, *this};
+};
+
+TEST_F(MessageSenderTest, TriesEveryRouteBeforeBackingOffAndStopsAtDeadline) {
+  send_message(1);
+  advance_time(3500ms);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "250 ms, proxy 2, fragment 0",
+                                 "500 ms, proxy 1, fragment 0", "1000 ms, proxy 2, fragment 0",
+                                 "1500 ms, proxy 1, fragment 0", "2500 ms, proxy 2, fragment 0",
+                                 "3500 ms, proxy 1, fragment 0"));
+  advance_time(kSendTimeout - 3500ms);
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kTimedOut));
+  EXPECT_EQ(sender_.get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(MessageSenderTest, ResendsOnlyMissingAndLastFragmentsOncePerTimeout) {
+  const MessageId id = send_message(3 * kFragmentSize + 1);
+  sent_.clear();
+  sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b0010});
+  sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b0010});
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 1", "0 ms, proxy 1, fragment 3"));
+  EXPECT_THAT(outcomes_, ElementsAre());
+}
+
+TEST_F(MessageSenderTest, IgnoresAckOfAnotherPeerOrInstance) {
+  const MessageId id = send_message(1);
+  advance_time(40ms);
+  sender_.handle_ack(now_, kOtherPeer, kPrimary, {id});
+  sender_.handle_ack(now_, kPeer, kPrimary, {{kInstance + 1, id.number}});
+  EXPECT_THAT(outcomes_, ElementsAre());
+  EXPECT_EQ(sender_.handle_ack(now_, kPeer, kPrimary, {id}), 40ms);
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kAcknowledged));
+}
+
+TEST_F(MessageSenderTest, SkipsUnavailableRoutesWithoutLooping) {
+  send_message(1);
+  sender_.skip_route(now_, kPeer, kPrimary);
+  sender_.skip_route(now_, kPeer, kStandby);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "0 ms, proxy 2, fragment 0"));
+}
+
+TEST_F(MessageSenderTest, QueuesMessageUntilItHasRoute) {
+  proxies_ = {};
+  send_message(1);
+  advance_time(600ms);
+  proxies_ = {kStandby};
+  sender_.retry_route(now_, kPeer, kStandby);
+  EXPECT_THAT(sent_, ElementsAre("600 ms, proxy 2, fragment 0"));
+}
+
+TEST_F(MessageSenderTest, RefusesInvalidSizeAndFullQueue) {
+  EXPECT_EQ(sender_.send_message(now_, kPeer, {}).error(), SendError::kInvalidSize);
+  EXPECT_EQ(sender_.send_message(now_, kPeer, Bytes(kMaxMessageSize + 1)).error(),
+            SendError::kInvalidSize);
+  for (int count = 0; count < 14; ++count) send_message(kMaxMessageSize);
+  EXPECT_EQ(sender_.send_message(now_, kPeer, Bytes(kMaxMessageSize)).error(),
+            SendError::kQueueFull);
+  advance_time(kSendTimeout);
+  EXPECT_EQ(outcomes_.size(), 14);
+  proxies_ = {};
+  EXPECT_TRUE(sender_.send_message(now_, kPeer, Bytes(kMaxMessageSize)));
+}
+
+class MessageReceiverTest : public testing::Test {
+ protected:
+  static constexpr ReceiverLimits kLimits{.max_message_count = 10,
+                                          .max_reassembly_bytes = 10 * kFragmentSize,
+                                          .max_reassembly_bytes_per_peer = 4 * kFragmentSize};
+  static constexpr ClusterTime kDeadline = kStartTime + kSendTimeout;
+
+  FragmentResult receive_fragment(std::uint64_t number, std::uint8_t index = 0,
+                                  std::uint8_t count = 1, const EndpointId& peer = kPeer) {
+    content_.assign(index + 1 == count ? 1 : kFragmentSize, index);
+    return receiver_.receive_fragment(now_, peer, kPrimary,
+                                      {{kInstance, number}, kDeadline, index, count, content_});
+  }
+
+  ClusterTime now_ = kStartTime;
+  Bytes content_;
+  MessageReceiver receiver_{kLimits};
+};
+
+TEST_F(MessageReceiverTest, AcknowledgesDuplicateOnlyAfterDelivery) {
+  EXPECT_EQ(receive_fragment(1).status, Status::kComplete);
+  EXPECT_EQ(receive_fragment(1).status, Status::kDuplicate);
+  EXPECT_FALSE(receive_fragment(1).ack);
+  EXPECT_EQ(receiver_.confirm_delivery({kPeer, {kInstance, 1}, kDeadline}), kPrimary);
+  EXPECT_EQ(receive_fragment(1).ack.value().missing_fragments, 0);
+}
+
+TEST_F(MessageReceiverTest, OnePeerCannotSuppressAnotherPeersMessage) {
+  EXPECT_EQ(receive_fragment(1, 0, 1, kOtherPeer).status, Status::kComplete);
+  EXPECT_EQ(receive_fragment(1).status, Status::kComplete);
+}
+
+TEST_F(MessageReceiverTest, RejectsForgottenMessageAfterClockGoesBack) {
+  receive_fragment(1);
+  receiver_.forget_expired(kDeadline);
+  EXPECT_EQ(receive_fragment(1).status, Status::kRejected);
+}
+
+TEST_F(MessageReceiverTest, RejectsPastAndDistantDeadlines) {
+  for (const ClusterTime now : {kDeadline, kDeadline - 31s}) {
+    now_ = now;
+    EXPECT_EQ(receive_fragment(1).status, Status::kRejected);
+  }
+}
+
+TEST_F(MessageReceiverTest, ReassemblesOutOfOrderAndReportsMissingFragments) {
+  EXPECT_EQ(receive_fragment(1, 2, 3).ack.value().missing_fragments, 0b011);
+  EXPECT_EQ(receive_fragment(1, 3, 4).status, Status::kRejected);
+  EXPECT_EQ(receive_fragment(1, 0, 3).status, Status::kIncomplete);
+
+  Bytes expected(kFragmentSize, 0);
+  expected.resize(2 * kFragmentSize, 1);
+  expected.push_back(2);
+  EXPECT_EQ(copy_bytes(receive_fragment(1, 1, 3).get_message()), expected);
+}
+
+TEST_F(MessageReceiverTest, LimitsReassemblyMemoryPerPeer) {
+  EXPECT_EQ(receive_fragment(1, 0, 3).status, Status::kIncomplete);
+  EXPECT_EQ(receive_fragment(2, 0, 3).status, Status::kRejected);
+  EXPECT_EQ(receive_fragment(2, 0, 3, kOtherPeer).status, Status::kIncomplete);
+}
+
+}  // namespace
+}  // namespace sigedge

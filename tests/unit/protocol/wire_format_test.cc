@@ -1,0 +1,180 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <fstream>
+
+#include "protocol/datagram.h"
+#include "protocol/datagram_stream.h"
+#include "protocol/frames.h"
+#include "protocol/renewal_proof.h"
+#include "protocol/trunk_messages.h"
+
+namespace sigedge {
+namespace {
+
+constexpr ClusterTime kVectorTime{1'800'000'000s};
+
+Bytes read_vector(const std::string& name) {
+  std::ifstream file("docs/test-vectors.txt");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(name + " = ")) return decode_hex(line.substr(name.size() + 3)).value();
+  }
+  throw std::runtime_error("no test vector named " + name);
+}
+
+template <typename Id>
+Id read_vector_id(const std::string& name) {
+  return {copy_prefix<Id::kSize>(read_vector(name))};
+}
+
+Bytes encode_frames(const FrameList& frames, Bytes prefix = {}) {
+  ByteWriter writer(prefix);
+  for (const Frame& frame : frames) write_frame(writer, frame);
+  return prefix;
+}
+
+bool are_frames_valid(ByteView bytes) {
+  ByteReader reader(bytes);
+  read_frames(reader);
+  return reader.is_valid();
+}
+
+void expect_datagram_vector(const std::string& name, Direction direction,
+                            std::uint64_t sequence_number, const Bytes& plaintext) {
+  const auto flow_id = read_vector_id<FlowId>("flow_id");
+  const auto epoch = read_vector_id<Epoch>("epoch");
+  const AeadKey key =
+      derive_traffic_key(SecretKey(read_vector("flow_secret")), direction, flow_id, epoch);
+  EXPECT_EQ(copy_bytes(key.get_bytes()),
+            read_vector(direction == Direction::kUplink ? "uplink_key" : "downlink_key"));
+  EXPECT_EQ(plaintext, read_vector(name + "_plaintext"));
+
+  DatagramSealer sealer(direction, sequence_number);
+  DatagramBuffer buffer;
+  const ByteView datagram = sealer.seal_datagram(key, flow_id, epoch, plaintext, buffer);
+  EXPECT_EQ(copy_bytes(datagram), read_vector(name + "_datagram"));
+  PlaintextBuffer opened;
+  EXPECT_EQ(copy_bytes(open_datagram(key, datagram, opened).value()), plaintext);
+}
+
+TEST(TestVectorTest, DatagramsMatch) {
+  expect_datagram_vector("keepalive", Direction::kUplink, 1,
+                         encode_frames({KeepaliveFrame{1000, 0x0a0b0c0d}}));
+  expect_datagram_vector("reply", Direction::kDownlink, 0x0200000000000005,
+                         encode_frames({PathChallengeFrame{0x1122334455667788},
+                                        KeepaliveReplyFrame{1000, kVectorTime}},
+                                       {0, 0, 0, 0, 0, 0, 0, 1}));
+  expect_datagram_vector(
+      "fragment", Direction::kUplink, 2,
+      encode_frames({FragmentFrame{
+          {0x0102030405060708, 1}, kVectorTime + 10s, 0, 1, to_byte_view("hello")}}));
+}
+
+TEST(TestVectorTest, HandshakeMessagesMatch) {
+  const auto flow_id = read_vector_id<FlowId>("flow_id");
+  const RenewalKey renewal_key(read_vector("renewal_key"));
+  EXPECT_EQ(make_exporter_context(flow_id), read_vector("exporter_context"));
+  EXPECT_EQ(copy_bytes(encode_preamble({})), read_vector("new_flow_preamble"));
+  EXPECT_EQ(copy_bytes(encode_preamble(make_renewal_preamble(flow_id, renewal_key, kVectorTime))),
+            read_vector("renewal_preamble"));
+  EXPECT_EQ(copy_bytes(encode_verdict({false, 1500ms})), read_vector("refusal_verdict"));
+
+  const auto grant =
+      std::get<FlowGrant>(decode_flow_response(read_vector("grant_response")).value());
+  EXPECT_EQ(grant.expires_at, kVectorTime + 6h);
+  EXPECT_EQ(to_string(grant.routes.entries.at(1).address), "[2001:db8::2]:7400");
+  EXPECT_EQ(encode_flow_response(grant), read_vector("grant_response"));
+}
+
+TEST(HandshakeMessageTest, RejectsEveryTruncationOfGrant) {
+  const Bytes grant = read_vector("grant_response");
+  for (std::size_t size = 0; size < grant.size(); ++size) {
+    EXPECT_FALSE(decode_flow_response(ByteView(grant).first(size))) << size;
+  }
+}
+
+// Returns `bytes` with up to three bytes replaced, and sometimes a different size.
+Bytes generate_mutation(Bytes bytes) {
+  const auto generate_index = [](std::size_t limit) {
+    return *rc::gen::resize(100, rc::gen::inRange<std::size_t>(0, limit));
+  };
+  for (std::size_t count = generate_index(4); count != 0; --count) {
+    bytes[generate_index(bytes.size())] = generate_index(256);
+  }
+  if (generate_index(4) == 0) bytes.resize(generate_index(bytes.size() + 2));
+  return bytes;
+}
+
+RC_GTEST_PROP(HandshakeMessageTest, AcceptsOnlyCanonicalEncodings, ()) {
+  const auto check = [](const Bytes& valid, auto decode, auto encode) {
+    RC_ASSERT(decode(valid).has_value());
+    const Bytes bytes = generate_mutation(valid);
+    if (const auto decoded = decode(bytes)) RC_ASSERT(copy_bytes(encode(*decoded)) == bytes);
+  };
+  check(read_vector("renewal_preamble"), decode_preamble, encode_preamble);
+  check(read_vector("refusal_verdict"), decode_verdict, encode_verdict);
+  check(read_vector("grant_response"), decode_flow_response, encode_flow_response);
+  check(copy_bytes(encode_flow_request({})), decode_flow_request, encode_flow_request);
+}
+
+RC_GTEST_PROP(TrunkMessageTest, AcceptsOnlyCanonicalEncodings, ()) {
+  const Bytes frame = encode_frames({AckFrame{{1, 2}, 3}});
+  for (const TrunkMessage& message : std::initializer_list<TrunkMessage>{
+           ProxyStatus{ProxyId{1}, 1, 2, kVectorTime, "zone"}, GatewayStatus{1, {}, kVectorTime},
+           RelayedFrame{{}, "alice", frame}, PresenceQuery{{}, 7}, PresenceReport{{}, 7, true}}) {
+    TrunkMessageBuffer buffer;
+    const Bytes valid = copy_bytes(encode_trunk_message(message, buffer));
+    RC_ASSERT(decode_trunk_message(valid).has_value());
+    const Bytes bytes = generate_mutation(valid);
+    if (const auto decoded = decode_trunk_message(bytes)) {
+      RC_ASSERT(copy_bytes(encode_trunk_message(*decoded, buffer)) == bytes);
+    }
+  }
+}
+
+RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_value, bool flag)) {
+  const Bytes content(small_value % kFragmentSize + 1, 0x55);
+  for (const FrameList& frames : std::initializer_list<FrameList>{
+           {FragmentFrame{{value, 1}, kVectorTime, 2, 3, content}},
+           {AckFrame{{1, value}, value}, KeepaliveFrame{small_value, 1}, PathResponseFrame{value},
+            CloseFrame{}},
+           {KeepaliveReplyFrame{small_value, kVectorTime, flag}, UnavailableFrame{},
+            RoutesFrame{{small_value, {{ProxyId{value}}}}}, PathChallengeFrame{value, flag}},
+           {ResyncFrame{ProxyId{value}}}}) {
+    const Bytes bytes = encode_frames(frames);
+    ByteReader reader(bytes);
+    RC_ASSERT(encode_frames(read_frames(reader)) == bytes);
+    RC_ASSERT(reader.is_complete());
+    RC_ASSERT(!are_frames_valid(ByteView(bytes).first(bytes.size() - 1)));
+  }
+}
+
+TEST(FrameTest, SkipsUnknownType) {
+  const Bytes bytes = encode_frames({CloseFrame{}}, {0x7f, 0, 2, 0xaa, 0xbb});
+  ByteReader reader(bytes);
+  const FrameList frames = read_frames(reader);
+  EXPECT_TRUE(reader.is_valid());
+  EXPECT_NE(find_frame<CloseFrame>(frames), nullptr);
+}
+
+TEST(FrameTest, RejectsInconsistentFragmentsAndTooManyFrames) {
+  const Bytes full(kFragmentSize);
+  EXPECT_TRUE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 64, full}})));
+  EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 65, full}})));
+  EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 2, 2, full}})));
+  EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 2, Bytes(10)}})));
+  EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 1, {}}})));
+  EXPECT_FALSE(are_frames_valid(encode_frames(FrameList(kMaxFrameCount + 1, CloseFrame{}))));
+}
+
+TEST(DatagramStreamTest, LeavesPartialDatagramUnconsumed) {
+  std::vector<Bytes> datagrams;
+  const std::size_t consumed_size = consume_framed_datagrams(
+      Bytes{0, 2, 7, 8, 0, 3, 9},
+      [&](ByteView datagram) { datagrams.push_back(copy_bytes(datagram)); });
+  EXPECT_EQ(consumed_size, 4);
+  EXPECT_EQ(datagrams, (std::vector<Bytes>{{7, 8}}));
+}
+
+}  // namespace
+}  // namespace sigedge
