@@ -30,6 +30,7 @@ class MemberWatch {
 
  private:
   void update_members() {
+    tracker_.restart_grace_periods(mirror_.get_watch_start_time());
     const bool has_changed =
         tracker_.update_members(net::read_monotonic_time(), mirror_.get_values(prefix_));
     removal_timer_.start_at(tracker_.get_next_deadline());

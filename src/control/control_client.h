@@ -59,8 +59,8 @@ class ControlClient {
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);
 
-  // Compare-and-swap: writes `map` if the stored version is `map.version - 1`, or if there is no
-  // map and `map.version` is 1. Makes one attempt; after an error, the watch shows the outcome.
+  // Compare-and-swap: writes `map` if there is no map or the stored version is less than
+  // `map.version`. Makes one attempt; after an error, the watch shows the outcome.
   void write_partition_map(const PartitionMap& map, std::function<void(Result<>)> callback);
 
   // Invokes `callback` when `sigedge drain` names this node, after deleting the request.

@@ -8,7 +8,7 @@ namespace sigedge::control {
 
 bool MemberTracker::update_members(
     MonotonicTime now, const std::map<std::string_view, std::string_view>& registrations) {
-  if (is_majority_expired()) majority_expired_until_ = now;
+  if (is_majority_expired()) restart_grace_periods(now);
   // While no node is registered, nothing shows that registering works, so no grace period runs.
   const bool were_all_expired = expired_count_ == entry_count_;
 
@@ -28,6 +28,10 @@ bool MemberTracker::update_members(
                  }) > 0;
   count_expired_entries();
   return has_changed;
+}
+
+void MemberTracker::restart_grace_periods(MonotonicTime time) {
+  grace_start_time_ = std::max(grace_start_time_, time);
 }
 
 MonotonicTime MemberTracker::get_next_deadline() const {
@@ -61,7 +65,7 @@ MonotonicTime MemberTracker::get_removal_time(const Entry& entry) const {
   const MonotonicTime latest = *entry.expired_at + 6 * lease_ttl_;
   if (is_majority_expired()) return latest;
   // A live node notices that its lease is lost at its next renewal, within a third of the TTL.
-  return std::min(latest, std::max(*entry.expired_at, majority_expired_until_) + lease_ttl_ / 2);
+  return std::min(latest, std::max(*entry.expired_at, grace_start_time_) + lease_ttl_ / 2);
 }
 
 }  // namespace sigedge::control

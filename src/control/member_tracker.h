@@ -20,6 +20,9 @@ class MemberTracker {
   bool update_members(MonotonicTime now,
                       const std::map<std::string_view, std::string_view>& registrations);
 
+  // Restarts the short grace periods at `time`, because earlier registrations may be in transit.
+  void restart_grace_periods(MonotonicTime time);
+
   // Returns when update_members() would next remove a member.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
@@ -48,7 +51,7 @@ class MemberTracker {
   std::map<std::string, Entry, std::less<>> entries_;
   std::size_t entry_count_ = 0;  // These two are as of count_expired_entries().
   std::size_t expired_count_ = 0;
-  MonotonicTime majority_expired_until_;
+  MonotonicTime grace_start_time_;
 };
 
 }  // namespace sigedge::control

@@ -7,7 +7,7 @@ namespace sigedge::control {
 
 Result<PartitionMap> decode_stored_partition_map(std::string_view encoded);
 
-// Writes `map` under `key` if the stored map has the preceding version.
+// Writes `map` under `key` unless the stored map has the same or a later version.
 void swap_partition_map(EtcdClient& client, const std::string& key, const PartitionMap& map,
                         const std::function<void(Result<>)>& callback);
 

@@ -99,6 +99,7 @@ void PrefixMirror::start_watch() {
       {.on_progress = [this](auto& response) { handle_watch_progress(response); },
        .on_failure = [this](const Error& reason) { restart_after_failure(reason); }});
   connection_->send_request(make_watch_request(prefix_, revision_ + 1));
+  watch_start_time_ = net::read_monotonic_time();
   message_limiter_ = {};
 }
 

@@ -24,6 +24,7 @@ class PrefixMirror {
   void subscribe(net::Task subscriber);
 
   [[nodiscard]] bool is_watching() const { return connection_ != nullptr; }
+  [[nodiscard]] MonotonicTime get_watch_start_time() const { return watch_start_time_; }
   // These results are valid until the next event is handled.
   [[nodiscard]] const KeyValue* find_entry(const std::string& key) const;
   [[nodiscard]] ValuesByName get_values(const std::string& prefix) const;
@@ -48,6 +49,7 @@ class PrefixMirror {
   bool is_history_verified_ = false;  // etcd has not been restored since `revision_`.
 
   std::unique_ptr<EtcdConnection> connection_;
+  MonotonicTime watch_start_time_;
   RateLimiter message_limiter_;
   net::Backoff backoff_{50ms, 1s};
   net::Timer synchronize_timer_;
