@@ -1,0 +1,259 @@
+#include "net/message_channel.h"
+#include "net/tls_session.h"
+#include "support/certificate_directory.h"
+#include "support/result_matchers.h"
+
+namespace sigedge::net {
+namespace {
+
+using testing::HasSubstr;
+
+class TlsTest : public testing::Test {
+ protected:
+  // Transfers one byte at a time, so that every record is split.
+  static Result<> transfer_output(TlsSession& sender, TlsSession& receiver, Bytes& plaintext) {
+    Result<> result = receiver.process_input({}, plaintext);
+    for (const std::uint8_t byte : sender.get_output()) {
+      result = receiver.process_input({&byte, 1}, plaintext);
+    }
+    sender.clear_output();
+    return result;
+  }
+
+  void run_handshake(const TlsFiles& client_files) {
+    client_.emplace(**TlsContext::load(client_files), TlsSide::kClient, client_options_);
+    server_.emplace(*server_context_, TlsSide::kServer, server_options_);
+    Bytes plaintext;
+    for (int round_trip = 0; round_trip < 2; ++round_trip) {
+      server_result_ = transfer_output(*client_, *server_, plaintext);
+      client_result_ = transfer_output(*server_, *client_, plaintext);
+    }
+  }
+
+  test::CertificateDirectory directory_;
+  std::shared_ptr<TlsContext> server_context_ = directory_.create_node_context(NodeRole::kProxy);
+  TlsSessionOptions client_options_{{NodeRole::kProxy}, "test/1", "edge.example.org"};
+  TlsSessionOptions server_options_{.alpn = "test/1"};
+  std::optional<TlsSession> client_;
+  std::optional<TlsSession> server_;
+  Result<> client_result_;
+  Result<> server_result_;
+};
+
+TEST_F(TlsTest, ExchangesDataAndExportsEqualKeys) {
+  run_handshake(directory_.issue_certificate(
+      "phone", {.alternative_names = "URI:https://example.org,URI:sip:alice@example.org"}));
+  ASSERT_THAT(client_result_, Succeeds());
+  ASSERT_THAT(server_result_, Succeeds());
+  EXPECT_EQ(server_->get_peer().identity, "sip:alice@example.org");
+  EXPECT_EQ(server_->get_peer().role, std::nullopt);
+  EXPECT_EQ(client_->get_peer().identity, "proxy:0");
+
+  const auto export_key = [](const TlsSession& session, std::string_view context) {
+    ByteArray<32> key{};
+    session.export_keying_material("EXPERIMENTAL test", to_byte_view(context), key);
+    return key;
+  };
+  EXPECT_EQ(export_key(*client_, "a"), export_key(*server_, "a"));
+  EXPECT_NE(export_key(*client_, "a"), export_key(*server_, "b"));
+
+  const Bytes sent(20'000, 7);
+  Bytes received;
+  client_->write_plaintext(sent);
+  client_->write_close_notify();
+  EXPECT_THAT(transfer_output(*client_, *server_, received), Succeeds());
+  EXPECT_EQ(received, sent);
+  EXPECT_TRUE(server_->is_closed_by_peer());
+}
+
+TEST_F(TlsTest, AcceptsRsaChainSavedWithByteOrderMarksAndCrlf) {
+  directory_.issue_certificate("intermediate", {.is_authority = true, .lifetime_days = 2});
+  TlsFiles files = directory_.issue_certificate(
+      "phone", {.issuer = "intermediate", .key_algorithm = "rsa:2048"});
+  directory_.run_command(R"sh(for name in phone intermediate; do
+      printf '\357\273\277%s' "$(cat $name.crt)"; done | sed 's/$/\r/' >chain.crt)sh");
+  files.certificate = directory_.get_path("chain.crt");
+  run_handshake(files);
+  ASSERT_THAT(server_result_, Succeeds());
+  EXPECT_EQ(server_->get_peer().identity, "phone");
+  EXPECT_EQ((server_->get_peer().not_after - read_wall_time()) / 1h, 47);
+}
+
+TEST_F(TlsTest, TellsBothSidesWhyClientCertificateIsRejected) {
+  directory_.issue_certificate("foreign", {.issuer = "", .is_authority = true});
+  const std::vector<std::tuple<test::CertificateOptions, std::string, std::string>> cases = {
+      {{.lifetime_days = -1}, "certificate has expired", "it has expired"},
+      {{.issuer = "foreign"}, "not issued by a trusted authority", "does not trust its authority"},
+      {{"URI:sigedge://store/s"}, R"(role of "s" is store, expected phone)", "wrong role"}};
+  for (const auto& [options, server_error, client_error] : cases) {
+    run_handshake(directory_.issue_certificate("phone", options));
+    EXPECT_THAT(server_result_, FailsWith(server_error));
+    EXPECT_THAT(client_result_, FailsWith(client_error));
+    EXPECT_FALSE(server_->is_established());
+    EXPECT_TRUE(server_->has_certificate_error() && client_->has_certificate_error());
+  }
+}
+
+TEST_F(TlsTest, ChecksAlpnVerificationTimeAndServerName) {
+  const TlsFiles phone = directory_.issue_certificate("phone");
+  client_options_.server_name = "127.0.0.1";
+  run_handshake(phone);
+  EXPECT_THAT(client_result_, Succeeds());
+
+  for (const char* alpn : {"test/2", ""}) {
+    client_options_.alpn = alpn;
+    run_handshake(phone);
+    EXPECT_THAT(server_result_, FailsWith("protocol"));
+    EXPECT_FALSE(server_->has_certificate_error());
+  }
+  server_options_.verification_time = read_wall_time() + std::chrono::days(31);
+  run_handshake(phone);
+  EXPECT_THAT(server_result_, FailsWith("expired"));
+
+  client_options_.server_name = "other.example.org";
+  run_handshake(phone);
+  EXPECT_THAT(client_result_, FailsWith(R"(hostname mismatch, expected "other.example.org")"));
+}
+
+TEST_F(TlsTest, LoadErrorNamesFileAndCause) {
+  directory_.run_command(
+      "openssl pkey -in proxy.key -aes128 -passout pass:test -out encrypted.key && "
+      "openssl x509 -in proxy.crt -outform DER -out proxy.der && head -3 root.crt >truncated.crt");
+  const auto load = [&](const char* certificate, const char* key, const char* authority) {
+    return TlsContext::load({directory_.get_path(certificate), directory_.get_path(key),
+                             directory_.get_path(authority)});
+  };
+  EXPECT_THAT(load("absent", "proxy.key", "root.crt"), FailsWith("absent: No such file"));
+  EXPECT_THAT(load("proxy.der", "proxy.key", "root.crt"), FailsWith("proxy.der: no certificate"));
+  EXPECT_THAT(load("proxy.crt", "root.key", "root.crt"), FailsWith("does not match"));
+  EXPECT_THAT(load("proxy.crt", "encrypted.key", "root.crt"), FailsWith("key is encrypted"));
+  EXPECT_THAT(load("proxy.crt", "proxy.key", "truncated.crt"), FailsWith("1 is malformed"));
+  directory_.issue_certificate("node", {"URI:sip:a@b,URI:SIGEDGE://unknown/a"});
+  EXPECT_THAT(load("node.crt", "node.key", "root.crt"), FailsWith("expected sigedge://ROLE/NAME"));
+}
+
+TEST_F(TlsTest, FailedReloadKeepsPreviousCredentials) {
+  const TlsFiles phone = directory_.issue_certificate("phone");
+  directory_.write_file("proxy.key", "invalid");
+  EXPECT_THAT(server_context_->reload(), FailsWith("no valid private key"));
+  run_handshake(phone);
+  EXPECT_EQ(client_->get_peer().identity, "proxy:0");
+
+  directory_.issue_certificate("proxy", {"URI:sigedge://proxy/rotated,DNS:edge.example.org"});
+  EXPECT_THAT(server_context_->reload(), Succeeds());
+  run_handshake(phone);
+  EXPECT_EQ(client_->get_peer().identity, "rotated");
+}
+
+// An echo server that has the store role and accepts proxies.
+class MessageChannelTest : public testing::Test {
+ protected:
+  MessageChannelTest() { start_server(); }
+
+  void start_server() {
+    server_ = *ChannelServer::listen(
+        loop_, address_, server_options_,
+        {.on_message = [this](ChannelId id,
+                              ByteView message) { server_->send_message(id, message); },
+         .on_close = [this](ChannelId, const Error& reason) { server_error_ = reason.message; },
+         .on_reject = [this](const SocketAddress&,
+                             const Error& reason) { server_error_ = reason.message; }});
+    address_ = server_->get_local_address();
+  }
+
+  bool wait_until(const std::function<bool()>& condition) {
+    return loop_.run_until(condition, 10s);
+  }
+
+  // Returns why a channel with `client_options_` fails to open.
+  std::string wait_for_connect_failure() {
+    std::string error;
+    const ChannelClient client(loop_, address_, client_options_,
+                               {.on_open = [](const CertificateInfo&) { ADD_FAILURE(); }},
+                               [&](const Error& reason) { error = reason.message; });
+    wait_until([&] { return !error.empty(); });
+    return error;
+  }
+
+  test::CertificateDirectory directory_;
+  EventLoop loop_;
+  ChannelOptions server_options_{
+      directory_.create_node_context(NodeRole::kStore), {NodeRole::kProxy}, "test/1", 500'000};
+  ChannelOptions client_options_{
+      directory_.create_node_context(NodeRole::kProxy), {NodeRole::kStore}, "test/1"};
+  SocketAddress address_ = *parse_socket_address("127.0.0.1:0");
+  std::unique_ptr<ChannelServer> server_;
+  std::string server_error_;
+};
+
+TEST_F(MessageChannelTest, PreservesOrderAndBoundariesAndEnforcesSizeLimits) {
+  std::vector<Bytes> sent = {Bytes(500'000, 1)};
+  for (std::size_t size = 0; size < 2000; ++size) sent.emplace_back(size, size);
+  std::vector<Bytes> received;
+  bool has_drained = false;
+  client_options_.max_queued_bytes = 3'000'000;
+  MessageChannel channel(
+      loop_, address_, client_options_,
+      {.on_message = [&](ByteView message) { received.push_back(copy_bytes(message)); },
+       .on_drain = [&] { has_drained = true; }});
+  EXPECT_FALSE(channel.send_message(sent[0]));
+  ASSERT_TRUE(wait_until([&] { return channel.is_open(); }));
+  for (const Bytes& message : sent) ASSERT_TRUE(channel.send_message(message));
+  EXPECT_FALSE(channel.send_message(sent[0]));
+  ASSERT_TRUE(wait_until([&] { return received.size() == sent.size(); }));
+  EXPECT_TRUE(received == sent);
+  EXPECT_TRUE(has_drained);
+
+  channel.send_message(Bytes(500'001));
+  ASSERT_TRUE(wait_until([&] { return !channel.is_open() && !server_error_.empty(); }));
+  EXPECT_EQ(server_error_, "message size is 500001, expected at most 500000");
+}
+
+TEST_F(MessageChannelTest, RejectsPhoneCertificateFromTheNodeAuthority) {
+  client_options_.tls_context = *TlsContext::load(directory_.issue_certificate("alice"));
+  EXPECT_THAT(wait_for_connect_failure(), HasSubstr("peer rejected our certificate"));
+  ASSERT_TRUE(wait_until([&] { return !server_error_.empty(); }));
+  EXPECT_THAT(server_error_, HasSubstr(R"(role of "alice" is phone, expected proxy)"));
+}
+
+TEST_F(MessageChannelTest, RejectsServerWithAnotherRole) {
+  client_options_.peer_roles = {NodeRole::kGateway};
+  EXPECT_THAT(wait_for_connect_failure(), HasSubstr("is store, expected gateway"));
+}
+
+TEST_F(MessageChannelTest, TimesOutWhenServerIsSilent) {
+  server_.reset();
+  const FileDescriptor silent_socket = *listen_tcp_socket(address_);
+  client_options_.handshake_timeout = 50ms;
+  EXPECT_EQ(wait_for_connect_failure(), "TLS handshake did not finish within 50 ms");
+}
+
+TEST_F(MessageChannelTest, ClientReconnectsAfterServerRestart) {
+  std::vector<std::string> events;
+  const ChannelClient client(
+      loop_, address_, client_options_,
+      {.on_open = [&](const CertificateInfo& peer) { events.push_back(peer.identity); },
+       .on_close = [&](const Error&) { events.emplace_back("close"); }},
+      [&](const Error&) { start_server(); });
+  ASSERT_TRUE(wait_until([&] { return client.is_open(); }));
+  server_.reset();
+  ASSERT_TRUE(wait_until([&] { return events.size() == 3; }));
+  EXPECT_THAT(events, testing::ElementsAre("store:0", "close", "store:0"));
+}
+
+TEST_F(MessageChannelTest, DestroyingClientInCallbackCancelsBufferedMessages) {
+  std::optional<ChannelClient> client;
+  int message_count = 0;
+  client.emplace(loop_, address_, client_options_, ChannelCallbacks{.on_message = [&](ByteView) {
+                   client.reset();
+                   ++message_count;
+                 }});
+  ASSERT_TRUE(wait_until([&] { return client->is_open(); }));
+  client->send_message(Bytes(1));
+  client->send_message(Bytes(1));
+  ASSERT_TRUE(wait_until([&] { return !server_error_.empty(); }));
+  EXPECT_EQ(message_count, 1);
+}
+
+}  // namespace
+}  // namespace sigedge::net
