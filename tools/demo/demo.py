@@ -1,0 +1,92 @@
+"""Places a call between two baresip phones, and kills the callee's proxy during it."""
+
+import contextlib
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from harness.call_setup import Subscriber, run_core, run_subscriber
+from harness.cluster import Cluster
+from harness.ports import PortAllocator
+from harness.takeover import count_handshakes, count_store_writes, find_serving_proxy
+
+MAX_TAKEOVER_DELAY_MS = 5000
+
+
+def measure_reinvite_ms(sender: Subscriber, receiver: Subscriber, command: str) -> float:
+    """Return the time from the sender's `command` until the receiver reports the re-INVITE."""
+    ack_count = receiver.phone.count_messages("ACK")
+    start_time = time.monotonic()
+    sender.phone.send_command(command)
+    receiver.phone.wait_for_event("CALL_REMOTE_SDP")
+    delay_ms = 1000 * (time.monotonic() - start_time)
+    receiver.phone.wait_for_messages("ACK", ack_count + 1)
+    return delay_ms
+
+
+def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
+    """Return whether the call survived in time, with no handshake, REGISTER or store write."""
+    print("Starting etcd, 3 stores, 3 proxies, a gateway, and Kamailio as the SIP core")
+    ports = resources.enter_context(contextlib.closing(PortAllocator()))
+    cluster = resources.enter_context(
+        contextlib.closing(Cluster(directory, ports, core_transport="tcp"))
+    )
+    core = resources.enter_context(run_core(cluster))
+    cluster.wait_until_started()
+
+    print("Registering two baresip phones, alice and bob, through their agents")
+    alice = resources.enter_context(run_subscriber(cluster, ports, "alice"))
+    bob = resources.enter_context(run_subscriber(cluster, ports, "bob"))
+    alice.start_call(bob)
+    bob.answer_call(alice)
+    print("alice calls bob, and bob answers")
+    baseline_ms = measure_reinvite_ms(bob, alice, "hold")
+    print(f"bob holds the call: his re-INVITE reaches alice in {baseline_ms:.0f} ms")
+
+    def read_counts() -> dict[str, int]:
+        return {
+            "handshakes": count_handshakes(cluster),
+            "registrations": core.count_requests("REGISTER"),
+            "store writes": count_store_writes(cluster),
+        }
+
+    initial_counts = read_counts()
+    proxy = find_serving_proxy(cluster, bob.agent)
+    print(f"Killing {proxy.name}, which serves bob (kill -9 {proxy.pid})")
+    proxy.send_signal(signal.SIGKILL)
+    takeover_ms = measure_reinvite_ms(bob, alice, "resume")
+    proxy.wait_for_exit()
+    backup = find_serving_proxy(cluster, bob.agent)
+    print(f"bob resumes the call: his re-INVITE reaches alice through {backup.name}")
+    alice.end_call(bob)
+    print("alice hangs up, and bob receives the BYE\n")
+
+    new_counts = {name: count - initial_counts[name] for name, count in read_counts().items()}
+    print("The call survived the crash of its proxy.")
+    print(f"  {'takeover delay:':20}{takeover_ms:.0f} ms")
+    for name, count in new_counts.items():
+        print(f"  {f'new {name}:':20}{count}")
+    return takeover_ms <= MAX_TAKEOVER_DELAY_MS and not any(new_counts.values())
+
+
+def main() -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    directory = Path(tempfile.mkdtemp(prefix="sigedge-demo-"))
+    try:
+        with contextlib.ExitStack() as resources:
+            resources.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+            if not run_demo(directory, resources):
+                raise RuntimeError(f"expected at most {MAX_TAKEOVER_DELAY_MS} ms and counts of 0")
+    except (AssertionError, OSError, RuntimeError) as error:
+        sys.exit(f"The demo failed: {error}\nIts logs are in {directory}")
+    except KeyboardInterrupt:
+        shutil.rmtree(directory)
+        sys.exit("The demo was interrupted.")
+    shutil.rmtree(directory)
+
+
+if __name__ == "__main__":
+    main()
