@@ -31,6 +31,9 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
                                                        const std::string& identity) {
   const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
   if (!key_ring) return key_ring.error();
+  const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
+  if (!map) return map.error();
+  if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
   const ClusterTime now = net::read_wall_time();
   std::map<FlowId, FlowRecord> records;
   const auto visit_record = [&](const SealedRecord& sealed) {
@@ -38,11 +41,8 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
     if (record && record->identity == identity && record->expires_at > now)
       records.emplace(record->flow_id, *record);
   };
-  for (const cluster::Node& node : plan.nodes) {
-    if (node.role != cluster::Role::kStore || node.is_spare) continue;
-    const Result<> listed = store::list_records(*plan.get_data_directory(node), visit_record);
-    if (!listed) return listed.error();
-  }
+  const Result<> listed = store::list_cluster_records(**map, admin.tls_context, visit_record);
+  if (!listed) return listed.error();
   return records;
 }
 

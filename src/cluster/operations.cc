@@ -89,6 +89,10 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
   if (node.role == Role::kControl)
     return make_error("node is {}, expected a proxy, store or gateway", node.name);
+  if (options.is_lost && check_readiness(node)) {
+    return make_error("cannot declare {} lost: it is running, expected a destroyed node",
+                      node.name);
+  }
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
   control::ControlAdmin& control = admin->control;

@@ -1,6 +1,7 @@
 """A cluster started by `sigedge cluster up`."""
 
 import json
+import re
 import subprocess
 from collections.abc import Mapping
 from pathlib import Path
@@ -18,6 +19,7 @@ class Cluster:
     etcd_members=1, zones=3, proxy_workers=1, gateway_workers=1, spare_proxies=0, spare_stores=0,
     spare_gateways=0, core=Address(...), core_transport="tcp", cold_takeover=True,
     keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True.
+    With host="NAME", it runs that host's share of the plan that is already in `directory`.
     `overrides` sets configuration keys by role or node: {"proxy:1.log_level": "debug"}.
     """
 
@@ -38,11 +40,12 @@ class Cluster:
         self._ports = ports
         self._executable = executable
 
-        if "core" not in flags:
-            flags["core"] = ports.allocate_address(self._host)
-        self.core_address = Address.parse(str(flags["core"]))
+        if "host" in flags:
+            core = json.loads((directory / "plan.json").read_text())["options"]["core_address"]
+        else:
+            core = flags.setdefault("core", ports.allocate_address(self._host))
+        self.core_address = Address.parse(str(core))
         command: list[object] = [executable, "cluster", "up", "--dir", directory]
-        flags.setdefault("proxies", 3)
         for name, value in flags.items():
             if value is not False:
                 command.append(f"--{name.replace('_', '-')}{'' if value is True else f'={value}'}")
@@ -114,11 +117,10 @@ class Cluster:
     def write_agent_config(self, certificate_path: Path, key_path: Path) -> Path:
         """Write a copy of agent.toml that uses another phone credential."""
         config_path = self.directory / f"agent-{certificate_path.stem}.toml"
-        config_path.write_text(
-            self.agent_config_path.read_text()
-            .replace(str(self.credential_directory / "phone.crt"), str(certificate_path))
-            .replace(str(self.credential_directory / "phone.key"), str(key_path))
-        )
+        text = self.agent_config_path.read_text()
+        for key, path in (("certificate", certificate_path), ("key", key_path)):
+            text = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{path}"', text)
+        config_path.write_text(text)
         return config_path
 
     def start_agent(

@@ -63,8 +63,10 @@ class Node:
             self.wait_until_ready()
 
     def close(self) -> None:
-        self.kill()
-        self._resources.close()
+        if self._pidfd >= 0:
+            self.kill()
+            self._resources.close()
+            self._pidfd = -1
 
     def wait_for_exit(self, timeout_s: float = 60) -> None:
         if not select.select([self._pidfd], [], [], timeout_s)[0]:
