@@ -1,0 +1,5 @@
+if(SIGEDGE_BUILD_TESTS)
+  find_package(benchmark REQUIRED)
+  add_executable(data_path_benchmark data_path_benchmark.cc)
+  target_link_libraries(data_path_benchmark PRIVATE sigedge_proxy benchmark::benchmark)
+endif()
