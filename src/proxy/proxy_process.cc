@@ -30,6 +30,7 @@ class ProxyProcess {
       return phone_tls_context_->reload();
     });
 
+    control_.add_metrics(node.get_metrics());
     control_.allocate_generation([this](std::uint32_t generation) {
       self_.epoch = epoch_.emplace(generation).get_epoch();
       publish_view();
