@@ -1,0 +1,60 @@
+#include "simulator/control_plane.h"
+
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+
+void ControlPlane::register_proxy(Host& proxy, const ProxyMember& member) {
+  proxies_[proxy.index] = member;
+  grant_lease(proxy);
+}
+
+void ControlPlane::register_gateway(Host& gateway) {
+  gateways_.insert(gateway.index);
+  grant_lease(gateway);
+}
+
+void ControlPlane::remove_registration(const Host& host) {
+  world_.scheduler.write_trace("{} leaves the membership", host.name);
+  ++lease_numbers_[&host];
+  host.role == Role::kProxy ? proxies_.erase(host.index) : gateways_.erase(host.index);
+  notify_watchers();
+}
+
+void ControlPlane::write_partition_map(const PartitionMap& map) {
+  if (partition_map_ && map.version != partition_map_->version + 1) return;
+  world_.scheduler.write_trace("partition map: version={} store_count={}", map.version,
+                               map.nodes.size());
+  if (partition_map_) world_.count_event("partition map change");
+  partition_map_ = std::make_shared<PartitionMap>(map);
+  world_.store_checker.check_durability("I12");
+  notify_watchers();
+}
+
+void ControlPlane::stall_watch(const Host& host, Duration duration) {
+  world_.scheduler.write_trace("watch of {} stalls: duration_ms={}", host.name, duration / 1ms);
+  watch_stalled_until_[&host] = world_.scheduler.get_time() + duration;
+}
+
+void ControlPlane::grant_lease(Host& host) {
+  host.add_exit_hook([this, &host, lease_number = ++lease_numbers_[&host]] {
+    world_.scheduler.schedule_task(world_.random.generate_duration(3s, 10s), [=, this, &host] {
+      if (lease_numbers_[&host] == lease_number) remove_registration(host);
+    });
+  });
+  notify_watchers();
+}
+
+void ControlPlane::notify_watchers() {
+  for (const Role role : {Role::kProxy, Role::kStore}) {
+    for (Host& host : world_.get_hosts(role)) {
+      if (!host.is_running()) continue;
+      const Duration delay =
+          std::max(world_.random.generate_duration(0s, world_.parameters.max_view_delay),
+                   watch_stalled_until_[&host] - world_.scheduler.get_time());
+      host.post_task(delay, [&host] { host.get_process().update_view(); });
+    }
+  }
+}
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/membership.h"
+#include "protocol/partition_map.h"
+#include "simulator/host.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+// The contents of etcd. Each node learns of a change after its own delay, so their views differ.
+class ControlPlane {
+ public:
+  explicit ControlPlane(World& world) : world_(world) {}
+
+  // A registration lasts until it is removed, or until its lease expires after the process exits.
+  void register_proxy(Host& proxy, const ProxyMember& member);
+  void register_gateway(Host& gateway);
+  void remove_registration(const Host& host);
+  // Ignores `map` unless it is the next version.
+  void write_partition_map(const PartitionMap& map);
+  std::uint32_t allocate_generation() { return ++last_generation_; }
+  // `host` sees no change for `duration`.
+  void stall_watch(const Host& host, Duration duration);
+
+  // The keys are host indexes.
+  [[nodiscard]] const std::map<std::size_t, ProxyMember>& get_proxies() const { return proxies_; }
+  [[nodiscard]] const std::set<std::size_t>& get_gateways() const { return gateways_; }
+  [[nodiscard]] const std::shared_ptr<const PartitionMap>& get_partition_map() const {
+    return partition_map_;
+  }
+
+ private:
+  void grant_lease(Host& host);
+  void notify_watchers();
+
+  World& world_;
+  std::map<std::size_t, ProxyMember> proxies_;
+  std::set<std::size_t> gateways_;
+  std::shared_ptr<const PartitionMap> partition_map_;
+  std::uint32_t last_generation_ = 0;
+  std::map<const Host*, std::uint64_t> lease_numbers_;
+  std::map<const Host*, Duration> watch_stalled_until_;
+};
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,147 @@
+#include "simulator/datagram_checker.h"
+
+#include "protocol/trunk_messages.h"
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+namespace {
+
+constexpr std::size_t kMaxAmplification = 3;
+
+bool is_relayed_frame(const Frame& frame) {
+  return std::holds_alternative<FragmentFrame>(frame) || std::holds_alternative<AckFrame>(frame);
+}
+
+}  // namespace
+
+void DatagramChecker::record_flow(const FlowId& flow_id, const SecretKey& secret,
+                                  const Host& phone) {
+  flows_[flow_id] = {.secret = secret, .phone = &phone};
+}
+
+std::shared_ptr<Datagram> DatagramChecker::record_datagram(ByteView bytes) {
+  const std::optional<DatagramHeader> header = decode_datagram_header(bytes);
+  if (!header || !flows_.contains(header->flow_id)) {
+    throw Violation("protocol", "datagram {} belongs to no granted flow", encode_hex(bytes));
+  }
+  const auto& [direction, flow_id, epoch, sequence_number] = *header;
+  FlowHistory& flow = flows_.at(flow_id);
+  if (!flow.used_nonces.emplace(direction, epoch, sequence_number).second) {
+    throw Violation("P3", "sequence number {:#x} was sealed twice for flow {} under epoch {}",
+                    sequence_number, to_string(flow_id), to_string(epoch));
+  }
+
+  const auto [key, is_new_key] = flow.keys.try_emplace(std::pair(direction, epoch));
+  if (is_new_key) {
+    key->second = derive_traffic_key(flow.secret, direction, flow_id, epoch);
+    if (!derived_keys_.insert(copy_bytes(key->second.get_bytes())).second) {
+      throw Violation("P3", "flow {} shares a key between directions or epochs",
+                      to_string(flow_id));
+    }
+  }
+  PlaintextBuffer buffer;
+  const std::optional<ByteView> plaintext = open_datagram(key->second, bytes, buffer);
+  auto datagram =
+      std::make_shared<Datagram>(Datagram{.bytes = copy_bytes(bytes),
+                                          .is_authentic = true,
+                                          .header = *header,
+                                          .phone = flow.phone,
+                                          .plaintext = copy_bytes(plaintext.value_or(ByteView()))});
+  ByteReader reader(datagram->plaintext);
+  if (direction == Direction::kDownlink) datagram->echo = reader.read_u64();
+  datagram->frames = read_frames(reader);
+  if (!plaintext || !reader.is_valid()) {
+    throw Violation("protocol", "datagram {} cannot be decoded", encode_hex(bytes));
+  }
+  return datagram;
+}
+
+void DatagramChecker::record_proxy_input(const Packet& packet) {
+  Datagram& datagram = *packet.datagram;
+  if (!datagram.is_authentic) return world_.count_event("altered datagram at a proxy");
+
+  if (PathHistory& path = get_path_history(packet); !path.is_validated) {
+    path.received_bytes += datagram.bytes.size();
+    path.received_sequence_numbers.insert(datagram.header.sequence_number);
+    const auto* response = find_frame<PathResponseFrame>(datagram.frames);
+    path.is_validated = response != nullptr && path.challenge_tokens.contains(response->token);
+  }
+
+  if (std::exchange(datagram.has_reached_proxy, true)) {
+    return world_.count_event("replayed datagram at a proxy");
+  }
+  for (const Frame& frame : datagram.frames) {
+    if (const auto* keepalive = std::get_if<KeepaliveFrame>(&frame)) {
+      ++flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[keepalive->timestamp];
+    } else if (is_relayed_frame(frame)) {
+      Bytes encoded;
+      ByteWriter writer(encoded);
+      write_frame(writer, frame);
+      ++unrelayed_frame_counts_[{datagram.phone->name, std::move(encoded)}];
+    }
+  }
+}
+
+void DatagramChecker::check_proxy_output(const Packet& packet) {
+  const Datagram& datagram = *packet.datagram;
+  const ProcessId process = packet.proxy->get_process_id();
+  if (epoch_owners_.try_emplace(datagram.header.epoch, process).first->second != process) {
+    throw Violation("I1", "another process has used the epoch of {}", describe_packet(packet));
+  }
+  const auto* reply = find_frame<KeepaliveReplyFrame>(datagram.frames);
+  if (reply != nullptr &&
+      --flows_.at(datagram.header.flow_id).unanswered_keepalive_counts[reply->timestamp] < 0) {
+    throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
+  }
+  PathHistory& path = get_path_history(packet);
+  if (!path.is_validated) check_unvalidated_output(packet, path);
+}
+
+void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
+  const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
+  if (!decoded) throw Violation("protocol", "{} sent a malformed trunk message", proxy.name);
+  const auto* relayed = std::get_if<RelayedFrame>(&*decoded);
+  if (relayed == nullptr) return;
+  if (--unrelayed_frame_counts_[{std::string(relayed->identity), copy_bytes(relayed->frame)}] < 0) {
+    throw Violation("P4", "{} relayed a replayed or forged frame of {}", proxy.name,
+                    relayed->identity);
+  }
+}
+
+void DatagramChecker::check_phone_acceptance(const Packet& packet) {
+  Datagram& datagram = *packet.datagram;
+  if (!datagram.is_authentic || std::exchange(datagram.is_accepted_by_phone, true)) {
+    throw Violation("P4", "a phone accepted a replayed or altered datagram: {}",
+                    describe_packet(packet));
+  }
+  if (find_frame<ResyncFrame>(datagram.frames) != nullptr) world_.count_event("resync");
+  if (packet.path.transport == Transport::kTcp) world_.count_event("downlink datagram over TCP");
+}
+
+DatagramChecker::PathHistory& DatagramChecker::get_path_history(const Packet& packet) {
+  return flows_.at(packet.datagram->header.flow_id)
+      .paths[{packet.proxy->get_process_id(), packet.path.address, packet.path.transport}];
+}
+
+void DatagramChecker::check_unvalidated_output(const Packet& packet, PathHistory& path) {
+  const Datagram& datagram = *packet.datagram;
+  path.sent_bytes += datagram.bytes.size();
+  if (path.sent_bytes > kMaxAmplification * path.received_bytes) {
+    throw Violation("I7", "an unvalidated address sent {} bytes and was sent {}: {}",
+                    path.received_bytes, path.sent_bytes, describe_packet(packet));
+  }
+  if (std::ranges::any_of(datagram.frames, is_relayed_frame)) {
+    throw Violation("I7", "a message frame went to an unvalidated address: {}",
+                    describe_packet(packet));
+  }
+  if (const auto* challenge = find_frame<PathChallengeFrame>(datagram.frames)) {
+    path.challenge_tokens.insert(challenge->token);
+    // The echo is the highest sequence number that the proxy has accepted.
+    if (!path.received_sequence_numbers.contains(datagram.echo)) {
+      throw Violation("I7", "an address that did not send the newest datagram was challenged: {}",
+                      describe_packet(packet));
+    }
+  }
+}
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "simulator/packet.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+// Checks P3, P4, I1 and I7 on the datagrams and trunk messages that enter and leave processes. It
+// knows every flow secret, and no internal state of a proxy. Each method may throw a Violation.
+class DatagramChecker {
+ public:
+  explicit DatagramChecker(World& world) : world_(world) {}
+
+  void record_flow(const FlowId& flow_id, const SecretKey& secret, const Host& phone);
+  // Call once for each datagram that a phone or a proxy has sealed. Returns it decrypted.
+  std::shared_ptr<Datagram> record_datagram(ByteView bytes);
+
+  void record_proxy_input(const Packet& packet);
+  void check_proxy_output(const Packet& packet);
+  void check_trunk_output(const Host& proxy, ByteView message);
+  void check_phone_acceptance(const Packet& packet);
+
+ private:
+  // The traffic of one flow between one proxy process and one address.
+  struct PathHistory {
+    std::size_t received_bytes = 0;
+    std::size_t sent_bytes = 0;
+    absl::flat_hash_set<std::uint64_t> challenge_tokens;
+    absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
+    bool is_validated = false;  // One of `challenge_tokens` has come back from this address.
+  };
+
+  struct FlowHistory {
+    SecretKey secret;
+    const Host* phone = nullptr;
+    absl::flat_hash_map<std::pair<Direction, Epoch>, AeadKey> keys;
+    absl::flat_hash_set<std::tuple<Direction, Epoch, std::uint64_t>> used_nonces;
+    absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport>, PathHistory> paths;
+    // By timestamp: the distinct keepalives that reached any proxy, minus the replies.
+    absl::flat_hash_map<std::uint32_t, int> unanswered_keepalive_counts;
+  };
+
+  PathHistory& get_path_history(const Packet& packet);
+  void check_unvalidated_output(const Packet& packet, PathHistory& path);
+
+  World& world_;
+  absl::flat_hash_map<FlowId, FlowHistory> flows_;
+  absl::flat_hash_set<Bytes> derived_keys_;
+  absl::flat_hash_map<Epoch, ProcessId> epoch_owners_;
+  // By identity and encoded frame: the distinct datagrams with it that reached any proxy, minus
+  // the trunk messages with it.
+  absl::flat_hash_map<std::pair<std::string, Bytes>, int> unrelayed_frame_counts_;
+};
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,223 @@
+#include "simulator/fault_injector.h"
+
+#include "simulator/phone_process.h"
+
+namespace sigedge::simulator {
+
+FaultInjector::FaultInjector(World& world, Duration end_time)
+    : world_(world),
+      random_(world.random),
+      end_time_(end_time),
+      unreliable_store_(world.choose_host(Role::kStore)) {}
+
+void FaultInjector::inject_any_fault() {
+  if (random_.generate_bool(15)) return change_membership();
+  if (random_.generate_bool(80)) {
+    return run_random_action({{"fault: crash", &FaultInjector::crash_any_host},
+                              {"fault: pause", &FaultInjector::pause_any_host},
+                              {"fault: isolation", &FaultInjector::isolate_any_host},
+                              {"fault: partition", &FaultInjector::partition_host_pair},
+                              {"fault: disk rollback", &FaultInjector::lose_disk},
+                              {"fault: rebinding", &FaultInjector::rebind_phone},
+                              {"fault: blocked UDP", &FaultInjector::block_udp}});
+  }
+  run_random_action({{"fault: frozen clock", &FaultInjector::freeze_proxy},
+                     {"fault: zone", &FaultInjector::fail_zone},
+                     {"fault: crash of a whole role", &FaultInjector::restart_role},
+                     {"fault: loss of all disks", &FaultInjector::lose_all_disks},
+                     {"fault: full disk", &FaultInjector::fill_disk},
+                     {"fault: wall clock step", &FaultInjector::step_wall_clock},
+                     {"fault: stalled watch", &FaultInjector::stall_watch},
+                     {"fault: phone restart", &FaultInjector::restart_phone}});
+}
+
+void FaultInjector::inject_takeover_fault() {
+  world_.count_event("fault: takeover");
+  const KeepalivePolicy& keepalive = world_.parameters.issuer.keepalive;
+  if (!keepalive.has_standby) {
+    world_.message_checker.suspend_downlink_bound(keepalive.interval + kMaxTakeoverDelay);
+  }
+  Host& proxy = choose_serving_proxy();
+  const Duration duration = generate_fault_duration();
+  switch (random_.generate_integer(0, 4)) {
+    case 0:
+      return crash_host(proxy, duration);
+    case 1:
+      return proxy.pause_process(duration, /*freezes_clock=*/false);
+    case 2:
+      return isolate_host(proxy, kRoles, duration);
+    case 3:
+      return isolate_host(proxy, std::array{random_.choose_element(kRoles)}, duration);
+    default:
+      return fail_zone();
+  }
+}
+
+void FaultInjector::run_random_action(std::initializer_list<Action> actions) {
+  disk_snapshots_.push_back(world_.store_hardware[unreliable_store_.index].disk);
+  const Action action = random_.choose_value(actions);
+  world_.count_event(action.name);
+  world_.scheduler.write_trace("{}", action.name);
+  (this->*action.method)();
+}
+
+void FaultInjector::crash_any_host() {
+  Host& host = choose_any_host();
+  crash_host(host, generate_fault_duration());
+}
+
+void FaultInjector::pause_any_host() {
+  Host& host = choose_any_host();
+  host.pause_process(generate_fault_duration(), /*freezes_clock=*/false);
+}
+
+void FaultInjector::freeze_proxy() {
+  Host& proxy = choose_serving_proxy();
+  proxy.pause_process(generate_fault_duration(), /*freezes_clock=*/true);
+}
+
+void FaultInjector::isolate_any_host() {
+  std::vector<Role> roles(kRoles.begin(), kRoles.end());
+  std::erase_if(roles, [&](Role /*role*/) { return random_.generate_bool(40); });
+  Host& host = choose_any_host();
+  isolate_host(host, roles, generate_fault_duration());
+}
+
+void FaultInjector::partition_host_pair() {
+  using enum Role;
+  const auto [first_role, second_role] = random_.choose_value<std::pair<Role, Role>>(
+      {{kPhone, kProxy}, {kProxy, kGateway}, {kProxy, kStore}, {kStore, kStore}});
+  Host& first = world_.choose_host(first_role);
+  Host& second = world_.choose_host(second_role);
+  const Duration duration = generate_fault_duration();
+  const std::string_view direction = random_.choose_value({"->", "<-", "<->"});
+  world_.scheduler.write_trace("{} {} {} is blocked: duration_ms={}", first.name, direction,
+                               second.name, duration / 1ms);
+  if (direction != "<-") block_traffic(first, second, duration);
+  if (direction != "->") block_traffic(second, first, duration);
+}
+
+void FaultInjector::fail_zone() {
+  const std::string zone = choose_serving_proxy().zone;
+  const Duration duration = generate_fault_duration();
+  for (const Role role : {Role::kProxy, Role::kStore}) {
+    for (Host& host : world_.get_hosts(role)) {
+      if (host.zone == zone) crash_host(host, duration);
+    }
+  }
+}
+
+void FaultInjector::restart_role() {
+  for (Host& host : world_.get_hosts(random_.choose_element(kRoles))) {
+    crash_host(host, generate_fault_duration());
+  }
+}
+
+void FaultInjector::lose_disk() {
+  crash_host(unreliable_store_, generate_fault_duration());
+  replace_disk(unreliable_store_, random_.choose_element(disk_snapshots_));
+}
+
+void FaultInjector::lose_all_disks() {
+  for (Host& store : world_.get_hosts(Role::kStore)) {
+    crash_host(store, generate_fault_duration());
+    replace_disk(store, {});
+  }
+}
+
+void FaultInjector::fill_disk() {
+  const Host& store = world_.choose_host(Role::kStore);
+  const Duration duration = generate_fault_duration();
+  world_.scheduler.write_trace("disk of {} is full: duration_ms={}", store.name, duration / 1ms);
+  world_.store_hardware[store.index].disk_full_until = world_.scheduler.get_time() + duration;
+}
+
+// Only stores read a wall clock, and only when they start.
+void FaultInjector::step_wall_clock() {
+  const Duration error = random_.choose_value<Duration>({-1h, -20s, 20s, 1h});
+  world_.scheduler.write_trace("wall clock of {}: error_s={}", unreliable_store_.name, error / 1s);
+  world_.store_hardware[unreliable_store_.index].wall_clock_error = error;
+  crash_host(unreliable_store_, generate_fault_duration());
+}
+
+void FaultInjector::stall_watch() {
+  const Host& host = world_.choose_host(random_.choose_value({Role::kProxy, Role::kStore}));
+  world_.control_plane.stall_watch(host, generate_fault_duration());
+}
+
+void FaultInjector::rebind_phone() {
+  Host& phone = world_.choose_host(Role::kPhone);
+  const bool is_notified = phone.is_running() && random_.generate_bool(30);
+  world_.scheduler.write_trace("{} changes its address: is_notified={}", phone.name, is_notified);
+  world_.access_network.get_link(phone).nat.change_address();
+  if (!is_notified) return;
+  phone.deliver_input([&phone] { phone.get_process<PhoneProcess>().handle_network_change(); });
+}
+
+// Service must recover even if UDP stays blocked.
+void FaultInjector::block_udp() {
+  const Host& phone = world_.choose_host(Role::kPhone);
+  const Duration duration = random_.generate_bool(25) ? 24h : generate_fault_duration();
+  world_.scheduler.write_trace("UDP of {} is blocked: duration_ms={}", phone.name, duration / 1ms);
+  world_.access_network.get_link(phone).udp_blocked_until = world_.scheduler.get_time() + duration;
+}
+
+void FaultInjector::restart_phone() {
+  Host& phone = world_.choose_host(Role::kPhone);
+  if (phone.is_running() && !phone.is_paused()) phone.get_process<PhoneProcess>().close_flow();
+  crash_host(phone, 0s);
+}
+
+Duration FaultInjector::generate_fault_duration() {
+  const Duration max_duration = random_.choose_value<Duration>({500ms, 4s, 20s});
+  return std::min(random_.generate_duration(0s, max_duration),
+                  end_time_ - world_.scheduler.get_time());
+}
+
+Host& FaultInjector::choose_any_host() {
+  if (random_.generate_bool(30)) return choose_serving_proxy();
+  return world_.choose_host(random_.choose_element(kRoles));
+}
+
+Host& FaultInjector::choose_serving_proxy() {
+  const Host& phone = world_.choose_host(Role::kPhone);
+  if (!phone.is_running() || random_.generate_bool(20)) return world_.choose_host(Role::kProxy);
+  const SocketAddress address = phone.get_process<PhoneProcess>().get_status().serving_address;
+  return world_.get_hosts(Role::kProxy)[get_host_index(address)];
+}
+
+void FaultInjector::crash_host(Host& host, Duration duration) {
+  // Unlike a killed process, a machine that loses power does not close its connections.
+  if (random_.generate_bool(40)) isolate_host(host, kRoles, duration);
+  host.kill_process();
+  world_.scheduler.schedule_task(duration, [this, &host] { world_.start_host(host); });
+}
+
+void FaultInjector::block_traffic(Host& source, const Host& destination, Duration duration) {
+  world_.scheduler.schedule_task(
+      duration, [&source, entry = source.blocked_destinations.insert(&destination)] {
+        source.blocked_destinations.erase(entry);
+      });
+}
+
+void FaultInjector::isolate_host(Host& host, std::span<const Role> roles, Duration duration) {
+  std::string peer_names;
+  for (const Role role : roles) {
+    for (Host& peer : world_.get_hosts(role)) {
+      block_traffic(host, peer, duration);
+      block_traffic(peer, host, duration);
+      peer_names += ' ' + peer.name;
+    }
+  }
+  world_.scheduler.write_trace("{} is isolated from{}: duration_ms={}", host.name,
+                               roles.size() == kRoles.size() ? " all" : peer_names, duration / 1ms);
+}
+
+void FaultInjector::replace_disk(Host& store, const store::MemoryDisk& disk) {
+  world_.scheduler.write_trace("disk of {} is replaced: record_count={}", store.name,
+                               disk.records.size());
+  world_.store_hardware[store.index].disk = disk;
+  world_.store_checker.record_disk_loss(store);
+}
+
+}  // namespace sigedge::simulator

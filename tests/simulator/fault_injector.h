@@ -1,0 +1,76 @@
+#pragma once
+
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+
+// Starts faults and membership changes. Every fault ends by itself, at `end_time` at the latest.
+class FaultInjector {
+ public:
+  // It must live until the simulation ends.
+  FaultInjector(World& world, Duration end_time);
+
+  // Starts one fault or change of any kind.
+  void inject_any_fault();
+  // Makes one proxy or one zone fail, so that P2's conditions still hold. Call it at most once.
+  void inject_takeover_fault();
+  // Adds or drains a node, or makes one store fail.
+  void change_membership();
+
+ private:
+  struct Action {
+    std::string_view name;
+    void (FaultInjector::*method)();
+  };
+
+  void run_random_action(std::initializer_list<Action> actions);
+
+  // fault_injector.cc
+  void crash_any_host();
+  void pause_any_host();
+  void freeze_proxy();
+  void isolate_any_host();
+  void partition_host_pair();
+  void fail_zone();
+  void restart_role();
+  void lose_disk();
+  void lose_all_disks();
+  void fill_disk();
+  void step_wall_clock();
+  void stall_watch();
+  void rebind_phone();
+  void block_udp();
+  void restart_phone();
+
+  Duration generate_fault_duration();
+  Host& choose_any_host();
+  Host& choose_serving_proxy();
+  void crash_host(Host& host, Duration duration);
+  void block_traffic(Host& source, const Host& destination, Duration duration);
+  void isolate_host(Host& host, std::span<const Role> roles, Duration duration);
+  void replace_disk(Host& store, const store::MemoryDisk& disk);
+
+  // membership_changes.cc
+  void add_proxy() { add_node(Role::kProxy); }
+  void add_gateway() { add_node(Role::kGateway); }
+  void drain_proxy() { drain_node(Role::kProxy); }
+  void drain_gateway() { drain_node(Role::kGateway); }
+  void add_node(Role role);
+  void drain_node(Role role);
+  void add_store();
+  void drain_store();
+  void replace_lost_store();
+  // Returns false if `store` has already left the partition map, or if too few would remain.
+  bool remove_store(const Host& store, StoreState state);
+  void retire_when_vacated(Host& store);
+
+  World& world_;
+  SeededRandom& random_;
+  const Duration end_time_;
+  // No record survives the loss of two of its disks, so only lose_all_disks() affects any other.
+  Host& unreliable_store_;
+  std::vector<store::MemoryDisk> disk_snapshots_{
+      {}};  // Of `unreliable_store_`; the first is empty.
+};
+
+}  // namespace sigedge::simulator

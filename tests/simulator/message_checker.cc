@@ -1,0 +1,96 @@
+#include "simulator/message_checker.h"
+
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+
+Bytes make_message_content(std::size_t index, std::size_t size) {
+  Bytes content(size);
+  // The period is a prime, so that no two fragments of a message are equal.
+  for (std::size_t offset = 0; offset < size; ++offset) content[offset] = (index + offset) % 251;
+  ByteWriter(MutableByteView(content)).write_u64(index);
+  return content;
+}
+
+std::size_t MessageChecker::record_send(const Host& sender, const Host& phone, std::size_t size) {
+  const std::size_t index = messages_.size();
+  world_.scheduler.write_trace("{} sends message {} of {}: size={}", sender.name, index, phone.name,
+                               size);
+  world_.count_event("message sent");
+  messages_.push_back({&sender, &phone, size, world_.scheduler.get_time()});
+  world_.scheduler.schedule_task(
+      kMaxTakeoverDelay + world_.access_network.get_link(phone).one_way_delay,
+      [this, index] { check_delivery_deadline(index); });
+  return index;
+}
+
+std::size_t MessageChecker::check_reception(const Host& receiver, std::string_view identity,
+                                            ByteView content) {
+  const std::size_t index = ByteReader(content).read_u64();
+  world_.scheduler.write_trace("{} receives message {} of {}", receiver.name, index, identity);
+  if (index >= messages_.size() || identity != messages_[index].phone->name ||
+      messages_[index].is_uplink() != (receiver.role == Role::kGateway) ||
+      !std::ranges::equal(content, make_message_content(index, messages_[index].size))) {
+    throw Violation("P4", "{} output {} bytes of {} that were not sent to it", receiver.name,
+                    content.size(), identity);
+  }
+  Message& message = messages_[index];
+  if (!message.receivers.insert(receiver.get_process_id()).second) {
+    throw Violation("I8", "{} output message {} twice", receiver.name, index);
+  }
+  if (message.receivers.size() > 1 && world_.parameters.has_delivery_bound()) {
+    throw Violation("I8", "two gateways output message {}, and neither has failed", index);
+  }
+  return index;
+}
+
+void MessageChecker::record_delivery(std::size_t index) {
+  Message& message = messages_[index];
+  if (std::exchange(message.is_delivered, true)) return;
+  world_.count_event("message delivered");
+  if (!has_delivery_bound(message)) return;
+  const Duration delay = world_.scheduler.get_time() - message.sent_at -
+                         world_.access_network.get_link(*message.phone).one_way_delay;
+  world_.statistics.max_takeover_delay = std::max(world_.statistics.max_takeover_delay, delay);
+}
+
+void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
+  constexpr std::array kOutcomeNames = {"message acknowledged", "message timed out",
+                                        "message unreachable"};
+  const std::string_view outcome_name = kOutcomeNames[static_cast<std::size_t>(outcome)];
+  Message& message = messages_[index];
+  world_.count_event(outcome_name);
+  world_.scheduler.write_trace("{} completes message {} of {}: {}", message.sender->name, index,
+                               message.phone->name, outcome_name);
+  if (std::exchange(message.outcome, outcome)) {
+    throw Violation("P5", "message {} was completed twice", index);
+  }
+  if (outcome == SendOutcome::kAcknowledged && !message.is_delivered) {
+    throw Violation("P5", "message {} was acknowledged, but not delivered", index);
+  }
+}
+
+void MessageChecker::suspend_downlink_bound(Duration duration) {
+  downlink_bound_resumes_at_ = world_.scheduler.get_time() + duration;
+}
+
+bool MessageChecker::has_pending_deadline() const {
+  return std::ranges::any_of(messages_, [&](const Message& message) {
+    return !message.is_delivered && has_delivery_bound(message);
+  });
+}
+
+bool MessageChecker::has_delivery_bound(const Message& message) const {
+  return world_.parameters.has_delivery_bound() &&
+         (message.is_uplink() || message.sent_at >= downlink_bound_resumes_at_);
+}
+
+void MessageChecker::check_delivery_deadline(std::size_t index) const {
+  const Message& message = messages_[index];
+  if (message.is_delivered || !has_delivery_bound(message)) return;
+  throw Violation("P2", "{} message {} of {} was not delivered within {} s",
+                  message.is_uplink() ? "uplink" : "downlink", index, message.phone->name,
+                  kMaxTakeoverDelay / 1s);
+}
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "messaging/message_types.h"
+#include "simulator/host.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+inline constexpr Duration kMaxTakeoverDelay = 5s;
+inline constexpr std::size_t kMinMessageSize = sizeof(std::uint64_t);
+
+// Returns `size` bytes that start with `index` and depend on it throughout.
+Bytes make_message_content(std::size_t index, std::size_t size);
+
+// Checks P2, P4, P5 and I8 on the messages that applications and the core send and receive. Each
+// method may throw a Violation.
+class MessageChecker {
+ public:
+  explicit MessageChecker(World& world) : world_(world) {}
+
+  // `sender` is `phone` or a gateway. Returns the message's index.
+  std::size_t record_send(const Host& sender, const Host& phone, std::size_t size);
+  // `receiver` has output `content`, as from or for the phone `identity`. Returns its index.
+  std::size_t check_reception(const Host& receiver, std::string_view identity, ByteView content);
+  // The message has reached the application or the core.
+  void record_delivery(std::size_t index);
+  void check_completion(std::size_t index, SendOutcome outcome);
+
+  // P2 does not cover a downlink message that is undelivered now, or sent within `duration`.
+  void suspend_downlink_bound(Duration duration);
+  // Returns whether a message that P2 covers is undelivered.
+  [[nodiscard]] bool has_pending_deadline() const;
+  [[nodiscard]] bool is_acknowledged(std::size_t index) const {
+    return messages_[index].outcome == SendOutcome::kAcknowledged;
+  }
+
+ private:
+  struct Message {
+    const Host* sender = nullptr;
+    const Host* phone = nullptr;
+    std::size_t size = 0;
+    Duration sent_at{};
+    std::set<ProcessId> receivers;
+    bool is_delivered = false;
+    std::optional<SendOutcome> outcome;
+
+    [[nodiscard]] bool is_uplink() const { return sender == phone; }
+  };
+
+  [[nodiscard]] bool has_delivery_bound(const Message& message) const;
+  void check_delivery_deadline(std::size_t index) const;
+
+  World& world_;
+  std::vector<Message> messages_;
+  Duration downlink_bound_resumes_at_{};
+};
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "base/socket_address.h"
+#include "base/time.h"
+#include "protocol/transport.h"
+
+namespace sigedge::simulator {
+
+enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };
+
+// The address translation in front of one phone. Only outbound datagrams refresh a mapping. A TCP
+// connection has its own port, whatever the NAT type.
+class Nat {
+ public:
+  Nat(NatType type, const IpAddress& public_ip, Duration mapping_timeout)
+      : type_(type), public_ip_(public_ip), mapping_timeout_(mapping_timeout) {}
+
+  // Returns the source address that `destination` sees.
+  SocketAddress translate_outbound(Duration time, const SocketAddress& destination,
+                                   Transport transport) {
+    Mapping& mapping = mappings_[{destination, transport}];
+    if (transport == Transport::kTcp || type_ == NatType::kSymmetric) {
+      refresh_mapping(time, mapping);
+    } else {
+      if (type_ != NatType::kNone) refresh_mapping(time, shared_mapping_);
+      mapping = shared_mapping_;
+    }
+    return {public_ip_, mapping.port};
+  }
+
+  [[nodiscard]] bool admits_inbound(Duration time, const SocketAddress& source,
+                                    const SocketAddress& destination, Transport transport) const {
+    if (destination.ip != public_ip_) return false;
+    if (type_ == NatType::kNone && transport == Transport::kUdp) return true;
+    const auto mapping = mappings_.find({source, transport});
+    return mapping != mappings_.end() && mapping->second.port == destination.port &&
+           time < mapping->second.expires_at;
+  }
+
+  void change_address() {
+    ++public_ip_.bytes.back();
+    mappings_.clear();
+  }
+
+ private:
+  struct Mapping {
+    std::uint16_t port = 1024;
+    Duration expires_at{};
+  };
+
+  void refresh_mapping(Duration time, Mapping& mapping) {
+    if (time >= mapping.expires_at) mapping.port = ++last_port_;
+    mapping.expires_at = time + mapping_timeout_;
+  }
+
+  NatType type_;
+  IpAddress public_ip_;
+  Duration mapping_timeout_;
+  std::uint16_t last_port_ = 1024;
+  Mapping shared_mapping_;  // For UDP to every destination, unless the NAT is symmetric.
+  std::map<std::pair<SocketAddress, Transport>, Mapping> mappings_;
+};
+
+}  // namespace sigedge::simulator

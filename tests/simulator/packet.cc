@@ -1,0 +1,50 @@
+#include "simulator/packet.h"
+
+namespace sigedge::simulator {
+namespace {
+
+struct FrameDescriber {
+  std::string operator()(const FragmentFrame& frame) const {
+    return fmt::format("fragment(#{} {}/{})", frame.message_id.number, frame.index + 1,
+                       frame.count);
+  }
+  std::string operator()(const AckFrame& frame) const {
+    return fmt::format("ack(#{} missing={:#x})", frame.message_id.number, frame.missing_fragments);
+  }
+  std::string operator()(const KeepaliveReplyFrame& frame) const {
+    return frame.is_path_validated ? "keepalive_reply" : "keepalive_reply(unvalidated)";
+  }
+  std::string operator()(const RoutesFrame& frame) const {
+    std::string text = "routes";
+    for (const RouteEntry& entry : frame.routes.entries) {
+      text += fmt::format(":{}", get_host_index(entry.address));
+    }
+    return text;
+  }
+  std::string operator()(const KeepaliveFrame& /*frame*/) const { return "keepalive"; }
+  std::string operator()(const UnavailableFrame& /*frame*/) const { return "unavailable"; }
+  std::string operator()(const ResyncFrame& /*frame*/) const { return "resync"; }
+  std::string operator()(const PathChallengeFrame& /*frame*/) const { return "path_challenge"; }
+  std::string operator()(const PathResponseFrame& /*frame*/) const { return "path_response"; }
+  std::string operator()(const CloseFrame& /*frame*/) const { return "close"; }
+};
+
+}  // namespace
+
+std::string describe_packet(const Packet& packet) {
+  const Datagram& datagram = *packet.datagram;
+  std::string text =
+      fmt::format("{}{} {} {}", to_string(packet.path.address),
+                  packet.path.transport == Transport::kTcp ? "/tcp" : "",
+                  packet.direction == Direction::kUplink ? "->" : "<-", packet.proxy->name);
+  if (!datagram.is_authentic) return text + " altered";
+  text += fmt::format(" {} flow={} epoch={} sequence={:x}", datagram.phone->name,
+                      encode_hex(ByteView(datagram.header.flow_id.bytes).last(2)),
+                      encode_hex(ByteView(datagram.header.epoch.bytes).subspan(3, 3)),
+                      datagram.header.sequence_number);
+  if (packet.direction == Direction::kDownlink) text += fmt::format(" echo={:x}", datagram.echo);
+  for (const Frame& frame : datagram.frames) text += ' ' + std::visit(FrameDescriber{}, frame);
+  return text;
+}
+
+}  // namespace sigedge::simulator

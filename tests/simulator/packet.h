@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/datagram.h"
+#include "protocol/frames.h"
+#include "proxy/phone_path.h"
+#include "simulator/host.h"
+
+namespace sigedge::simulator {
+
+// A datagram and its decrypted content. All copies of it on the network share one object.
+struct Datagram {
+  Bytes bytes;
+  bool is_authentic = false;  // If not, the members below are empty.
+
+  DatagramHeader header;
+  const Host* phone = nullptr;
+  Bytes plaintext;
+  std::uint64_t echo = 0;
+  FrameList frames;  // Refers to `plaintext`.
+
+  bool has_reached_proxy = false;
+  bool is_accepted_by_phone = false;
+};
+
+// One copy of a datagram in transit.
+struct Packet {
+  std::shared_ptr<Datagram> datagram;
+  Direction direction{};
+  Host* proxy = nullptr;
+  proxy::PhonePath path;  // The other end, as the proxy sees it.
+};
+
+std::string describe_packet(const Packet& packet);
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,78 @@
+#include "simulator/parameters.h"
+
+namespace sigedge::simulator {
+namespace {
+
+// Each fault and limit is off in many seeds, so that one that is on is not masked by the others.
+void generate_chaos_parameters(SeededRandom& random, Parameters& parameters) {
+  DatagramFaultRates& faults = parameters.datagram_faults;
+  faults.loss = random.choose_value({0, 0, 3, 25});
+  faults.delay = random.choose_value({0, 0, 3, 15});
+  faults.race = random.choose_value({0, 0, 3, 50});
+  parameters.trunk_overflow_percent = random.choose_value({0, 0, 0, 10});
+  parameters.max_stream_delay = random.choose_value<Duration>({1ms, 5ms, 50ms});
+  parameters.max_sync_delay = random.choose_value<Duration>({1ms, 20ms, 300ms});
+  parameters.silence_timeout = random.choose_value({3s, 10s});
+  parameters.issuer.flow_lifetime = random.choose_value<Duration>({8s, 20s, 6h});
+  parameters.replica.expiry_margin = 1s;
+
+  proxy::WorkerOptions& worker = parameters.worker;
+  if (random.generate_bool(40)) worker.idle_timeout = parameters.issuer.keepalive.interval + 1s;
+  if (random.generate_bool(30)) worker.pause_threshold = 1h;  // It notices no pause.
+  if (random.generate_bool(40)) worker.max_replay_floor_count = random.generate_integer(1, 3);
+  if (random.generate_bool(20)) worker.max_flow_count = parameters.phone_count + 1;
+  if (random.generate_bool(20)) worker.max_pending_datagram_bytes = 1500;
+  if (random.generate_bool(30)) worker.max_concurrent_reads = 1;
+  if (random.generate_bool(10)) worker.flow_datagram_limit = {.rate_per_s = 20, .burst = 10};
+}
+
+}  // namespace
+
+Parameters generate_parameters(SeededRandom& random) {
+  using enum Profile;
+  // The creation slot in a flow ID wraps around at this time.
+  constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
+  Parameters parameters{
+      .profile = random.choose_value({kChaos, kChaos, kChaos, kTakeover, kMembership}),
+      .start_time = kSlotWrapTime - random.generate_duration(0s, 40s),
+      // A gateway concludes that a phone is unreachable only after 60 s of stable trunks.
+      .fault_phase_duration = random.generate_bool(2) ? 90s : random.generate_duration(8s, 25s),
+      .mean_fault_interval = random.choose_value<Duration>({500ms, 1500ms, 4s}),
+      .mean_message_interval = random.choose_value<Duration>({200ms, 1s, 3s}),
+      .phone_count = random.generate_integer(1, 4),
+      .proxy_count = random.generate_integer(2, 5),
+      .gateway_count = random.generate_integer(1, 2),
+      .store_count = random.choose_value<std::size_t>({3, 3, 3, 4}),
+      .max_stream_delay = random.choose_value<Duration>({1ms, 5ms}),
+      .max_sync_delay = random.choose_value<Duration>({1ms, 20ms}),
+      .max_view_delay = random.choose_value<Duration>({10ms, 300ms, 2s}),
+      .repeated_epoch_part =
+          random.choose_value({RepeatedEpochPart::kGeneration, RepeatedEpochPart::kRandomBits})};
+  parameters.datagram_faults.duplication = random.choose_value({0, 10});
+  parameters.datagram_faults.replay = random.choose_value({0, 5, 40});
+  parameters.datagram_faults.alteration = random.choose_value({0, 0, 10});
+  parameters.issuer.service = parameters.worker.service = make_service_id("simulator");
+  parameters.issuer.flow_lifetime = random.choose_value<Duration>({48s, 6h});
+  parameters.issuer.keepalive = {random.choose_value({2s, 5s, 30s}), random.generate_bool(70)};
+  parameters.worker.idle_timeout = 3 * parameters.issuer.keepalive.interval + 10s;
+  parameters.replica.move_records_per_s = random.choose_value({2, 100'000});
+  if (parameters.profile == kChaos) generate_chaos_parameters(random, parameters);
+  return parameters;
+}
+
+std::string to_string(const Parameters& parameters) {
+  constexpr std::array kProfileNames = {"chaos", "takeover", "membership"};
+  const DatagramFaultRates& faults = parameters.datagram_faults;
+  const proxy::WorkerOptions& worker = parameters.worker;
+  return fmt::format(
+      "profile={} keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
+      "pause_threshold_s={} max_flow_count={} max_replay_floor_count={} loss={}% delay={}% "
+      "race={}% replay={}% trunk_overflow={}%",
+      kProfileNames[static_cast<std::size_t>(parameters.profile)],
+      parameters.issuer.keepalive.interval / 1s, parameters.issuer.keepalive.has_standby,
+      parameters.issuer.flow_lifetime / 1s, worker.idle_timeout / 1s, worker.pause_threshold / 1s,
+      worker.max_flow_count, worker.max_replay_floor_count, faults.loss, faults.delay, faults.race,
+      faults.replay, parameters.trunk_overflow_percent);
+}
+
+}  // namespace sigedge::simulator

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+
+#include "proxy/flow_issuer.h"
+#include "proxy/worker_types.h"
+#include "simulator/seeded_random.h"
+#include "store/replica_options.h"
+
+namespace sigedge::simulator {
+
+enum class Profile : std::uint8_t {
+  kChaos,       // Any faults, overlapping. Checks safety, and progress after they end.
+  kTakeover,    // One proxy or zone fails under P2's conditions. Also checks the 5 s bound.
+  kMembership,  // Nodes are added and drained while a store fails. Also checks the 5 s bound.
+};
+
+// The part of an epoch that repeats when a proxy restarts. I1 must hold with either.
+enum class RepeatedEpochPart : std::uint8_t { kGeneration, kRandomBits };
+
+// Probabilities per UDP datagram, in percent.
+struct DatagramFaultRates {
+  std::size_t loss = 0;
+  std::size_t delay = 0;  // The original is withheld for up to 15 s.
+  std::size_t race = 0;   // A copy from the attacker's address overtakes the original.
+  std::size_t duplication = 0;
+  std::size_t replay = 0;      // A copy arrives later, at any proxy and from any address.
+  std::size_t alteration = 0;  // An altered copy overtakes the original.
+};
+
+// The configuration of one simulation, which its seed determines.
+struct Parameters {
+  Profile profile{};
+  ClusterTime start_time;  // What a correct wall clock reads at simulated time 0.
+  Duration fault_phase_duration{};
+  Duration mean_fault_interval{};
+  Duration mean_message_interval{};
+
+  std::size_t phone_count = 0;
+  std::size_t proxy_count = 0;
+  std::size_t gateway_count = 0;
+  std::size_t store_count = 0;
+
+  Duration max_stream_delay{};  // One way, between nodes.
+  Duration max_sync_delay{};    // Of a disk.
+  Duration max_view_delay{};    // From a change in the control plane until a node sees it.
+  DatagramFaultRates datagram_faults;
+  std::size_t trunk_overflow_percent = 0;
+  RepeatedEpochPart repeated_epoch_part{};
+
+  Duration silence_timeout = 60s;
+  proxy::IssuerOptions issuer;
+  proxy::WorkerOptions worker;
+  store::ReplicaOptions replica;
+
+  // Whether every message must arrive within 5 s, with no handshake except for renewals (P2).
+  [[nodiscard]] bool has_delivery_bound() const { return profile != Profile::kChaos; }
+};
+
+Parameters generate_parameters(SeededRandom& random);
+std::string to_string(const Parameters& parameters);
+
+}  // namespace sigedge::simulator

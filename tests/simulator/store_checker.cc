@@ -1,0 +1,128 @@
+#include "simulator/store_checker.h"
+
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+
+void StoreChecker::record_issue(const SealedRecord& record) { records_[record.flow_id] = {record}; }
+
+void StoreChecker::check_grant(const FlowId& flow_id) {
+  world_.count_event("flow granted");
+  world_.scheduler.write_trace("flow {} of partition {} is granted", to_string(flow_id),
+                               get_partition_index(flow_id));
+  records_.at(flow_id).is_granted = true;
+  check_durability("P1");
+}
+
+void StoreChecker::check_absence(const FlowId& flow_id) {
+  world_.count_event("absent record");
+  if (lost_disks_.size() < kQuorumSize && records_.contains(flow_id) &&
+      is_live(records_.at(flow_id))) {
+    throw Violation("I11", "live flow {} was reported absent", to_string(flow_id));
+  }
+}
+
+void StoreChecker::record_start(const Host& store) {
+  started_at_[store.index] = world_.scheduler.get_time();
+}
+
+void StoreChecker::check_commit(const Host& store, const store::Commit& commit) {
+  for (const SealedRecord& record : commit.records) {
+    world_.scheduler.write_trace("{} syncs flow {}", store.name, to_string(record.flow_id));
+    const auto entry = records_.find(record.flow_id);
+    if (entry == records_.end() || entry->second.record != record ||
+        is_on_disk(store.index, record.flow_id)) {
+      throw Violation("P7", "{} wrote a second or an unissued record for flow {}", store.name,
+                      to_string(record.flow_id));
+    }
+    entry->second.stored_since[store.index] = world_.scheduler.get_time();
+  }
+  if (!commit.expired_segment) return;
+  world_.count_event("expired segment");
+  for (const auto& [flow_id, history] : records_) {
+    if (store::get_segment(flow_id) == commit.expired_segment && is_live(history) &&
+        is_on_disk(store.index, flow_id)) {
+      throw Violation("P1", "{} deleted live flow {}", store.name, to_string(flow_id));
+    }
+  }
+}
+
+void StoreChecker::check_reply(const Host& store, ByteView message) {
+  const std::optional<store::Reply> reply = store::decode_reply(message);
+  if (!reply) throw Violation("protocol", "{} sent a malformed reply", store.name);
+  PartitionSet served_partitions;
+  if (const auto* status = std::get_if<store::StatusReply>(&reply->body)) {
+    served_partitions = status->status.serving;
+  } else if (const auto* read = std::get_if<store::ReadReply>(&reply->body)) {
+    for (const store::OperationResult& result : read->results) {
+      if (result.record) served_partitions.set(get_partition_index(result.record->flow_id));
+    }
+  }
+  check_catch_up(store, served_partitions);
+}
+
+void StoreChecker::record_disk_loss(const Host& store) {
+  lost_disks_.insert(store.index);
+  for (auto& [flow_id, history] : records_) {
+    if (!is_on_disk(store.index, flow_id)) history.stored_since.erase(store.index);
+  }
+}
+
+void StoreChecker::check_durability(std::string_view property) const {
+  for (const auto& [flow_id, history] : records_) {
+    if (!is_live(history) || count_copies(flow_id) + lost_disks_.size() >= kQuorumSize) continue;
+    throw Violation(property, "flow {} is on {} replicas, expected {} after the loss of {} disks",
+                    to_string(flow_id), count_copies(flow_id), kQuorumSize - lost_disks_.size(),
+                    lost_disks_.size());
+  }
+}
+
+bool StoreChecker::is_fully_replicated() const {
+  return std::ranges::all_of(records_, [&](const auto& entry) {
+    const std::size_t copy_count = count_copies(entry.first);
+    return !is_live(entry.second) || copy_count == 0 || copy_count == kReplicaCount;
+  });
+}
+
+bool StoreChecker::is_live(const RecordHistory& history) const {
+  return history.is_granted && history.record.expires_at > world_.get_true_time();
+}
+
+std::vector<std::size_t> StoreChecker::list_replicas(const FlowId& flow_id) const {
+  const PartitionMap& map = *world_.control_plane.get_partition_map();
+  std::vector<std::size_t> host_indexes;
+  for (const NodeIndex node : map.partitions[get_partition_index(flow_id)].replicas) {
+    host_indexes.push_back(get_host_index(map.nodes[node].address));
+  }
+  return host_indexes;
+}
+
+std::size_t StoreChecker::count_copies(const FlowId& flow_id) const {
+  return std::ranges::count_if(list_replicas(flow_id), [&](std::size_t host_index) {
+    return is_on_disk(host_index, flow_id);
+  });
+}
+
+bool StoreChecker::is_on_disk(std::size_t host_index, const FlowId& flow_id) const {
+  return world_.store_hardware[host_index].disk.records.contains(flow_id);
+}
+
+// A replica that has synced with at least one peer has every record that both peers have had since
+// before it started. This applies to the partitions whose replicas have never changed.
+void StoreChecker::check_catch_up(const Host& store, const PartitionSet& served_partitions) const {
+  const PartitionMap& map = *world_.control_plane.get_partition_map();
+  const auto predates_start = [&](const auto& copy) {
+    return copy.second < started_at_.at(store.index);
+  };
+  for (const auto& [flow_id, history] : records_) {
+    const std::size_t partition_index = get_partition_index(flow_id);
+    if (served_partitions[partition_index] && map.partitions[partition_index].version == 1 &&
+        is_live(history) && !is_on_disk(store.index, flow_id) &&
+        std::ranges::count_if(history.stored_since, predates_start) == kReplicaCount - 1) {
+      throw Violation("I11", "{} serves partition {} without flow {}, which both peers have",
+                      store.name, partition_index, to_string(flow_id));
+    }
+  }
+}
+
+}  // namespace sigedge::simulator

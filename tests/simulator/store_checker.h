@@ -1,0 +1,57 @@
+#pragma once
+
+#include "simulator/host.h"
+#include "store/messages.h"
+#include "store/storage.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+// Checks P1, P7, I11 and I12 on the stores' disks and on their replies to proxies. Each method may
+// throw a Violation.
+class StoreChecker {
+ public:
+  explicit StoreChecker(World& world) : world_(world) {}
+
+  void record_issue(const SealedRecord& record);
+  // The grant is being sent to its phone.
+  void check_grant(const FlowId& flow_id);
+  // A quorum client has concluded that the flow has no record.
+  void check_absence(const FlowId& flow_id);
+
+  void record_start(const Host& store);
+  // Call just before `commit` reaches the disk.
+  void check_commit(const Host& store, const store::Commit& commit);
+  void check_reply(const Host& store, ByteView message);
+  // Call after the disk of `store` was wiped or rolled back.
+  void record_disk_loss(const Host& store);
+
+  // Every live record must be on 2 of its current replicas, less those that lost their disks.
+  void check_durability(std::string_view property) const;
+  // Returns whether every live record that is on one of its replicas is on all of them.
+  [[nodiscard]] bool is_fully_replicated() const;
+
+ private:
+  struct RecordHistory {
+    SealedRecord record;
+    bool is_granted = false;
+    // By host index: since when the record has been on that disk without interruption.
+    std::map<std::size_t, Duration> stored_since;
+  };
+
+  // Returns whether the record was granted and has not expired.
+  [[nodiscard]] bool is_live(const RecordHistory& history) const;
+  // Returns the host indexes of the record's replicas in the latest partition map.
+  [[nodiscard]] std::vector<std::size_t> list_replicas(const FlowId& flow_id) const;
+  [[nodiscard]] std::size_t count_copies(const FlowId& flow_id) const;
+  [[nodiscard]] bool is_on_disk(std::size_t host_index, const FlowId& flow_id) const;
+  void check_catch_up(const Host& store, const PartitionSet& served_partitions) const;
+
+  World& world_;
+  std::map<FlowId, RecordHistory> records_;
+  std::map<std::size_t, Duration> started_at_;  // By host index.
+  std::set<std::size_t> lost_disks_;
+};
+
+}  // namespace sigedge::simulator

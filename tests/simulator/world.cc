@@ -1,0 +1,63 @@
+#include "simulator/world.h"
+
+#include "simulator/gateway_process.h"
+#include "simulator/phone_process.h"
+#include "simulator/proxy_process.h"
+#include "simulator/store_process.h"
+
+namespace sigedge::simulator {
+
+World::World(std::uint64_t seed, bool is_tracing, Statistics& statistics)
+    : statistics(statistics),
+      random(seed),
+      parameters(generate_parameters(random)),
+      scheduler(is_tracing) {
+  const std::array keys = {ClusterKey{1, SecretKey(random.generate_array<sizeof(SecretKey)>())}};
+  key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, 1));
+}
+
+Host& World::add_host(Role role) {
+  Host& host = get_hosts(role).emplace_back(scheduler, random, role, get_hosts(role).size());
+  if (role == Role::kPhone) access_network.attach_phone(host);
+  if (role == Role::kStore) store_hardware.emplace_back();
+  return host;
+}
+
+void World::start_host(Host& host) {
+  if (host.is_running() || host.is_retired) return;
+  host.start_process([&]() -> std::unique_ptr<Process> {
+    if (host.role == Role::kPhone) return std::make_unique<PhoneProcess>(*this, host);
+    if (host.role == Role::kProxy) return std::make_unique<ProxyProcess>(*this, host);
+    if (host.role == Role::kGateway) return std::make_unique<GatewayProcess>(*this, host);
+    return std::make_unique<StoreProcess>(*this, host);
+  });
+}
+
+std::vector<Host*> World::list_active_hosts(Role role) {
+  std::vector<Host*> active_hosts;
+  for (Host& host : get_hosts(role)) {
+    if (host.is_running() && !host.is_paused() && !host.is_retired) active_hosts.push_back(&host);
+  }
+  return active_hosts;
+}
+
+std::optional<std::size_t> World::send_message(Host& phone, Direction direction, std::size_t size) {
+  if (direction == Direction::kUplink) {
+    if (!phone.is_running() || phone.is_paused()) return std::nullopt;
+    return phone.get_process<PhoneProcess>().send_message(size);
+  }
+  const std::vector<Host*> gateways = list_active_hosts(Role::kGateway);
+  if (gateways.empty()) return std::nullopt;
+  return random.choose_element(gateways)->get_process<GatewayProcess>().send_message(phone, size);
+}
+
+void World::add_to_digest(ByteView bytes) {
+  statistics.traffic_digest = statistics.traffic_digest * 31 + scheduler.get_time().count() +
+                              std::hash<std::string_view>()(to_string_view(bytes));
+}
+
+void World::trace_packet(std::string_view event, const Packet& packet) const {
+  if (scheduler.is_tracing()) scheduler.write_trace("  {}: {}", describe_packet(packet), event);
+}
+
+}  // namespace sigedge::simulator

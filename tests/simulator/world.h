@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+
+#include "simulator/access_network.h"
+#include "simulator/control_plane.h"
+#include "simulator/datagram_checker.h"
+#include "simulator/message_checker.h"
+#include "simulator/parameters.h"
+#include "simulator/simulation.h"
+#include "simulator/store_checker.h"
+#include "simulator/stream.h"
+#include "unit/store/memory_storage.h"
+
+namespace sigedge::simulator {
+
+// The state of a store's machine that outlives its processes.
+struct StoreHardware {
+  store::MemoryDisk disk;
+  Duration disk_full_until{};
+  Duration wall_clock_error{};
+};
+
+// All state of one simulation.
+struct World {
+  World(std::uint64_t seed, bool is_tracing, Statistics& statistics);
+
+  // Neither starts a process, nor adds a store to the partition map.
+  Host& add_host(Role role);
+  // Does nothing if `host` is running or retired.
+  void start_host(Host& host);
+  std::deque<Host>& get_hosts(Role role) { return hosts[static_cast<std::size_t>(role)]; }
+  Host& choose_host(Role role) { return random.choose_element(get_hosts(role)); }
+  // Returns the hosts that are running, and neither paused nor retired.
+  std::vector<Host*> list_active_hosts(Role role);
+
+  // Returns the message's index in `message_checker`, or nothing if no active process accepts it.
+  std::optional<std::size_t> send_message(Host& phone, Direction direction, std::size_t size);
+
+  [[nodiscard]] ClusterTime get_true_time() const {
+    return parameters.start_time + scheduler.get_time();
+  }
+  // `name` must have static storage duration.
+  void count_event(std::string_view name) { ++statistics.event_counts[name]; }
+  void add_to_digest(ByteView bytes);
+  void trace_packet(std::string_view event, const Packet& packet) const;
+
+  Statistics& statistics;
+  SeededRandom random;
+  Parameters parameters;
+  std::shared_ptr<const KeyRing> key_ring;
+  Scheduler scheduler;
+
+  DatagramChecker datagram_checker{*this};
+  MessageChecker message_checker{*this};
+  StoreChecker store_checker{*this};
+
+  ControlPlane control_plane{*this};
+  AccessNetwork access_network{*this};
+  std::deque<Stream> streams;
+  std::deque<StoreHardware> store_hardware;  // By host index.
+  std::array<std::deque<Host>, kRoles.size()> hosts;
+};
+
+// A phone's certificate identity is its name.
+inline EndpointId get_endpoint_id(const Host& phone) { return make_endpoint_id(phone.name, {}); }
+
+inline StoreNode make_store_node(const Host& store) {
+  return {store.name, store.zone, store.address};
+}
+
+}  // namespace sigedge::simulator
