@@ -1,0 +1,199 @@
+"""A phone that uses libsigedge's C API directly, with no agent."""
+
+import contextlib
+import ctypes
+import enum
+import queue
+import select
+import threading
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple, Self
+
+from harness.cluster import Cluster
+from harness.node import Node
+from harness.ports import Address
+from harness.processes import BINARY_DIRECTORY
+from harness.sip_message import SipMessage, make_request
+from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
+
+LIBRARY_PATH = BINARY_DIRECTORY.parent / "lib/libsigedge.so"
+
+EventType = enum.IntEnum(
+    "EventType",
+    "MESSAGE SEND_ACKNOWLEDGED SEND_FAILED STATUS_CHANGED HANDSHAKE_FAILED CREDENTIAL_ERROR",
+    start=0,
+)
+
+
+class ConfigStruct(ctypes.Structure):
+    _fields_ = [
+        ("struct_size", ctypes.c_size_t),
+        ("proxies", ctypes.c_char_p),
+        ("service_name", ctypes.c_char_p),
+        ("certificate", ctypes.c_char_p),
+        ("key", ctypes.c_char_p),
+        ("authority", ctypes.c_char_p),
+        ("instance", ctypes.c_char_p),
+        ("credentials_are_pem", ctypes.c_bool),
+        ("disable_tcp_fallback", ctypes.c_bool),
+    ]
+
+
+class StatusStruct(ctypes.Structure):
+    _fields_ = [
+        ("state", ctypes.c_int),
+        ("transport", ctypes.c_int),
+        ("proxy", ctypes.c_char_p),
+        ("answering_route_count", ctypes.c_uint),
+        ("handshake_count", ctypes.c_uint64),
+    ]
+
+
+class EventStruct(ctypes.Structure):
+    _fields_ = [
+        ("type", ctypes.c_int),
+        ("message", ctypes.c_void_p),
+        ("message_size", ctypes.c_size_t),
+        ("message_id", ctypes.c_uint64),
+        ("error", ctypes.c_char_p),
+    ]
+
+
+Callback = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.POINTER(EventStruct), ctypes.c_void_p)
+
+
+class PhoneStatus(NamedTuple):
+    state: str
+    transport: str
+    proxy: str
+    answering_route_count: int
+    handshake_count: int
+
+
+def make_phone_config(cluster: Cluster) -> dict[str, object]:
+    """Return the connection members of sigedge_config, in the order of sip_ping's arguments."""
+    return {
+        "proxies": ",".join(str(proxy.address) for proxy in cluster.proxies),
+        "service_name": cluster.service_name,
+        "certificate": cluster.credential_directory / "phone.crt",
+        "key": cluster.credential_directory / "phone.key",
+        "authority": cluster.credential_directory / "node-ca.crt",
+    }
+
+
+def open_tcp_core(cluster: Cluster) -> SipSocket:
+    return SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp"))
+
+
+class LibraryPhone:
+    """Polls a sigedge_client on a thread, and can replace a SipSocket as a phone.
+
+    `overrides` sets members of sigedge_config. Raises ValueError if sigedge_open fails.
+    """
+
+    address = Address("phone.invalid", 5060)
+    default_peer = last_source = Peer(address, "tcp")
+
+    def __init__(self, cluster: Cluster, **overrides: object) -> None:
+        self.send_results: dict[int, EventType] = {}
+        self.errors: queue.Queue[tuple[EventType, str]] = queue.Queue()
+        self._cluster = cluster
+        self._messages: queue.Queue[SipMessage] = queue.Queue()
+        self._lock = threading.RLock()
+        self._callback = Callback(lambda _client, event, _data: self.handle_event(event.contents))
+        self._library = ctypes.CDLL(str(LIBRARY_PATH))
+        self._library.sigedge_open.restype = ctypes.c_void_p
+        self._library.sigedge_get_status.restype = ctypes.POINTER(StatusStruct)
+
+        config = ConfigStruct(struct_size=ctypes.sizeof(ConfigStruct), instance=b"%d" % id(self))
+        for name, value in (make_phone_config(cluster) | overrides).items():
+            setattr(config, name, value if isinstance(value, int) else str(value).encode())
+        error = ctypes.create_string_buffer(512)
+        self._client = self._library.sigedge_open(
+            ctypes.byref(config), self._callback, None, error, ctypes.c_size_t(len(error))
+        )
+        if not self._client:
+            raise ValueError(error.value.decode())
+        self._descriptor = self.call_function("get_fd")
+        self._thread = threading.Thread(target=self._process_events)
+
+    def __enter__(self) -> Self:
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+        self._thread.join()
+
+    def close(self) -> None:
+        with self._lock:
+            self.call_function("close")
+            self._client = None
+
+    def call_function(self, name: str, *arguments: object) -> Any:
+        """Call sigedge_`name` with this client and `arguments`."""
+        with self._lock:
+            function = getattr(self._library, f"sigedge_{name}")
+            return function(ctypes.c_void_p(self._client), *arguments)
+
+    @contextlib.contextmanager
+    def suspend_processing(self) -> Iterator[None]:
+        with self._lock:
+            yield
+
+    def get_status(self) -> PhoneStatus:
+        with self._lock:
+            status = self.call_function("get_status").contents
+            return PhoneStatus(
+                ("connecting", "connected", "interrupted")[status.state],
+                ("udp", "tcp")[status.transport],
+                status.proxy.decode(),
+                status.answering_route_count,
+                status.handshake_count,
+            )
+
+    def find_serving_proxy(self) -> Node:
+        """Wait until the phone has a standby, and return its serving proxy."""
+        wait_until(lambda: self.get_status().answering_route_count >= 2, "the phone has a standby")
+        address = self.get_status().proxy
+        return next(proxy for proxy in self._cluster.proxies if str(proxy.address) == address)
+
+    def make_request(
+        self,
+        method: str = "MESSAGE",
+        uri: str = "sip:callee@sigedge.test",
+        headers: Sequence[str] = (),
+    ) -> SipMessage:
+        return make_request(method, uri, f"TCP {self.address}", headers)
+
+    def send_message(self, message: SipMessage, peer: Peer | None = None) -> int:
+        """Return the message ID, or a negative sigedge_result."""
+        message_id = ctypes.c_uint64()
+        result: int = self.call_function(
+            "send", message.data, ctypes.c_size_t(len(message.data)), ctypes.byref(message_id)
+        )
+        return result or message_id.value
+
+    def receive_message(self, like: SipMessage) -> SipMessage:
+        """Return the next message, which must have the Call-ID of `like`."""
+        message = self._messages.get(timeout=30)
+        assert message.get_values("Call-ID") == like.get_values("Call-ID"), message.start_line
+        return message
+
+    def handle_event(self, event: EventStruct) -> None:
+        if event.type == EventType.MESSAGE:
+            self._messages.put(SipMessage(ctypes.string_at(event.message, event.message_size)))
+        elif event.message_id:
+            self.send_results[event.message_id] = EventType(event.type)
+        elif event.error:
+            self.errors.put((EventType(event.type), event.error.decode()))
+
+    def _process_events(self) -> None:
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLIN)
+        while self._client:
+            if poller.poll(100):
+                with self._lock:
+                    if self._client:
+                        self.call_function("process")
