@@ -69,6 +69,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes)
 
 namespace {
 
+template <typename T>
+Result<T> read_json_file(const std::string& path, auto decode_document) {
+  const Result<std::string> text = net::read_text_file(path);
+  if (!text) return text.error();
+  try {
+    return decode_document(nlohmann::json::parse(*text));
+  } catch (const std::exception& exception) {
+    return make_error("cannot load {}: {}", path, exception.what());
+  }
+}
+
 Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json& document) {
   const std::string text = document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
   return net::write_file_atomically(path, text + "\n", 0644, net::IfExists::kReplace);
@@ -81,16 +92,26 @@ Result<> save_plan(const Plan& plan) {
 }
 
 Result<Plan> load_plan(const std::filesystem::path& directory) {
-  const std::string path = directory / kPlanFileName;
-  const Result<std::string> text = net::read_text_file(path);
-  if (!text) return text.error();
-  try {
-    auto plan = nlohmann::json::parse(*text).get<Plan>();
+  return read_json_file<Plan>(directory / kPlanFileName, [&](const nlohmann::json& document) {
+    auto plan = document.get<Plan>();
     plan.directory = std::filesystem::absolute(directory).lexically_normal();
     return plan;
-  } catch (const std::exception& exception) {
-    return make_error("cannot load {}: {}", path, exception.what());
-  }
+  });
+}
+
+Result<std::vector<ProcessEntry>> load_process_list(const Plan& plan) {
+  using ProcessList = std::vector<ProcessEntry>;
+  const auto decode_list = [&](const nlohmann::json& document) -> Result<ProcessList> {
+    ProcessList processes;
+    for (const nlohmann::json& entry : document.at("processes")) {
+      const Result<const Node*> node = plan.find_node(entry.at("name").get<std::string>());
+      if (!node) return node.error();
+      processes.push_back({*node, entry.at("pid").get<pid_t>(),
+                           entry.at("command").get<std::vector<std::string>>()});
+    }
+    return processes;
+  };
+  return read_json_file<ProcessList>(plan.directory / kProcessListFileName, decode_list);
 }
 
 Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> processes) {

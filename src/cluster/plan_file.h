@@ -20,5 +20,7 @@ struct ProcessEntry {
 
 Result<> save_plan(const Plan& plan);
 Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> processes);
+// The entries point into `plan`.
+Result<std::vector<ProcessEntry>> load_process_list(const Plan& plan);
 
 }  // namespace sigedge::cluster
