@@ -101,6 +101,11 @@ class Client:
             flow.probe_active_routes()
 
     @property
+    def route_addresses(self) -> list[Address]:
+        """The proxies of the current flow, in the order in which a message tries them."""
+        return [route.address for route in self._rank_routes()]
+
+    @property
     def answering_addresses(self) -> list[Address]:
         """The proxies that answer keepalives. New messages go to the first."""
         routes = self._rank_routes()

@@ -1,7 +1,6 @@
 """One flow: its route list, the receive rules, resync and discovery."""
 
 import asyncio
-import itertools
 import logging
 import random
 from collections import deque
@@ -60,22 +59,21 @@ class Flow:
         self._routes: list[Route] = []
         self._active_routes: list[Route] = []
         self._active_route_limit = 2 if grant.standby else 1
-        self._discovery_addresses = itertools.cycle(configured_addresses)
+        self._discovery_addresses = deque(configured_addresses)
         self._discovery_probes = deque[tuple[int, Address]](maxlen=MAX_DISCOVERY_PROBE_COUNT)
+        self._had_answering_route = False
         self._next_stale_probe_time = 0
         self._silence_deadline: int | None = None
         lifetime = grant.expiry_time - grant.issue_time
         self._renewal_time = grant.issue_time + int(lifetime * random.uniform(0.5, 0.75))
         self._apply_route_list(grant.route_list)
         self.update_active_routes()
-        self._tasks = [
-            asyncio.create_task(self._run_keepalives()),
-            asyncio.create_task(self._run_recovery()),
-        ]
+        self._keepalive_task = asyncio.create_task(self._run_keepalives())
+        self._recovery_task = asyncio.create_task(self._run_recovery())
 
     def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
+        self._keepalive_task.cancel()
+        self._recovery_task.cancel()
         for route in self._routes:
             route.close()
 
@@ -112,6 +110,11 @@ class Flow:
             self.first_answer_time = get_local_time()
         if not answering_routes and self._silence_deadline is None:
             self._silence_deadline = get_local_time() + random.randint(60 * SECOND, 90 * SECOND)
+        if not answering_routes and self._had_answering_route:
+            # Reset the backoff, which may have grown while only the standby was missing.
+            self._recovery_task.cancel()
+            self._recovery_task = asyncio.create_task(self._run_recovery())
+        self._had_answering_route = bool(answering_routes)
 
         listed_ids = {entry.proxy_id for entry in self._route_list.entries}
         listed_answer_count = sum(route.proxy_id in listed_ids for route in answering_routes)
@@ -246,9 +249,11 @@ class Flow:
             for route in self.get_routes(RouteState.SILENT):
                 route.start_probe()
             if not self._active_routes:
-                self._send_discovery_probe()
+                for _ in range(min(len(self._discovery_addresses), MAX_DISCOVERY_PROBE_COUNT)):
+                    self._send_discovery_probe()
 
     def _send_discovery_probe(self) -> None:
-        address = next(self._discovery_addresses)
+        self._discovery_addresses.rotate()
+        address = self._discovery_addresses[0]
         self._discovery_probes.append((self._cipher.next_sequence_number, address))
         Route(RouteEntry(0, address, bytes(EPOCH_SIZE)), self._cipher, self).send_keepalive()

@@ -1,0 +1,226 @@
+"""The Python client against a running cluster: two independent implementations of the protocol."""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import threading
+import time
+
+import pytest
+
+import sigedge
+from harness.sip_message import SipMessage, make_request
+from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
+from harness.waiting import wait_until
+
+
+@contextlib.contextmanager
+def run_event_loop_thread():
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        try:
+            yield loop
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
+
+
+def make_config(cluster):
+    return sigedge.Config(
+        proxy_addresses=[proxy.address for proxy in cluster.proxies],
+        service_name=cluster.service_name,
+        authority_path=cluster.credential_directory / "node-ca.crt",
+        certificate_path=cluster.credential_directory / "phone.crt",
+        key_path=cluster.credential_directory / "phone.key",
+        instance_id=os.urandom(16),
+    )
+
+
+class Phone:
+    """A blocking wrapper of a client that is registered with a scripted TCP core."""
+
+    def __init__(self, cluster, cleanup):
+        self.cluster = cluster
+        self.loop = cleanup.enter_context(run_event_loop_thread())
+        gateway = Peer(cluster.gateways[0].address, "tcp")
+        self.core = cleanup.enter_context(SipSocket(cluster.core_address, gateway))
+        self.client = self.run_coroutine(sigedge.Client(make_config(cluster)).__aenter__())
+        cleanup.callback(lambda: self.run_coroutine(self.client.__aexit__()))
+        self.wait_for_standby()
+        register = self.make_request("REGISTER", ["Contact: <sip:phone@python.invalid>"])
+        path = complete_transaction(self, self.core, register).get_value("Path")
+        self.binding = Binding("sip:phone@python.invalid", path)
+
+    def run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(timeout=40)
+
+    def make_request(self, method="MESSAGE", headers=()):
+        return make_request(method, "sip:sigedge.test", "TCP python.invalid", headers)
+
+    def send_message(self, message, peer=None):
+        self.run_coroutine(self.client.send_message(message.data))
+
+    def receive_message(self, like):
+        """Unlike SipSocket, this skips no message, so a duplicate delivery fails the test."""
+        message = SipMessage(self.run_coroutine(self.client.receive_message()))
+        assert message.get_value("Call-ID") == like.get_value("Call-ID")
+        return message
+
+    def check_uplink(self, size=1000):
+        request = self.make_request().pad_to_size(size)
+        assert complete_transaction(self, self.core, request).body == request.body
+
+    def check_downlink(self, size=1000):
+        request = self.binding.make_request(self.core).pad_to_size(size)
+        self.core.send_message(request)
+        received_request = self.receive_message(like=request)
+        assert received_request.body == request.body
+        self.send_message(received_request.make_response())
+        assert self.core.receive_message(like=request).status_code == 200
+
+    def wait_for_standby(self):
+        wait_until(lambda: len(self.client.answering_addresses) >= 2, "two routes answer")
+
+    def get_serving_proxy(self):
+        address = self.client.answering_addresses[0]
+        return next(proxy for proxy in self.cluster.proxies if proxy.address == address)
+
+
+@pytest.fixture
+def connect_phone():
+    with contextlib.ExitStack() as cleanup:
+        yield lambda cluster: Phone(cluster, cleanup)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    return start_module_cluster(core_transport="tcp")
+
+
+def count_handshakes(proxies):
+    return sum(proxy.get_metric("sigedge_handshakes_total") for proxy in proxies)
+
+
+def test_messages_arrive_intact_in_both_directions(shared_cluster, connect_phone):
+    phone = connect_phone(shared_cluster)
+    for size in (600, 1104, 1105, 65536):
+        phone.check_uplink(size)
+        phone.check_downlink(size)
+    for size in (0, 65537):
+        with pytest.raises(ValueError, match=f"content has {size} bytes"):
+            phone.send_message(SipMessage(bytes(size)))
+
+
+def test_both_routes_validate_a_new_source_port(shared_cluster, connect_phone):
+    def count_validations():
+        return shared_cluster.sum_metric("proxy", "sigedge_path_validations_total")
+
+    phone = connect_phone(shared_cluster)
+    expected_count = count_validations() + 2
+
+    # The next datagram opens a new socket, which the proxies cannot distinguish from NAT rebinding.
+    phone.loop.call_soon_threadsafe(phone.client._transport.close)
+    phone.check_uplink()
+    wait_until(lambda: count_validations() >= expected_count, "two paths are validated", 15)
+    phone.check_downlink()
+
+    assert phone.client.handshake_count == 1
+
+
+def test_client_rejects_proxy_with_unexpected_name_or_authority(shared_cluster):
+    phone_authority_path = shared_cluster.credential_directory / "phone-ca.crt"
+    for changes, expected_error in [
+        ({"service_name": "other.sigedge.test"}, "expected service_name"),
+        ({"authority_path": phone_authority_path}, "certificate verify failed"),
+    ]:
+        config = dataclasses.replace(make_config(shared_cluster), **changes)
+        with pytest.raises(sigedge.HandshakeError, match=expected_error):
+            asyncio.run(sigedge.Client(config, connect_timeout_s=3).__aenter__())
+
+
+@pytest.mark.parametrize("check_direction", [Phone.check_uplink, Phone.check_downlink])
+def test_standby_takes_over_without_a_handshake(start_cluster, connect_phone, check_direction):
+    cluster = start_cluster(core_transport="tcp")
+    phone = connect_phone(cluster)
+    serving_proxy = phone.get_serving_proxy()
+    other_proxies = [proxy for proxy in cluster.proxies if proxy is not serving_proxy]
+    initial_handshake_count = count_handshakes(other_proxies)
+
+    serving_proxy.kill()
+    check_direction(phone, 65536)
+    phone.check_uplink()
+    phone.check_downlink()
+
+    assert phone.client.handshake_count == 1
+    assert count_handshakes(other_proxies) == initial_handshake_count
+
+
+def test_client_resyncs_with_a_restarted_proxy(start_cluster, connect_phone):
+    cluster = start_cluster(core_transport="tcp")
+    phone = connect_phone(cluster)
+    serving_proxy = phone.get_serving_proxy()
+
+    for proxy in cluster.proxies:
+        proxy.kill()
+    serving_proxy.restart()
+    phone.check_uplink(65536)
+    phone.check_downlink()
+
+    assert serving_proxy.get_metric("sigedge_datagrams_dropped_total", reason="stale_epoch") > 0
+    assert count_handshakes([serving_proxy]) == 0
+
+
+def test_client_discovers_an_unlisted_proxy_when_all_routes_fail(start_cluster, connect_phone):
+    cluster = start_cluster(core_transport="tcp", proxies=4)
+    phone = connect_phone(cluster)
+    route_addresses = phone.client.route_addresses
+    (unlisted_proxy,) = [proxy for proxy in cluster.proxies if proxy.address not in route_addresses]
+
+    for proxy in cluster.proxies:
+        if proxy is not unlisted_proxy:
+            proxy.kill()
+    phone.loop.call_soon_threadsafe(phone.client.notify_network_change)
+    wait_until(
+        lambda: phone.client.answering_addresses == [unlisted_proxy.address],
+        f"only {unlisted_proxy} answers",
+    )
+    phone.check_downlink()
+    phone.check_uplink()
+
+    assert count_handshakes([unlisted_proxy]) == 0
+
+
+def test_client_removes_the_route_to_a_draining_proxy(start_cluster, connect_phone):
+    cluster = start_cluster(core_transport="tcp")
+    phone = connect_phone(cluster)
+    serving_proxy = phone.get_serving_proxy()
+
+    cluster.run_admin_command("drain", serving_proxy.name)
+    wait_until(
+        lambda: serving_proxy.address not in phone.client.route_addresses,
+        f"the route to {serving_proxy} is removed",
+    )
+    phone.check_downlink()
+    phone.check_uplink()
+
+    assert phone.client.handshake_count == 1
+
+
+def test_renewal_loses_no_message_and_keeps_the_registration(start_cluster, connect_phone):
+    flow_lifetime_s = 12
+    cluster = start_cluster(
+        core_transport="tcp", flow_lifetime_s=flow_lifetime_s, keepalive_interval_s=1.5
+    )
+    phone = connect_phone(cluster)
+
+    end_time = time.monotonic() + flow_lifetime_s + 1
+    while time.monotonic() < end_time:
+        assert phone.client.answering_addresses
+        phone.check_uplink()
+        phone.check_downlink()
+        time.sleep(0.05)
+
+    assert phone.client.handshake_count in (2, 3)
+    assert cluster.sum_metric("proxy", "sigedge_handshakes_total", result="failed") == 0
