@@ -16,7 +16,7 @@ bool contains_node(const std::vector<control::NodeRecord>& records, const Node& 
 }
 
 Result<> wait_for_registration(control::ControlAdmin& control, const Node& node, bool is_expected,
-                               Duration timeout) {
+                               const OperationOptions& options) {
   return poll_until_success(
       [&]() -> Result<> {
         const auto records = control.read_nodes();
@@ -24,7 +24,7 @@ Result<> wait_for_registration(control::ControlAdmin& control, const Node& node,
         if (contains_node(*records, node) == is_expected) return {};
         return make_error("{} is {} registered", node.name, is_expected ? "not" : "still");
       },
-      timeout);
+      options.timeout, options.is_cancelled);
 }
 
 Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
@@ -77,11 +77,13 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
   if (node.role == Role::kStore) {
     Result<AdminConnection> admin = open_admin_connection(plan);
     if (!admin) return admin.error();
-    result = wait_for_registration(admin->control, node, /*is_expected=*/true, options.timeout);
+    result = wait_for_registration(admin->control, node, /*is_expected=*/true, options);
     if (result) result = store::add_store(admin->control, make_store_node(node));
     if (result) result = wait_for_moves(admin->control, options);
   }
-  if (result) result = poll_until_success([&] { return check_readiness(node); }, options.timeout);
+  if (result)
+    result = poll_until_success([&] { return check_readiness(node); }, options.timeout,
+                                options.is_cancelled);
   if (result) options.report_progress(node.name + " is ready");
   return result;
 }
@@ -112,7 +114,7 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
   }
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
-  if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options.timeout);
+  if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
   if (result) options.report_progress(node.name + " has drained");
   return result;
 }
