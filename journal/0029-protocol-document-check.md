@@ -20,7 +20,7 @@ unchecked.
 Findings 6 and 8 were observed on a cluster. The others come from reading; the client never had
 the literal behaviour.
 
-| | The document | Consequence | The Python client |
+| | The document | Consequence | The Python client's first choice |
 |---|---|---|---|
 | 1 | A route answers if its *latest* reply was validated. Silence has no end. | A dead proxy stays "the first answering route". | Three exclusive states: unconfirmed, answering, silent. A validated reply or RESYNC ends silence. |
 | 2 | The digest goes only to the first answering route. | After discovery no route answers, so the route list comes one keepalive interval late. | Sends it to the best route while none answers. |
@@ -64,6 +64,27 @@ has a gateway when only the listed ones have none.
 - A handshake timeout, whether SNI is needed, and that the renewal key and the lifetime come from
   the current flow's grant.
 - Vectors for ACK, ROUTES, RESYNC, PATH_RESPONSE, an admitted verdict, a retry and a denial.
+
+## After the document's revision
+
+The document was revised from these findings, and the client now follows that text. Several first
+choices above were wrong guesses, although each interoperated:
+
+- There is a fourth state, suspect, so new messages leave a dead proxy after one timeout, not four.
+- The 1 s cap also applies after doubling, and the round-trip time is the best route's.
+- The old flow sends no keepalives, and a denial at renewal is retried like any failure.
+- Discovery does send one probe per retry, but with the backoff capped at an eighth of the keepalive
+  interval, so its time is linear in the number of dead addresses.
+- CLOSE goes out with the periodic keepalive, with no idle period.
+
+Three points remain in the revised text:
+
+- "On UNAVAILABLE, move at once to an untried route" means one that the message has not tried, but
+  *untried* is now also a route state. The client still moves on only when the route becomes silent.
+- An unlisted route is kept "until it is silent or closed", and only a route that has replied is
+  closed. A third route that was never contacted is neither, so such routes would accumulate with
+  each membership change. The client removes them with the periodic keepalive.
+- The vectors listed under "Missing" are still absent.
 
 ## Other observations
 

@@ -149,9 +149,9 @@ class Client:
         for address in self._handshake_addresses:
             try:
                 return await self._open_flow(address)
-            except HandshakeDeniedError:
-                raise
             except OSError as error:
+                if isinstance(error, HandshakeDeniedError) and self.handshake_count == 0:
+                    raise
                 logger.warning("handshake with %s failed: %r", address, error)
                 self._last_handshake_error = error
                 if isinstance(error, RetryAfterError):
@@ -164,11 +164,7 @@ class Client:
         while True:
             await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
             if not self._flows or self._flows[0].needs_handshake():
-                try:
-                    await self._open_flow_with_retries()
-                except HandshakeDeniedError as error:
-                    logger.error("cannot renew the flow: %s", error)
-                    await asyncio.sleep(MAX_RETRY_DELAY_S)
+                await self._open_flow_with_retries()
 
     async def _retire_flows(self) -> None:
         while True:
@@ -180,5 +176,7 @@ class Client:
                 if is_superseded or flow.is_expired() or (index > 0 and answer_time is None):
                     self._flows.remove(flow)
                     flow.close()
-                elif answer_time is not None and answer_time <= overlap_start_time:
-                    is_superseded = True
+                elif answer_time is not None:
+                    is_superseded = answer_time <= overlap_start_time
+                    for older_flow in self._flows[self._flows.index(flow) + 1:]:
+                        older_flow.stop_keepalives()

@@ -1,6 +1,7 @@
 """One flow: its route list, the receive rules, resync and discovery."""
 
 import asyncio
+import contextlib
 import logging
 import random
 from collections import deque
@@ -21,7 +22,7 @@ from sigedge.frames import (
     encode_ack,
 )
 from sigedge.handshake import Grant
-from sigedge.messages import MESSAGE_LIFETIME_S, MessageReceiver, MessageSender
+from sigedge.messages import MessageReceiver, MessageSender
 from sigedge.route import Route, RouteState
 from sigedge.wire import EPOCH_SIZE, Address, RouteEntry, RouteList
 
@@ -31,7 +32,6 @@ RENEWAL_DATAGRAM_COUNT = 2**23
 MAX_CLOCK_SAMPLE_ROUND_TRIP_S = 2
 MAX_DISCOVERY_PROBE_COUNT = 8
 INITIAL_RECOVERY_BACKOFF_S = 1.0
-STATE_PREFERENCE = (RouteState.ANSWERING, RouteState.UNCONFIRMED, RouteState.SILENT)
 
 
 class Transport(Protocol):
@@ -61,7 +61,8 @@ class Flow:
         self._active_route_limit = 2 if grant.standby else 1
         self._discovery_addresses = deque(configured_addresses)
         self._discovery_probes = deque[tuple[int, Address]](maxlen=MAX_DISCOVERY_PROBE_COUNT)
-        self._had_answering_route = False
+        self._has_answered_since_loss = False
+        self._active_routes_lost = asyncio.Event()
         self._next_stale_probe_time = 0
         self._silence_deadline: int | None = None
         lifetime = grant.expiry_time - grant.issue_time
@@ -71,9 +72,12 @@ class Flow:
         self._keepalive_task = asyncio.create_task(self._run_keepalives())
         self._recovery_task = asyncio.create_task(self._run_recovery())
 
-    def close(self) -> None:
+    def stop_keepalives(self) -> None:
         self._keepalive_task.cancel()
         self._recovery_task.cancel()
+
+    def close(self) -> None:
+        self.stop_keepalives()
         for route in self._routes:
             route.close()
 
@@ -91,7 +95,7 @@ class Flow:
         return [route for route in self._routes if route.state is state]
 
     def rank_routes(self) -> list[Route]:
-        return [route for state in STATE_PREFERENCE for route in self.get_routes(state)]
+        return [route for state in RouteState for route in self.get_routes(state)]
 
     def probe_active_routes(self) -> None:
         for route in self._active_routes or self._routes:
@@ -101,8 +105,7 @@ class Flow:
         self._transport.send_datagram(datagram, address)
 
     def get_keepalive_digest(self, route: Route) -> int:
-        # While no route answers, the best one gets the digest, so discovery yields a list at once.
-        return self._route_list.membership_digest if route in self.rank_routes()[:1] else 0
+        return self._membership_digest if route in self.rank_routes()[:1] else 0
 
     def update_active_routes(self) -> None:
         answering_routes = self.get_routes(RouteState.ANSWERING)
@@ -110,22 +113,17 @@ class Flow:
             self.first_answer_time = get_local_time()
         if not answering_routes and self._silence_deadline is None:
             self._silence_deadline = get_local_time() + random.randint(60 * SECOND, 90 * SECOND)
-        if not answering_routes and self._had_answering_route:
-            # Reset the backoff, which may have grown while only the standby was missing.
-            self._recovery_task.cancel()
-            self._recovery_task = asyncio.create_task(self._run_recovery())
-        self._had_answering_route = bool(answering_routes)
 
-        listed_ids = {entry.proxy_id for entry in self._route_list.entries}
-        listed_answer_count = sum(route.proxy_id in listed_ids for route in answering_routes)
-        for route in [route for route in self._routes if route.proxy_id not in listed_ids]:
-            if route.state is RouteState.SILENT or listed_answer_count >= self._get_target_count():
-                self._routes.remove(route)
-                route.close()
+        for route in self.get_routes(RouteState.SILENT):
+            if route.proxy_id not in self._listed_proxy_ids:
+                self._close_route(route)
 
         previous_routes = self._active_routes
         usable_routes = [route for route in self._routes if route.state is not RouteState.SILENT]
         self._active_routes = usable_routes[:self._active_route_limit]
+        if previous_routes and not self._active_routes and self._has_answered_since_loss:
+            self._has_answered_since_loss = False
+            self._active_routes_lost.set()
         for route in self._active_routes:
             if route not in previous_routes:
                 route.start_probe()
@@ -145,7 +143,7 @@ class Flow:
             return False
         if not epoch.window.accept_sequence_number(datagram.sequence_number):
             return False
-        route.has_accepted_datagram = True
+        route.has_accepted_datagram = route.needs_close = True
         self._silence_deadline = None
         # UNAVAILABLE goes last, because it overrides a KEEPALIVE_REPLY in the same datagram.
         for frame in sorted(frames, key=lambda frame: isinstance(frame, Unavailable)):
@@ -181,8 +179,7 @@ class Flow:
         if reply.path_validated:
             route.stop_probe()
             route.state = RouteState.ANSWERING
-        elif route.state is RouteState.ANSWERING:
-            route.state = RouteState.UNCONFIRMED
+            self._has_answered_since_loss = True
 
     def _handle_resync(self, proxy_id: int, epoch: bytes, echo: int) -> bool:
         route = next((route for route in self._routes if route.proxy_id == proxy_id), None)
@@ -200,7 +197,8 @@ class Flow:
         logger.info("resync: proxy_id=%#x, address=%s", proxy_id, route.address)
         self._silence_deadline = None
         route.has_accepted_datagram = True
-        route.state = RouteState.UNCONFIRMED
+        if route.state is not RouteState.ANSWERING:
+            route.state = RouteState.UNTRIED
         route.stop_probe()
         route.start_probe()
         self.update_active_routes()
@@ -215,15 +213,16 @@ class Flow:
             # Opening the same epoch again would raise min_echo above the replies in flight.
             if not route.has_accepted_datagram and route.epoch.value != entry.epoch:
                 route.epoch = OpenEpoch(self._cipher, entry.epoch)
-            if route.state is not RouteState.ANSWERING:
-                route.address = entry.address
+            route.address = entry.address
             listed_routes.append(route)
         self._routes = [*listed_routes, *unlisted_routes.values()]
-        self._route_list = route_list
+        self._listed_proxy_ids = {route.proxy_id for route in listed_routes}
+        self._membership_digest = route_list.membership_digest
 
-    def _get_target_count(self) -> int:
-        """Return the number of routes that should answer."""
-        return max(1, min(self._active_route_limit, len(self._route_list.entries)))
+    def _close_route(self, route: Route) -> None:
+        route.close()
+        if route.proxy_id not in self._listed_proxy_ids:
+            self._routes.remove(route)
 
     async def _run_keepalives(self) -> None:
         while True:
@@ -231,26 +230,31 @@ class Flow:
             probe_count = max(map(self._routes.index, self._active_routes), default=-1) + 1
             for route in self._routes[:probe_count]:
                 route.start_probe()
-            # An inactive route may have carried a retransmission whose ACK is still due.
-            idle_threshold = get_local_time() - MESSAGE_LIFETIME_S * SECOND
-            for route in self._routes[probe_count:]:
-                is_idle = (route.last_send_time or 0) < idle_threshold
-                if is_idle and route.state is RouteState.ANSWERING:
-                    route.close()
+            if {route.state for route in self._active_routes} == {RouteState.ANSWERING}:
+                for route in self._routes[probe_count:]:
+                    if route.needs_close or route.proxy_id not in self._listed_proxy_ids:
+                        self._close_route(route)
 
     async def _run_recovery(self) -> None:
         backoff_s = INITIAL_RECOVERY_BACKOFF_S
         while True:
-            await asyncio.sleep(backoff_s * random.uniform(1, 1.25))
-            if len(self.get_routes(RouteState.ANSWERING)) >= self._get_target_count():
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(backoff_s * random.uniform(0.8, 1)):
+                    await self._active_routes_lost.wait()
+            if self._active_routes_lost.is_set():
+                # The backoff may have grown while only the standby was missing.
+                self._active_routes_lost.clear()
                 backoff_s = INITIAL_RECOVERY_BACKOFF_S
-                continue
-            backoff_s = min(2 * backoff_s, self.grant.keepalive_interval_ms / 1000)
-            for route in self.get_routes(RouteState.SILENT):
-                route.start_probe()
-            if not self._active_routes:
-                for _ in range(min(len(self._discovery_addresses), MAX_DISCOVERY_PROBE_COUNT)):
+            elif len(self._active_routes) == self._active_route_limit:
+                backoff_s = INITIAL_RECOVERY_BACKOFF_S
+            else:
+                max_backoff_s = self.grant.keepalive_interval_ms / 1000
+                for route in self.get_routes(RouteState.SILENT):
+                    route.start_probe()
+                if not self._active_routes:
                     self._send_discovery_probe()
+                    max_backoff_s /= 8
+                backoff_s = min(2 * backoff_s, max_backoff_s)
 
     def _send_discovery_probe(self) -> None:
         self._discovery_addresses.rotate()

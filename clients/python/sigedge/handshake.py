@@ -31,6 +31,7 @@ RENEWAL_PURPOSE = 1
 INSTANCE_ID_SIZE = 16
 SECRET_SIZE = 32
 VERDICT_SIZE = 10
+VERDICT_TIMEOUT_S = 3
 MAX_RESPONSE_SIZE = 512
 TLS_BUFFER_SIZE = 16384
 GRANT_TYPE, RETRY_TYPE, DENIAL_TYPE = range(3)
@@ -151,10 +152,12 @@ async def request_flow(
     config: Config, context: SSL.Context, address: Address, preamble: bytes
 ) -> tuple[Grant, FlowCipher]:
     """Make one handshake with the proxy at `address`, or raise OSError."""
-    reader, writer = await asyncio.open_connection(*address)
+    async with asyncio.timeout(VERDICT_TIMEOUT_S) as verdict_timeout:
+        reader, writer = await asyncio.open_connection(*address)
     try:
         writer.write(preamble)
-        check_verdict(await reader.readexactly(VERDICT_SIZE))
+        async with asyncio.timeout_at(verdict_timeout.when()):
+            check_verdict(await reader.readexactly(VERDICT_SIZE))
         stream = _TlsStream(context, reader, writer)
         await stream.authenticate_proxy(config.service_name)
         grant = decode_response(await stream.send_request(CIPHER_SUITE + config.instance_id))

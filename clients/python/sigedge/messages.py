@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from sigedge.clock import SECOND, ClusterClock
 from sigedge.frames import FRAGMENT_SIZE, Ack, Fragment, MessageId, encode_fragment
-from sigedge.route import INITIAL_TIMEOUT_S, Route
+from sigedge.route import INITIAL_TIMEOUT_S, MAX_TIMEOUT_S, Route
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
@@ -102,11 +102,13 @@ class MessageSender:
             message.wakeup.clear()
             message.can_fast_retransmit = True
             message.send_fragments(route)
+            timeout_s = min(routes[0].timeout_s * backoff_factor, MAX_TIMEOUT_S)
             try:
-                async with asyncio.timeout(route.timeout_s * backoff_factor):
+                async with asyncio.timeout(timeout_s):
                     await message.wakeup.wait()
             except TimeoutError:
                 if route in self._rank_routes():
+                    route.mark_suspect()
                     route.start_probe()
 
 

@@ -15,8 +15,11 @@ MAX_TIMEOUT_S = 1.0
 
 
 class RouteState(Enum):
-    UNCONFIRMED = auto()
+    """In order of preference."""
+
     ANSWERING = auto()
+    UNTRIED = auto()
+    SUSPECT = auto()
     SILENT = auto()
 
 
@@ -35,10 +38,10 @@ class Route:
         self.proxy_id = entry.proxy_id
         self.address = entry.address
         self.epoch = OpenEpoch(cipher, entry.epoch)
-        self.state = RouteState.UNCONFIRMED
+        self.state = RouteState.UNTRIED
         self.timeout_s = INITIAL_TIMEOUT_S
         self.has_accepted_datagram = False
-        self.last_send_time: int | None = None  # None if the proxy needs no CLOSE.
+        self.needs_close = False
         self._cipher = cipher
         self._owner = owner
         self._retransmission_timer: asyncio.TimerHandle | None = None
@@ -46,7 +49,6 @@ class Route:
     def send_frames(self, plaintext: bytes) -> None:
         datagram = self._cipher.seal_datagram(self.epoch.value, self.epoch.uplink_key, plaintext)
         if datagram is not None:
-            self.last_send_time = get_local_time()
             self._owner.send_datagram(datagram, self.address)
 
     def send_keepalive(self, preceding_frames: bytes = b"") -> None:
@@ -63,6 +65,10 @@ class Route:
             self._retransmission_timer.cancel()
             self._retransmission_timer = None
 
+    def mark_suspect(self) -> None:
+        if self.state is not RouteState.SILENT:
+            self.state = RouteState.SUSPECT
+
     def answer_challenge(self, token: bytes) -> None:
         self.send_keepalive(encode_frame(FrameType.PATH_RESPONSE, token))
         if self._retransmission_timer is None:
@@ -77,13 +83,15 @@ class Route:
     def close(self) -> None:
         """Release the proxy's state. The route can be used again."""
         self.stop_probe()
-        if self.last_send_time is not None:
+        if self.needs_close:
             self.send_frames(encode_frame(FrameType.CLOSE))
-            self.last_send_time = None
-        self.state = RouteState.UNCONFIRMED
+            self.needs_close = False
+        self.state = RouteState.UNTRIED
 
     def _continue_probe(self, transmission_count: int) -> None:
         if transmission_count < MAX_KEEPALIVE_TRANSMISSIONS:
+            if transmission_count > 0:
+                self.mark_suspect()
             self.send_keepalive()
             self._schedule_retransmission(transmission_count + 1)
         else:
@@ -92,6 +100,7 @@ class Route:
             self._owner.update_active_routes()
 
     def _schedule_retransmission(self, transmission_count: int) -> None:
+        timeout_s = min(self.timeout_s * 2 ** (transmission_count - 1), MAX_TIMEOUT_S)
         self._retransmission_timer = asyncio.get_running_loop().call_later(
-            self.timeout_s * 2 ** (transmission_count - 1), self._continue_probe, transmission_count
+            timeout_s, self._continue_probe, transmission_count
         )

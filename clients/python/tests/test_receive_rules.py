@@ -113,13 +113,15 @@ async def test_unavailable_overrides_a_reply_in_the_same_datagram():
 
 
 @run_in_event_loop
-async def test_unlisted_route_is_kept_until_a_listed_route_answers():
+async def test_unlisted_route_is_kept_after_listed_routes_until_it_is_silent():
     fixture = FlowFixture()
     routes = encode_frame(FrameType.ROUTES, encode_route_list(2, OTHER_PROXY_EPOCH))
     fixture.deliver_frames(OLD_EPOCH, 1, REPLY + routes)
     assert fixture.get_answering_ids() == [1]
     fixture.deliver_frames(OTHER_PROXY_EPOCH, 1, REPLY)
-    assert fixture.get_answering_ids() == [2]
+    assert fixture.get_answering_ids() == [2, 1]
+    fixture.deliver_frames(OLD_EPOCH, 2, UNAVAILABLE)
+    assert [route.proxy_id for route in fixture.flow.rank_routes()] == [2]
 
 
 @run_in_event_loop
