@@ -46,3 +46,16 @@ One lost datagram loses the request. The gateway could retransmit without using 
 response that stops its timer may arrive at another worker or gateway. The agent sees every
 response, so it runs timers A, E and G. They start when the flow has acknowledged the previous copy:
 started at submission, they would add duplicates during every slow takeover or 64 KiB transfer.
+
+## Wrong guess: a stateless gateway can stop at any time
+
+A test restarted the gateway while a call rang, with Kamailio on TCP, and the caller never got the
+200. Debian's configuration calls `force_rport()` and `set_reply_no_connect()`, so Kamailio sent it
+to the source port of the dead connection instead of the Via's port. No gateway can repair that
+after a crash. The manual now tells operators to remove both calls; the test runs that configuration
+on TCP, and the unchanged one on UDP.
+
+The same dependency made our drain wrong: it ended after 500 ms without messages, although a call
+can ring silently for a minute. Each worker now remembers the INVITEs between their provisional and
+final responses, and a drain waits for them. Counting from the request would not work, because on
+UDP the responses can arrive at another worker.

@@ -1,7 +1,7 @@
 // A gateway's file has the keys of service/node_config.h, and:
 //
 //   workers = 1                          # optional
-//   drain_timeout_s = 15                 # optional
+//   drain_timeout_s = 60                 # optional
 //
 //   [trunk]
 //   listen_address = "192.0.2.1:7500"    # worker i listens on port 7500 + i
@@ -43,7 +43,7 @@ struct HepConfig {
 struct GatewayConfig {
   service::NodeConfig node;
   std::size_t worker_count = 1;
-  Duration drain_timeout = 15s;
+  Duration drain_timeout = 60s;
 
   // Of worker 0. The other workers use the following ports.
   SocketAddress trunk_listen_address;

@@ -50,6 +50,7 @@ class GatewayProcess {
     if (Result<> result = create_workers(); !result) return result;
 
     register_gateway();
+    control_.add_metrics(node_.get_metrics());
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });

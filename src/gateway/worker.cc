@@ -143,6 +143,9 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
   }
   if (decision.is_forwarded()) {
     has_forwarded_ = true;
+    if (decision.status_code != 0) {
+      ringing_calls_.record_response(decision.invite_branch, decision.status_code);
+    }
     relay_.send_message(decision.endpoint, std::move(decision.message));
   } else if (!decision.message.empty()) {
     send_to_core(decision.endpoint, source, std::move(decision.message));
@@ -162,9 +165,11 @@ void Worker::publish_status() {
   const RelayStatistics statistics = relay_.publish_statistics();
   has_trunk_ = statistics.trunk_count > 0;
   core_connection_count_.set_value(transport_.is_connected(context_.config.core_address));
+  const MonotonicTime now = net::read_monotonic_time();
+  ringing_calls_.remove_expired(now);
   if (std::exchange(has_forwarded_, false) || pending_uplink_count_ > 0 ||
-      statistics.pending_send_count > 0) {
-    last_busy_time_ = net::read_monotonic_time();
+      statistics.pending_send_count > 0 || !ringing_calls_.is_empty()) {
+    last_busy_time_ = now;
   }
 }
 

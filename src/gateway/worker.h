@@ -7,6 +7,7 @@
 #include "gateway/config.h"
 #include "gateway/hep_exporter.h"
 #include "gateway/relay_driver.h"
+#include "gateway/ringing_calls.h"
 #include "sip_transport/message_metrics.h"
 #include "sip_transport/transport_layer.h"
 
@@ -32,7 +33,7 @@ class Worker {
   // These three are thread-safe.
   void post_task(net::Task task) { loop_.post(std::move(task)); }
   [[nodiscard]] bool has_trunk() const { return has_trunk_; }
-  // Returns when the worker last had a message in progress.
+  // Returns when the worker last had a message in progress or a ringing call.
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
@@ -67,6 +68,7 @@ class Worker {
   sip_transport::TransportLayer transport_;
 
   std::atomic<std::size_t> posted_byte_count_ = 0;  // Of responses from other workers.
+  RingingCalls ringing_calls_;
   std::size_t pending_uplink_count_ = 0;
   bool has_forwarded_ = false;  // Since publish_status().
   std::atomic<bool> has_trunk_ = false;

@@ -152,9 +152,11 @@ DownlinkDecision GatewayRules::route_downlink_request(const Peer& source,
 }
 
 DownlinkDecision GatewayRules::route_downlink_response(ProxiedMessage& response) const {
-  const auto endpoint = verify_endpoint_token(*key_ring_, get_via_token(response.get_message()));
+  const Message& message = response.get_message();
+  const auto endpoint = verify_endpoint_token(*key_ring_, get_via_token(message));
   if (!endpoint || !response.remove_top_via()) return {{Outcome::kInvalidRoute}};
-  return {response.forward_message(), *endpoint};
+  if (message.cseq_method != "INVITE") return {response.forward_message(), *endpoint};
+  return {response.forward_message(), *endpoint, message.top_via.branch, message.status_code};
 }
 
 bool GatewayRules::is_advertised_address(const HostPort& host_port) const {

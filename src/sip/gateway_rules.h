@@ -24,6 +24,9 @@ struct UplinkDecision : Decision {
 
 struct DownlinkDecision : Decision {
   EndpointId endpoint;  // The destination of a forwarded message.
+  // Set for a forwarded response to an INVITE. The branch is a view into the input.
+  std::string_view invite_branch;
+  std::uint32_t status_code = 0;
 };
 
 // The core-facing half of the stateless proxy; docs/sip.md lists its rules.

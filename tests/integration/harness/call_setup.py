@@ -42,8 +42,8 @@ class Subscriber:
 
 
 @contextlib.contextmanager
-def run_core(cluster: Cluster) -> Iterator[Kamailio]:
-    with Kamailio(cluster.directory / "kamailio", cluster.core_address) as core:
+def run_core(cluster: Cluster, reconnects: bool = False) -> Iterator[Kamailio]:
+    with Kamailio(cluster.directory / "kamailio", cluster.core_address, reconnects) as core:
         core.wait_until_ready()
         yield core
 

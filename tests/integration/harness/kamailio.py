@@ -21,9 +21,12 @@ class ReceivedRequest(NamedTuple):
 
 
 class Kamailio(ChildProcess):
-    """Runs Debian's routing configuration. It logs each request, and has no control socket."""
+    """Runs Debian's routing configuration. It logs each request, and has no control socket.
 
-    def __init__(self, directory: Path, address: Address) -> None:
+    `reconnects` applies the change in docs/sip.md that lets a response use a new connection.
+    """
+
+    def __init__(self, directory: Path, address: Address, reconnects: bool = False) -> None:
         self.address = address
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "kamailio-local.cfg").write_text(
@@ -33,6 +36,8 @@ class Kamailio(ChildProcess):
         config = Path("/etc/kamailio/kamailio.cfg").read_text()
         config = re.sub(r'(?m)^(loadmodule |modparam\()"(jsonrpcs|ctl)\b.*', "", config)
         config = config.replace("\nrequest_route {", "\nrequest_route {\n" + LOG_STATEMENT)
+        if reconnects:
+            config = config.replace("set_reply_no_connect();", "").replace("force_rport();", "")
         config_path = directory / "kamailio.cfg"
         config_path.write_text(config)
         super().__init__(
