@@ -1,0 +1,3 @@
+add_executable(store_benchmark EXCLUDE_FROM_ALL data_set.cc load_client.cc main.cc)
+target_link_libraries(store_benchmark
+  PRIVATE sigedge_checker sigedge_cluster sigedge_store absl::flags_parse)

@@ -1,0 +1,226 @@
+// Measures three store processes through the production client. docs/store.md describes the phases.
+
+#include <absl/flags/flag.h>
+#include <absl/flags/parse.h>
+
+#include <thread>
+
+#include "cluster/operations.h"
+#include "cluster/polling.h"
+#include "cluster/supervisor.h"
+#include "load_client.h"
+#include "service/admin_client.h"
+#include "service/log.h"
+
+ABSL_FLAG(std::string, directory, "build/store-benchmark",
+          "Its subdirectories data-set and cluster are replaced");
+ABSL_FLAG(std::uint64_t, records, 86'000'000, "Records on each store at the start");
+ABSL_FLAG(bool, prepare_only, false, "Write the data set, which later runs reuse, and exit");
+ABSL_FLAG(double, writes_per_s, 40'000, "Every store receives all writes");
+ABSL_FLAG(double, reads_per_s, 900'000, "The total over the three stores");
+ABSL_FLAG(int, duration_s, 20, "Of the steady phase");
+ABSL_FLAG(int, outage_s, 10, "How long one store is down; 0 ends the run after the steady phase");
+ABSL_FLAG(bool, wipe, false, "The store returns with an empty disk");
+ABSL_FLAG(bool, cold, false, "Evict the data set from the page cache before the steady phase");
+ABSL_FLAG(std::size_t, client_threads, 8, "Threads that offer load");
+ABSL_FLAG(std::size_t, idle_clients, 0, "Further clients that only stay connected");
+ABSL_FLAG(std::size_t, store_workers, 8, "The `workers` setting of each store");
+
+namespace sigedge::bench {
+namespace {
+
+using absl::GetFlag;
+
+constexpr Duration kReadyTimeout = 15min;
+
+// Returns 0 for a store that is down.
+double fetch_metric(const cluster::Node& store, std::string_view name) {
+  const auto samples = service::fetch_metrics(store.admin_address);
+  return samples ? samples->sum_values(name) : 0;
+}
+
+double read_own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+std::string format_operations(const checker::Histogram& latency, double elapsed_s) {
+  return fmt::format("{:.0f}/s p50 {:.1f} p99 {:.1f} max {:.0f} ms",
+                     static_cast<double>(latency.get_count()) / elapsed_s,
+                     latency.get_quantile(0.5) / 1.0ms, latency.get_quantile(0.99) / 1.0ms,
+                     latency.maximum / 1.0ms);
+}
+
+class StoreBenchmark {
+ public:
+  StoreBenchmark(const DataSet& data_set, cluster::Plan plan)
+      : data_set_(data_set), supervisor_(std::move(plan), {.ready_timeout = kReadyTimeout}) {}
+
+  Result<> start_stores() {
+    const cluster::Plan& plan = supervisor_.get_plan();
+    for (const cluster::Node& node : plan.nodes) {
+      if (node.role == cluster::Role::kStore) {
+        stores_.push_back(node);
+        data_set_.copy_to(plan.get_data_directory(node).value());
+      } else if (node.role != cluster::Role::kControl) {
+        continue;
+      }
+      if (Result<> started = supervisor_.start_node(node); !started) return started;
+    }
+    Result<> result = cluster::poll_until_success(
+        [&] { return cluster::publish_initial_partition_map(plan); }, 1min);
+    for (const cluster::Node& store : stores_) {
+      if (result) result = supervisor_.wait_until_ready(store);
+    }
+    return result;
+  }
+
+  Result<> connect_clients() {
+    Result<cluster::AdminConnection> admin = cluster::open_admin_connection(supervisor_.get_plan());
+    if (!admin) return admin.error();
+    const Result<std::optional<PartitionMap>> map = admin->control.read_partition_map();
+    if (!map) return map.error();
+    const auto shared_map = std::make_shared<const PartitionMap>(map->value());
+    const std::size_t thread_count = GetFlag(FLAGS_client_threads);
+    return run_phase("connect", [&] {
+      for (std::size_t index = 0; index < thread_count; ++index) {
+        clients_.emplace_back(index, data_set_, shared_map, admin->tls_context,
+                              GetFlag(FLAGS_idle_clients) / thread_count);
+      }
+      const auto check_clients = [&]() -> Result<> {
+        if (std::ranges::all_of(clients_, &LoadClient::is_connected)) return {};
+        return make_error("a client has no write quorum");
+      };
+      return cluster::poll_until_success(check_clients, 2min);
+    });
+  }
+
+  Result<> run_load() {
+    data_set_.set_page_cache_state(!GetFlag(FLAGS_cold));
+    set_rates({GetFlag(FLAGS_writes_per_s), GetFlag(FLAGS_reads_per_s)});
+    Result<> result = run_timed_phase("steady", GetFlag(FLAGS_duration_s) * 1s);
+    if (result && GetFlag(FLAGS_outage_s) > 0) result = run_outage();
+    set_rates({});
+    std::this_thread::sleep_for(store::kOperationTimeout);
+    take_results();
+    if (result) result = cluster::poll_until_success([&] { return check_record_counts(); }, 30s);
+    if (!result || totals_.failed_count + totals_.wrong_count == 0) return result;
+    return make_error("{} operations failed and {} reads were wrong, expected 0",
+                      totals_.failed_count, totals_.wrong_count);
+  }
+
+ private:
+  Result<> run_outage() {
+    const cluster::Node& store = stores_.front();
+    supervisor_.kill_node(store);
+    if (GetFlag(FLAGS_wipe)) {
+      std::filesystem::remove_all(supervisor_.get_plan().get_data_directory(store).value());
+    }
+    if (Result<> result = run_timed_phase("outage", GetFlag(FLAGS_outage_s) * 1s); !result)
+      return result;
+    return run_phase("catch-up", [&] {
+      const Result<> started = supervisor_.start_node(store);
+      return started ? supervisor_.wait_until_ready(store) : started;
+    });
+  }
+
+  Result<> run_timed_phase(std::string_view name, Duration duration) {
+    return run_phase(name, [&] {
+      std::this_thread::sleep_for(duration);
+      return Result<>();
+    });
+  }
+
+  // Runs `body` and prints the figures of that period.
+  Result<> run_phase(std::string_view name, const std::function<Result<>()>& body) {
+    const auto fetch_usage = [](const cluster::Node& store) {
+      return std::pair(fetch_metric(store, "process_cpu_seconds_total"),
+                       fetch_metric(store, "sigedge_store_reads_total"));
+    };
+    const MonotonicTime started_at = net::read_monotonic_time();
+    const double initial_cpu_s = read_own_cpu_seconds();
+    std::vector<std::pair<double, double>> initial_usage(stores_.size());
+    std::ranges::transform(stores_, initial_usage.begin(), fetch_usage);
+
+    Result<> result = body();
+    const double elapsed_s = (net::read_monotonic_time() - started_at) / 1.0s;
+    std::string store_lines;
+    for (const cluster::Node& store : stores_) {
+      const auto [cpu_s, read_count] = fetch_usage(store);
+      store_lines += fmt::format("  {}: {:.0f} reads/s, {:.3f} cores, {:.0f} MB\n", store.name,
+                                 (read_count - initial_usage[store.index].second) / elapsed_s,
+                                 (cpu_s - initial_usage[store.index].first) / elapsed_s,
+                                 fetch_metric(store, "process_resident_memory_bytes") / 1e6);
+    }
+    const LoadResults results = take_results();
+    const double load_s = (net::read_monotonic_time() - started_at) / 1.0s;
+    fmt::print(
+        "{} {:.2f} s: {} failed, {} wrong, clients {:.2f} cores\n  writes {}\n  reads {}\n{}", name,
+        elapsed_s, results.failed_count, results.wrong_count,
+        (read_own_cpu_seconds() - initial_cpu_s) / load_s,
+        format_operations(results.write_latency, load_s),
+        format_operations(results.read_latency, load_s), store_lines);
+    return result;
+  }
+
+  void set_rates(LoadRates total) {
+    const auto count = static_cast<double>(clients_.size());
+    for (LoadClient& client : clients_) {
+      client.set_rates({total.writes_per_s / count, total.reads_per_s / count});
+    }
+  }
+
+  LoadResults take_results() {
+    LoadResults results;
+    for (LoadClient& client : clients_) results.merge_from(client.take_results());
+    totals_.merge_from(results);
+    return results;
+  }
+
+  Result<> check_record_counts() const {
+    const std::uint64_t expected_count = data_set_.record_count + totals_.write_latency.get_count();
+    for (const cluster::Node& store : stores_) {
+      const auto count = static_cast<std::uint64_t>(fetch_metric(store, "sigedge_store_records"));
+      if (count >= expected_count) continue;
+      return make_error("{} has {} records, expected at least {}", store.name, count,
+                        expected_count);
+    }
+    return {};
+  }
+
+  const DataSet& data_set_;
+  cluster::Supervisor supervisor_;
+  std::vector<cluster::Node> stores_;
+  std::deque<LoadClient> clients_;
+  LoadResults totals_;
+};
+
+Result<> run_benchmark() {
+  if (GetFlag(FLAGS_records) == 0 || GetFlag(FLAGS_client_threads) == 0) {
+    return make_error("--records or --client_threads is 0, expected at least 1");
+  }
+  const std::filesystem::path directory = std::filesystem::absolute(GetFlag(FLAGS_directory));
+  const Result<DataSet> data_set = DataSet::prepare(directory / "data-set", GetFlag(FLAGS_records));
+  if (!data_set) return data_set.error();
+  if (GetFlag(FLAGS_prepare_only)) return {};
+
+  cluster::PlanOptions options;
+  options.stores.worker_count = GetFlag(FLAGS_store_workers);
+  options.core_address = *parse_socket_address("127.0.0.1:5060");  // No gateway is started.
+  std::filesystem::remove_all(directory / "cluster");
+  Result<cluster::Plan> plan = cluster::create_plan(options, directory / "cluster");
+  if (!plan) return plan.error();
+
+  StoreBenchmark benchmark(*data_set, *std::move(plan));
+  Result<> result = benchmark.start_stores();
+  if (result) result = benchmark.connect_clients();
+  return result ? benchmark.run_load() : result;
+}
+
+}  // namespace
+}  // namespace sigedge::bench
+
+int main(int argc, char** argv) {
+  absl::ParseCommandLine(argc, argv);
+  sigedge::service::set_log_level(sigedge::service::LogLevel::kError);
+  const sigedge::Result<> result = sigedge::bench::run_benchmark();
+  if (!result) fmt::print("store_benchmark: {}\n", result.error().message);
+  return result ? 0 : 1;
+}
