@@ -71,7 +71,6 @@ Result<DataSet> DataSet::prepare(const fs::path& directory, std::uint64_t record
       net::read_wall_time() - make_data_set().end_time > kMaxDataSetAge) {
     end_slot = to_creation_slot(net::read_wall_time());
     fs::remove_all(directory);
-    fs::create_directories(directory);
     if (const Result<> written = write_data_set(make_data_set()); !written) return written.error();
     std::ofstream(description_path) << record_count << ' ' << end_slot << '\n';
   }

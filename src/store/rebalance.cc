@@ -62,7 +62,8 @@ Result<> remove_store(control::ControlAdmin& control, std::string_view name, Sto
 }
 
 Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,
-                            const std::function<void(std::size_t move_count)>& report_progress) {
+                            const std::function<void(std::size_t move_count)>& report_progress,
+                            const std::function<bool()>& is_cancelled) {
   std::optional<std::size_t> reported_count;
   MonotonicTime changed_at = net::read_monotonic_time();
   while (true) {
@@ -75,6 +76,7 @@ Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeo
       report_progress(*move_count);
     }
     if (move_count == 0) return {};
+    if (is_cancelled()) return make_error("the wait for partition moves was cancelled");
     if (now - changed_at >= stall_timeout) {
       return map ? describe_stall(*map, stall_timeout) : map.error();
     }

@@ -18,8 +18,10 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store);
 Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state);
 
 // Waits until no move is left, and reports the remaining move count whenever it changes. Fails if
-// it does not change for `stall_timeout`.
-Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,
-                            const std::function<void(std::size_t move_count)>& report_progress);
+// it does not change for `stall_timeout`, or once `is_cancelled` returns true.
+Result<> wait_for_rebalance(
+    control::ControlAdmin& control, Duration stall_timeout,
+    const std::function<void(std::size_t move_count)>& report_progress,
+    const std::function<bool()>& is_cancelled = [] { return false; });
 
 }  // namespace sigedge::store

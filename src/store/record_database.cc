@@ -5,6 +5,7 @@
 #include <rocksdb/table.h>
 
 #include "protocol/limits.h"
+#include "service/log.h"
 
 namespace sigedge::store {
 namespace {
@@ -39,6 +40,20 @@ DatabaseError make_database_error(std::string_view operation, const rocksdb::Sta
           fmt::format("cannot {}: {}", operation, status.ToString())};
 }
 
+// RocksDB's own logger writes into the data directory, and aborts the process when that is full.
+class DatabaseLogger final : public rocksdb::Logger {
+ public:
+  DatabaseLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> text{};
+    if (std::vsnprintf(text.data(), text.size(), format, arguments) < 0) return;
+    service::log_warning("RocksDB reports a problem", {{"text", text.data()}});
+  }
+};
+
 rocksdb::WriteOptions make_synced_write_options() {
   rocksdb::WriteOptions options;
   options.sync = true;
@@ -53,8 +68,7 @@ rocksdb::DBOptions make_database_options() {
   // Writing a flushed file out in steps keeps it from delaying the log's syncs.
   options.bytes_per_sync = std::size_t{1} << 20;
   options.avoid_unnecessary_blocking_io = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 4;
+  options.info_log = std::make_shared<DatabaseLogger>();
   options.max_manifest_file_size = std::size_t{4} << 20;
   return options;
 }
@@ -89,6 +103,13 @@ RecordDatabase::~RecordDatabase() = default;
 DatabaseResult<std::unique_ptr<RecordDatabase>> RecordDatabase::open(
     const std::string& data_directory, Access access) {
   const std::string path = get_database_path(data_directory);
+  std::error_code error;
+  if (access == Access::kReadWrite) std::filesystem::create_directories(path, error);
+  if (error) {
+    const bool is_full = error == std::errc::no_space_on_device;
+    return DatabaseError{is_full ? DatabaseError::Kind::kDiskFull : DatabaseError::Kind::kOther,
+                         fmt::format("cannot create {}: {}", path, error.message())};
+  }
   const rocksdb::DBOptions options = make_database_options();
   std::vector<std::string> names;
   // Open() reports the same error, after it has checked that no other process holds the lock.

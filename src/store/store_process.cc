@@ -26,6 +26,7 @@ class StoreProcess {
       if (server_) server_->update_metrics();
     });
     node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
+    control_.add_metrics(node.get_metrics());
     control_.register_member(
         control::StoreRegistration{config.node.name, config.node.zone, config.listen_address});
     control_.watch_drain_request([this] { node_.start_drain(); });
@@ -104,12 +105,6 @@ Result<> run_store(const StoreConfig& config) {
   if (!node) return node.error();
   Result<net::FileDescriptor> listen_socket = net::listen_tcp_socket(config.listen_address);
   if (!listen_socket) return listen_socket.error();
-  std::error_code error;
-  std::filesystem::create_directories(config.disk.data_directory, error);
-  if (error) {
-    return make_error("cannot create data_directory {}: {}", config.disk.data_directory,
-                      error.message());
-  }
   StoreProcess process(config, **node, *std::move(listen_socket));
   return (*node)->run();
 }

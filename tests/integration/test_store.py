@@ -267,6 +267,7 @@ def test_stores_restore_the_partition_map_to_an_old_etcd(cluster, phones, tmp_pa
     replace_disk(etcd, old_disk)
     shutil.rmtree(old_disk)
     restart_together([node for node in cluster.nodes.values() if node.role != "agent"])
+    cluster.wait_until_healthy()
     cluster.run_admin_command("drain", "store:0")
     assert count_records(cluster.stores[3]) == 2
     phones.check_flows_load_from_stores()

@@ -6,6 +6,7 @@
 
 #include "store/digest_index.h"
 #include "store/record_listing.h"
+#include "support/temporary_directory.h"
 #include "unit/store/test_records.h"
 
 namespace sigedge::store {
@@ -15,15 +16,7 @@ namespace fs = std::filesystem;
 
 class RecordDatabaseTest : public testing::Test {
  protected:
-  void SetUp() override {
-    ASSERT_NE(mkdtemp(directory.data()), nullptr);
-    ASSERT_TRUE(reopen_database());
-  }
-
-  void TearDown() override {
-    database.reset();
-    fs::remove_all(directory);
-  }
+  void SetUp() override { ASSERT_TRUE(reopen_database()); }
 
   DatabaseResult<StoredState> reopen_database() {
     database.reset();
@@ -61,7 +54,8 @@ class RecordDatabaseTest : public testing::Test {
     return record_count;
   }
 
-  std::string directory = testing::TempDir() + "sigedge-store-XXXXXX";
+  test::TemporaryDirectory temporary_directory;
+  std::string directory = temporary_directory.get_path("");
   std::unique_ptr<RecordDatabase> database;
 };
 
