@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+
+add_sigedge_library(load
+  PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_net sigedge_sip
+  PRIVATE sigedge_service sigedge_store)
+
+add_executable(sigedge-load main.cc)
+target_link_libraries(sigedge-load PRIVATE sigedge_load CLI11::CLI11)
+# The command-line parser runs once, and compiles twice as fast unoptimized.
+target_compile_options(sigedge-load PRIVATE -O0)

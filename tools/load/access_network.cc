@@ -1,0 +1,100 @@
+#include "load/access_network.h"
+
+#include <algorithm>
+
+namespace sigedge::load {
+namespace {
+
+constexpr int kSocketBufferSize = 16 << 20;
+constexpr int kMaxBatchesPerWakeup = 16;
+constexpr std::size_t kFullBatchSize = 64;
+
+}  // namespace
+
+Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const AddressPool& addresses,
+                                                                std::size_t thread_index) {
+  constexpr std::size_t kCount = kFloodSocketIndex + 1;
+  std::vector<net::UdpSocket> sockets;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    Result<net::UdpSocket> socket = net::UdpSocket::bind(
+        {addresses.get_address(thread_index * kCount + index)},
+        {.receive_buffer_size = kSocketBufferSize, .send_buffer_size = kSocketBufferSize});
+    if (!socket) return socket.error();
+    sockets.push_back(*std::move(socket));
+  }
+  return sockets;
+}
+
+AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
+                              net::UdpSocket udp_socket)
+    : socket(std::move(udp_socket)),
+      sender(socket),
+      watcher(loop, socket.get_descriptor(), {.readable = true},
+              [&network, index = network.sockets_.size()](net::IoEvents) {
+                network.receive_datagrams(index);
+              }) {}
+
+AccessNetwork::AccessNetwork(net::EventLoop& loop, const GeneratorContext& context,
+                             std::vector<net::UdpSocket> sockets, SeededRandom& random,
+                             ReceiveCallback on_receive)
+    : context_(context), random_(random), on_receive_(std::move(on_receive)) {
+  for (net::UdpSocket& socket : sockets) {
+    sockets_.push_back(std::make_unique<Socket>(*this, loop, std::move(socket)));
+  }
+}
+
+void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, Transit transit) {
+  const PhoneSettings& settings = context_.scenario.phones;
+  const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
+  if (random_.generate_boolean(settings.duplicate_probability)) {
+    push_datagram(now + delay + generate_extra_delay(), transit);
+  }
+  if (random_.generate_boolean(settings.reorder_probability)) delay += generate_extra_delay();
+  push_datagram(now + delay, std::move(transit));
+}
+
+MonotonicTime AccessNetwork::get_next_release_time() const {
+  return delayed_.empty() ? kNoDeadline : delayed_.front().release_order.first;
+}
+
+Transit AccessNetwork::release_datagram() {
+  std::ranges::pop_heap(delayed_, std::greater{}, &DelayedDatagram::release_order);
+  Transit transit = std::move(delayed_.back().transit);
+  delayed_.pop_back();
+  return transit;
+}
+
+void AccessNetwork::send_datagram(std::size_t socket_index, std::size_t proxy_index,
+                                  ByteView datagram) {
+  sockets_[socket_index]->sender.queue_datagram(context_.proxy_addresses[proxy_index], datagram);
+}
+
+void AccessNetwork::flush_sockets() {
+  for (const auto& socket : sockets_) socket->sender.flush();
+}
+
+std::uint64_t AccessNetwork::read_overflow_count() const {
+  std::uint64_t count = 0;
+  for (const auto& socket : sockets_) count += socket->socket.read_kernel_drop_count();
+  return count;
+}
+
+void AccessNetwork::receive_datagrams(std::size_t socket_index) {
+  for (int batch_index = 0; batch_index < kMaxBatchesPerWakeup; ++batch_index) {
+    const auto batch = receiver_.receive_batch(sockets_[socket_index]->socket);
+    const MonotonicTime now = net::read_monotonic_time();
+    for (const net::ReceivedDatagram& datagram : batch) {
+      if (const auto proxy_index = context_.find_proxy_index(datagram.source)) {
+        on_receive_(now, socket_index, *proxy_index, datagram.payload);
+      }
+    }
+    if (batch.size() < kFullBatchSize) return;
+  }
+}
+
+void AccessNetwork::push_datagram(MonotonicTime release_at, Transit transit) {
+  delayed_.push_back({{release_at, pushed_count_++}, std::move(transit)});
+  std::ranges::push_heap(delayed_, std::greater{}, &DelayedDatagram::release_order);
+}
+
+}  // namespace sigedge::load

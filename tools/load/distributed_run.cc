@@ -1,0 +1,166 @@
+#include "load/distributed_run.h"
+
+#include <fstream>
+
+#include "load/interruption.h"
+#include "load/node_monitor.h"
+#include "load/run_phases.h"
+#include "net/file.h"
+
+namespace sigedge::load {
+namespace {
+
+// Every shard has stopped by this long after the scenario's duration.
+constexpr Duration kObserverDelay = checker::MessageLedger::kRetention + 3s;
+constexpr Duration kProcessListInterval = 500ms;
+
+// The wall clock is read once, so a later step does not disturb the run.
+MonotonicTime get_origin(const DistributedRunOptions& options) {
+  const ClusterTime start_time(checker::from_seconds(options.start_unix_time_s));
+  return net::read_monotonic_time() + (start_time - net::read_wall_time());
+}
+
+// The checker derives the conditions of P2 from the scenario, so it must describe this cluster.
+Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
+                                         const std::filesystem::path& directory) {
+  Result<cluster::Plan> plan = cluster::load_plan(directory);
+  if (!plan) return plan;
+  for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway}) {
+    const std::size_t count = std::ranges::count(plan->nodes, role, &cluster::Node::role);
+    if (count != scenario.topology.node_counts[role]) {
+      return make_error("the plan in {} has {} {} nodes, expected {} as in the scenario",
+                        directory.string(), count, to_string(role),
+                        scenario.topology.node_counts[role]);
+    }
+  }
+  if (plan->options.zone_count != scenario.topology.zone_count) {
+    return make_error("the plan in {} has {} zones, expected {} as in the scenario",
+                      directory.string(), plan->options.zone_count, scenario.topology.zone_count);
+  }
+  return plan;
+}
+
+Result<ShardLayout> make_shard_layout(const DistributedRunOptions& options) {
+  if (options.shard_index >= options.core_addresses.size()) {
+    return make_error("--index is {}, expected less than the number of --cores ({})",
+                      options.shard_index, options.core_addresses.size());
+  }
+  ShardLayout shard{.index = options.shard_index};
+  for (const std::string& text : options.core_addresses) {
+    const Result<std::vector<SocketAddress>> addresses = net::resolve_addresses(text);
+    if (!addresses) return addresses.error();
+    shard.core_addresses.push_back(addresses->front());
+  }
+  shard.phone_addresses = {shard.get_core_address().ip};
+  return shard;
+}
+
+}  // namespace
+
+Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& options) {
+  const Result<ShardLayout> shards = make_shard_layout(options);
+  if (!shards) return shards.error();
+  const std::vector<SocketAddress>& cores = shards->core_addresses;
+  cluster::PlanOptions plan_options = make_plan_options(scenario, cores.front());
+  plan_options.base_port = options.base_port;
+  for (const std::string& text : options.hosts) {
+    const Result<cluster::Host> host = cluster::resolve_host(text);
+    if (!host) return host.error();
+    plan_options.hosts.push_back(*host);
+  }
+
+  std::string core_ips;
+  for (const SocketAddress& core : cores) core_ips += fmt::format("{:?},", to_string(core.ip));
+  // All phones of a shard have one source address.
+  std::vector<std::string> overrides = {"proxy.handshake.source_rate_per_s=1000000",
+                                        "proxy.handshake.source_burst=1000000",
+                                        fmt::format("gateway.core.additional_ips=[{}]", core_ips)};
+  const std::size_t gateway_count = scenario.topology.node_counts[Role::kGateway];
+  for (std::size_t index = 0; index < gateway_count; ++index) {
+    overrides.push_back(
+        fmt::format("gateway:{}.core.address={:?}", index, to_string(cores[index % cores.size()])));
+  }
+  plan_options.overrides.insert(plan_options.overrides.begin(), overrides.begin(), overrides.end());
+  const Result<cluster::Plan> plan = cluster::create_plan(plan_options, options.plan_directory);
+  if (!plan) return plan.error();
+  return {};
+}
+
+Result<checker::RunRecord> run_shard(const Scenario& scenario,
+                                     const DistributedRunOptions& options) {
+  const MonotonicTime origin = get_origin(options);
+  const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
+  if (!plan) return plan.error();
+  const Result<ShardLayout> shard = make_shard_layout(options);
+  if (!shard) return shard.error();
+  Result<net::FileDescriptor> core_socket = net::listen_tcp_socket(shard->get_core_address());
+  if (!core_socket) return core_socket.error();
+  Result<GeneratorContext> context = make_generator_context(scenario, *plan, *shard);
+  if (!context) return context.error();
+
+  const auto generator = Generator::start(*std::move(context), *std::move(core_socket));
+  if (!generator) return generator.error();
+  const Result<Duration> connect_duration = wait_for_phones(**generator, origin);
+  if (!connect_duration) return connect_duration.error();
+
+  DeclaredFaults faults(scenario);
+  NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/true, {});
+  Result<checker::RunRecord> record = run_timed_phase(scenario, origin, **generator, faults, [] {});
+  if (!record) return record;
+  record->connect_duration = *connect_duration;
+  monitor.stop_sampling();
+  record->merge_from(monitor.list_stores({}));
+  return record;
+}
+
+Result<checker::RunRecord> observe_nodes(const Scenario& scenario,
+                                         const DistributedRunOptions& options) {
+  const MonotonicTime origin = get_origin(options);
+  const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
+  if (!plan) return plan.error();
+
+  // The list is missing while this machine's nodes restart.
+  const auto read_processes = [&] {
+    auto processes = cluster::load_process_list(*plan);
+    return processes ? *std::move(processes) : std::vector<cluster::ProcessEntry>();
+  };
+  NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/false, read_processes());
+  MonotonicTime next_read_time;
+  const Result<> result = wait_until([&] {
+    const MonotonicTime now = net::read_monotonic_time();
+    if (now >= next_read_time) {
+      monitor.set_processes(read_processes());
+      next_read_time = now + kProcessListInterval;
+    }
+    return now > origin + scenario.duration + kObserverDelay;
+  });
+  if (!result) return result.error();
+  monitor.stop_sampling();
+  return monitor.list_stores(*plan);
+}
+
+Result<> save_run_record(const checker::RunRecord& record, const std::string& path) {
+  return net::write_file_atomically(path, to_string_view(encode_run_record(record)), 0644,
+                                    net::IfExists::kReplace);
+}
+
+Result<checker::RunRecord> merge_run_records(const Scenario& scenario,
+                                             const std::vector<std::string>& paths) {
+  checker::RunRecord total(scenario.duration);
+  for (const std::string& path : paths) {
+    std::ifstream file(path, std::ios::binary);
+    if (!file) return make_error("cannot read {}: {}", path, net::describe_errno(errno));
+    const Bytes encoding(std::istreambuf_iterator<char>(file), {});
+    Result<checker::RunRecord> record = checker::decode_run_record(encoding);
+    if (!record) return make_error("cannot read {}: {}", path, record.error().message);
+    if (record->duration != scenario.duration ||
+        record->takeover_by_event.lower_bound(scenario.events.size()) !=
+            record->takeover_by_event.end()) {
+      return make_error("{} is a record of another scenario than {}", path, scenario.name);
+    }
+    total.merge_from(*std::move(record));
+  }
+  return total;
+}
+
+}  // namespace sigedge::load

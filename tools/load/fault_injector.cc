@@ -1,0 +1,264 @@
+#include "load/fault_injector.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "cluster/operations.h"
+#include "cluster/polling.h"
+#include "load/disk_faults.h"
+#include "net/clock.h"
+
+namespace sigedge::load {
+
+using checker::Fault;
+using checker::FaultKind;
+
+FaultInjector::FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
+                             const VirtualNetwork* network)
+    : FaultSource(scenario), scenario_(scenario), supervisor_(supervisor), network_(network) {
+  for (const cluster::Node& node : supervisor.get_plan().nodes) {
+    NodeState& state = nodes_[{node.role, node.index}];
+    state.node = &node;
+    state.is_expected_to_run = !node.is_spare;
+  }
+}
+
+FaultInjector::~FaultInjector() { is_cancelled_ = true; }
+
+Result<> FaultInjector::save_disks() {
+  for (const Event& event : scenario_.events) {
+    if (event.action != Action::kRollbackRestart) continue;
+    for (const NodeId& id : event.nodes) {
+      const cluster::Node& node = get_node(id);
+      const auto directory = supervisor_.get_plan().get_data_directory(node);
+      const std::optional<pid_t> pid = supervisor_.find_pid(node);
+      if (!directory || !pid || std::filesystem::exists(get_saved_disk_path(id))) continue;
+      // The copy of a stopped process's files is what a crash at this instant would leave.
+      supervisor_.send_signal(node, SIGSTOP);
+      siginfo_t status;
+      waitid(P_PID, *pid, &status, WSTOPPED | WEXITED | WNOWAIT);
+      const Result<> copied = replace_directory(get_saved_disk_path(id), *directory);
+      supervisor_.send_signal(node, SIGCONT);
+      if (!copied) return copied;
+    }
+  }
+  return {};
+}
+
+Result<> FaultInjector::apply_event(const Event& event) {
+  if (event.action == Action::kIsolate) return isolate_nodes(event);
+  if (event.action == Action::kKill || event.is_restart()) kill_nodes(event.nodes);
+  for (const NodeId& node : event.nodes) {
+    if (event.is_restart()) {
+      if (Result<> restarted = restart_node(node, event); !restarted) return restarted;
+    } else if (event.action == Action::kPause) {
+      pause_node(node, event.duration);
+    } else if (event.action == Action::kDrain) {
+      drain_node(node);
+    } else if (event.action == Action::kAdd) {
+      add_node(node);
+    } else if (event.action == Action::kDropPageCache) {
+      drop_page_cache(*supervisor_.get_plan().get_data_directory(get_node(node)));
+    }
+  }
+  return {};
+}
+
+Result<> FaultInjector::poll_operations() {
+  for (auto operation = operations_.begin(); operation != operations_.end();) {
+    if (!operation->is_due()) {
+      ++operation;
+      continue;
+    }
+    if (Result<> result = operation->complete(); !result) return result;
+    operation = operations_.erase(operation);
+  }
+
+  for (auto& [node, state] : nodes_) {
+    if (!state.is_expected_to_run || is_running(node)) continue;
+    state.is_expected_to_run = false;
+    ++state.generation;
+    // An etcd member that has lost its disk refuses to rejoin, by design.
+    if (node.role == Role::kControl) continue;
+    violations_.emplace_back(
+        "a node exited by itself",
+        fmt::format("{} at {:.3f} s", get_node(node).name, checker::to_seconds(read_time())));
+  }
+  return {};
+}
+
+void FaultInjector::report_violations(checker::RunRecord& record) {
+  for (const auto& [rule, example] : violations_) record.add_violation(rule, example);
+  if (finished_move_count_ < requested_move_count_) {
+    record.add_violation(
+        "a store was still joining or draining at the end of the run",
+        fmt::format("{} of {} changes finished", finished_move_count_, requested_move_count_));
+  }
+}
+
+// Sends every signal before it waits for any exit, so that a zone fails at one instant.
+void FaultInjector::kill_nodes(const std::vector<NodeId>& nodes) {
+  for (const NodeId& node : nodes) {
+    nodes_[node].is_expected_to_run = false;
+    ++nodes_[node].generation;
+    if (!is_running(node)) continue;
+    const RunTime start = read_time();
+    supervisor_.send_signal(get_node(node), SIGKILL);
+    add_fault({node, FaultKind::kCrash, {start}, checker::kAllPeers, {read_time()}});
+  }
+}
+
+Result<> FaultInjector::restart_node(const NodeId& node, const Event& event) {
+  supervisor_.kill_node(get_node(node));
+  const auto directory = supervisor_.get_plan().get_data_directory(get_node(node));
+  if (directory && event.loses_disk()) {
+    add_fault({node, FaultKind::kDiskLoss, {read_time()}});
+    const Result<> replaced = replace_directory(
+        *directory, event.action == Action::kRollbackRestart ? get_saved_disk_path(node) : "");
+    if (!replaced) return replaced;
+  }
+  return start_node(node);
+}
+
+Result<> FaultInjector::start_node(const NodeId& node) {
+  using enum FaultKind;
+  for (Fault* fault : find_open_faults(node, {kCrash, kPause})) {
+    fault->confirmed_interval.end = std::min(fault->confirmed_interval.end, read_time());
+    if (fault->kind == kPause) fault->interval.end = read_time();
+  }
+  if (Result<> started = supervisor_.start_node(get_node(node)); !started) return started;
+
+  NodeState& state = nodes_[node];
+  state.is_expected_to_run = true;
+  const auto is_obsolete = [this, &state, generation = ++state.generation] {
+    return is_cancelled_ || state.generation != generation;
+  };
+  const auto check_node = [this, node] { return cluster::check_readiness(get_node(node), 500ms); };
+  run_task([=] { return cluster::poll_until_success(check_node, 24h, is_obsolete); },
+           [=, this](const Result<>& ready) {
+             if (!ready || is_obsolete()) return;
+             for (Fault* fault : find_open_faults(node, {kCrash, kDiskLoss, kAbsence})) {
+               fault->interval.end = read_time();
+             }
+           });
+  return {};
+}
+
+void FaultInjector::pause_node(const NodeId& node, Duration duration) {
+  if (!is_running(node)) return;
+  const RunTime start = read_time();
+  supervisor_.send_signal(get_node(node), SIGSTOP);
+  const std::size_t index =
+      add_fault({node, FaultKind::kPause, {start}, checker::kAllPeers, {read_time()}});
+  schedule_at(start + duration, [=, this]() -> Result<> {
+    Fault& fault = get_fault(index);
+    fault.interval.end = fault.confirmed_interval.end = std::min(fault.interval.end, read_time());
+    if (find_open_faults(node, {FaultKind::kPause}).empty()) {
+      supervisor_.send_signal(get_node(node), SIGCONT);
+    }
+    return {};
+  });
+}
+
+Result<> FaultInjector::isolate_nodes(const Event& event) {
+  const std::size_t first_index = get_faults().size();
+  const RunTime start = read_time();
+  if (Result<> started = network_->start_isolation(first_index, event.nodes, event.peers);
+      !started) {
+    return started;
+  }
+  for (const NodeId& node : event.nodes) {
+    add_fault({node, FaultKind::kIsolation, {start}, event.peers, {read_time()}});
+  }
+  schedule_at(start + event.duration, [this, first_index, end_index = get_faults().size()] {
+    const RunTime repair_time = read_time();
+    Result<> ended = VirtualNetwork::end_isolation(first_index);
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      get_fault(index).confirmed_interval.end = repair_time;
+      get_fault(index).interval.end = read_time();
+    }
+    return ended;
+  });
+  return {};
+}
+
+void FaultInjector::drain_node(const NodeId& node) {
+  add_fault({node, FaultKind::kAbsence, {read_time()}});
+  if (node.role != Role::kStore) {
+    terminate_node(node);
+    return;
+  }
+  operations_.push_back(
+      {[this, move_index = requested_move_count_++] { return finished_move_count_ == move_index; },
+       [this, node]() -> Result<> {
+         // The store exits by itself once its partitions have moved.
+         nodes_[node].is_expected_to_run = false;
+         move_partitions(node, Action::kDrain, [this, node] { terminate_node(node); });
+         return {};
+       }});
+}
+
+// A node that is still draining is started again once it has exited.
+void FaultInjector::add_node(const NodeId& node) {
+  const bool is_store = node.role == Role::kStore;
+  const std::size_t move_index = is_store ? requested_move_count_++ : 0;
+  const auto is_due = [=, this] {
+    return finished_move_count_ >= move_index &&
+           (nodes_[node].is_expected_to_run || !is_running(node));
+  };
+  operations_.push_back({is_due, [=, this] {
+                           Result<> started = is_running(node) ? Result<>() : start_node(node);
+                           if (is_store) move_partitions(node, Action::kAdd, [] {});
+                           return started;
+                         }});
+}
+
+void FaultInjector::terminate_node(const NodeId& node) {
+  nodes_[node].is_expected_to_run = false;
+  ++nodes_[node].generation;
+  supervisor_.send_signal(get_node(node), SIGTERM);
+}
+
+void FaultInjector::schedule_at(RunTime time, std::function<Result<>()> complete) {
+  operations_.push_back({[this, time] { return read_time() >= time; }, std::move(complete)});
+}
+
+void FaultInjector::run_task(std::function<Result<>()> task,
+                             std::function<void(const Result<>&)> complete) {
+  ++running_task_count_;
+  const std::shared_future<Result<>> result = std::async(std::launch::async, std::move(task));
+  operations_.push_back({[result] { return result.wait_for(0s) == std::future_status::ready; },
+                         [this, result, complete = std::move(complete)]() -> Result<> {
+                           --running_task_count_;
+                           complete(result.get());
+                           return {};
+                         }});
+}
+
+void FaultInjector::move_partitions(const NodeId& store, Action action,
+                                    std::function<void()> on_success) {
+  const auto operation = action == Action::kAdd ? cluster::join_node : cluster::drain_node;
+  run_task(
+      [=, this] {
+        return operation(supervisor_.get_plan(), get_node(store),
+                         {.is_cancelled = [this] { return is_cancelled_.load(); }});
+      },
+      [this, on_success = std::move(on_success)](const Result<>& result) {
+        ++finished_move_count_;
+        if (result) return on_success();
+        violations_.emplace_back("a store could not be added or drained", result.error().message);
+      });
+}
+
+RunTime FaultInjector::read_time() const { return net::read_monotonic_time() - origin_; }
+
+const cluster::Node& FaultInjector::get_node(const NodeId& node) const {
+  return *nodes_.at(node).node;
+}
+
+std::filesystem::path FaultInjector::get_saved_disk_path(const NodeId& node) const {
+  return supervisor_.get_plan().get_data_directory(get_node(node))->concat(".saved");
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,106 @@
+#include "load/generator.h"
+
+namespace sigedge::load {
+
+Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
+                                                    net::FileDescriptor core_socket) {
+  std::unique_ptr<Generator> generator(new Generator(std::move(context)));
+  std::vector<PhoneThread>& threads = generator->phone_threads_;
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    auto sockets = AccessNetwork::bind_sockets(generator->context_.shard.phone_addresses, index);
+    if (!sockets) return sockets.error();
+    generator->start_lane(index, *std::move(sockets));
+  }
+
+  const auto post_receipts = [&threads](std::size_t index, std::vector<Receipt> receipts) {
+    PhoneThread& thread = threads[index];
+    thread.loop_thread.get_loop().post(
+        [&thread, receipts = std::move(receipts)] { thread.runner->handle_receipts(receipts); });
+  };
+  generator->core_.emplace(generator->context_, std::move(core_socket), post_receipts);
+  return generator;
+}
+
+Generator::Generator(GeneratorContext context)
+    : context_(std::move(context)),
+      handshake_pool_(context_.scenario.generator.handshake_thread_count),
+      phone_threads_(context_.scenario.generator.phone_thread_count) {}
+
+Generator::~Generator() { stop_threads(); }
+
+std::size_t Generator::get_phone_count() const {
+  const Lane shard{context_.shard.index, context_.shard.get_count()};
+  return shard.get_share(context_.scenario.phones.count);
+}
+
+Progress Generator::read_progress() const {
+  Progress total;
+  for (const PhoneThread& thread : phone_threads_) {
+    const std::scoped_lock lock(thread.progress_mutex);
+    total.ready_phone_count += thread.progress.ready_phone_count;
+    total.in_flight_count += thread.progress.in_flight_count;
+    total.has_pending_arrivals |= thread.progress.has_pending_arrivals;
+    total.max_lag = std::max(total.max_lag, thread.progress.max_lag);
+    checker::add_counters(total.counters, thread.progress.counters);
+  }
+  return total;
+}
+
+void Generator::start_run(MonotonicTime origin) {
+  post_to_lanes([=](LaneRunner& runner) { runner.start_run(origin); });
+}
+
+void Generator::apply_event(std::size_t event_index, RunTime time) {
+  const Event& event = context_.scenario.events[event_index];
+  post_to_lanes([&event, time](LaneRunner& runner) { runner.apply_event(event, time); });
+}
+
+void Generator::handle_proxy_failure(std::size_t event_index, RunTime time,
+                                     const std::vector<NodeId>& proxies) {
+  post_to_lanes(
+      [=](LaneRunner& runner) { runner.handle_proxy_failure(event_index, time, proxies); });
+}
+
+void Generator::set_timeline(const checker::FaultTimeline& timeline) {
+  const auto shared_timeline = std::make_shared<const checker::FaultTimeline>(timeline);
+  post_to_lanes([=](LaneRunner& runner) { runner.set_timeline(shared_timeline); });
+}
+
+checker::RunRecord Generator::finish_run(RunTime listed_at) {
+  stop_threads();
+  checker::RunRecord record(context_.scenario.duration);
+  record.shard_count = context_.shard.get_count();
+  record.shard_indexes = {context_.shard.index};
+  for (PhoneThread& thread : phone_threads_) {
+    record.merge_from(thread.runner->finish_run(listed_at));
+  }
+  return record;
+}
+
+void Generator::start_lane(std::size_t thread_index, std::vector<net::UdpSocket> sockets) {
+  PhoneThread& thread = phone_threads_[thread_index];
+  net::EventLoop& loop = thread.loop_thread.get_loop();
+  thread.loop_thread.run_and_wait([&] {
+    thread.runner.emplace(loop, context_, context_.get_lane(thread_index), handshake_pool_,
+                          std::move(sockets));
+    thread.progress_timer.emplace(loop, [&thread] {
+      const std::scoped_lock lock(thread.progress_mutex);
+      thread.progress = thread.runner->get_progress();
+    });
+    thread.progress_timer->start_periodic(kProgressInterval);
+  });
+}
+
+void Generator::post_to_lanes(const std::function<void(LaneRunner&)>& task) {
+  for (PhoneThread& thread : phone_threads_) {
+    thread.loop_thread.get_loop().post([&thread, task] { task(*thread.runner); });
+  }
+}
+
+void Generator::stop_threads() {
+  core_.reset();
+  for (PhoneThread& thread : phone_threads_) thread.loop_thread.stop();
+  handshake_pool_.stop_threads();
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,104 @@
+#include "load/generator_context.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "cluster/certificates.h"
+#include "net/file.h"
+#include "service/key_ring_file.h"
+
+namespace sigedge::load {
+namespace {
+
+constexpr std::size_t kPhonesPerThread = 500'000;
+constexpr std::size_t kMessagesPerThreadPerS = 30'000;
+constexpr std::size_t kMaxDefaultPhoneThreadCount = 12;
+constexpr std::size_t kPhonesPerCertificate = 1000;
+
+// Every shard must choose the same phone thread count, so that does not depend on the machine.
+void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
+  const auto set_default = [](std::size_t& value, std::size_t default_value) {
+    if (value == 0) value = std::max<std::size_t>(default_value, 1);
+  };
+  const std::size_t phone_count = scenario.phones.count / shard_count;
+  const auto [uplink_rate, downlink_rate] = scenario.traffic.rates_per_s.values;
+  const auto message_rate = static_cast<std::size_t>((uplink_rate + downlink_rate) / shard_count);
+
+  GeneratorSettings& settings = scenario.generator;
+  set_default(settings.phone_thread_count,
+              std::min(1 + phone_count / kPhonesPerThread + message_rate / kMessagesPerThreadPerS,
+                       kMaxDefaultPhoneThreadCount));
+  settings.phone_thread_count = std::min(settings.phone_thread_count, phone_count);
+  set_default(settings.core_thread_count, settings.phone_thread_count / 3);
+  set_default(settings.handshake_thread_count, std::thread::hardware_concurrency() / 2);
+  set_default(settings.connect_concurrency, 16 * settings.handshake_thread_count);
+}
+
+Result<> issue_certificates(const cluster::Plan& plan, GeneratorContext& context) {
+  const auto authority = cluster::Authority::load(plan.get_credential_path("phone-ca"));
+  if (!authority) return authority.error();
+  const auto node_authority_pem = net::read_text_file(plan.get_credential_path("node-ca.crt"));
+  if (!node_authority_pem) return node_authority_pem.error();
+
+  const std::size_t count = std::clamp<std::size_t>(
+      context.scenario.phones.count / context.shard.get_count() / kPhonesPerCertificate, 8, 256);
+  for (std::size_t index = 0; index < count; ++index) {
+    std::string identity = fmt::format("sip:phone-{}-{}@load.test", context.shard.index, index);
+    const auto credential = authority->issue_credential(cluster::make_phone_profile(identity));
+    if (!credential) return credential.error();
+    const auto tls_context = net::TlsContext::parse(
+        {credential->certificate_pem, credential->private_key_pem, *node_authority_pem});
+    if (!tls_context) return tls_context.error();
+    context.certificates.push_back({std::move(identity), *tls_context});
+  }
+  return {};
+}
+
+}  // namespace
+
+IpAddress AddressPool::get_address(std::size_t index) const {
+  IpAddress address = first;
+  const MutableByteView suffix = MutableByteView(address.bytes).last(4);
+  ByteWriter(suffix).write_u32(ByteReader(suffix).read_u32() + index % size);
+  return address;
+}
+
+Lane GeneratorContext::get_lane(std::size_t thread_index) const {
+  return {thread_index * shard.get_count() + shard.index,
+          scenario.generator.phone_thread_count * shard.get_count()};
+}
+
+std::optional<std::uint16_t> GeneratorContext::find_proxy_index(
+    const SocketAddress& address) const {
+  const auto entry = proxy_indexes.find(address);
+  return entry == proxy_indexes.end() ? std::nullopt : std::optional(entry->second);
+}
+
+Result<GeneratorContext> make_generator_context(const Scenario& scenario, const cluster::Plan& plan,
+                                                ShardLayout shard) {
+  if (scenario.phones.count < shard.get_count()) {
+    return make_error("phones.count is {}, expected at least the shard count ({})",
+                      scenario.phones.count, shard.get_count());
+  }
+  GeneratorContext context{.scenario = scenario,
+                           .shard = std::move(shard),
+                           .service_name = plan.options.service_name,
+                           .client_options = {.proxy_addresses = plan.get_addresses(Role::kProxy),
+                                              .has_tcp_fallback = false}};
+  apply_generator_defaults(context.scenario, context.shard.get_count());
+
+  for (const cluster::Node& node : plan.nodes) {
+    if (node.role == Role::kGateway) context.gateway_addresses.push_back(node.address);
+    if (node.role != Role::kProxy) continue;
+    context.proxy_addresses.push_back(node.address);
+    context.proxy_indexes[node.address] = node.index;
+  }
+
+  const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
+  if (!key_ring) return key_ring.error();
+  context.key_ring = *key_ring;
+  if (const Result<> issued = issue_certificates(plan, context); !issued) return issued.error();
+  return context;
+}
+
+}  // namespace sigedge::load

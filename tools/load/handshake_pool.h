@@ -1,0 +1,41 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "client/handshake_driver.h"
+#include "net/loop_thread.h"
+
+namespace sigedge::load {
+
+struct HandshakeJob {
+  SocketAddress proxy_address;
+  IpAddress source_ip;
+  client::HandshakeOptions options;
+  Preamble preamble;
+  client::HandshakeDriver::ResultCallback on_result;  // Invoked on a thread of the pool.
+};
+
+// Runs handshakes on their own threads, because a millisecond of public-key work on a phone thread
+// would appear in the measured delay of its other phones.
+class HandshakePool {
+ public:
+  explicit HandshakePool(std::size_t thread_count);
+  ~HandshakePool() { stop_threads(); }
+
+  // Thread-safe. The caller bounds the number of outstanding jobs.
+  void start_handshake(HandshakeJob job);
+  // No callback is invoked afterwards.
+  void stop_threads();
+
+ private:
+  struct Thread {
+    net::LoopThread loop_thread{"load-handshake", /*nice_increment=*/5};
+    std::list<std::optional<client::HandshakeDriver>> drivers;
+  };
+
+  std::vector<Thread> threads_;
+  std::atomic<std::size_t> job_count_ = 0;
+};
+
+}  // namespace sigedge::load

@@ -1,0 +1,57 @@
+#include "load/handshake_queue.h"
+
+#include <unistd.h>
+
+namespace sigedge::load {
+namespace {
+
+constexpr std::size_t kMaxRunningHandshakeCount = 32'768;
+
+}  // namespace
+
+HandshakeQueue::HandshakeQueue(LaneState& state, HandshakePool& pool)
+    : state_(state),
+      pool_(pool),
+      max_running_count_(
+          std::min<std::size_t>(sysconf(_SC_OPEN_MAX) / 2, kMaxRunningHandshakeCount) /
+          state.scenario.generator.phone_thread_count) {}
+
+void HandshakeQueue::submit_job(HandshakeJob job) {
+  job.source_ip = state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
+  if (is_full()) {
+    waiting_jobs_.push_back(std::move(job));
+  } else {
+    start_job(std::move(job));
+  }
+}
+
+void HandshakeQueue::start_job(HandshakeJob job) {
+  ++running_count_;
+  job.on_result = [this, started_at = net::read_monotonic_time(),
+                   on_result = std::move(job.on_result)](const client::HandshakeResult& result) {
+    state_.loop.post([this, started_at, on_result, result] {
+      finish_job(started_at, result);
+      if (on_result) on_result(result);
+    });
+  };
+  pool_.start_handshake(std::move(job));
+}
+
+void HandshakeQueue::finish_job(MonotonicTime started_at, const client::HandshakeResult& result) {
+  const MonotonicTime now = net::read_monotonic_time();
+  if (result) {
+    const FlowGrant& grant = result->grant;
+    state_.flows.record_grant(grant.flow_id, started_at, now, grant.expires_at - grant.issued_at);
+  } else if (result.error().retry_after) {
+    state_.flows.record_refusal(now, *result.error().retry_after, result.error().was_admitted);
+  } else {
+    state_.flows.record_failure(started_at, now, result.error().message);
+  }
+
+  --running_count_;
+  if (waiting_jobs_.empty()) return;
+  start_job(std::move(waiting_jobs_.front()));
+  waiting_jobs_.pop_front();
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "base/result.h"
+
+namespace sigedge::load {
+
+// Makes SIGINT and SIGTERM end waits instead of the process, so that the run can clean up.
+void install_interruption_handler();
+bool is_interrupted();
+
+// Invokes `condition` every few milliseconds until it is true. Fails if it fails, or on
+// interruption.
+Result<> wait_until(const std::function<Result<bool>()>& condition);
+
+}  // namespace sigedge::load

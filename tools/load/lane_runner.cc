@@ -1,0 +1,184 @@
+#include "load/lane_runner.h"
+
+#include <thread>
+
+namespace sigedge::load {
+namespace {
+
+constexpr Duration kLagSampleInterval = 5ms;
+
+}  // namespace
+
+LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, const Lane& lane,
+                       HandshakePool& handshake_pool, std::vector<net::UdpSocket> sockets)
+    : state_(loop, context, lane),
+      handshakes_(state_, handshake_pool),
+      fleet_(state_, handshakes_, std::move(sockets)),
+      traffic_(state_, fleet_),
+      schedule_(state_.random),
+      timeline_(std::make_shared<checker::FaultTimeline>(context.scenario.topology,
+                                                         std::vector<checker::Fault>())),
+      step_timer_(loop, [this] { run_step(); }) {
+  step_timer_.start_after(0s);
+}
+
+void LaneRunner::start_run(MonotonicTime origin) {
+  state_.origin = origin;
+  state_.flows.set_origin(origin);
+  state_.record.counters[checker::Counter::kInitialFlows] = fleet_.get_ready_count();
+
+  const PhoneSettings& phones = state_.scenario.phones;
+  const checker::Interval run{0s, state_.scenario.duration};
+  traffic_.schedule_traffic(schedule_);
+  schedule_.add_poisson_arrivals(run, phones.churn_per_s / state_.lane.count,
+                                 [this](RunTime) { churn_phone(); });
+  schedule_.add_poisson_arrivals(run, phones.rebind_per_s / state_.lane.count, [this](RunTime) {
+    fleet_.rebind_phone(state_.random.generate_index(state_.phone_count));
+  });
+}
+
+void LaneRunner::apply_event(const Event& event, RunTime time) {
+  const checker::Interval interval{
+      time, std::max(time, std::min(time + event.duration, state_.scenario.duration))};
+  const double lane_rate = event.rate_per_s / state_.lane.count;
+  switch (event.action) {
+    case Action::kBurst:
+      schedule_for_phones(event, interval, [this, &event](RunTime at, std::uint32_t phone_index) {
+        traffic_.send_message(at, event.direction, phone_index);
+      });
+      break;
+    case Action::kRebind:
+      schedule_for_phones(event, interval,
+                          [this](RunTime, std::uint32_t index) { fleet_.rebind_phone(index); });
+      break;
+    case Action::kReconnect:
+      schedule_for_phones(event, interval, [this](RunTime, std::uint32_t phone_index) {
+        if (!fleet_.is_ready(phone_index)) return;
+        fleet_.withdraw_phone(phone_index);
+        if (!try_reconnect(phone_index)) deferred_reconnections_.push_back(phone_index);
+      });
+      break;
+    case Action::kHandshakeFlood:
+      schedule_.add_poisson_arrivals(interval, lane_rate, [this, &event](RunTime) {
+        send_flood_handshake(state_, handshakes_, event.nodes);
+      });
+      break;
+    case Action::kReplayFlood:
+      schedule_.add_poisson_arrivals(interval, lane_rate, [this, &event](RunTime) {
+        send_replay(state_, fleet_, event.nodes);
+      });
+      break;
+    case Action::kForgeryFlood:
+      schedule_.add_poisson_arrivals(interval, lane_rate, [this, &event](RunTime) {
+        send_forgery(state_, fleet_, event.nodes);
+      });
+      break;
+    case Action::kStallConnections:
+      stalled_connections_.emplace_back(state_, event.nodes, state_.lane.get_share(event.count),
+                                        event.duration);
+      break;
+    default:  // Surges are part of the traffic schedule.
+      break;
+  }
+}
+
+void LaneRunner::handle_proxy_failure(std::size_t event_index, RunTime time,
+                                      const std::vector<NodeId>& proxies) {
+  state_.messages.record_proxy_failure(event_index, time, fleet_.find_served_phones(proxies));
+}
+
+void LaneRunner::handle_receipts(const std::vector<Receipt>& receipts) {
+  for (const Receipt& receipt : receipts) traffic_.handle_receipt(receipt);
+}
+
+void LaneRunner::set_timeline(std::shared_ptr<const checker::FaultTimeline> timeline) {
+  timeline_ = std::move(timeline);
+}
+
+Progress LaneRunner::get_progress() const {
+  return {.ready_phone_count = fleet_.get_ready_count(),
+          .in_flight_count = state_.messages.get_in_flight_count(),
+          .has_pending_arrivals = schedule_.get_next_time() != checker::kNever,
+          .max_lag = state_.record.generator_lag.maximum,
+          .counters = state_.record.counters};
+}
+
+checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
+  using enum checker::Counter;
+  state_.messages.retire_messages(checker::kNever, *timeline_);
+  state_.flows.finish_run(listed_at, *timeline_);
+  checker::Counters& counters = state_.record.counters;
+  counters[kHandshakesInconclusive] += handshakes_.get_running_count();
+  counters[kDisconnectedPhones] = state_.phone_count - fleet_.get_ready_count();
+  counters[kDatagramsOverflowed] = fleet_.get_network().read_overflow_count();
+  return std::move(state_.record);
+}
+
+void LaneRunner::run_step() {
+  const MonotonicTime now = net::read_monotonic_time();
+  const bool has_started = now >= state_.origin;
+  if (has_started) measure_lag(now);
+
+  fleet_.run_due_work(now);
+  if (has_started) {
+    const RunTime time = now - state_.origin;
+    schedule_.run_due_arrivals(time);
+    std::erase_if(deferred_reconnections_, std::bind_front(&LaneRunner::try_reconnect, this));
+    state_.messages.retire_messages(time - checker::MessageLedger::kRetention, *timeline_);
+  }
+  fleet_.get_network().flush_sockets();
+
+  MonotonicTime deadline = fleet_.get_next_deadline();
+  if (has_started) deadline = std::min(deadline, state_.origin + schedule_.get_next_time());
+  step_timer_.start_at(deadline);
+  // A thread that sleeps outside epoll is not woken by each datagram, so its batches grow.
+  if (deadline > now) std::this_thread::sleep_for(state_.scenario.generator.batch_interval);
+}
+
+// Samples are evenly spaced in time, so a stall contributes in proportion to its length.
+void LaneRunner::measure_lag(MonotonicTime now) {
+  const RunTime time = now - state_.origin;
+  if (time < next_lag_sample_time_) return;
+  const RunTime oldest_due_time =
+      std::min(fleet_.get_next_deadline() - state_.origin, schedule_.get_next_paced_time());
+  for (; next_lag_sample_time_ <= time; next_lag_sample_time_ += kLagSampleInterval) {
+    state_.record.generator_lag.add_value(next_lag_sample_time_ - oldest_due_time);
+  }
+}
+
+void LaneRunner::schedule_for_phones(const Event& event, checker::Interval interval,
+                                     std::function<void(RunTime, std::uint32_t)> handler) {
+  std::vector<std::uint32_t> candidates = fleet_.find_served_phones(event.nodes);
+  const std::size_t count = std::min(candidates.size(), state_.lane.get_share(event.count));
+  schedule_.add_even_arrivals(
+      interval, count,
+      [this, handler = std::move(handler),
+       candidates = std::move(candidates)](RunTime time) mutable {
+        std::swap(candidates[state_.random.generate_index(candidates.size())], candidates.back());
+        handler(time, candidates.back());
+        candidates.pop_back();
+      });
+}
+
+// A phone leaves only between messages, so every message that was sent must still be delivered.
+void LaneRunner::churn_phone() {
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const std::uint32_t phone_index = state_.random.generate_index(state_.phone_count);
+    if (!fleet_.is_ready(phone_index) || state_.messages.has_message_in_flight(phone_index))
+      continue;
+    const bool is_silent =
+        state_.random.generate_boolean(state_.scenario.phones.silent_exit_fraction);
+    fleet_.withdraw_phone(phone_index);
+    fleet_.replace_phone(phone_index, /*closes_flow=*/!is_silent);
+    return;
+  }
+}
+
+bool LaneRunner::try_reconnect(std::uint32_t phone_index) {
+  if (state_.messages.has_message_in_flight(phone_index)) return false;
+  fleet_.reconnect_phone(phone_index);
+  return true;
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+
+#include "load/floods.h"
+#include "load/traffic_source.h"
+
+namespace sigedge::load {
+
+struct Progress {
+  std::size_t ready_phone_count = 0;
+  std::size_t in_flight_count = 0;
+  bool has_pending_arrivals = false;
+  Duration max_lag{};
+  checker::Counters counters;
+};
+
+// Runs one lane's share of a scenario on one event loop. Lanes share no mutable state. The rules in
+// net/event_loop.h apply.
+class LaneRunner {
+ public:
+  // Starts to connect the phones.
+  LaneRunner(net::EventLoop& loop, const GeneratorContext& context, const Lane& lane,
+             HandshakePool& handshake_pool, std::vector<net::UdpSocket> sockets);
+
+  // Starts traffic, churn and rebinding at `origin`, which is run time 0.
+  void start_run(MonotonicTime origin);
+  // Carries out this lane's share of an event that is not a node action. `event` must outlive the
+  // runner.
+  void apply_event(const Event& event, RunTime time);
+  void handle_proxy_failure(std::size_t event_index, RunTime time,
+                            const std::vector<NodeId>& proxies);
+  void handle_receipts(const std::vector<Receipt>& receipts);
+  void set_timeline(std::shared_ptr<const checker::FaultTimeline> timeline);
+
+  [[nodiscard]] Progress get_progress() const;
+  // Judges everything that is still open. The loop must not run afterwards.
+  checker::RunRecord finish_run(RunTime listed_at);
+
+ private:
+  void run_step();
+  void measure_lag(MonotonicTime now);
+  // Invokes `handler` for this lane's share of the event's phones, evenly over `interval`.
+  void schedule_for_phones(const Event& event, checker::Interval interval,
+                           std::function<void(RunTime, std::uint32_t phone_index)> handler);
+  void churn_phone();
+  // Returns false if the phone has a message in flight.
+  bool try_reconnect(std::uint32_t phone_index);
+
+  LaneState state_;
+  HandshakeQueue handshakes_;
+  PhoneFleet fleet_;
+  TrafficSource traffic_;
+  ArrivalSchedule schedule_;
+  std::shared_ptr<const checker::FaultTimeline> timeline_;
+  std::list<StalledConnections> stalled_connections_;
+  std::vector<std::uint32_t> deferred_reconnections_;
+  RunTime next_lag_sample_time_{};
+  net::Timer step_timer_;
+};
+
+}  // namespace sigedge::load

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "checker/flow_ledger.h"
+#include "checker/message_ledger.h"
+#include "load/datagram_inspector.h"
+#include "load/generator_context.h"
+#include "load/seeded_random.h"
+#include "net/event_loop.h"
+
+namespace sigedge::load {
+
+// What the parts of one phone thread share. No other thread touches it.
+struct LaneState {
+  LaneState(net::EventLoop& event_loop, const GeneratorContext& generator_context, Lane own_lane)
+      : loop(event_loop), context(generator_context), lane(own_lane) {}
+
+  net::EventLoop& loop;
+  const GeneratorContext& context;
+  const Lane lane;
+  const Scenario& scenario = context.scenario;
+  const std::size_t phone_count = lane.get_share(scenario.phones.count);
+
+  SeededRandom random{scenario.seed, lane.index};
+  MonotonicTime origin = kNoDeadline;  // Run time 0, once it is known.
+  checker::RunRecord record{scenario.duration};
+  checker::MessageLedger messages{phone_count, record};
+  checker::FlowLedger flows{record};
+  DatagramInspector inspector{record, messages, scenario.has_action(Action::kReplayFlood)};
+};
+
+}  // namespace sigedge::load

@@ -1,0 +1,99 @@
+#include "load/local_run.h"
+
+#include "load/fault_injector.h"
+#include "load/interruption.h"
+#include "load/node_monitor.h"
+#include "load/plan_options.h"
+#include "load/run_phases.h"
+
+namespace sigedge::load {
+namespace {
+
+// After the scenario's duration, for nodes that are still starting, joining or draining.
+constexpr Duration kTaskTimeout = kMaxListingDelay / 2;
+
+std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& supervisor) {
+  std::vector<cluster::ProcessEntry> processes;
+  for (const cluster::Node& node : supervisor.get_plan().nodes) {
+    if (const std::optional<pid_t> pid = supervisor.find_pid(node))
+      processes.push_back({&node, *pid});
+  }
+  return processes;
+}
+
+Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
+                                               cluster::Supervisor& supervisor,
+                                               const VirtualNetwork* network,
+                                               Generator& generator) {
+  const Result<Duration> connect_duration = wait_for_phones(generator);
+  if (!connect_duration) return connect_duration.error();
+  FaultInjector injector(scenario, supervisor, network);
+  if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
+
+  const MonotonicTime origin = net::read_monotonic_time();
+  injector.set_origin(origin);
+  NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/true,
+                      list_running_processes(supervisor));
+  Result<checker::RunRecord> record = run_timed_phase(scenario, origin, generator, injector, [&] {
+    monitor.set_processes(list_running_processes(supervisor));
+  });
+  if (!record) return record;
+
+  const Result<> settled = wait_until([&]() -> Result<bool> {
+    if (const Result<> polled = injector.poll_operations(); !polled) return polled.error();
+    return !injector.has_running_task() ||
+           net::read_monotonic_time() > origin + scenario.duration + kTaskTimeout;
+  });
+  if (!settled) return settled.error();
+  injector.report_violations(*record);
+  record->connect_duration = *connect_duration;
+
+  // The stores are killed, so that the listing has only what they had written before.
+  monitor.stop_sampling();
+  for (const cluster::Node& node : supervisor.get_plan().nodes) supervisor.kill_node(node);
+  record->merge_from(monitor.list_stores(supervisor.get_plan()));
+  return record;
+}
+
+}  // namespace
+
+Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunOptions& options) {
+  std::unique_ptr<VirtualNetwork> network;
+  IpAddress core_ip = IpAddress::from_ipv4({127, 0, 0, 1});
+  AddressPool phone_addresses{IpAddress::from_ipv4({127, 64, 0, 1}), 1 << 16};
+  if (scenario.has_action(Action::kIsolate)) {
+    Result<VirtualNetwork> entered = VirtualNetwork::enter(scenario.topology);
+    if (!entered) return entered.error();
+    network = std::make_unique<VirtualNetwork>(*std::move(entered));
+    core_ip = VirtualNetwork::get_core_ip();
+    phone_addresses = VirtualNetwork::get_phone_addresses();
+  }
+  Result<net::FileDescriptor> core_socket = net::listen_tcp_socket({core_ip});
+  if (!core_socket) return core_socket.error();
+  const SocketAddress core_address = net::get_local_address(*core_socket);
+
+  cluster::PlanOptions plan_options = make_plan_options(scenario, core_address);
+  cluster::SupervisorOptions supervisor_options{.sigedge_path = options.sigedge_path,
+                                                .is_cancelled = is_interrupted};
+  if (network) {
+    plan_options.hosts = network->get_hosts();
+    plan_options.base_port = kHostBasePort;
+    supervisor_options.get_command_prefix = [&](const cluster::Node& node) {
+      return network->get_command_prefix({node.role, node.index});
+    };
+  }
+  const Result<cluster::Plan> plan = cluster::create_plan(plan_options, options.directory);
+  if (!plan) return plan.error();
+  Result<GeneratorContext> context =
+      make_generator_context(scenario, *plan, {0, {core_address}, phone_addresses});
+  if (!context) return context.error();
+
+  fmt::print(stderr, "Starting {} nodes in {}\n", plan->nodes.size(), plan->directory.string());
+  cluster::Supervisor supervisor(*plan, supervisor_options);
+  if (const Result<> started = supervisor.start_cluster(); !started) return started.error();
+  const auto generator = Generator::start(*std::move(context), *std::move(core_socket));
+  if (!generator) return generator.error();
+  return run_against_cluster(scenario, supervisor, network.get(), **generator);
+}
+
+}  // namespace sigedge::load

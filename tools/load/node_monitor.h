@@ -1,0 +1,55 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "checker/run_record.h"
+#include "cluster/plan_file.h"
+
+namespace sigedge::load {
+
+// Samples the CPU time, memory and metrics of this machine's nodes on its own thread, and lists the
+// stores' disks afterwards.
+class NodeMonitor {
+ public:
+  // Samples from `origin` for `duration`. With `includes_generator`, this process counts as the
+  // role "generator".
+  NodeMonitor(MonotonicTime origin, Duration duration, bool includes_generator,
+              std::vector<cluster::ProcessEntry> processes);
+
+  // The nodes of `processes` must outlive the monitor. Thread-safe.
+  void set_processes(std::vector<cluster::ProcessEntry> processes);
+
+  // Stops sampling, and reads the stores' final write counts.
+  void stop_sampling();
+  // Returns the samples, with a listing of each store of `plan` whose disk is on this machine.
+  // Requires stop_sampling().
+  checker::RunRecord list_stores(const cluster::Plan& plan);
+
+ private:
+  // The values at the latest sample. Counters start at 0 in each process.
+  struct ProcessCounters {
+    double cpu_s = 0;
+    double datagram_count = 0;
+    double write_count = 0;
+    double repeated_write_count = 0;
+    double flow_count = 0;
+  };
+
+  void run_sampling(const std::stop_token& stop_token, MonotonicTime origin);
+  // Returns each role's usage since the previous call.
+  std::map<std::string, checker::ResourceBin> sample_processes();
+  // Returns whether the process can answer a request: it exists and is not stopped.
+  bool sample_usage(pid_t pid, checker::ResourceBin& bin);
+  void sample_metrics(const cluster::ProcessEntry& process, checker::ResourceBin& bin);
+
+  const bool includes_generator_;
+  std::mutex processes_mutex_;
+  std::vector<cluster::ProcessEntry> processes_;
+  checker::RunRecord record_;
+  std::map<pid_t, ProcessCounters> counters_by_pid_;
+  std::map<std::string, std::uint64_t> write_counts_by_store_;
+  std::jthread thread_;
+};
+
+}  // namespace sigedge::load

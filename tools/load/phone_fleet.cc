@@ -1,0 +1,307 @@
+#include "load/phone_fleet.h"
+
+#include "load/test_message.h"
+
+namespace sigedge::load {
+namespace {
+
+using checker::Counter;
+
+// Bounds the time between two reads of the sockets.
+constexpr std::size_t kMaxWorkItemCount = 1024;
+// Phones that wait for a retry hint or for their first keepalive replies, per running handshake.
+constexpr std::size_t kConnectingPhonesPerHandshake = 64;
+
+}  // namespace
+
+PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
+                       std::vector<net::UdpSocket> sockets)
+    : state_(state),
+      handshakes_(handshakes),
+      keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood)),
+      network_(state.loop, state.context, std::move(sockets), state.random,
+               std::bind_front(&PhoneFleet::receive_datagram, this)),
+      timers_(state.phone_count, created_at_),
+      serving_proxies_(state.phone_count, kNotReady) {
+  phones_.reserve(state.phone_count);
+  phone_indexes_by_flow_.reserve(state.phone_count * 5 / 4);
+}
+
+template <typename Function>
+void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
+  current_index_ = phone_index;
+  now_ = net::read_monotonic_time();
+  client::Client& client = *phones_[phone_index]->client;
+  call(client);
+  timers_.set_deadline(phone_index, client.get_next_deadline());
+
+  const client::ClientStatus status = client.get_status();
+  const std::optional<std::uint16_t> proxy_index =
+      state_.context.find_proxy_index(status.serving_address);
+  if (!proxy_index || phones_[phone_index]->is_withdrawn) return;
+  if (!is_ready(phone_index)) {
+    if (status.connectivity != client::Connectivity::kConnected || status.is_probing) return;
+    ++ready_count_;
+  }
+  serving_proxies_[phone_index] = *proxy_index;
+}
+
+void PhoneFleet::run_due_work(MonotonicTime now) {
+  const GeneratorSettings& settings = state_.scenario.generator;
+  const std::size_t concurrency =
+      std::max<std::size_t>(settings.connect_concurrency / settings.phone_thread_count, 1);
+  while (phones_.size() < state_.phone_count && handshakes_.get_running_count() < concurrency &&
+         phones_.size() - ready_count_ < kConnectingPhonesPerHandshake * concurrency) {
+    phones_.push_back(std::make_unique<Phone>(generate_nat()));
+    start_client(phones_.size() - 1);
+  }
+
+  // Time order keeps a late generator from firing a timer whose reply has already arrived.
+  for (std::size_t count = 0; count < kMaxWorkItemCount && get_next_deadline() <= now; ++count) {
+    if (network_.get_next_release_time() <= timers_.get_next_tick_time()) {
+      leave_network(std::max(now, now_), network_.release_datagram());
+      continue;
+    }
+    for (const std::uint32_t phone_index : timers_.advance_tick()) {
+      call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
+      ++count;
+    }
+  }
+}
+
+MonotonicTime PhoneFleet::get_next_deadline() const {
+  return std::min(network_.get_next_release_time(), timers_.get_next_tick_time());
+}
+
+std::vector<std::uint32_t> PhoneFleet::find_served_phones(
+    const std::vector<NodeId>& proxies) const {
+  std::vector<bool> is_selected(kNotReady + 1);
+  for (const NodeId& proxy : proxies) is_selected[proxy.index] = true;
+  std::vector<std::uint32_t> phone_indexes;
+  for (std::uint32_t index = 0; index < serving_proxies_.size(); ++index) {
+    if (is_selected[serving_proxies_[index]]) phone_indexes.push_back(index);
+  }
+  return phone_indexes;
+}
+
+EndpointId PhoneFleet::get_endpoint(std::uint32_t phone_index) const {
+  return make_endpoint_id(state_.context.get_certificate(phone_index).identity,
+                          get_instance(phone_index));
+}
+
+Duration PhoneFleet::get_one_way_delay(std::uint32_t phone_index) const {
+  return phones_[phone_index]->nat.get_one_way_delay();
+}
+
+void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex message_index,
+                              Bytes message) {
+  call_client(phone_index, [&](client::Client& client) {
+    if (const auto number = client.send_message(now_, std::move(message))) {
+      pending_sends_[std::pair(phone_index, *number)] = message_index;
+    } else {
+      state_.messages.record_rejection(message_index);
+    }
+  });
+}
+
+void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
+  phones_[phone_index]->nat.rebind_mappings();
+}
+
+void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
+  phones_[phone_index]->is_withdrawn = true;
+  serving_proxies_[phone_index] = kNotReady;
+  --ready_count_;
+}
+
+void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
+  Phone& phone = *phones_[phone_index];
+  for (FlowState& flow : phone.flows) phone_indexes_by_flow_.erase(std::exchange(flow, {}).key);
+  ++phone.client_generation;
+  phone.is_rehandshaking = false;
+  phone.is_withdrawn = false;
+  start_client(phone_index);
+}
+
+void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
+  Phone& phone = *phones_[phone_index];
+  current_index_ = phone_index;
+  now_ = net::read_monotonic_time();
+  if (closes_flow) phone.client->close_flow();
+  phone.nat = generate_nat();
+  ++phone.endpoint_generation;
+  reconnect_phone(phone_index);
+}
+
+void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*transport*/,
+                               ByteView datagram) {
+  const DatagramHeader header = *decode_datagram_header(datagram);
+  const std::optional<std::uint16_t> proxy_index = state_.context.find_proxy_index(destination);
+  FlowState* const flow = find_flow(current_index_, header.flow_id);
+  if (!proxy_index || flow == nullptr) return;
+
+  if (header.sequence_number < flow->next_sequence_number) {
+    state_.record.add_violation("P3: a phone reused a sequence number (I2)",
+                                fmt::format("flow {}, sequence number {}",
+                                            to_string(header.flow_id), header.sequence_number));
+  }
+  flow->next_sequence_number = header.sequence_number + 1;
+
+  const std::uint8_t socket_index =
+      phones_[current_index_]->nat.translate_outbound(to_nat_time(now_), *proxy_index);
+  state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
+  Transit transit{Direction::kUplink, socket_index, *proxy_index, current_index_,
+                  copy_bytes(datagram)};
+  if (keeps_latest_uplink_) latest_uplink_ = transit;
+  enter_network(now_, *flow, std::move(transit));
+}
+
+void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
+  Phone& phone = *phones_[current_index_];
+  const bool has_had_flow = phone.flows[0].key != 0;
+  if (has_had_flow && request.reason != client::HandshakeReason::kRenewal &&
+      !std::exchange(phone.is_rehandshaking, true)) {
+    ++state_.record.counters[Counter::kRehandshakes];
+  }
+  handshakes_.submit_job(
+      {.proxy_address = request.proxy_address,
+       .options = {.tls_context = state_.context.get_certificate(current_index_).tls_context,
+                   .service_name = state_.context.service_name,
+                   .instance = get_instance(current_index_),
+                   .waits_for_verdict = true},
+       .preamble = request.preamble,
+       .on_result = [this, index = current_index_,
+                     generation = phone.client_generation](const client::HandshakeResult& result) {
+         if (phones_[index]->client_generation == generation)
+           handle_handshake_result(index, result);
+       }});
+}
+
+void PhoneFleet::deliver_message(ByteView message) {
+  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  const std::optional<MessageTag> tag = verify_test_message(parsed);
+  const RunTime time = now_ - state_.origin;
+  const checker::SentMessage* sent =
+      tag ? state_.messages.find_message(tag->message_index) : nullptr;
+  if (!tag || tag->lane_index != state_.lane.index ||
+      (sent != nullptr &&
+       (sent->phone_index != current_index_ || sent->direction != Direction::kDownlink))) {
+    state_.record.add_violation(
+        "P4: a phone received an altered message, or another phone's",
+        fmt::format("phone {} at {:.3f} s", current_index_, checker::to_seconds(time)));
+    return;
+  }
+  state_.messages.record_delivery(tag->message_index, time,
+                                  phones_[current_index_]->client_generation);
+}
+
+void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  const auto entry = pending_sends_.extract(std::pair(current_index_, message_number));
+  if (entry && outcome == SendOutcome::kAcknowledged) {
+    state_.messages.record_acknowledgement(entry.mapped());
+  }
+}
+
+void PhoneFleet::start_client(std::uint32_t phone_index) {
+  client::ClientOutput& output = *this;
+  phones_[phone_index]->client.emplace(state_.context.client_options, state_.random, output);
+  call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
+}
+
+void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
+                                         const client::HandshakeResult& result) {
+  if (!result) {
+    call_client(phone_index, [&](client::Client& client) {
+      client.handle_handshake_failure(now_, result.error().retry_after);
+    });
+    return;
+  }
+  auto& [newest, previous] = phones_[phone_index]->flows;
+  phone_indexes_by_flow_.erase(previous.key);
+  previous = std::exchange(
+      newest, {.key = get_random_bits(result->grant.flow_id), .secret = result->secret});
+  phone_indexes_by_flow_[newest.key] = phone_index;
+  state_.inspector.add_flow(result->grant.flow_id, result->secret);
+  call_client(phone_index, [&](client::Client& client) {
+    client.handle_handshake_success(now_, result->grant, result->secret);
+  });
+}
+
+void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
+                                  std::uint16_t proxy_index, ByteView datagram) {
+  ++state_.record.counters[Counter::kDatagramsReceived];
+  const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+  if (!header) return;
+  state_.inspector.inspect_downlink(*header, datagram, proxy_index);
+
+  const auto entry = phone_indexes_by_flow_.find(get_random_bits(header->flow_id));
+  if (entry == phone_indexes_by_flow_.end() || socket_index == AccessNetwork::kFloodSocketIndex) {
+    return;
+  }
+  enter_network(now, *find_flow(entry->second, header->flow_id),
+                {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
+                 entry->second, copy_bytes(datagram)});
+}
+
+void PhoneFleet::enter_network(MonotonicTime now, const FlowState& flow, Transit transit) {
+  state_.inspector.trace_transmission(flow.secret, transit.datagram);
+  if (state_.random.generate_boolean(state_.scenario.phones.loss_probability)) {
+    record_loss(now, transit);
+    return;
+  }
+  const Duration delay = get_one_way_delay(transit.phone_index);
+  network_.delay_datagram(now, delay, std::move(transit));
+}
+
+void PhoneFleet::leave_network(MonotonicTime now, const Transit& transit) {
+  if (transit.direction == Direction::kUplink) {
+    network_.send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
+    return;
+  }
+  const NatVerdict verdict = phones_[transit.phone_index]->nat.filter_inbound(
+      to_nat_time(now), transit.proxy_index, transit.socket_index);
+  if (verdict == NatVerdict::kLostMapping) record_loss(now, transit);
+  if (verdict != NatVerdict::kPass) return;
+  call_client(transit.phone_index, [&](client::Client& client) {
+    client.handle_datagram(now_, transit.datagram, Transport::kUdp);
+  });
+}
+
+void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
+  state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
+  const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
+  if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
+    state_.inspector.trace_loss(flow->secret, transit.datagram);
+  }
+}
+
+Nat PhoneFleet::generate_nat() {
+  const PhoneSettings& settings = state_.scenario.phones;
+  SeededRandom& random = state_.random;
+  return {settings.nat_type,
+          random.generate_duration(settings.nat_timeout.minimum, settings.nat_timeout.maximum),
+          random.generate_duration(settings.rtt.minimum, settings.rtt.maximum),
+          random.generate_index(Nat::kSocketCount)};
+}
+
+PhoneFleet::FlowState* PhoneFleet::find_flow(std::uint32_t phone_index, const FlowId& flow_id) {
+  const std::uint64_t key = get_random_bits(flow_id);
+  for (FlowState& flow : phones_[phone_index]->flows) {
+    if (flow.key == key) return &flow;
+  }
+  return nullptr;
+}
+
+InstanceId PhoneFleet::get_instance(std::uint32_t phone_index) const {
+  InstanceId instance;
+  ByteWriter writer(instance.bytes);
+  writer.write_u64(state_.lane.get_phone_number(phone_index));
+  writer.write_u64(phones_[phone_index]->endpoint_generation);
+  return instance;
+}
+
+Nat::Time PhoneFleet::to_nat_time(MonotonicTime time) const {
+  return std::chrono::floor<Nat::Time>(time - created_at_);
+}
+
+}  // namespace sigedge::load

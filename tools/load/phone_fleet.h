@@ -1,0 +1,111 @@
+#pragma once
+
+#include "load/access_network.h"
+#include "load/handshake_queue.h"
+#include "load/timer_wheel.h"
+
+namespace sigedge::load {
+
+// The phones of one lane: production clients, each behind its own NAT and delay. Not thread-safe.
+class PhoneFleet final : private client::ClientOutput {
+ public:
+  // The references must outlive the fleet.
+  PhoneFleet(LaneState& state, HandshakeQueue& handshakes, std::vector<net::UdpSocket> sockets);
+
+  // Starts more phones if few handshakes are running, and handles a bounded number of the timers
+  // and delayed datagrams that are due at `now`.
+  void run_due_work(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  // A phone is ready once its flow's routes have answered. Only ready phones carry traffic.
+  [[nodiscard]] bool is_ready(std::uint32_t phone_index) const {
+    return serving_proxies_[phone_index] != kNotReady;
+  }
+  [[nodiscard]] std::size_t get_ready_count() const { return ready_count_; }
+  // Returns the ready phones whose serving proxy is one of `proxies`.
+  [[nodiscard]] std::vector<std::uint32_t> find_served_phones(
+      const std::vector<NodeId>& proxies) const;
+
+  // These require a phone that has been ready.
+  [[nodiscard]] EndpointId get_endpoint(std::uint32_t phone_index) const;
+  [[nodiscard]] Duration get_one_way_delay(std::uint32_t phone_index) const;
+  void send_message(std::uint32_t phone_index, checker::MessageIndex message_index, Bytes message);
+  void rebind_phone(std::uint32_t phone_index);
+  // Makes a ready phone not ready, until reconnect_phone() or replace_phone() has restarted it.
+  void withdraw_phone(std::uint32_t phone_index);
+  // Drops the flow without closing it, and handshakes again as the same endpoint.
+  void reconnect_phone(std::uint32_t phone_index);
+  // Ends the phone, and starts a new endpoint under its index.
+  void replace_phone(std::uint32_t phone_index, bool closes_flow);
+
+  [[nodiscard]] AccessNetwork& get_network() { return network_; }
+  // The uplink datagram that a phone sent last, if the scenario has a forgery flood.
+  [[nodiscard]] const Transit& get_latest_uplink() const { return latest_uplink_; }
+
+ private:
+  static constexpr std::uint16_t kNotReady = 0xffff;
+
+  struct FlowState {
+    std::uint64_t key = 0;  // The random bits of the flow ID.
+    std::uint64_t next_sequence_number = 0;
+    SecretKey secret;
+  };
+
+  struct Phone {
+    explicit Phone(const Nat& initial_nat) : nat(initial_nat) {}
+
+    Nat nat;
+    std::uint32_t endpoint_generation = 0;
+    std::uint8_t client_generation = 0;
+    bool is_rehandshaking = false;
+    bool is_withdrawn = false;
+    std::array<FlowState, 2> flows;  // The newest first.
+    std::optional<client::Client> client;
+  };
+
+  void send_datagram(const SocketAddress& destination, Transport transport,
+                     ByteView datagram) override;
+  void start_handshake(const client::HandshakeRequest& request) override;
+  void deliver_message(ByteView message) override;
+  void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
+
+  // Invokes `call` with the phone's client, then updates its timer and its serving proxy.
+  template <typename Function>
+  void call_client(std::uint32_t phone_index, Function call);
+  void start_client(std::uint32_t phone_index);
+  void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
+
+  void receive_datagram(MonotonicTime now, std::size_t socket_index, std::uint16_t proxy_index,
+                        ByteView datagram);
+  void enter_network(MonotonicTime now, const FlowState& flow, Transit transit);
+  void leave_network(MonotonicTime now, const Transit& transit);
+  void record_loss(MonotonicTime now, const Transit& transit);
+
+  Nat generate_nat();
+  FlowState* find_flow(std::uint32_t phone_index, const FlowId& flow_id);
+  [[nodiscard]] InstanceId get_instance(std::uint32_t phone_index) const;
+  [[nodiscard]] Nat::Time to_nat_time(MonotonicTime time) const;
+
+  LaneState& state_;
+  HandshakeQueue& handshakes_;
+  const MonotonicTime created_at_ = net::read_monotonic_time();
+  const bool keeps_latest_uplink_;
+  AccessNetwork network_;
+  TimerWheel timers_;
+
+  std::vector<std::unique_ptr<Phone>> phones_;  // Grows until every phone has started.
+  // Separate from `phones_`, so that a scan of a million phones takes a millisecond.
+  std::vector<std::uint16_t> serving_proxies_;
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> phone_indexes_by_flow_;
+  // By phone index and message number.
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint64_t>, checker::MessageIndex>
+      pending_sends_;
+  std::size_t ready_count_ = 0;
+  Transit latest_uplink_;
+
+  // The phone and the time of the client call in progress.
+  std::uint32_t current_index_ = 0;
+  MonotonicTime now_;
+};
+
+}  // namespace sigedge::load

@@ -1,0 +1,31 @@
+#include "load/plan_options.h"
+
+namespace sigedge::load {
+
+cluster::PlanOptions make_plan_options(const Scenario& scenario,
+                                       const SocketAddress& core_address) {
+  const ClusterSettings& settings = scenario.cluster;
+  const auto make_role_options = [&](Role role, std::size_t worker_count) {
+    const std::size_t count = settings.initial_node_counts[role];
+    return cluster::RoleOptions{count, scenario.topology.node_counts[role] - count, worker_count};
+  };
+  cluster::PlanOptions options;
+  options.proxies = make_role_options(Role::kProxy, settings.proxy_worker_count);
+  options.stores = make_role_options(Role::kStore, settings.store_worker_count);
+  options.gateways = make_role_options(Role::kGateway, settings.gateway_worker_count);
+  options.control_count = options.zone_count = scenario.topology.zone_count;
+  options.core_address = core_address;
+  options.core_transport = Transport::kTcp;
+  options.standby_keepalive = scenario.topology.has_standby;
+  options.keepalive_interval = scenario.topology.keepalive_interval;
+  options.flow_lifetime = settings.flow_lifetime;
+  // Thousands of simulated phones share each certificate, where real ones have their own.
+  options.overrides = {fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count),
+                       "proxy.handshake.identity_rate_per_s=1000000",
+                       "proxy.handshake.identity_burst=1000000"};
+  options.overrides.insert(options.overrides.end(), settings.overrides.begin(),
+                           settings.overrides.end());
+  return options;
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "load/scenario.h"
+
+namespace sigedge::load {
+
+// The first port of each host, wherever nodes do not share this machine's loopback address.
+inline constexpr std::uint16_t kHostBasePort = 7400;
+
+// Describes the scenario's cluster, on free loopback ports.
+cluster::PlanOptions make_plan_options(const Scenario& scenario, const SocketAddress& core_address);
+
+}  // namespace sigedge::load

@@ -1,0 +1,183 @@
+#include "load/scenario.h"
+
+#include <absl/algorithm/container.h>
+
+#include "load/scenario_events.h"
+#include "net/file.h"
+
+namespace sigedge::load {
+namespace {
+
+using service::ConfigValue;
+
+constexpr std::size_t kMaxPhoneCount = 1'000'000'000;
+constexpr std::size_t kMaxNodeCount = 10'000;
+constexpr std::size_t kMaxThreadCount = 256;
+constexpr double kMaxRatePerS = 1e9;
+
+void read_thread_count(const ConfigValue& value, std::size_t& count) {
+  count = value.read_integer<std::size_t>(1, kMaxThreadCount, count);
+}
+
+// Accepts [minimum, maximum] or one number.
+void read_range(const ConfigValue& value, DurationRange limits, DurationRange& range) {
+  if (!value.is_present()) return;
+  const auto bounds = value.is_array() ? value.read_array(2, 2) : std::vector{value, value};
+  range.minimum = bounds[0].read_duration(limits.minimum, limits.maximum);
+  range.maximum = bounds[1].read_duration(range.minimum, limits.maximum);
+}
+
+std::optional<Duration> read_optional_duration(const ConfigValue& value) {
+  return value.is_present() ? std::optional(value.read_duration(0s, 24h)) : std::nullopt;
+}
+
+std::optional<double> read_optional_number(const ConfigValue& value) {
+  return value.is_present() ? std::optional(value.read_number(0, 1e6)) : std::nullopt;
+}
+
+std::optional<std::uint64_t> read_optional_count(const ConfigValue& value) {
+  if (!value.is_present()) return std::nullopt;
+  return value.read_integer<std::uint64_t>(0, UINT64_MAX);
+}
+
+void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
+  checker::Topology& topology = scenario.topology;
+  auto& counts = topology.node_counts;
+  topology.zone_count = table["zones"].read_integer<std::size_t>(1, 9, topology.zone_count);
+  topology.has_standby = table["standby_keepalive"].read_boolean(topology.has_standby);
+  counts[Role::kProxy] = table["proxies"].read_integer<std::size_t>(1, kMaxNodeCount);
+  counts[Role::kStore] = table["stores"].read_integer<std::size_t>(3, kMaxNodeCount, 3);
+  counts[Role::kGateway] = table["gateways"].read_integer<std::size_t>(1, kMaxNodeCount, 1);
+  counts[Role::kControl] = topology.zone_count;
+
+  ClusterSettings& cluster = scenario.cluster;
+  cluster.initial_node_counts = counts;
+  read_thread_count(table["proxy_workers"], cluster.proxy_worker_count);
+  read_thread_count(table["store_workers"], cluster.store_worker_count);
+  read_thread_count(table["gateway_workers"], cluster.gateway_worker_count);
+  read_thread_count(table["handshake_threads"], cluster.handshake_thread_count);
+  cluster.flow_lifetime = read_optional_duration(table["flow_lifetime_s"]);
+  for (const ConfigValue& value : table["overrides"].read_array()) {
+    cluster.overrides.push_back(value.read_string());
+  }
+}
+
+void read_phone_settings(const ConfigValue& table, Scenario& scenario) {
+  Duration& keepalive_interval = scenario.topology.keepalive_interval;
+  keepalive_interval = table["keepalive_interval_s"].read_duration(100ms, 1h, keepalive_interval);
+
+  PhoneSettings& phones = scenario.phones;
+  phones.count = table["count"].read_integer<std::size_t>(1, kMaxPhoneCount);
+  phones.churn_per_s = table["churn_per_s"].read_number(0, kMaxRatePerS, 0);
+  phones.silent_exit_fraction =
+      table["silent_exit_fraction"].read_number(0, 1, phones.silent_exit_fraction);
+  phones.rebind_per_s = table["rebind_per_s"].read_number(0, kMaxRatePerS, 0);
+  phones.nat_type = table["nat"].read_enum<NatType>({{"none", NatType::kNone},
+                                                     {"port_restricted", NatType::kPortRestricted},
+                                                     {"symmetric", NatType::kSymmetric}},
+                                                    phones.nat_type);
+  read_range(table["nat_timeout_s"], {100ms, 24h}, phones.nat_timeout);
+  read_range(table["rtt_ms"], {0s, 3s}, phones.rtt);
+  phones.loss_probability = table["loss_percent"].read_number(0, 100, 0) / 100;
+  phones.duplicate_probability = table["duplicate_percent"].read_number(0, 100, 0) / 100;
+  phones.reorder_probability = table["reorder_percent"].read_number(0, 100, 0) / 100;
+}
+
+void read_traffic_settings(const ConfigValue& table, Scenario& scenario) {
+  TrafficSettings& traffic = scenario.traffic;
+  traffic.zipf_exponent = table["zipf_exponent"].read_number(0, 10, traffic.zipf_exponent);
+  traffic.max_per_phone_per_s =
+      table["max_per_phone_per_s"].read_number(0.001, kMaxRatePerS, traffic.max_per_phone_per_s);
+  const double max_rate =
+      std::min(kMaxRatePerS, traffic.max_per_phone_per_s * scenario.phones.count);
+  for (const Direction direction : checker::kDirections) {
+    double& rate = traffic.rates_per_s[direction];
+    rate = table[fmt::format("{}_per_s", checker::get_direction_name(direction))].read_number(
+        0, max_rate, std::min(rate, max_rate));
+  }
+
+  if (!table["sizes"].is_present()) return;
+  traffic.sizes.clear();
+  traffic.size_weights.clear();
+  for (const ConfigValue& entry : table["sizes"].read_array(1)) {
+    const std::vector<ConfigValue> pair = entry.read_array(2, 2);
+    traffic.sizes.push_back(pair[0].read_integer<std::size_t>(1, kMaxApplicationMessageSize));
+    traffic.size_weights.push_back(pair[1].read_number(0, 1e9));
+  }
+  if (absl::c_accumulate(traffic.size_weights, 0.0) == 0) {
+    table["sizes"].reject("at least one positive weight");
+  }
+}
+
+void read_generator_settings(const ConfigValue& table, GeneratorSettings& generator) {
+  read_thread_count(table["phone_threads"], generator.phone_thread_count);
+  read_thread_count(table["handshake_threads"], generator.handshake_thread_count);
+  read_thread_count(table["core_threads"], generator.core_thread_count);
+  generator.connect_concurrency =
+      table["connect_concurrency"].read_integer<std::size_t>(1, 8192, 0);
+  generator.batch_interval = table["batch_interval_ms"].read_duration(0ms, 10ms, 0ms);
+}
+
+checker::Expectations read_expectations(const ConfigValue& table) {
+  return {
+      .max_takeover = read_optional_duration(table["max_takeover_ms"]),
+      .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
+      .max_p99 = read_optional_duration(table["max_p99_ms"]),
+      .max_rehandshakes = read_optional_count(table["max_rehandshakes"]).value_or(0),
+      .max_undelivered = read_optional_count(table["max_undelivered"]),
+      .max_disconnected_phones = read_optional_count(table["max_disconnected_phones"]),
+      .min_takeover_samples = read_optional_count(table["min_takeover_samples"]).value_or(0),
+      .min_handshakes_refused = read_optional_count(table["min_handshakes_refused"]).value_or(0),
+      .min_goodput_percent = read_optional_number(table["min_goodput_percent"]),
+      .max_rss_growth_percent = read_optional_number(table["max_rss_growth_percent"]),
+  };
+}
+
+}  // namespace
+
+bool Scenario::has_action(Action action) const {
+  return absl::c_any_of(events, [&](const Event& event) { return event.action == action; });
+}
+
+Result<Scenario> load_scenario(const std::string& path) {
+  const Result<std::string> text = net::read_text_file(path);
+  if (!text) return text.error();
+  return parse_scenario(*text, path);
+}
+
+Result<Scenario> parse_scenario(std::string_view text, const std::string& path) {
+  Scenario scenario{.name = std::filesystem::path(path).stem()};
+  const Result<> result = service::read_config_text(text, path, [&](const ConfigValue& root) {
+    const ConfigValue run = root["run"];
+    scenario.seed = read_optional_count(run["seed"]).value_or(scenario.seed);
+    scenario.duration = run["duration_s"].read_duration(100ms, 7 * 24h);
+    scenario.max_generator_lag =
+        run["max_generator_lag_ms"].read_duration(1ms, 1s, scenario.max_generator_lag);
+    read_cluster_settings(root["cluster"], scenario);
+    read_phone_settings(root["phones"], scenario);
+    read_traffic_settings(root["traffic"], scenario);
+    read_generator_settings(root["generator"], scenario.generator);
+    read_events(root, scenario);
+    scenario.expectations = read_expectations(root["expect"]);
+  });
+  if (!result) return result.error();
+  return scenario;
+}
+
+checker::RunDescription describe_scenario(const Scenario& scenario) {
+  checker::RunDescription description{.name = scenario.name,
+                                      .expectations = scenario.expectations,
+                                      .max_generator_lag = scenario.max_generator_lag};
+  for (const Event& event : scenario.events) {
+    description.events.push_back(
+        {describe_event(event),
+         {event.time, event.time + event.duration},
+         event.action == Action::kHandshakeFlood || event.action == Action::kReconnect});
+    description.may_repeat_writes |=
+        event.action == Action::kPause || event.action == Action::kIsolate ||
+        absl::c_any_of(event.nodes, [](const NodeId& node) { return node.role == Role::kStore; });
+  }
+  return description;
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,125 @@
+// A scenario file. docs/load-testing.md describes every key.
+#pragma once
+
+#include "checker/fault_timeline.h"
+#include "checker/verdict.h"
+
+namespace sigedge::load {
+
+using checker::NodeId;
+using checker::RunTime;
+using cluster::Role;
+
+inline constexpr std::array kNodeRoles = {Role::kProxy, Role::kStore, Role::kGateway,
+                                          Role::kControl};
+
+// The actions on nodes come first, up to kAdd.
+enum class Action : std::uint8_t {
+  kKill,
+  kRestart,
+  kWipeRestart,
+  kRollbackRestart,
+  kPause,
+  kIsolate,
+  kDropPageCache,
+  kDrain,
+  kAdd,
+  kBurst,
+  kSurge,
+  kRebind,
+  kReconnect,
+  kHandshakeFlood,
+  kReplayFlood,
+  kForgeryFlood,
+  kStallConnections,
+};
+
+struct Event {
+  RunTime time{};
+  Action action = Action::kKill;
+  std::string target;
+  std::vector<NodeId> nodes;  // The nodes that `target` selects.
+  Duration duration{};
+  checker::PeerMask peers = checker::kAllPeers;
+  std::size_t count = 0;
+  Direction direction = Direction::kUplink;
+  double rate_per_s = 0;
+  double factor = 1;
+
+  [[nodiscard]] bool is_node_action() const { return action <= Action::kAdd; }
+  [[nodiscard]] bool loses_disk() const {
+    return action == Action::kWipeRestart || action == Action::kRollbackRestart;
+  }
+  [[nodiscard]] bool is_restart() const { return action == Action::kRestart || loses_disk(); }
+};
+
+struct DurationRange {
+  Duration minimum;
+  Duration maximum;
+};
+
+enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };
+
+struct ClusterSettings {
+  // At time 0. Scenario::topology also counts the nodes that are added later.
+  checker::EnumArray<std::size_t, Role::kControl> initial_node_counts;
+  std::size_t proxy_worker_count = 1;
+  std::size_t store_worker_count = 1;
+  std::size_t gateway_worker_count = 1;
+  std::size_t handshake_thread_count = 1;
+  std::optional<Duration> flow_lifetime;
+  std::vector<std::string> overrides;
+};
+
+struct PhoneSettings {
+  std::size_t count = 0;
+  double churn_per_s = 0;
+  double silent_exit_fraction = 0.5;
+  double rebind_per_s = 0;
+  NatType nat_type = NatType::kPortRestricted;
+  DurationRange nat_timeout{35s, 120s};
+  DurationRange rtt{40ms, 60ms};
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  double reorder_probability = 0;
+};
+
+struct TrafficSettings {
+  checker::PerDirection<double> rates_per_s{{400, 400}};
+  double zipf_exponent = 0.99;
+  double max_per_phone_per_s = 500;
+  std::vector<std::size_t> sizes = {500, 1100, 3000};
+  std::vector<double> size_weights = {60, 30, 10};
+};
+
+// Per shard. A thread count of 0 selects a default.
+struct GeneratorSettings {
+  std::size_t phone_thread_count = 0;
+  std::size_t handshake_thread_count = 0;
+  std::size_t core_thread_count = 0;
+  std::size_t connect_concurrency = 0;
+  Duration batch_interval{};
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Duration duration{};
+  Duration max_generator_lag = 100ms;
+  checker::Topology topology;
+  ClusterSettings cluster;
+  PhoneSettings phones;
+  TrafficSettings traffic;
+  GeneratorSettings generator;
+  std::vector<Event> events;  // Ordered by time.
+  checker::Expectations expectations;
+
+  [[nodiscard]] bool has_action(Action action) const;
+};
+
+Result<Scenario> load_scenario(const std::string& path);
+Result<Scenario> parse_scenario(std::string_view text, const std::string& path);
+
+checker::RunDescription describe_scenario(const Scenario& scenario);
+
+}  // namespace sigedge::load

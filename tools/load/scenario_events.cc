@@ -1,0 +1,208 @@
+#include "load/scenario_events.h"
+
+#include <absl/algorithm/container.h>
+
+#include <set>
+
+#include "load/random_faults.h"
+
+namespace sigedge::load {
+namespace {
+
+using checker::to_seconds;
+using service::ConfigValue;
+
+constexpr std::size_t kMaxEventCount = 10'000;
+constexpr std::size_t kMinStoreCount = 3;
+
+const std::vector<std::pair<std::string_view, Action>> kActionNames = {
+    {"kill", Action::kKill},
+    {"restart", Action::kRestart},
+    {"wipe_restart", Action::kWipeRestart},
+    {"rollback_restart", Action::kRollbackRestart},
+    {"pause", Action::kPause},
+    {"isolate", Action::kIsolate},
+    {"drop_page_cache", Action::kDropPageCache},
+    {"drain", Action::kDrain},
+    {"add", Action::kAdd},
+    {"burst", Action::kBurst},
+    {"surge", Action::kSurge},
+    {"rebind", Action::kRebind},
+    {"reconnect", Action::kReconnect},
+    {"handshake_flood", Action::kHandshakeFlood},
+    {"replay_flood", Action::kReplayFlood},
+    {"forgery_flood", Action::kForgeryFlood},
+    {"stall_connections", Action::kStallConnections}};
+
+const std::vector<std::pair<std::string_view, checker::PeerMask>> kPeerNames = {
+    {"phones", checker::kPhonePeers},
+    {"stores", checker::kStorePeers},
+    {"core", checker::kCorePeers},
+    {"control", checker::kControlPeers}};
+
+void read_target(const ConfigValue& value, const checker::Topology& topology, Event& event) {
+  event.target = value.read_string();
+  event.nodes = resolve_target(event.target, topology);
+  if (event.nodes.empty()) {
+    value.reject(event.action == Action::kAdd
+                     ? "a drained node, or ROLE:INDEX with the role's next unused index"
+                     : "ROLE:INDEX, ROLE:all or zone:INDEX within the cluster");
+  }
+}
+
+// The default is every node of `role`.
+void read_role_target(const ConfigValue& value, Role role, const checker::Topology& topology,
+                      Event& event) {
+  event.target = value.read_string(fmt::format("{}:all", to_string(role)));
+  event.nodes = resolve_target(event.target, topology);
+  std::erase_if(event.nodes, [&](const NodeId& node) { return node.role != role; });
+  if (event.nodes.empty()) {
+    value.reject(
+        fmt::format("{0}:INDEX, {0}:all or zone:INDEX within the cluster", to_string(role)));
+  }
+}
+
+void add_new_node(std::string_view target, checker::Topology& topology) {
+  for (const Role role : {Role::kProxy, Role::kStore, Role::kGateway}) {
+    std::size_t& node_count = topology.node_counts[role];
+    if (target == cluster::make_node_name(role, node_count)) ++node_count;
+  }
+}
+
+checker::PeerMask read_peers(const ConfigValue& value) {
+  if (!value.is_array()) return value.read_enum(kPeerNames, checker::kAllPeers);
+  checker::PeerMask peers = 0;
+  for (const ConfigValue& name : value.read_array(1)) peers |= name.read_enum(kPeerNames);
+  return peers;
+}
+
+Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
+  Event event{.time = time, .action = table["action"].read_enum(kActionNames)};
+  checker::Topology& topology = scenario.topology;
+  const auto read_duration = [&] { event.duration = table["duration_s"].read_duration(1ms, 24h); };
+  const auto read_phone_count = [&] {
+    event.count = table["count"].read_integer<std::size_t>(1, scenario.phones.count);
+  };
+
+  if (event.action == Action::kAdd) add_new_node(table["target"].read_string(), topology);
+  switch (event.action) {
+    case Action::kIsolate:
+      event.peers = read_peers(table["from"]);
+      [[fallthrough]];
+    case Action::kPause:
+      read_duration();
+      [[fallthrough]];
+    case Action::kKill:
+    case Action::kRestart:
+    case Action::kWipeRestart:
+    case Action::kRollbackRestart:
+    case Action::kDrain:
+    case Action::kAdd:
+      read_target(table["target"], topology, event);
+      break;
+    case Action::kDropPageCache:
+      read_role_target(table["target"], Role::kStore, topology, event);
+      break;
+    case Action::kBurst:
+      read_phone_count();
+      event.direction = table["direction"].read_enum<Direction>(
+          {{"uplink", Direction::kUplink}, {"downlink", Direction::kDownlink}}, event.direction);
+      read_role_target(table["target"], Role::kProxy, topology, event);
+      break;
+    case Action::kSurge:
+      read_duration();
+      event.factor = table["factor"].read_number(0, 1000);
+      break;
+    case Action::kReconnect:
+      event.duration = table["duration_s"].read_duration(0s, 24h, 0s);
+      [[fallthrough]];
+    case Action::kRebind:
+      read_phone_count();
+      event.nodes = resolve_target("proxy:all", topology);
+      break;
+    case Action::kHandshakeFlood:
+    case Action::kReplayFlood:
+    case Action::kForgeryFlood:
+      event.rate_per_s = table["rate_per_s"].read_number(0, 1e8);
+      read_duration();
+      read_role_target(table["target"], Role::kProxy, topology, event);
+      break;
+    case Action::kStallConnections:
+      event.count = table["count"].read_integer<std::size_t>(1, 1'000'000);
+      read_duration();
+      read_role_target(table["target"], Role::kProxy, topology, event);
+      break;
+  }
+  return event;
+}
+
+void read_random_faults(const ConfigValue& table, Scenario& scenario) {
+  if (!table.is_present()) return;
+  const Duration mean_gap =
+      table["mean_gap_s"].read_duration(scenario.duration / kMaxEventCount + 1ms, 24h);
+  const Duration max_duration = table["max_duration_s"].read_duration(100ms, 24h, 15s);
+  scenario.events = generate_random_faults(scenario, mean_gap, max_duration);
+}
+
+}  // namespace
+
+void read_events(const ConfigValue& root, Scenario& scenario) {
+  read_random_faults(root["random_faults"], scenario);
+
+  // A target can name a node that an earlier event added, so events are read in time order.
+  std::multimap<RunTime, ConfigValue> tables;
+  for (const ConfigValue& table : root["event"].read_array(0, kMaxEventCount)) {
+    tables.emplace(table["at_s"].read_duration(0s, scenario.duration), table);
+  }
+  std::set<NodeId> drained_stores;
+  for (const auto& [time, table] : tables) {
+    const Event& event = scenario.events.emplace_back(read_event(table, time, scenario));
+    for (const NodeId& node : event.nodes) {
+      if (event.action == Action::kAdd) drained_stores.erase(node);
+      if (event.action == Action::kDrain && node.role == Role::kStore) drained_stores.insert(node);
+    }
+    if (scenario.topology.node_counts[Role::kStore] < drained_stores.size() + kMinStoreCount) {
+      table["target"].reject(fmt::format("a drain that leaves at least {} stores", kMinStoreCount));
+    }
+  }
+  absl::c_stable_sort(scenario.events,
+                      [](const Event& left, const Event& right) { return left.time < right.time; });
+}
+
+std::vector<NodeId> resolve_target(std::string_view target, const checker::Topology& topology) {
+  std::vector<NodeId> nodes;
+  for (const Role role : kNodeRoles) {
+    const bool is_whole_role = target == fmt::format("{}:all", to_string(role));
+    for (std::size_t index = 0; index < topology.node_counts[role]; ++index) {
+      if (is_whole_role || target == cluster::make_node_name(role, index) ||
+          (role != Role::kGateway &&
+           target == fmt::format("zone:{}", index % topology.zone_count))) {
+        nodes.push_back({role, index});
+      }
+    }
+  }
+  return nodes;
+}
+
+std::string describe_event(const Event& event) {
+  std::string text;
+  for (const auto& [name, action] : kActionNames) {
+    if (action == event.action) text = name;
+  }
+  if (event.action == Action::kBurst) {
+    text += fmt::format(" {}", checker::get_direction_name(event.direction));
+  }
+  if (event.action == Action::kSurge) text += fmt::format(" {:g}x", event.factor);
+  if (event.count > 0) text += fmt::format(" {}", event.count);
+  if (event.rate_per_s > 0) text += fmt::format(" {:g}/s", event.rate_per_s);
+  if (!event.target.empty()) text += " " + event.target;
+  std::string_view separator = " from ";
+  for (const auto& [name, peers] : kPeerNames) {
+    if (event.peers == checker::kAllPeers || (event.peers & peers) == 0) continue;
+    text += fmt::format("{}{}", std::exchange(separator, ", "), name);
+  }
+  if (event.duration > 0s) text += fmt::format(" for {:g} s", to_seconds(event.duration));
+  return text;
+}
+
+}  // namespace sigedge::load

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "load/scenario.h"
+#include "service/config_reader.h"
+
+namespace sigedge::load {
+
+// Reads the [[event]] and [random_faults] tables into `scenario`, whose other settings must be
+// complete, and adds the nodes that `add` events create to its topology.
+void read_events(const service::ConfigValue& root, Scenario& scenario);
+
+// Returns the nodes that ROLE:INDEX, ROLE:all or zone:INDEX selects; none if `target` is invalid.
+std::vector<NodeId> resolve_target(std::string_view target, const checker::Topology& topology);
+
+std::string describe_event(const Event& event);
+
+}  // namespace sigedge::load

@@ -1,0 +1,35 @@
+// The traffic of a run: SIP MESSAGE requests whose whole content follows from their Call-ID and
+// size, so that any receiver can verify them without shared state.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "checker/message_ledger.h"
+#include "sip/message.h"
+
+namespace sigedge::load {
+
+struct MessageTag {
+  std::uint32_t lane_index = 0;
+  checker::MessageIndex message_index = 0;
+
+  friend bool operator==(const MessageTag&, const MessageTag&) = default;
+};
+
+struct MessageEnvelope {
+  MessageTag tag;
+  std::string_view sender_uri;
+  std::string_view sent_by;    // The host and port in the Via header.
+  std::string_view route_uri;  // Empty for no Route header.
+};
+
+// The result has `message_size` bytes, or more if the headers and a body of 8 bytes need more.
+Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_size);
+
+// Finds the tag in a request, in its first fragment, or in a response to it.
+std::optional<MessageTag> find_message_tag(std::string_view text);
+// Returns nothing unless the request line, the end-to-end headers and the body are unaltered.
+std::optional<MessageTag> verify_test_message(const sip::Message& message);
+
+}  // namespace sigedge::load

@@ -1,0 +1,109 @@
+#include "load/traffic_source.h"
+
+#include <set>
+
+#include "load/zipf_sampler.h"
+#include "sip/tokens.h"
+
+namespace sigedge::load {
+namespace {
+
+constexpr int kMaxReassignmentCount = 64;
+
+}  // namespace
+
+TrafficSource::TrafficSource(LaneState& state, PhoneFleet& fleet)
+    : state_(state),
+      fleet_(fleet),
+      core_(state, std::bind_front(&TrafficSource::make_message, this)),
+      core_address_(to_string(state.context.shard.get_core_address())),
+      size_distribution_(state.scenario.traffic.size_weights.begin(),
+                         state.scenario.traffic.size_weights.end()) {
+  for (const SocketAddress& address : state.context.gateway_addresses) {
+    gateway_addresses_.push_back(to_string(address));
+  }
+}
+
+void TrafficSource::schedule_traffic(ArrivalSchedule& schedule) {
+  const Scenario& scenario = state_.scenario;
+  const TrafficSettings& traffic = scenario.traffic;
+  std::set<RunTime> boundaries = {scenario.duration};
+  for (const Event& event : scenario.events) {
+    if (event.action != Action::kSurge) continue;
+    boundaries.insert({event.time, std::min(event.time + event.duration, scenario.duration)});
+  }
+
+  RunTime start = 0s;
+  for (const RunTime end : boundaries) {
+    double factor = 1;
+    for (const Event& event : scenario.events) {
+      if (event.time <= start && start < event.time + event.duration) factor *= event.factor;
+    }
+    for (const Direction direction : checker::kDirections) {
+      const double rate = factor * traffic.rates_per_s[direction];
+      if (rate == 0) continue;
+      const ZipfSampler sampler(
+          {scenario.phones.count, traffic.zipf_exponent, rate, traffic.max_per_phone_per_s},
+          state_.lane);
+      schedule.add_poisson_arrivals(
+          {start, end}, sampler.get_lane_rate(), [this, direction, sampler](RunTime time) {
+            send_message(time, direction, sampler.sample_phone_index(state_.random));
+          });
+    }
+    start = end;
+  }
+}
+
+void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
+                                 std::uint32_t phone_index) {
+  for (int count = 0; !fleet_.is_ready(phone_index); ++count) {
+    if (count == kMaxReassignmentCount) {
+      ++state_.record.counters[checker::Counter::kMessagesUnassigned];
+      return;
+    }
+    phone_index = state_.random.generate_index(state_.phone_count);
+  }
+
+  const std::size_t size =
+      state_.scenario.traffic.sizes[size_distribution_(state_.random.get_engine())];
+  const checker::MessageIndex index =
+      state_.messages.record_send({.scheduled_at = scheduled_at,
+                                   .network_delay = fleet_.get_one_way_delay(phone_index),
+                                   .phone_index = phone_index,
+                                   .size = static_cast<std::uint32_t>(size),
+                                   .direction = direction});
+  if (direction == Direction::kUplink) {
+    fleet_.send_message(phone_index, index, make_message(index, 0));
+  } else {
+    core_.send_message(index);
+  }
+}
+
+void TrafficSource::handle_receipt(const Receipt& receipt) {
+  const RunTime time = receipt.received_at - state_.origin;
+  const checker::SentMessage* const sent =
+      receipt.tag ? state_.messages.find_message(receipt.tag->message_index) : nullptr;
+  if (!receipt.tag || (sent != nullptr && sent->direction != Direction::kUplink)) {
+    state_.record.add_violation("P4: the core received a forged or altered message",
+                                fmt::format("at {:.3f} s", checker::to_seconds(time)));
+    return;
+  }
+  state_.messages.record_delivery(receipt.tag->message_index, time);
+}
+
+Bytes TrafficSource::make_message(checker::MessageIndex index, std::size_t gateway_index) {
+  const checker::SentMessage& sent = *state_.messages.find_message(index);
+  const MessageTag tag{static_cast<std::uint32_t>(state_.lane.index), index};
+  if (sent.direction == Direction::kUplink) {
+    const std::string& identity = state_.context.get_certificate(sent.phone_index).identity;
+    return make_test_message({tag, identity, "phone.invalid"}, sent.size);
+  }
+  // This is the Path that a registrar would have stored for the phone.
+  const std::string route_uri = fmt::format(
+      "sip:{}@{};transport=tcp;lr;ob",
+      sip::make_endpoint_token(*state_.context.key_ring, fleet_.get_endpoint(sent.phone_index)),
+      gateway_addresses_[gateway_index]);
+  return make_test_message({tag, "sip:core@load.test", core_address_, route_uri}, sent.size);
+}
+
+}  // namespace sigedge::load

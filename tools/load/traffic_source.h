@@ -1,0 +1,34 @@
+#pragma once
+
+#include "load/arrival_schedule.h"
+#include "load/core_receiver.h"
+#include "load/core_sender.h"
+#include "load/phone_fleet.h"
+
+namespace sigedge::load {
+
+// Creates one lane's SIP messages in both directions, and enters them in its ledger. Not
+// thread-safe.
+class TrafficSource {
+ public:
+  // The arguments must outlive the source.
+  TrafficSource(LaneState& state, PhoneFleet& fleet);
+
+  // Adds the scenario's Zipf-distributed traffic, with its surges.
+  void schedule_traffic(ArrivalSchedule& schedule);
+  // If the phone is not ready, the message goes to a random one that is.
+  void send_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
+  void handle_receipt(const Receipt& receipt);
+
+ private:
+  Bytes make_message(checker::MessageIndex index, std::size_t gateway_index);
+
+  LaneState& state_;
+  PhoneFleet& fleet_;
+  CoreSender core_;
+  std::string core_address_;
+  std::vector<std::string> gateway_addresses_;
+  std::discrete_distribution<std::size_t> size_distribution_;
+};
+
+}  // namespace sigedge::load
