@@ -122,6 +122,7 @@ ClientStatus Flow::get_status() const {
 
 void Flow::apply_route_list(const RouteList& routes) {
   membership_digest_ = routes.membership_digest;
+  if (routes.entries.empty()) return;
   routes_.apply_route_list(routes);
   for (Route& route : routes_) {
     if (route.min_echo == 0) open_epoch(route, route.entry.epoch);
@@ -150,6 +151,8 @@ Route* Flow::apply_resync(const ResyncFrame& resync, const Epoch& epoch, std::ui
   if (is_discovery && route->health == RouteHealth::kSilent) {
     route->configured_address_number = discovery_address_index_ + 1;
   }
+  // Otherwise a replay of this resync could add the route again after it was removed.
+  if (is_discovery) discovery_datagram_count_ = 0;
   open_epoch(*route, epoch);
   return route;
 }

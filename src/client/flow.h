@@ -76,7 +76,7 @@ class Flow {
   void send_probe(MonotonicTime now, Route& route);
   void close_route(Route& route);
   [[nodiscard]] KeepaliveFrame make_keepalive(MonotonicTime now, const Route& route) const;
-  [[nodiscard]] bool is_udp_suspect(MonotonicTime now) const;
+  [[nodiscard]] bool is_cut_off(MonotonicTime now) const;
   [[nodiscard]] bool has_only_silent_routes() const;
   [[nodiscard]] std::size_t get_active_route_count() const {
     return keepalive_.has_standby ? 2 : 1;

@@ -6,7 +6,7 @@ namespace sigedge::client {
 namespace {
 
 constexpr int kMaxProbeCount = 4;
-constexpr Duration kSilenceBeforeTcp = 1s;
+constexpr Duration kCutOffTimeout = 1s;
 constexpr Duration kMinRecoveryInterval = 1s;
 // A slower reply was withheld or queued, and would distort the RTT and the cluster time.
 constexpr Duration kMaxRttSample = 2s;
@@ -131,6 +131,7 @@ void Flow::sample_clocks(MonotonicTime now, Route& route, const KeepaliveReplyFr
 void Flow::start_keepalive_round(MonotonicTime now) {
   round_deadline_ =
       now + random_.generate_duration(keepalive_.interval * 4 / 5, keepalive_.interval);
+  routes_.remove_unused_routes();
   std::size_t answering_count = 0;
   for (Route& route : routes_) {
     if (answering_count == get_active_route_count()) {
@@ -143,7 +144,6 @@ void Flow::start_keepalive_round(MonotonicTime now) {
       start_probe(now, route);
     }
   }
-  routes_.remove_unused_routes();
   activate_routes(now);
 }
 
@@ -168,7 +168,7 @@ void Flow::activate_routes(MonotonicTime now) {
     return;
   }
   const Duration max_interval = std::max(
-      usable_count == 0 ? keepalive_.interval / 8 : keepalive_.interval, kMinRecoveryInterval);
+      is_cut_off(now) ? keepalive_.interval / 8 : keepalive_.interval, kMinRecoveryInterval);
   if (recovery_deadline_ > now + max_interval) {
     recovery_interval_ = std::clamp(2 * recovery_interval_, kMinRecoveryInterval, max_interval);
     recovery_deadline_ =
@@ -178,10 +178,10 @@ void Flow::activate_routes(MonotonicTime now) {
 
 void Flow::probe_silent_routes(MonotonicTime now) {
   recovery_deadline_ = kNoDeadline;
+  if (is_cut_off(now)) discover_route(now);
   for (Route& route : routes_) {
     if (route.health == RouteHealth::kSilent && !route.is_probing()) start_probe(now, route);
   }
-  discover_route(now);
 }
 
 void Flow::handle_probe_timeout(MonotonicTime now, Route& route) {
@@ -203,7 +203,8 @@ void Flow::send_probe(MonotonicTime now, Route& route) {
   // A proxy validates the path of the later datagram, so the transport to move to goes last.
   const bool is_on_tcp = get_transport(route) == Transport::kTcp;
   const bool prefers_udp = is_on_tcp && route.health == RouteHealth::kAnswering;
-  const bool prefers_tcp = !prefers_udp && (is_on_tcp || is_udp_suspect(now));
+  const bool prefers_tcp =
+      !prefers_udp && (is_on_tcp || (options_.has_tcp_fallback && is_cut_off(now)));
   const KeepaliveFrame keepalive = make_keepalive(now, route);
   if (prefers_udp) send_frames(route, Transport::kTcp, {keepalive});
   send_frames(route, Transport::kUdp, {keepalive});
@@ -225,10 +226,12 @@ KeepaliveFrame Flow::make_keepalive(MonotonicTime now, const Route& route) const
   return {make_timestamp(now), &route == routes_.get_preferred_route() ? membership_digest_ : 0};
 }
 
-// One dead proxy, or a cluster that answers "unavailable", is no evidence that UDP is blocked.
-bool Flow::is_udp_suspect(MonotonicTime now) const {
-  return options_.has_tcp_fallback && silence_deadline_ != kNoDeadline &&
-         now - (silence_deadline_ - silence_timeout_) >= kSilenceBeforeTcp;
+// Returns whether no proxy replies at all. If they reply "unavailable", as in a gateway outage,
+// then faster retries, discovery and TCP connections by every phone would only overload the
+// cluster.
+bool Flow::is_cut_off(MonotonicTime now) const {
+  return silence_deadline_ != kNoDeadline &&
+         now - (silence_deadline_ - silence_timeout_) >= kCutOffTimeout;
 }
 
 bool Flow::has_only_silent_routes() const {

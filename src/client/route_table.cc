@@ -77,7 +77,7 @@ Route& RouteTable::add_unlisted_route(const RouteEntry& entry) {
 
 void RouteTable::remove_unused_routes() {
   const std::size_t removed_count = std::erase_if(routes_, [](const Route& route) {
-    return !route.is_listed && route.health != RouteHealth::kAnswering && !route.is_probing();
+    return !route.is_listed && !route.is_loaded && !route.is_probing();
   });
   if (removed_count != 0) routes_.shrink_to_fit();
 }

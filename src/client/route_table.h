@@ -63,7 +63,7 @@ class RouteTable {
   // open that epoch.
   void apply_route_list(const RouteList& routes);
   Route& add_unlisted_route(const RouteEntry& entry);
-  // Removes the unlisted routes that are neither answering nor being probed.
+  // Removes the unlisted routes that have been closed.
   void remove_unused_routes();
 
  private:

@@ -6,6 +6,7 @@ namespace sigedge {
 namespace {
 
 constexpr int kSlewDivisor = 10;
+constexpr Duration kStepThreshold = 2s;
 constexpr Duration kSampleLifetime = 30s;
 // A median of more sources is no more accurate, and a gateway has thousands of them.
 constexpr std::size_t kMaxSourceCount = 15;
@@ -29,6 +30,9 @@ void ClusterClock::add_sample(MonotonicTime now, std::uint64_t source_id, Cluste
   // keeps the clock steady when one of two sources is wrong.
   target_offset_ = std::clamp(*offset_, samples_[(samples_.size() - 1) / 2].offset,
                               samples_[samples_.size() / 2].offset);
+  // A clock that is far behind, as after a frozen virtual machine, would expire every message that
+  // it dates for as long as it slews.
+  if (target_offset_ - *offset_ > kStepThreshold) offset_ = target_offset_;
 }
 
 ClusterTime ClusterClock::get_time(MonotonicTime now) const {

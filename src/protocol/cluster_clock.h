@@ -13,7 +13,7 @@ namespace sigedge {
 class ClusterClock {
  public:
   // Records that the source `source_id` read `source_time` at `now`. The first sample sets the
-  // clock. Later ones change its rate by at most 10%.
+  // clock. Later ones change its rate by at most 10%, or step it forward if it is over 2 s behind.
   void add_sample(MonotonicTime now, std::uint64_t source_id, ClusterTime source_time);
 
   [[nodiscard]] bool is_set() const { return offset_.has_value(); }

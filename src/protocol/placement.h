@@ -40,6 +40,7 @@ class RoutePlanner {
   explicit RoutePlanner(std::span<const ProxyMember> proxies);
 
   [[nodiscard]] std::uint32_t get_membership_digest() const { return membership_digest_; }
+  [[nodiscard]] std::size_t get_proxy_count() const { return members_.size(); }
 
   // Returns up to kRouteCount routes, preferring addresses of the IP version of `phone_ip`.
   [[nodiscard]] RouteList plan_routes(const EndpointId& endpoint, const IpAddress& phone_ip) const;

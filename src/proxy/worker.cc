@@ -98,6 +98,11 @@ void Worker::handle_tick(MonotonicTime now) {
 
 void Worker::set_view(WorkerView view) {
   if (view.revocations != view_.revocations) ++revocation_number_;
+  // Drain notices that had too few routes are repeated once there are more.
+  if (is_draining_ && view_.route_planner->get_proxy_count() <
+                          std::min(view.route_planner->get_proxy_count(), kRouteCount)) {
+    drain_segment_index_ = 0;
+  }
   trunks_.set_expected_count(view.expected_trunk_count);
   view_ = std::move(view);
 }
