@@ -29,7 +29,8 @@ foreach(directory
     src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/sip_transport
     src/control
     src/store src/client src/proxy src/gateway src/agent src/cluster src/cli
-    tools/checker tools/load bench/data_path bench/peers bench/store deploy)
+    tools/checker tools/load
+    bench/data_path bench/handshake bench/peers bench/store deploy)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -123,7 +123,12 @@ void Flow::sample_clocks(MonotonicTime now, Route& route, const KeepaliveReplyFr
   const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply.timestamp);
   if (rtt > kMaxRttSample) return;
   route.rtt.add_sample(rtt);
-  cluster_time_offset_ = reply.cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
+
+  // A large step back needs two replies in a row, because one proxy whose clock has frozen would
+  // otherwise make this phone date its messages in the past.
+  const Duration offset = reply.cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
+  has_ignored_step_back_ = !has_ignored_step_back_ && offset < cluster_time_offset_ - kMaxRttSample;
+  if (!has_ignored_step_back_) cluster_time_offset_ = offset;
 }
 
 // Probes the routes in order until enough of them are answering ones, so that a better route that

@@ -32,7 +32,7 @@ bool is_unused(MonotonicTime now, const EndpointState& state) {
 
 EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& endpoint) {
   EndpointState& state = segments_[endpoint.bytes[1]][endpoint];
-  if (is_unused(now, state)) state = {};
+  if (is_unused(now, state)) state.holders.clear();
   if (now >= state.absence_expires_at) state.absent_proxies.clear();
   state.last_used_at = now;
   return state;
