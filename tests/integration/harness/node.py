@@ -25,6 +25,7 @@ class Node:
         self.command: list[str] = entry["command"]
         self.data_directory = Path(entry["data_directory"]) if entry["data_directory"] else None
         self.log_path = log_directory / f"{self.name.replace(':', '-')}.log"
+        self._pidfd: int = -1
         self._resources = contextlib.ExitStack()
         if entry["pid"] is None:
             self._start_process()
