@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <csignal>
 #include <set>
 #include <sstream>
@@ -25,7 +26,17 @@ constexpr Duration kStopTimeout = 2s;
 // `cluster up` holds a record lock on this file, which also tells `add` its PID.
 constexpr std::string_view kLockFileName = "cluster-up.lock";
 
+sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  return signals;
+}
+
 Result<net::FileDescriptor> lock_cluster_directory(const fs::path& directory) {
+  // The holder of the lock can receive SIGUSR1 at any time.
+  const sigset_t signals = make_signal_set({SIGUSR1});
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) return make_error("cannot create {}: {}", directory.string(), error.message());
@@ -43,8 +54,9 @@ Result<net::FileDescriptor> lock_cluster_directory(const fs::path& directory) {
 void notify_supervisor(const fs::path& directory) {
   const net::FileDescriptor file(::open((directory / kLockFileName).c_str(), O_RDWR | O_CLOEXEC));
   struct flock lock = {.l_type = F_WRLCK};
-  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0)
+  if (file && ::fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_pid > 0) {
     ::kill(lock.l_pid, SIGUSR1);
+  }
 }
 
 // Moves the files of an earlier local cluster to DIRECTORY/previous-N.
@@ -76,8 +88,9 @@ Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments)
       absl::StripAsciiWhitespace(&line);
       if (!line.empty()) entries.push_back(line);
     }
-    if (entries.empty())
+    if (entries.empty()) {
       return make_error("{} is empty, expected one host per line", arguments.hosts_path);
+    }
   }
   std::vector<cluster::Host> hosts;
   for (const std::string& entry : entries) {
@@ -92,7 +105,13 @@ Result<> check_plan_configs(const Plan& plan) {
   Result<> result = run_agent(
       {.config_path = plan.directory / cluster::kAgentConfigFileName, .check_only = true});
   for (const Node& node : plan.nodes) {
-    if (result && node.role != cluster::Role::kControl) {
+    // Other nodes differ from the first of their role only in generated values.
+    const bool has_own_settings =
+        node.index == 0 ||
+        std::ranges::any_of(plan.options.overrides, [&](const std::string& text) {
+          return text.starts_with(node.name + ".");
+        });
+    if (result && has_own_settings && node.role != cluster::Role::kControl) {
       result = run_node(node.role, {.config_path = plan.get_config_path(node), .check_only = true});
     }
   }
@@ -128,13 +147,6 @@ void print_nodes(const std::vector<const Node*>& nodes) {
   print_table(table);
 }
 
-sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
-  return signals;
-}
-
 Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options) {
   const sigset_t stop_signals = make_signal_set({SIGINT, SIGTERM});
   const sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGUSR1, SIGCHLD});
@@ -147,8 +159,9 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
   };
 
   cluster::Supervisor supervisor(plan, options);
-  if (Result<> started = supervisor.start_cluster(); !started)
+  if (Result<> started = supervisor.start_cluster(); !started) {
     return is_stopping ? Result<>() : started;
+  }
   print_nodes(*plan.find_host_nodes(options.host_name));
   fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
 

@@ -14,8 +14,9 @@ Result<> issue_certificate(const CertificateArguments& arguments,
   const Result<cluster::Authority> authority = cluster::Authority::load(arguments.authority_prefix);
   if (!authority) return authority.error();
   profile.lifetime = arguments.lifetime.value_or(profile.lifetime);
-  if (arguments.request_path.empty())
+  if (arguments.request_path.empty()) {
     return authority->issue_files(profile, arguments.output_prefix);
+  }
 
   const Result<std::string> request = net::read_text_file(arguments.request_path);
   if (!request) return request.error();

@@ -38,8 +38,9 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   std::map<FlowId, FlowRecord> records;
   const auto visit_record = [&](const SealedRecord& sealed) {
     const std::optional<FlowRecord> record = open_record(**key_ring, sealed);
-    if (record && record->identity == identity && record->expires_at > now)
+    if (record && record->identity == identity && record->expires_at > now) {
       records.emplace(record->flow_id, *record);
+    }
   };
   const Result<> listed = store::list_cluster_records(**map, admin.tls_context, visit_record);
   if (!listed) return listed.error();
@@ -89,8 +90,9 @@ Result<> restore_identity(const cluster::Plan& plan, const std::string& identity
     return make_error("identity is {}, expected a revoked identity", identity);
   }
   Result<> written = state->admin.control.write_revocation(identity, now);
-  if (written)
+  if (written) {
     fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", identity);
+  }
   return written;
 }
 

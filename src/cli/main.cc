@@ -19,6 +19,18 @@ constexpr int kMaxNodeCount = 10'000;
 constexpr int kMaxWorkerCount = 64;
 constexpr std::uint16_t kDefaultBasePort = 7400;
 
+// Lists an option's value, but not its constraints.
+class HelpFormatter : public CLI::Formatter {
+ public:
+  HelpFormatter() { column_width(34); }
+
+  std::string make_option_opts(const CLI::Option* option) const override {
+    const std::string& text = option->get_option_text();
+    return " " + (text.empty() ? option->get_type_name() : text) +
+           (option->get_required() ? " (required)" : "");
+  }
+};
+
 class CommandLine {
  public:
   CommandLine();
@@ -94,7 +106,7 @@ CLI::Option* add_text_option(CLI::App& command, const std::string& name,
 
 CommandLine::CommandLine() {
   root_.set_version_flag("--version", "sigedge " + service::get_version());
-  root_.get_formatter()->column_width(34);
+  root_.formatter(std::make_shared<HelpFormatter>());
   root_.require_subcommand(0, 1);
   supervisor_.sigedge_path = std::filesystem::read_symlink("/proc/self/exe");
   add_node_commands();
@@ -206,10 +218,9 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   }
   add_text_option(command, "--service-name", "NAME", options.service_name,
                   "The DNS name that phones verify");
-  command
-      .add_flag("!--cold-takeover", options.standby_keepalive,
-                "Phones send no keepalives to their standby proxy")
-      ->option_text(" ");
+  command.add_flag_callback(
+      "--cold-takeover", [&options] { options.standby_keepalive = false; },
+      "Phones send no keepalives to their standby proxy");
   add_seconds_option(command, "--keepalive-interval-s", options.keepalive_interval,
                      "Phones' keepalive interval");
   add_seconds_option(command, "--flow-lifetime-s", options.flow_lifetime, "Lifetime of a flow");
@@ -228,8 +239,9 @@ void CommandLine::add_cluster_commands() {
                              {"up", "Run a new local cluster, or without --core the one in DIR",
                               "--dir edge --proxies 3 --core 127.0.0.1:5060"},
                              [this] {
-                               if (!plan_.core_address.empty())
+                               if (!plan_.core_address.empty()) {
                                  return run_local_cluster(directory_, plan_, supervisor_);
+                               }
                                const Result<cluster::Plan> plan = cluster::load_plan(directory_);
                                return plan ? run_planned_cluster(*plan, supervisor_)
                                            : make_error("{}; a new cluster needs --core",
@@ -258,15 +270,17 @@ void CommandLine::add_cluster_commands() {
       [this, &group] {
         plan_.options.base_port = base_port_;
         // One member tolerates no failure, and is only the default of a local cluster.
-        if (group.get_subcommand("plan")->count("--etcd-members") == 0)
+        if (group.get_subcommand("plan")->count("--etcd-members") == 0) {
           plan_.options.control_count = 3;
+        }
         return plan_cluster(directory_, plan_);
       });
   add_text_option(plan, "--dir", "DIR", directory_, "The directory to write")->required();
   add_plan_options(plan)->required();
   plan.get_option("--etcd-members")->description("etcd members (default 3)");
-  plan.add_option("--base-port", base_port_, "First port of each host; 0 selects free local ports")
-      ->capture_default_str();
+  plan.add_option("--base-port", base_port_,
+                  "First port of each host (default 7400); 0 selects free local ports")
+      ->option_text("PORT");
   CLI::App& hosts =
       *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][/ROLE+ROLE...]")->require_option(1);
   hosts.add_option("--hosts", plan_.hosts, "Hosts; host i is in zone i % zones")
@@ -313,9 +327,9 @@ void CommandLine::add_operation_commands() {
   add_text_option(add, "node", "ROLE[:INDEX]", membership_.target, "A spare or new node")
       ->required();
   add_text_option(add, "--host", "NAME[=ADDRESS]", membership_.host, "The host of a new node");
-  add.add_flag("!--no-wait", membership_.wait_until_ready,
-               "Only write its files; repeat the command once it runs")
-      ->option_text(" ");
+  add.add_flag_callback(
+      "--no-wait", [this] { membership_.wait_until_ready = false; },
+      "Only write its files; repeat the command once it runs");
 
   CLI::App& drain =
       add_plan_command(root_, {"drain", "Move a node's flows or records to other nodes", "proxy:1"},

@@ -42,8 +42,9 @@ Result<> run_agent(const NodeArguments& arguments) {
   Result<agent::AgentConfig> config = agent::load_agent_config(arguments.config_path);
   if (!config) return config.error();
   Result<> result = override_address("--listen", arguments.listen_address, config->listen_address);
-  if (result)
+  if (result) {
     result = override_address("--admin-listen", arguments.admin_address, config->admin_address);
+  }
   return result && !arguments.check_only ? agent::run_agent(*config) : result;
 }
 

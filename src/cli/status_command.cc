@@ -27,6 +27,7 @@ struct NodeStatus {
 struct ClusterStatus {
   std::vector<NodeStatus> nodes;
   std::size_t remaining_move_count = 0;
+  std::size_t zone_dependent_partition_count = 0;
   std::vector<std::string> problems;
 };
 
@@ -46,8 +47,9 @@ void query_nodes(std::vector<NodeStatus>& nodes) {
   std::vector<std::jthread> threads(std::min(nodes.size(), kMaxQueryThreadCount));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      for (std::size_t index = next_index++; index < nodes.size(); index = next_index++)
+      for (std::size_t index = next_index++; index < nodes.size(); index = next_index++) {
         query_node(nodes[index]);
+      }
     });
   }
 }
@@ -62,8 +64,9 @@ Result<> query_control_plane(const cluster::Plan& plan, ClusterStatus& status) {
         std::ranges::find(*records, entry.node->name, &control::NodeRecord::get_name);
     if (record != records->end()) {
       entry.attributes["version"] = record->version;
-      if (const auto* proxy = std::get_if<ProxyMember>(&record->member))
+      if (const auto* proxy = std::get_if<ProxyMember>(&record->member)) {
         entry.attributes["epoch"] = to_string(proxy->epoch);
+      }
     } else if (entry.readiness && entry.node->role != cluster::Role::kControl) {
       status.problems.push_back(entry.node->name + " is not registered in etcd");
     }
@@ -73,10 +76,12 @@ Result<> query_control_plane(const cluster::Plan& plan, ClusterStatus& status) {
   if (!map) return map.error();
   if (!*map) return Error{"etcd has no partition map; run `sigedge cluster init`"};
   status.remaining_move_count = count_remaining_moves(**map);
+  status.zone_dependent_partition_count = count_zone_dependent_partitions(**map);
   NodeSet ready_stores;
   for (const NodeStatus& entry : status.nodes) {
-    if (const auto index = (*map)->find_node(entry.node->name); index && entry.readiness)
+    if (const auto index = (*map)->find_node(entry.node->name); index && entry.readiness) {
       ready_stores.set(*index);
+    }
   }
   const auto unavailable_count = std::ranges::count_if(
       (*map)->partitions,
@@ -94,8 +99,9 @@ ClusterStatus query_cluster(const cluster::Plan& plan) {
   for (const NodeStatus& entry : status.nodes) {
     if (!entry.readiness) status.problems.push_back(entry.node->name + " is not ready");
   }
-  if (const Result<> result = query_control_plane(plan, status); !result)
+  if (const Result<> result = query_control_plane(plan, status); !result) {
     status.problems.push_back(result.error().message);
+  }
   return status;
 }
 
@@ -111,10 +117,12 @@ void print_status_json(const ClusterStatus& status) {
     object["ready"] = static_cast<bool>(entry.readiness);
     if (!entry.readiness) object["error"] = entry.readiness.error().message;
   }
-  const nlohmann::json document = {{"healthy", status.problems.empty()},
-                                   {"problems", status.problems},
-                                   {"remaining_partition_moves", status.remaining_move_count},
-                                   {"nodes", nodes}};
+  const nlohmann::json document = {
+      {"healthy", status.problems.empty()},
+      {"problems", status.problems},
+      {"remaining_partition_moves", status.remaining_move_count},
+      {"zone_dependent_partitions", status.zone_dependent_partition_count},
+      {"nodes", nodes}};
   fmt::print("{}\n", document.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
@@ -130,8 +138,13 @@ void print_status_table(const ClusterStatus& status) {
         {entry.node->name, entry.node->get_zone_name(), to_string(entry.node->address), state});
   }
   print_table(table);
-  if (status.remaining_move_count > 0)
+  if (status.remaining_move_count > 0) {
     fmt::print("\nPartition moves remaining: {}\n", status.remaining_move_count);
+  }
+  if (status.zone_dependent_partition_count > 0) {
+    fmt::print("\nWarning: {} partitions have two replicas in one zone.\n",
+               status.zone_dependent_partition_count);
+  }
   if (status.problems.empty()) fmt::print("\nThe cluster is healthy.\n");
 }
 

@@ -152,8 +152,9 @@ CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_n
 CertificateProfile make_phone_profile(std::string_view identity) {
   const std::string name(identity);
   for (const char* scheme : {"sip:", "sips:", "tel:"}) {
-    if (absl::StartsWithIgnoreCase(name, scheme))
+    if (absl::StartsWithIgnoreCase(name, scheme)) {
       return {.common_name = "sigedge-phone", .uri = name};
+    }
   }
   return {.common_name = name};
 }

@@ -53,8 +53,9 @@ std::string format_value(Duration duration) { return fmt::to_string(duration / 1
 
 std::string format_value(const std::vector<SocketAddress>& addresses) {
   std::string list;
-  for (const SocketAddress& address : addresses)
+  for (const SocketAddress& address : addresses) {
     list += (list.empty() ? "" : ", ") + format_value(address);
+  }
   return "[" + list + "]";
 }
 
@@ -85,8 +86,9 @@ void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) 
   settings["tls.phone_authority"] =
       format_path(plan, plan.get_config_path(node), plan.get_credential_path("phone-ca.crt"));
   settings["flow.standby_keepalive"] = fmt::to_string(options.standby_keepalive);
-  if (options.keepalive_interval)
+  if (options.keepalive_interval) {
     settings["flow.keepalive_interval_s"] = format_value(*options.keepalive_interval);
+  }
   if (options.flow_lifetime) settings["flow.lifetime_s"] = format_value(*options.flow_lifetime);
 }
 
@@ -143,8 +145,9 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
   settings["zone"] = format_value(node.get_zone_name());
   settings["admin_address"] = format_value(node.admin_address);
   settings["control.endpoints"] = format_value(plan.get_addresses(Role::kControl));
-  if (node.role != Role::kStore)
+  if (node.role != Role::kStore) {
     settings["key_ring"] = format_path(plan, path, plan.get_credential_path(kKeyRingFileName));
+  }
   if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);
   if (node.role == Role::kGateway) add_gateway_settings(plan, node, settings);
@@ -166,8 +169,9 @@ Result<> write_agent_config(const Plan& plan) {
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node) {
   std::vector<std::string> members;
   for (const Node& member : plan.nodes) {
-    if (member.role == Role::kControl)
+    if (member.role == Role::kControl) {
       members.push_back(member.get_file_stem() + "=" + make_https_url(member.peer_address));
+    }
   }
   Settings flags = {
       {"name", node.get_file_stem()},

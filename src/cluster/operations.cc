@@ -28,9 +28,12 @@ Result<> wait_for_registration(control::ControlAdmin& control, const Node& node,
 }
 
 Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
-  return store::wait_for_rebalance(control, options.timeout, [&](std::size_t move_count) {
-    options.report_progress(fmt::format("Partition moves remaining: {}", move_count));
-  });
+  return store::wait_for_rebalance(
+      control, options.timeout,
+      [&](std::size_t move_count) {
+        options.report_progress(fmt::format("Partition moves remaining: {}", move_count));
+      },
+      options.is_cancelled);
 }
 
 Result<> remove_partitions(control::ControlAdmin& control, const Node& node,
@@ -89,8 +92,9 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
 }
 
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
-  if (node.role == Role::kControl)
+  if (node.role == Role::kControl) {
     return make_error("node is {}, expected a proxy, store or gateway", node.name);
+  }
   if (options.is_lost && check_readiness(node)) {
     return make_error("cannot declare {} lost: it is running, expected a destroyed node",
                       node.name);

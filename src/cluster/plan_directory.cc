@@ -68,8 +68,9 @@ CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
   std::vector<std::string> hosts = {to_string(node.address.ip)};
   if (node.role == Role::kProxy) hosts.push_back(plan.options.service_name);
   // etcd checks a peer's certificate against the source address of its connection.
-  if (node.role == Role::kControl && hosts.front().starts_with("127."))
+  if (node.role == Role::kControl && hosts.front().starts_with("127.")) {
     hosts.emplace_back("127.0.0.1");
+  }
   return make_node_profile(node.role, node.name, hosts);
 }
 
@@ -128,8 +129,9 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
   const Host* required_host = nullptr;
   if (host) {
     std::vector<Host>& hosts = plan.options.hosts;
-    if (hosts.empty())
+    if (hosts.empty()) {
       return make_error("host is {}, expected none for a local cluster", host->name);
+    }
     auto entry = std::ranges::find(hosts, host->name, &Host::name);
     if (entry == hosts.end()) entry = hosts.insert(entry, *host);
     required_host = &*entry;

@@ -81,8 +81,9 @@ Result<> check_readiness(const Node& node, Duration timeout) {
   const Result<service::HttpResponse> response = service::fetch_http(
       node.admin_address, node.role == Role::kControl ? "/health" : "/ready", timeout);
   if (!response) return response.error();
-  if (response->status != 200)
+  if (response->status != 200) {
     return Error{std::string(absl::StripAsciiWhitespace(response->body))};
+  }
   return {};
 }
 
