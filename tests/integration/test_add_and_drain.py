@@ -1,0 +1,82 @@
+"""`sigedge add` and `sigedge drain` under traffic."""
+
+from harness.sip_socket import Peer
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+
+
+def add_node(cluster, target, expected_name):
+    assert f"{expected_name} is ready" in cluster.run_admin_command("add", target).stdout
+    if expected_name in cluster.nodes:
+        cluster.nodes.pop(expected_name).close()
+    cluster.load_nodes()
+    return cluster.nodes[expected_name]
+
+
+def drain_node(cluster, node):
+    cluster.run_admin_command("drain", node.name)
+    node.wait_for_exit(timeout_s=10)
+
+
+def test_flow_outlives_every_original_proxy(start_cluster):
+    cluster = start_cluster(proxies=2, spare_proxies=1, keepalive_interval_s=1)
+    agent = cluster.start_agent()
+    with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+        add_node(cluster, "proxy", expected_name="proxy:2")
+        add_node(cluster, "proxy", expected_name="proxy:3")
+        for proxy in cluster.proxies[:2]:
+            drain_node(cluster, proxy)
+        assert find_serving_proxy(cluster, agent).name in ("proxy:2", "proxy:3")
+        cluster.run_admin_command("status")
+        add_node(cluster, "proxy:0", expected_name="proxy:0")
+    assert count_handshakes(cluster) == 1
+
+
+def test_registration_outlives_its_gateway(start_cluster):
+    # Both gateways have one advertised name, as in production.
+    cluster = start_cluster(overrides={"gateway.sip.advertised_address": "gateway.sigedge.test"})
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone:
+        with phone.run_traffic():
+            gateway = add_node(cluster, "gateway", expected_name="gateway:1")
+        phone.core.default_peer = Peer(gateway.address)
+        with phone.run_traffic():
+            drain_node(cluster, cluster.gateways[0])
+    cluster.run_admin_command("status")
+
+
+def test_record_outlives_every_original_store(cluster):
+    agent = cluster.start_agent()
+    with RegisteredPhone(cluster, agent) as phone:
+        with phone.run_traffic():
+            stores = [add_node(cluster, "store", f"store:{index}") for index in (3, 4, 5)]
+            cluster.stores[0].kill()
+            cluster.run_admin_command("drain", "store:0", "--lost")
+            for store in cluster.stores[1:3]:
+                drain_node(cluster, store)
+        wait_until(
+            lambda: all(store.get_metric("sigedge_store_records") == 1 for store in stores),
+            "each new store has the record",
+        )
+        cluster.run_admin_command("status")
+        for proxy in cluster.proxies:
+            proxy.restart()
+        phone.exchange_messages()
+    assert count_handshakes(cluster) == 1
+
+
+def test_unsafe_or_invalid_changes_are_refused(start_cluster):
+    cluster = start_cluster(proxies=1)
+    for arguments, expected_message in [
+        (("drain", "proxy:0"), "it is the only proxy"),
+        (("drain", "gateway:0"), "it is the only gateway"),
+        (("drain", "store:0"), "at least 3"),
+        (("drain", "store:0", "--lost"), "it is running"),
+        (("drain", "control:0"), "expected a proxy, store or gateway"),
+        (("drain", "proxy:9"), 'node is "proxy:9"'),
+        (("add", "control"), "expected a proxy, store or gateway"),
+        (("add", "proxy:9"), "expected a planned node or proxy:1"),
+    ]:
+        assert expected_message in cluster.run_admin_command(*arguments, expected_status=1).stderr
+    cluster.run_admin_command("status")
+    assert all(node.is_ready() for node in cluster.nodes.values())

@@ -1,0 +1,101 @@
+"""Plans for several hosts. Loopback addresses and separate directories represent the hosts."""
+
+import collections
+import contextlib
+import json
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.ports import Address
+from harness.processes import run_sigedge
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+
+
+def test_exported_hosts_form_a_cluster_that_survives_the_loss_of_one(tmp_path, ports):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path / "original", "--base-port", 0,
+        "--hosts", "a=127.0.0.2/control+store+proxy,b=127.0.0.3/control+store+proxy",
+        "--hosts", "c=127.0.0.4/control+store+proxy,d=127.0.0.1/gateway",
+        "--core", ports.allocate_address(),
+    )
+    plan_directory = (tmp_path / "original").rename(tmp_path / "moved plan")
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, tmp_path / "data")
+        hosts = []
+        for name in "abcd":
+            directory = plan_directory if name == "d" else tmp_path / name
+            if name != "d":
+                run_sigedge(
+                    "cluster", "export", "--dir", plan_directory, "--host", name, "--out", directory
+                )
+            hosts.append(Cluster(directory, ports, host=name, data_dir=tmp_path / "data" / name))
+            cleanup.callback(hosts[-1].close)
+        cluster = hosts[-1]
+        for host in hosts:
+            host.wait_until_started()
+            cluster.nodes.update(host.nodes)
+
+        assert list(hosts[1].nodes) == ["control:1", "store:1", "proxy:1"]
+        key_names = sorted(path.stem for path in hosts[1].credential_directory.glob("*.key"))
+        assert key_names == ["control-1", "proxy-1", "store-1"]
+        assert (tmp_path / "data/b/store-1").is_dir()
+        cluster.wait_until_healthy()
+
+        cluster.run_admin_command("add", "proxy", "--host", "a", "--no-wait")
+        cluster.run_admin_command("cluster", "export", "--host", "a", "--out", hosts[0].directory)
+        hosts[0].run_admin_command("add", "proxy:3", "--no-wait")
+        cluster.run_admin_command("add", "proxy:3")
+        hosts[0].load_nodes()
+        cluster.nodes.update(hosts[0].nodes)
+
+        agent = cluster.start_agent()
+        with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+            proxy = find_serving_proxy(cluster, agent)
+            next(host for host in hosts if proxy.name in host.nodes).supervisor.kill()
+            proxy.wait_for_exit()
+        assert count_handshakes(cluster) == 1
+        cluster.start_agent()
+        assert proxy.name in cluster.run_admin_command("status", expected_status=1).stderr
+
+
+def test_large_plan_is_even_and_keeps_each_host_in_one_zone(tmp_path):
+    # This plan is never started. The file has a byte order mark, CRLF line ends and comments.
+    lines = ["\ufeff# Hosts", *(f"edge{i}=127.2.0.{i + 1}  # rack {i}" for i in range(100)), ""]
+    (tmp_path / "hosts").write_bytes("\r\n".join(lines).encode())
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts-file", tmp_path / "hosts",
+        "--proxies", 1000, "--stores", 9, "--gateways", 4, "--gateway-workers", 8,
+        "--core", "127.2.1.1:5060", timeout_s=300,
+    )
+    nodes = json.loads((tmp_path / "plan.json").read_text())["nodes"]
+    proxy_counts = collections.Counter(n["host_name"] for n in nodes if n["role"] == "proxy")
+    assert len(proxy_counts) == 100 and set(proxy_counts.values()) <= {9, 10, 11}
+    used_addresses = []
+    for node in nodes:
+        assert node["zone_index"] in (None, int(node["host_name"].removeprefix("edge")) % 3)
+        host, first_port = Address.parse(node["address"])
+        port_count = {"gateway": 10, "control": 3}.get(node["role"], 2)
+        used_addresses += [(host, first_port + offset) for offset in range(port_count)]
+    assert len(set(used_addresses)) == len(used_addresses)
+    assert all(7400 <= port < 7500 for _, port in used_addresses)
+
+
+@pytest.mark.parametrize(
+    "flags, expected_message",
+    [
+        (["--hosts", "a=127.0.0.2,b=127.0.0.2"], "repeats a name or address"),
+        (["--hosts", "a=127.0.0.2/proxy+store+control"], "no host accepts role gateway"),
+        (["--hosts", "a=127.0.0.2/proxies"], 'role is "proxies"'),
+        (["--hosts", "a=0.0.0.0"], "expected one that other hosts can reach"),
+        (["--hosts", "a=127.0.0.2", "--base-port", 65530], "expected a base port lower"),
+    ],
+)
+def test_invalid_plan_writes_nothing(tmp_path, flags, expected_message):
+    result = run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--core", "127.0.0.2:5060", *flags, expected_status=1
+    )
+    assert expected_message in result.stderr
+    assert not list(tmp_path.iterdir())

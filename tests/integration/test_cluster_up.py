@@ -1,0 +1,104 @@
+"""`sigedge cluster up` and `sigedge status` on one machine."""
+
+import contextlib
+import json
+import signal
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.processes import run_sigedge
+from harness.takeover import count_handshakes
+from harness.traffic import RegisteredPhone
+
+
+def read_status(cluster, expected_status):
+    result = cluster.run_admin_command("status", "--json", expected_status=expected_status)
+    return json.loads(result.stdout)
+
+
+def test_status_follows_failures_and_recovery(cluster):
+    roles = sorted(node.role for node in cluster.nodes.values())
+    assert roles == ["control", "gateway"] + ["proxy"] * 3 + ["store"] * 3
+    assert all(node.is_ready() for node in cluster.nodes.values())
+    status = read_status(cluster, expected_status=0)
+    assert status["healthy"]
+    assert len({node["epoch"] for node in status["nodes"] if node["role"] == "proxy"}) == 3
+
+    cluster.stores[0].kill()
+    assert read_status(cluster, expected_status=1)["problems"] == ["store:0 is not ready"]
+    cluster.stores[1].pause()
+    result = cluster.run_admin_command("status", expected_status=1)
+    assert "64 of 64 partitions have no write quorum" in result.stderr
+    cluster.stores[1].resume()
+
+    cluster.nodes["control:0"].kill()
+    assert "control:0 is not ready" in read_status(cluster, expected_status=1)["problems"]
+    cluster.supervisor.wait_for_log("control:0 exited")
+    cluster.nodes["control:0"].restart()
+    cluster.stores[0].restart()
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_no_child_outlives_cluster_up(cluster, signal_number):
+    cluster.proxies[0].pause()
+    cluster.supervisor.send_signal(signal_number)
+    expected_status = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+    assert cluster.supervisor.wait(timeout=15) == expected_status
+    for node in cluster.nodes.values():
+        node.wait_for_exit(timeout_s=10)
+
+
+def test_flow_survives_running_the_same_cluster_again(cluster, ports):
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone:
+        cluster.supervisor.stop()
+        with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
+            restarted.wait_until_started()
+            phone.exchange_messages()
+    assert count_handshakes(cluster) == 1
+
+
+def test_directory_is_exclusive_while_running_and_reusable_afterwards(cluster, ports):
+    authority = (cluster.credential_directory / "node-ca.crt").read_text()
+    result = cluster.run_admin_command(
+        "cluster", "up", "--core", cluster.core_address, expected_status=1
+    )
+    assert "a cluster is running" in result.stderr
+    cluster.run_admin_command("status")
+
+    cluster.supervisor.stop()
+    with contextlib.closing(Cluster(cluster.directory, ports, proxies=1)) as second_cluster:
+        second_cluster.wait_until_started()
+        assert len(second_cluster.proxies) == 1
+    assert (cluster.credential_directory / "node-ca.crt").read_text() != authority
+    assert (cluster.directory / "previous-1/credentials/node-ca.crt").read_text() == authority
+
+
+@pytest.mark.parametrize(
+    "flags, expected_status, expected_message",
+    [
+        (["--etcd", "missing-etcd"], 1, "missing-etcd: No such file"),
+        (["--set", "proxy.flow.lifetime_s=0"], 1, "flow.lifetime_s is 0"),
+        (["--set", "proxy:7.workers=2"], 1, 'override target is "proxy:7"'),
+        (["--set", "workers=2"], 1, "expected TARGET.KEY=VALUE"),
+        (["--proxies", "0"], 2, "--proxies"),
+        (["--stores", "2"], 2, "--stores"),
+    ],
+)
+def test_error_names_the_cause(tmp_path, ports, flags, expected_status, expected_message):
+    result = run_sigedge(
+        "cluster", "up", "--dir", tmp_path, "--core", ports.allocate_address(), *flags,
+        expected_status=expected_status,
+    )
+    assert expected_message in result.stderr
+    assert not (tmp_path / "cluster.json").exists()
+
+
+def test_unrelated_files_are_never_replaced(tmp_path, ports):
+    (tmp_path / "agent.toml").write_text("# Not written by sigedge.")
+    result = run_sigedge(
+        "cluster", "up", "--dir", tmp_path, "--core", ports.allocate_address(), expected_status=1
+    )
+    assert "agent.toml exists" in result.stderr
+    assert (tmp_path / "agent.toml").read_text() == "# Not written by sigedge."

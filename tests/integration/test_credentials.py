@@ -1,0 +1,245 @@
+"""`sigedge cert` and `sigedge key`, an operator's own authority, and rotation under traffic."""
+
+import contextlib
+import datetime
+import shutil
+import signal
+import stat
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+
+from harness.cluster import Cluster
+from harness.processes import run_command, run_sigedge
+from harness.sip_socket import complete_transaction
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+
+PEM = serialization.Encoding.PEM
+KEY_GENERATORS = {
+    "rsa": lambda: rsa.generate_private_key(65537, 2048),
+    "ecdsa": lambda: ec.generate_private_key(ec.SECP384R1()),
+}
+
+
+class ExternalCredential:
+    """A key and certificate chain that sigedge did not issue. Without names, an authority."""
+
+    def __init__(self, key_type, common_name, issuer=None, alternative_names=None):
+        self.key = KEY_GENERATORS[key_type]()
+        self.subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
+        now, day = datetime.datetime.utcnow(), datetime.timedelta(days=1)
+        builder = x509.CertificateBuilder(
+            (issuer or self).subject, self.subject, self.key.public_key(),
+            x509.random_serial_number(), now - day, now + day,
+        ).add_extension(alternative_names or x509.BasicConstraints(True, None), critical=False)
+        self.pem = builder.sign((issuer or self).key, hashes.SHA256()).public_bytes(PEM)
+        self.chain_pem = self.pem + issuer.chain_pem if issuer else b""
+
+    def save_files(self, prefix):
+        prefix.with_suffix(".crt").write_bytes(self.chain_pem.replace(b"\n", b"\r\n"))
+        prefix.with_suffix(".key").write_bytes(
+            self.key.private_bytes(
+                PEM, serialization.PrivateFormat.TraditionalOpenSSL, serialization.NoEncryption()
+            )
+        )
+
+
+def read_alternative_names(path):
+    certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    return certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+
+
+def reload_nodes(nodes, expects_failure=False):
+    for node in nodes:
+        reload_count = node.get_metric("sigedge_reloads_total")
+        node.send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: node.get_metric("sigedge_reloads_total") > reload_count, f"{node} has reloaded"
+        )
+        assert node.get_metric("sigedge_last_reload_successful") == (0 if expects_failure else 1)
+
+
+@pytest.fixture
+def authority(tmp_path):
+    run_sigedge("cert", "authority", "Test authority", "--out", tmp_path / "ca")
+    return tmp_path / "ca"
+
+
+def test_certificate_files_are_private_and_never_overwritten(tmp_path, authority):
+    command = ("cert", "node", "proxy:4", "--host", "edge.test", "--host", "::1")
+    command += ("--authority", authority, "--out", tmp_path / "node")
+    run_sigedge(*command)
+    assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.iterdir()} == {0o600}
+    names = [str(name.value) for name in read_alternative_names(tmp_path / "node.crt")]
+    assert names == ["sigedge://proxy/proxy:4", "edge.test", "::1"]
+    run_command(
+        "openssl", "verify", "-x509_strict", "-purpose", "sslserver",
+        "-CAfile", tmp_path / "ca.crt", tmp_path / "node.crt",
+    )
+
+    for _ in range(2):
+        expected_files = {path: path.read_bytes() for path in tmp_path.iterdir()}
+        assert "File exists" in run_sigedge(*command, expected_status=1).stderr
+        assert {path: path.read_bytes() for path in tmp_path.iterdir()} == expected_files
+        (tmp_path / "node.key").unlink(missing_ok=True)
+
+
+def test_identity_is_one_name(tmp_path, authority):
+    identity = "sip:alice@sigedge.test,URI:sigedge://admin/admin"
+    run_sigedge("cert", "phone", identity, "--authority", authority, "--out", tmp_path / "phone")
+    assert [name.value for name in read_alternative_names(tmp_path / "phone.crt")] == [identity]
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_message",
+    [
+        (["phone", "sip:" + "a" * 200], "112"),
+        (["phone", "sip:a b@sigedge.test"], "without spaces"),
+        (["phone", "alice", "--request", __file__], "expected a PEM CERTIFICATE REQUEST"),
+        (["node", "router:0"], 'node is "router:0"'),
+        (["node", "proxy:0"], "--host is missing"),
+    ],
+)
+def test_invalid_subject_is_refused(tmp_path, authority, arguments, expected_message):
+    result = run_sigedge(
+        "cert", *arguments, "--authority", authority, "--out", tmp_path / "new", expected_status=1
+    )
+    assert expected_message in result.stderr
+    assert not list(tmp_path.glob("new*"))
+
+
+def test_signed_request_has_only_the_identity_that_the_operator_gives(cluster, tmp_path):
+    run_command(
+        "openssl", "req", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=other",
+        "-addext", "subjectAltName=URI:sip:other@sigedge.test",
+        "-keyout", tmp_path / "phone.key", "-out", tmp_path / "phone.csr",
+    )
+    certificate_path, _ = cluster.issue_phone_credential(
+        "sip:alice@sigedge.test", "--request", tmp_path / "phone.csr"
+    )
+    config_path = cluster.write_agent_config(certificate_path, tmp_path / "phone.key")
+    with RegisteredPhone(cluster, cluster.start_agent(config_path=config_path)) as phone:
+        request = complete_transaction(phone.socket, phone.core, phone.socket.make_request())
+    assert request.get_value("P-Asserted-Identity") == "<sip:alice@sigedge.test>"
+
+
+@pytest.mark.parametrize("key_type", KEY_GENERATORS)
+def test_operators_authority_with_intermediates(tmp_path, ports, key_type):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--base-port", 0,
+        "--etcd-members", 1, "--core", ports.allocate_address(),
+    )
+    credentials = tmp_path / "credentials"
+    issuers = {}
+    for name in ("node-ca", "phone-ca"):
+        root = ExternalCredential(key_type, f"{name} root")
+        intermediate = ExternalCredential(key_type, f"{name} intermediate", root)
+        issuers[name] = ExternalCredential(key_type, f"{name} issuer", intermediate)
+        (credentials / f"{name}.crt").write_bytes(root.pem)
+        (credentials / f"{name}.key").unlink()
+    for path in list(credentials.glob("*.key")):
+        issuer = issuers["phone-ca" if path.stem == "phone" else "node-ca"]
+        names = read_alternative_names(path.with_suffix(".crt"))
+        ExternalCredential(key_type, path.stem, issuer, names).save_files(path)
+    issuers["phone-ca"].save_files(tmp_path / "issuer")
+    run_sigedge(
+        "cert", "phone", "bob", "--authority", tmp_path / "issuer", "--out", credentials / "bob"
+    )
+
+    with contextlib.closing(Cluster(tmp_path, ports, host="a")) as cluster:
+        cluster.wait_until_started()
+        bob_config = cluster.write_agent_config(credentials / "bob.crt", credentials / "bob.key")
+        for config_path in (cluster.agent_config_path, bob_config):
+            agent = cluster.start_agent(config_path=config_path)
+            with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+                find_serving_proxy(cluster, agent).restart()
+        assert count_handshakes(cluster) == 2
+    shutil.rmtree(tmp_path / "data")
+
+
+def test_cluster_key_rotates_under_traffic(cluster):
+    def change_key_ring(*arguments):
+        run_sigedge("key", *arguments, "--file", cluster.credential_directory / "cluster-keys.toml")
+        reload_nodes(cluster.proxies + cluster.gateways)
+
+    def check_record_is_readable():
+        for proxy in cluster.proxies:
+            proxy.restart()
+        phone.exchange_messages()
+        assert count_handshakes(cluster) == 1
+
+    agent = cluster.start_agent()
+    with RegisteredPhone(cluster, agent) as phone:
+        with phone.run_traffic():
+            change_key_ring("add")
+            change_key_ring("activate", 2)
+        check_record_is_readable()
+
+        old_binding = phone.binding
+        agent.restart()
+        phone.renew_registration()
+        with phone.run_traffic():
+            change_key_ring("remove", 1)
+        check_record_is_readable()
+        request = old_binding.make_request(phone.core)
+        phone.core.send_message(request)
+        assert phone.core.receive_message(like=request).status_code == 403
+
+
+def test_key_commands_keep_the_ring_valid(tmp_path):
+    path = tmp_path / "keys.toml"
+    for command in ("create", "add", "add", "add"):
+        run_sigedge("key", command, "--file", path)
+    expected_contents = path.read_bytes()
+    for arguments in (["create"], ["add"], ["activate", 9], ["remove", 9], ["remove", 1]):
+        run_sigedge("key", *arguments, "--file", path, expected_status=1)
+    assert path.read_bytes() == expected_contents
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert run_sigedge("key", "list", "--file", path).stdout.splitlines() == [
+        "key 1: active", "key 2: accepted", "key 3: accepted", "key 4: accepted",
+    ]
+
+
+def test_node_authority_and_certificates_rotate_under_traffic(cluster, authority):
+    nodes = cluster.proxies + cluster.stores + cluster.gateways
+    bundle_path = cluster.credential_directory / "node-ca.crt"
+    new_certificate = authority.with_suffix(".crt").read_text()
+
+    def replace_bundle(pem):
+        bundle_path.write_text(pem)
+        reload_nodes(nodes)
+        # etcd reads its trusted authorities only when it starts.
+        cluster.nodes["control:0"].restart()
+
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
+        shutil.copy(authority.with_suffix(".key"), bundle_path.with_suffix(".key"))
+        replace_bundle(new_certificate + bundle_path.read_text())
+        cluster.run_admin_command("cert", "renew")
+        reload_nodes(nodes)
+        replace_bundle(new_certificate)
+        assert count_handshakes(cluster) == 1
+        # These connect with only the new authority.
+        cluster.proxies[0].restart()
+        cluster.stores[0].restart()
+        cluster.proxies[0].kill()
+        cluster.start_agent()
+
+
+@pytest.mark.parametrize(
+    "file_name", ["proxy-0.crt", "proxy-0.key", "node-ca.crt", "phone-ca.crt", "cluster-keys.toml"]
+)
+def test_bad_file_leaves_the_loaded_one_in_force(start_cluster, file_name):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / file_name
+    contents = path.read_text()
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
+        path.write_text(contents[:-40])
+        reload_nodes(cluster.proxies, expects_failure=True)
+        path.write_text(contents)
+        cluster.start_agent()
+    log = cluster.proxies[0].read_log()
+    assert file_name in log and contents[-60:-40] not in log

@@ -1,0 +1,63 @@
+"""The Debian packages, and the product outside the checkout."""
+
+import re
+
+import pytest
+
+from harness.call_setup import run_core, run_subscriber
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
+from harness.takeover import count_handshakes, find_serving_proxy
+
+
+def check_call_survives_proxy_crash(cluster, ports):
+    with (
+        run_core(cluster),
+        run_subscriber(cluster, ports, "alice") as alice,
+        run_subscriber(cluster, ports, "bob") as bob,
+    ):
+        alice.start_call(bob)
+        find_serving_proxy(cluster, bob.agent).kill()
+        bob.answer_call(alice)
+        alice.end_call(bob)
+        assert count_handshakes(cluster) == 2
+    assert not any(str(REPOSITORY_ROOT) in node.command[0] for node in cluster.nodes.values())
+
+
+def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cluster, ports):
+    root = tmp_path / "root"
+    run_command("cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", tmp_path)
+    dependencies = {}
+    for path in tmp_path.glob("*.deb"):
+        run_command("dpkg-deb", "--extract", path, root)
+        dependencies[path.name.split("_")[0]] = run_command("dpkg", "-f", path, "Depends").stdout
+    assert sorted(dependencies) == ["libsigedge-dev", "libsigedge0", "sigedge"]
+    assert "rocksdb" in dependencies["sigedge"] and "rocksdb" not in dependencies["libsigedge0"]
+    for name in ("sigedge.h", "sigedge.pc", "libsigedge.so", "libsigedge.so.0", "runbook.md"):
+        assert any(path.exists() for path in root.rglob(name)), f"no package has {name}"
+
+    units = list(root.glob("**/systemd/system/sigedge-*@.service"))
+    assert len(units) == 4
+    for unit in units:
+        run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+
+    cluster = start_cluster(executable=root / "usr/bin/sigedge")
+    for role in ("control", "store", "gateway", "proxy"):
+        unit_text = units[0].with_name(f"sigedge-{role}@.service").read_text().replace("%i", "0")
+        node = cluster.nodes[f"{role}:0"]
+        node.command = [
+            word.replace("/usr", f"{root}/usr").replace("/etc/sigedge", str(cluster.directory))
+            for word in re.search(r"(?m)^ExecStart=(.*)", unit_text)[1].split()
+        ]
+        node.restart()
+    check_call_survives_proxy_crash(cluster, ports)
+
+
+@pytest.mark.slow
+def test_installed_build_of_a_git_url_carries_a_call(tmp_path, start_cluster, ports):
+    clone, prefix = tmp_path / "clone", tmp_path / "prefix"
+    run_command("git", "clone", REPOSITORY_ROOT.as_uri(), clone)
+    run_command(clone / "scripts/package", timeout_s=3600)
+    assert len(list(clone.glob("build/package/*.deb"))) == 3
+    run_command("cmake", "--install", clone / "build/release", "--prefix", prefix)
+    clone.rename(tmp_path / "moved")
+    check_call_survives_proxy_crash(start_cluster(executable=prefix / "bin/sigedge"), ports)
