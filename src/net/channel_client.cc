@@ -3,18 +3,16 @@
 
 namespace sigedge::net {
 
-// Each channel callback holds a reference to the state, because it may destroy the client. The
+// The channel's callbacks hold a reference to the state, because they may destroy the client. The
 // client's destructor breaks that cycle.
 struct ChannelClient::State : std::enable_shared_from_this<State> {
   explicit State(EventLoop& loop) : retry_timer(loop, [this, &loop] { connect_channel(loop); }) {}
 
   void connect_channel(EventLoop& loop) {
     const std::shared_ptr<State> self = shared_from_this();
-    ChannelCallbacks channel_callbacks{
-        .on_open = [self](const CertificateInfo& peer) { self->handle_open(peer); },
-        .on_message = [self](ByteView message) { self->callbacks.on_message(message); },
-        .on_close = [self](const Error& reason) { self->handle_close(reason); }};
-    if (callbacks.on_drain) channel_callbacks.on_drain = [self] { self->callbacks.on_drain(); };
+    ChannelCallbacks channel_callbacks = callbacks;
+    channel_callbacks.on_open = [self](const CertificateInfo& peer) { self->handle_open(peer); };
+    channel_callbacks.on_close = [self](const Error& reason) { self->handle_close(reason); };
     channel.emplace(loop, remote_address, options, std::move(channel_callbacks));
   }
 

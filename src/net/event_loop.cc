@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "base/check.h"
@@ -30,12 +31,16 @@ struct EventLoop::State {
   void run_expired_timers();
   void run_deferred_tasks();
   void arm_timer_descriptor();
+  void sleep_until_next_batch(MonotonicTime previous_batch_time) const;
 
   FileDescriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
   FileDescriptor wakeup{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
   FileDescriptor timer_descriptor{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
   bool is_iterating = false;
   std::atomic<bool> is_stop_requested = false;
+
+  Duration batch_interval{};
+  MonotonicTime batch_time;  // When the latest iteration with a descriptor event began.
 
   TimerQueue timers;
   MonotonicTime armed_deadline = kNoDeadline;  // Of `timer_descriptor`.
@@ -121,6 +126,7 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
   std::array<epoll_event, 256> events;
   const int event_count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   SIGEDGE_CHECK(event_count >= 0 || errno == EINTR);
+  const MonotonicTime start_time = batch_interval > 0us ? read_monotonic_time() : batch_time;
   bool has_timer_expired = false;
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
@@ -129,6 +135,7 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
     } else if (tag == &wakeup) {
       run_posted_tasks();
     } else {
+      batch_time = start_time;
       static_cast<DescriptorWatcher::State*>(tag)->dispatch_events(events[index].events);
     }
   }
@@ -184,12 +191,23 @@ void EventLoop::State::arm_timer_descriptor() {
   SIGEDGE_CHECK(timerfd_settime(timer_descriptor.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
 }
 
+void EventLoop::State::sleep_until_next_batch(MonotonicTime previous_batch_time) const {
+  const Duration gap = batch_time - previous_batch_time;
+  if (gap > 0us && gap < 2 * batch_interval) {
+    std::this_thread::sleep_for(batch_time + batch_interval - read_monotonic_time());
+  }
+}
+
 EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 
 EventLoop::~EventLoop() = default;
 
 void EventLoop::run() {
-  while (!state_->is_stop_requested) run_once(Duration::max());
+  while (!state_->is_stop_requested) {
+    const MonotonicTime previous_batch_time = state_->batch_time;
+    run_once(Duration::max());
+    state_->sleep_until_next_batch(previous_batch_time);
+  }
   state_->is_stop_requested = false;
 }
 
@@ -218,6 +236,8 @@ bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeo
   }
   return true;
 }
+
+void EventLoop::set_batch_interval(Duration interval) { state_->batch_interval = interval; }
 
 void EventLoop::stop() {
   state_->is_stop_requested = true;

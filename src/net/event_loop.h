@@ -31,6 +31,12 @@ class EventLoop {
   // Runs iterations until `condition` holds, and returns false if `timeout` expires first.
   bool run_until(const std::function<bool()>& condition, Duration timeout);
 
+  // Trades latency for fewer wakeups, as interrupt coalescing does. When descriptor events arrive
+  // less than two intervals apart, run() sleeps until `interval` after the start of an iteration,
+  // so callbacks should drain their descriptors. An idle or saturated loop never sleeps. Default:
+  // 0.
+  void set_batch_interval(Duration interval);
+
   // Makes the current or next run() return after its iteration. Thread-safe.
   void stop();
   // Runs `task` on the loop's thread, in posting order. Thread-safe. It cannot be cancelled, and

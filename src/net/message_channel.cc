@@ -86,23 +86,42 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
     deliver_messages();
   }
 
+  // Removes the first message from `input` if it is complete. An oversized one closes the channel.
+  std::optional<ByteView> take_message(ByteView& input) {
+    ByteReader reader(input);
+    const std::size_t size = reader.read_u32();
+    if (size > max_message_size) {
+      close_after_flush(
+          make_error("message size is {}, expected at most {}", size, max_message_size));
+      return std::nullopt;
+    }
+    const ByteView message = reader.read_bytes(size);
+    if (!reader.is_valid()) return std::nullopt;
+    input = reader.peek_remaining();
+    return message;
+  }
+
+  // Returns whether more messages may follow in `input`.
+  bool deliver_batch(ByteView& input) {
+    std::array<ByteView, 64> messages;
+    std::size_t count = 0;
+    while (count < messages.size()) {
+      const std::optional<ByteView> message = take_message(input);
+      if (!message) break;
+      messages[count++] = *message;
+    }
+    if (count > 0 && callbacks.on_batch) callbacks.on_batch(std::span(messages).first(count));
+    for (std::size_t index = 0; index < count && phase == Phase::kOpen; ++index) {
+      callbacks.on_message(messages[index]);
+    }
+    return count == messages.size();
+  }
+
   void deliver_messages() {
     ByteView remaining = incoming;
-    while (phase != Phase::kClosed && remaining.size() >= kLengthPrefixSize) {
-      ByteReader reader(remaining);
-      const std::size_t size = reader.read_u32();
-      if (size > max_message_size) {
-        return close_after_flush(
-            make_error("message size is {}, expected at most {}", size, max_message_size));
-      }
-      const ByteView message = reader.read_bytes(size);
-      if (!reader.is_valid()) break;
-      remaining = reader.peek_remaining();
-      if (phase == Phase::kOpening) {
-        report_open();
-      } else {
-        callbacks.on_message(message);
-      }
+    if (phase == Phase::kOpening && take_message(remaining)) report_open();
+    while (phase == Phase::kOpen) {
+      if (!deliver_batch(remaining)) break;
     }
     incoming.erase(incoming.begin(), incoming.end() - std::ssize(remaining));
     if (incoming.empty()) reset_buffer(incoming);

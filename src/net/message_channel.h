@@ -31,6 +31,8 @@ struct ChannelCallbacks {
   // Optional. The send queue became empty.
   Task on_drain;
   std::function<void(const Error& reason)> on_close;
+  // Optional. Previews the next 1 to 64 messages before their on_message calls, for prefetching.
+  std::function<void(std::span<const ByteView> messages)> on_batch;
 };
 
 // One connection. on_close is its last callback, and is also invoked if it never opened.

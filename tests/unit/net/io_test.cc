@@ -103,6 +103,20 @@ TEST(EventLoopTest, DestroyedWatcherReceivesNoEventFromTheSameIteration) {
   EXPECT_EQ(event_count, 1);
 }
 
+TEST(EventLoopTest, BatchIntervalSpacesIterationsWithFrequentEvents) {
+  EventLoop loop;
+  loop.set_batch_interval(200ms);
+  const FileDescriptor descriptor(eventfd(1, 0));
+  int event_count = 0;
+  const DescriptorWatcher watcher(loop, descriptor.get(), {.readable = true}, [&](IoEvents) {
+    if (++event_count == 2) loop.stop();
+  });
+  const MonotonicTime start_time = read_monotonic_time();
+  loop.run();
+  // Only the second event is followed by a sleep.
+  EXPECT_EQ((read_monotonic_time() - start_time) / 200ms, 1);
+}
+
 TEST(EventLoopTest, DeliversSignal) {
   EventLoop loop;
   bool is_delivered = false;

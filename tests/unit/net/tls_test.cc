@@ -190,18 +190,25 @@ TEST_F(MessageChannelTest, PreservesOrderAndBoundariesAndEnforcesSizeLimits) {
   std::vector<Bytes> sent = {Bytes(500'000, 1)};
   for (std::size_t size = 0; size < 2000; ++size) sent.emplace_back(size, size);
   std::vector<Bytes> received;
+  std::size_t previewed_count = 0;
   bool has_drained = false;
   client_options_.max_queued_bytes = 3'000'000;
   MessageChannel channel(
       loop_, address_, client_options_,
       {.on_message = [&](ByteView message) { received.push_back(copy_bytes(message)); },
-       .on_drain = [&] { has_drained = true; }});
+       .on_drain = [&] { has_drained = true; },
+       .on_batch =
+           [&](auto messages) {
+             EXPECT_EQ(previewed_count, received.size());
+             previewed_count += messages.size();
+           }});
   EXPECT_FALSE(channel.send_message(sent[0]));
   ASSERT_TRUE(wait_until([&] { return channel.is_open(); }));
   for (const Bytes& message : sent) ASSERT_TRUE(channel.send_message(message));
   EXPECT_FALSE(channel.send_message(sent[0]));
   ASSERT_TRUE(wait_until([&] { return received.size() == sent.size(); }));
   EXPECT_TRUE(received == sent);
+  EXPECT_EQ(previewed_count, sent.size());
   EXPECT_TRUE(has_drained);
 
   channel.send_message(Bytes(500'001));
