@@ -1,8 +1,6 @@
 // Measures three store processes through the production client. docs/store.md describes the phases.
 
-#include <absl/flags/flag.h>
-#include <absl/flags/parse.h>
-
+#include <CLI/CLI.hpp>
 #include <thread>
 
 #include "cluster/operations.h"
@@ -12,24 +10,23 @@
 #include "service/admin_client.h"
 #include "service/log.h"
 
-ABSL_FLAG(std::string, directory, "build/store-benchmark",
-          "Its subdirectories data-set and cluster are replaced");
-ABSL_FLAG(std::uint64_t, records, 86'000'000, "Records on each store at the start");
-ABSL_FLAG(bool, prepare_only, false, "Write the data set, which later runs reuse, and exit");
-ABSL_FLAG(double, writes_per_s, 40'000, "Every store receives all writes");
-ABSL_FLAG(double, reads_per_s, 900'000, "The total over the three stores");
-ABSL_FLAG(int, duration_s, 20, "Of the steady phase");
-ABSL_FLAG(int, outage_s, 10, "How long one store is down; 0 ends the run after the steady phase");
-ABSL_FLAG(bool, wipe, false, "The store returns with an empty disk");
-ABSL_FLAG(bool, cold, false, "Evict the data set from the page cache before the steady phase");
-ABSL_FLAG(std::size_t, client_threads, 8, "Threads that offer load");
-ABSL_FLAG(std::size_t, idle_clients, 0, "Further clients that only stay connected");
-ABSL_FLAG(std::size_t, store_workers, 8, "The `workers` setting of each store");
-
 namespace sigedge::bench {
 namespace {
 
-using absl::GetFlag;
+struct BenchmarkOptions {
+  std::string directory = "build/store-benchmark";
+  std::uint64_t record_count = 86'000'000;
+  bool should_only_prepare = false;
+  double writes_per_s = 40'000;
+  double reads_per_s = 900'000;
+  int duration_s = 20;
+  int outage_s = 10;
+  bool should_wipe = false;
+  bool is_cold = false;
+  std::size_t client_thread_count = 8;
+  std::size_t idle_client_count = 0;
+  std::size_t store_worker_count = 8;
+};
 
 constexpr Duration kReadyTimeout = 15min;
 
@@ -50,8 +47,10 @@ std::string format_operations(const checker::Histogram& latency, double elapsed_
 
 class StoreBenchmark {
  public:
-  StoreBenchmark(const DataSet& data_set, cluster::Plan plan)
-      : data_set_(data_set), supervisor_(std::move(plan), {.ready_timeout = kReadyTimeout}) {}
+  StoreBenchmark(const BenchmarkOptions& options, const DataSet& data_set, cluster::Plan plan)
+      : options_(options),
+        data_set_(data_set),
+        supervisor_(std::move(plan), {.ready_timeout = kReadyTimeout}) {}
 
   Result<> start_stores() {
     const cluster::Plan& plan = supervisor_.get_plan();
@@ -78,11 +77,11 @@ class StoreBenchmark {
     const Result<std::optional<PartitionMap>> map = admin->control.read_partition_map();
     if (!map) return map.error();
     const auto shared_map = std::make_shared<const PartitionMap>(map->value());
-    const std::size_t thread_count = GetFlag(FLAGS_client_threads);
+    const std::size_t thread_count = options_.client_thread_count;
     return run_phase("connect", [&] {
       for (std::size_t index = 0; index < thread_count; ++index) {
         clients_.emplace_back(index, data_set_, shared_map, admin->tls_context,
-                              GetFlag(FLAGS_idle_clients) / thread_count);
+                              options_.idle_client_count / thread_count);
       }
       const auto check_clients = [&]() -> Result<> {
         if (std::ranges::all_of(clients_, &LoadClient::is_connected)) return {};
@@ -93,10 +92,10 @@ class StoreBenchmark {
   }
 
   Result<> run_load() {
-    data_set_.set_page_cache_state(!GetFlag(FLAGS_cold));
-    set_rates({GetFlag(FLAGS_writes_per_s), GetFlag(FLAGS_reads_per_s)});
-    Result<> result = run_timed_phase("steady", GetFlag(FLAGS_duration_s) * 1s);
-    if (result && GetFlag(FLAGS_outage_s) > 0) result = run_outage();
+    data_set_.set_page_cache_state(!options_.is_cold);
+    set_rates({options_.writes_per_s, options_.reads_per_s});
+    Result<> result = run_timed_phase("steady", options_.duration_s * 1s);
+    if (result && options_.outage_s > 0) result = run_outage();
     set_rates({});
     std::this_thread::sleep_for(store::kOperationTimeout);
     take_results();
@@ -110,11 +109,10 @@ class StoreBenchmark {
   Result<> run_outage() {
     const cluster::Node& store = stores_.front();
     supervisor_.kill_node(store);
-    if (GetFlag(FLAGS_wipe)) {
+    if (options_.should_wipe) {
       std::filesystem::remove_all(supervisor_.get_plan().get_data_directory(store).value());
     }
-    if (Result<> result = run_timed_phase("outage", GetFlag(FLAGS_outage_s) * 1s); !result)
-      return result;
+    if (Result<> result = run_timed_phase("outage", options_.outage_s * 1s); !result) return result;
     return run_phase("catch-up", [&] {
       const Result<> started = supervisor_.start_node(store);
       return started ? supervisor_.wait_until_ready(store) : started;
@@ -185,6 +183,7 @@ class StoreBenchmark {
     return {};
   }
 
+  const BenchmarkOptions& options_;
   const DataSet& data_set_;
   cluster::Supervisor supervisor_;
   std::vector<cluster::Node> stores_;
@@ -192,23 +191,20 @@ class StoreBenchmark {
   LoadResults totals_;
 };
 
-Result<> run_benchmark() {
-  if (GetFlag(FLAGS_records) == 0 || GetFlag(FLAGS_client_threads) == 0) {
-    return make_error("--records or --client_threads is 0, expected at least 1");
-  }
-  const std::filesystem::path directory = std::filesystem::absolute(GetFlag(FLAGS_directory));
-  const Result<DataSet> data_set = DataSet::prepare(directory / "data-set", GetFlag(FLAGS_records));
+Result<> run_benchmark(const BenchmarkOptions& options) {
+  const std::filesystem::path directory = std::filesystem::absolute(options.directory);
+  const Result<DataSet> data_set = DataSet::prepare(directory / "data-set", options.record_count);
   if (!data_set) return data_set.error();
-  if (GetFlag(FLAGS_prepare_only)) return {};
+  if (options.should_only_prepare) return {};
 
-  cluster::PlanOptions options;
-  options.stores.worker_count = GetFlag(FLAGS_store_workers);
-  options.core_address = *parse_socket_address("127.0.0.1:5060");  // No gateway is started.
+  cluster::PlanOptions plan_options;
+  plan_options.stores.worker_count = options.store_worker_count;
+  plan_options.core_address = *parse_socket_address("127.0.0.1:5060");  // No gateway is started.
   std::filesystem::remove_all(directory / "cluster");
-  Result<cluster::Plan> plan = cluster::create_plan(options, directory / "cluster");
+  Result<cluster::Plan> plan = cluster::create_plan(plan_options, directory / "cluster");
   if (!plan) return plan.error();
 
-  StoreBenchmark benchmark(*data_set, *std::move(plan));
+  StoreBenchmark benchmark(options, *data_set, *std::move(plan));
   Result<> result = benchmark.start_stores();
   if (result) result = benchmark.connect_clients();
   return result ? benchmark.run_load() : result;
@@ -218,9 +214,33 @@ Result<> run_benchmark() {
 }  // namespace sigedge::bench
 
 int main(int argc, char** argv) {
-  absl::ParseCommandLine(argc, argv);
+  sigedge::bench::BenchmarkOptions options;
+  CLI::App command("Benchmark of the flow record store");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--directory", options.directory,
+                     "Its subdirectories data-set and cluster are replaced");
+  command.add_option("--records", options.record_count, "Records on each store at the start")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--prepare-only", options.should_only_prepare,
+                   "Write the data set, which later runs reuse, and exit");
+  command.add_option("--writes-per-s", options.writes_per_s, "Every store receives all writes");
+  command.add_option("--reads-per-s", options.reads_per_s, "The total over the three stores");
+  command.add_option("--duration-s", options.duration_s, "Of the steady phase");
+  command.add_option("--outage-s", options.outage_s,
+                     "How long one store is down; 0 ends the run after the steady phase");
+  command.add_flag("--wipe", options.should_wipe, "The store returns with an empty disk");
+  command.add_flag("--cold", options.is_cold,
+                   "Evict the data set from the page cache before the steady phase");
+  command.add_option("--client-threads", options.client_thread_count, "Threads that offer load")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--idle-clients", options.idle_client_count,
+                     "Further clients that only stay connected");
+  command.add_option("--store-workers", options.store_worker_count,
+                     "The `workers` setting of each store");
+  CLI11_PARSE(command, argc, argv);
+
   sigedge::service::set_log_level(sigedge::service::LogLevel::kError);
-  const sigedge::Result<> result = sigedge::bench::run_benchmark();
+  const sigedge::Result<> result = sigedge::bench::run_benchmark(options);
   if (!result) fmt::print("store_benchmark: {}\n", result.error().message);
   return result ? 0 : 1;
 }

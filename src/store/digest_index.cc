@@ -58,6 +58,16 @@ std::optional<SegmentId> DigestIndex::find_expired_segment(ClusterTime cutoff) c
   return std::nullopt;
 }
 
+ClusterTime DigestIndex::find_latest_creation_time() const {
+  CreationSlot latest_slot = 0;
+  for (const ChildDigest& segment : get_children({}, PartitionSet().set())) {
+    const ChildDigest slot = get_children(segment.range, PartitionSet().set()).back();
+    const FlowId flow_id = get_first_flow_id(slot.range.prefix * kPartitionCount);
+    latest_slot = std::max(latest_slot, get_creation_slot(flow_id, slot.digest.max_expires_at));
+  }
+  return ClusterTime(latest_slot * kCreationSlotDuration);
+}
+
 std::uint64_t DigestIndex::count_records(const PartitionSet& partitions, ClusterTime cutoff) const {
   std::uint64_t record_count = 0;
   for (const auto& [slot, digests] : slots_) {

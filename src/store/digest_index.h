@@ -21,6 +21,8 @@ class DigestIndex {
                                                       const PartitionSet& partitions) const;
   // Returns a segment whose records all expired before `cutoff`.
   [[nodiscard]] std::optional<SegmentId> find_expired_segment(ClusterTime cutoff) const;
+  // Returns the start of the newest creation slot that has a record.
+  [[nodiscard]] ClusterTime find_latest_creation_time() const;
   // Counts the records of `partitions`, except in buckets that wholly expired before `cutoff`.
   [[nodiscard]] std::uint64_t count_records(const PartitionSet& partitions,
                                             ClusterTime cutoff) const;

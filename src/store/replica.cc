@@ -17,7 +17,7 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       output_(output),
       queue_(storage, state.digests),
       links_(options_.name, kPeerStatusInterval, link_output, *this),
-      clock_(now, wall_time),
+      clock_(now, wall_time, queue_.get_index().find_latest_creation_time()),
       synchronizer_(now, options_, storage, queue_, links_),
       saved_map_version_(state.map ? state.map->version : 0) {
   set_map(now, state.map);
@@ -84,7 +84,7 @@ void Replica::handle_tick(MonotonicTime now) {
 Result<> Replica::check_readiness() const {
   if (snapshot_.status.is_ready) return {};
   if (!snapshot_.map) return make_error("waiting for the partition map from etcd or another store");
-  if (!clock_.has_cluster_time()) return make_error("waiting for another store's time");
+  if (!clock_.has_cluster_time()) return clock_.describe_wait();
   const SyncProgress& progress = synchronizer_.get_progress();
   return make_error("catching up: {} of {} partitions are synced, {} records copied",
                     (progress.owned & progress.caught_up).count(), progress.owned.count(),

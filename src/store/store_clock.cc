@@ -9,14 +9,17 @@ constexpr Duration kClockTolerance = 2s;
 // Running clients reconnect within this time.
 constexpr Duration kMinStartDelay = 600ms;
 // How long two clocks that disagree wait for a third.
-constexpr Duration kThirdClockTimeout = 3s;
+constexpr Duration kThirdClockTimeout = 60s;
+constexpr Duration kFirstStoreTimeout = 6s;
 // A client cannot move cluster time further than this from the stores' wall clocks.
 constexpr Duration kMaxClientDeviation = 90min;
 
 }  // namespace
 
-StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time)
-    : started_at_(now), offset_(wall_time.time_since_epoch() - now.time_since_epoch()) {}
+StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time)
+    : started_at_(now),
+      offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
+      min_offset_(past_time.time_since_epoch() - now.time_since_epoch()) {}
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
@@ -46,24 +49,41 @@ void StoreClock::add_client_sample(MonotonicTime now, ClusterTime client_time) {
 void StoreClock::try_start(MonotonicTime now, const std::string& own_name,
                            const StoreLinks& links) {
   if (has_cluster_time_ || !first_sample_at_ || now - started_at_ < kMinStartDelay) return;
-  const auto [lower, upper] = get_medians(false);
-  Duration delay = upper - lower > kClockTolerance ? kThirdClockTimeout : 0s;
+  const std::optional<Duration> offset = choose_offset();
+  Duration delay = offset ? 0s : kThirdClockTimeout;
+  bool is_first = true;
   for (NodeIndex node = 0; node < links.get_node_count(); ++node) {
     const LinkState state = links.get_link(node).state;
     if (state == LinkState::kUnknown) return;
-    // Of the stores that start together, the first by name chooses, and the others adopt its time.
-    if (state == LinkState::kUp && links.get_map()->nodes[node].name < own_name) {
-      delay = 2 * kThirdClockTimeout;
-    }
+    if (state == LinkState::kUp && links.get_map()->nodes[node].name < own_name) is_first = false;
   }
+  // Of the stores that start together, the first by name chooses, and the others adopt its time.
+  if (!is_first) delay += kFirstStoreTimeout;
   if (now - *first_sample_at_ < delay) return;
 
   // Of two clocks that disagree, the earlier one cannot expire a record too soon.
-  offset_ = lower;
-  if (client_offset_ && std::chrono::abs(*client_offset_ - lower) <= kMaxClientDeviation) {
-    offset_ = *client_offset_;
-  }
+  offset_ = offset.value_or(get_medians(false).first);
   has_cluster_time_ = true;
+}
+
+Error StoreClock::describe_wait() const {
+  if (choose_offset()) return make_error("waiting for another store's time");
+  const auto [lower, upper] = get_medians(false);
+  return make_error(
+      "the stores' wall clocks differ by {} s, expected at most {} s; waiting up to {} s for "
+      "another store",
+      (upper - lower) / 1s, kClockTolerance / 1s, kThirdClockTimeout / 1s);
+}
+
+std::optional<Duration> StoreClock::choose_offset() const {
+  const auto [lower, upper] = get_medians(false);
+  if (client_offset_ >= lower - kMaxClientDeviation &&
+      client_offset_ <= upper + kMaxClientDeviation) {
+    return client_offset_;
+  }
+  if (upper - lower <= kClockTolerance) return lower;
+  if (lower < min_offset_ && min_offset_ <= upper) return upper;
+  return std::nullopt;
 }
 
 std::pair<Duration, Duration> StoreClock::get_medians(bool is_cluster_time) const {

@@ -70,13 +70,35 @@ TEST_F(StoreStartTest, OneWrongWallClockDoesNotSetClusterTime) {
       TestCluster cluster;
       cluster.stores[wrong_index].wall_clock_error = error;
       cluster.start_stores({0, 1});
-      cluster.run_for(2s);
+      cluster.run_for(10s);
       cluster.start_stores({2});
       ASSERT_TRUE(cluster.wait_until_ready());
       const ClusterTime time = cluster.client.get_clock().get_time(cluster.now);
       EXPECT_LT(std::chrono::abs(time - cluster.get_true_time()), 20ms);
     }
   }
+}
+
+TEST_F(StoreStartTest, RecordsShowWhichOfTwoWallClocksIsBehind) {
+  TestCluster earlier;
+  earlier.start_stores({0, 1});
+  ASSERT_TRUE(earlier.wait_until_ready() && earlier.write_record(earlier.make_record()));
+  run_for(10s);
+  stores[0].disk = stores[1].disk = earlier.stores[0].disk;
+  stores[0].wall_clock_error = -1h;
+  start_stores({0, 1});
+  ASSERT_TRUE(run_until([&] { return is_ready(0); }, 2s));
+  EXPECT_LT(get_clock_error(0), 20ms);
+}
+
+TEST_F(StoreStartTest, TwoWallClocksThatDisagreeWaitForThirdAndThenUseTheEarlier) {
+  stores[0].wall_clock_error = 1h + 500ms;
+  start_stores({0, 1});
+  run_for(50s);
+  EXPECT_TRUE(stores[0].replica->check_readiness().error().message.starts_with(
+      "the stores' wall clocks differ by 3600 s"));
+  ASSERT_TRUE(wait_until_ready());
+  EXPECT_LT(get_clock_error(0), 20ms);
 }
 
 TEST_F(ReplicationTest, StoreWithWallClockPastExpiryAdoptsClusterTimeAndKeepsRecords) {
