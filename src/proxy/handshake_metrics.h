@@ -14,7 +14,7 @@ enum class HandshakeFailureReason : std::uint8_t {
   kInvalidIdentity,
   kRevoked,
   kTimeout,
-  kEvicted,  // The connection table or a queue was full.
+  kEvicted,  // The connection table was full.
   kClosed,   // By the peer.
 };
 

@@ -1,5 +1,6 @@
 #include "proxy/handshake_service.h"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -66,6 +67,13 @@ bool receive_up_to(const net::FileDescriptor& socket, std::size_t max_size, Byte
   return true;
 }
 
+// Saves a wakeup per connection: the kernel reports it once its preamble has arrived, or after 1 s.
+net::FileDescriptor enable_deferred_accept(net::FileDescriptor socket) {
+  const int timeout_s = 1;
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_s, sizeof timeout_s);
+  return socket;
+}
+
 }  // namespace
 
 class HandshakeService::State {
@@ -81,7 +89,8 @@ class HandshakeService::State {
         admission_(options.admission, get_system_random()),
         issuer_(options.issuer, get_system_random()),
         sweep_timer_(loop, [this] { close_expired_connections(); }),
-        listener_(loop, std::move(socket), std::bind_front(&State::accept_connection, this)),
+        listener_(loop, enable_deferred_accept(std::move(socket)),
+                  std::bind_front(&State::accept_connection, this)),
         thread_pool_(options.thread_count, options.max_connection_count) {}
 
   void set_view(IssuerView view) { view_ = std::move(view); }
@@ -160,6 +169,13 @@ class HandshakeService::State {
     // admission decision account for it.
     Bytes client_hello;
     receive_up_to(connection.socket, kMaxHandshakeInputSize, client_hello);
+
+    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
+    const AdmissionDecision decision = decide_admission(connection.peer, preamble, cluster_time);
+    if (const auto* refusal = std::get_if<Refusal>(&decision)) {
+      return send_refusal(connection, *refusal);
+    }
+
     const auto on_data = [this, &connection](ByteView data) {
       handle_tls_input(connection, data);
       return data.size();
@@ -170,14 +186,6 @@ class HandshakeService::State {
     connection.stream.emplace(loop_, std::move(connection.socket),
                               net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close});
 
-    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
-    const AdmissionDecision decision = decide_admission(connection.peer, preamble, cluster_time);
-    if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-      metrics_.count_refusal(refusal->reason);
-      connection.stream->write(encode_verdict({.retry_after = refusal->retry_after}));
-      return close_after_flush(connection);
-    }
-
     connection.phase = Phase::kTlsInput;
     connection.priority = std::get<HandshakePriority>(decision);
     connection.tls = std::make_shared<TlsStep>();
@@ -186,6 +194,16 @@ class HandshakeService::State {
     // Otherwise the verdict shares a segment with the ServerHello.
     if (client_hello.empty()) send_admission(connection);
     handle_tls_input(connection, client_hello);
+  }
+
+  // Most connections end here under overload, so a refusal does not linger, and MSG_MORE puts the
+  // verdict and the FIN in one segment. A phone whose late input causes a reset backs off by
+  // itself.
+  void send_refusal(Connection& connection, const Refusal& refusal) {
+    metrics_.count_refusal(refusal.reason);
+    const auto verdict = encode_verdict({.retry_after = refusal.retry_after});
+    send(connection.socket.get(), verdict.data(), verdict.size(), MSG_NOSIGNAL | MSG_MORE);
+    remove_connection(connection);
   }
 
   static void send_admission(Connection& connection) {
@@ -208,10 +226,7 @@ class HandshakeService::State {
     connection.tls->input = std::exchange(connection.input, {});
 
     // A live connection implies a live State, and the pool's threads end before the State does.
-    auto step = [this, weak_tls = std::weak_ptr(connection.tls),
-                 weak_connection = connection.weak_from_this()] {
-      const std::shared_ptr<TlsStep> tls = weak_tls.lock();
-      if (!tls) return;
+    auto step = [this, tls = connection.tls.get(), weak_connection = connection.weak_from_this()] {
       if (!tls->session) tls->session.emplace(*tls_context_, net::TlsSide::kServer, tls->options);
       tls->result = tls->session->process_input(tls->input, tls->request);
       loop_.post([this, weak_connection] {
@@ -219,9 +234,7 @@ class HandshakeService::State {
           complete_tls_step(*live_connection);
       });
     };
-    if (!thread_pool_.submit_step(connection.priority, std::move(step))) {
-      abort_connection(connection, FailureReason::kEvicted);
-    }
+    thread_pool_.submit_step(connection.priority, connection.tls, std::move(step));
   }
 
   void complete_tls_step(Connection& connection) {

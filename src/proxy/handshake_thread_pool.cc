@@ -18,8 +18,8 @@ constexpr Duration kMaxStepTimeSample = 100ms;
 
 }  // namespace
 
-HandshakeThreadPool::HandshakeThreadPool(std::size_t thread_count, std::size_t max_queue_length)
-    : max_queue_length_(max_queue_length) {
+HandshakeThreadPool::HandshakeThreadPool(std::size_t thread_count, std::size_t max_owner_count)
+    : max_queue_length_(2 * max_owner_count) {
   while (threads_.size() < thread_count) threads_.emplace_back([this] { run_steps(); });
 }
 
@@ -32,15 +32,18 @@ HandshakeThreadPool::~HandshakeThreadPool() {
   for (std::thread& thread : threads_) thread.join();
 }
 
-bool HandshakeThreadPool::submit_step(HandshakePriority priority, net::Task step) {
+void HandshakeThreadPool::submit_step(HandshakePriority priority, std::weak_ptr<void> owner,
+                                      net::Task step) {
   {
     const std::lock_guard lock(mutex_);
     auto& queue = queues_[static_cast<std::size_t>(priority)];
-    if (queue.size() >= max_queue_length_) return false;
-    queue.push_back({net::read_monotonic_time(), std::move(step)});
+    // This frees at least half of the queue, so its amortized cost is constant.
+    if (queue.size() >= max_queue_length_) {
+      std::erase_if(queue, [](const QueuedStep& queued) { return queued.owner.expired(); });
+    }
+    queue.push_back({net::read_monotonic_time(), std::move(owner), std::move(step)});
   }
   state_changed_.notify_one();
-  return true;
 }
 
 // The queued work predicts the delay before it occurs. The oldest step's age alone would admit ten
@@ -76,10 +79,13 @@ void HandshakeThreadPool::run_steps() {
       continue;
     }
     const net::Task task = std::move(queue->front().task);
+    std::shared_ptr<void> owner = queue->front().owner.lock();
     queue->pop_front();
+    if (!owner) continue;
     lock.unlock();
     const MonotonicTime started_at = net::read_monotonic_time();
     task();
+    owner.reset();
     const Duration sample = std::min(net::read_monotonic_time() - started_at, kMaxStepTimeSample);
     lock.lock();
     mean_step_time_ += (sample - mean_step_time_) / kStepTimeSmoothing;

@@ -16,14 +16,15 @@ namespace sigedge::proxy {
 // predicts how long a further step would wait. Thread-safe.
 class HandshakeThreadPool {
  public:
-  HandshakeThreadPool(std::size_t thread_count, std::size_t max_queue_length);
+  // At most `max_owner_count` queued steps may have a live owner.
+  HandshakeThreadPool(std::size_t thread_count, std::size_t max_owner_count);
   HandshakeThreadPool(const HandshakeThreadPool&) = delete;
   HandshakeThreadPool& operator=(const HandshakeThreadPool&) = delete;
   // Waits for the running steps and discards the queued ones.
   ~HandshakeThreadPool();
 
-  // Returns false if the queue of `priority` is full.
-  [[nodiscard]] bool submit_step(HandshakePriority priority, net::Task step);
+  // Keeps `owner` alive while `step` runs, and skips `step` if `owner` has expired by then.
+  void submit_step(HandshakePriority priority, std::weak_ptr<void> owner, net::Task step);
 
   // Returns the queue delays and the handshake interval; the other fields have their defaults.
   [[nodiscard]] ProxyLoad estimate_load(MonotonicTime now) const;
@@ -31,6 +32,7 @@ class HandshakeThreadPool {
  private:
   struct QueuedStep {
     MonotonicTime queued_at;
+    std::weak_ptr<void> owner;
     net::Task task;
   };
 

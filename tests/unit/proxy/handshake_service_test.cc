@@ -104,7 +104,8 @@ class HandshakeServiceTest : public testing::Test {
   client::HandshakeOptions phone_{create_phone_context(kIdentity), kServiceName,
                                   make_instance_id("desk")};
 
-  std::optional<ClusterTime> cluster_time_ = net::read_wall_time();
+  // Stands still, at a time when certificates issued during the test are valid.
+  std::optional<ClusterTime> cluster_time_ = net::read_wall_time() + 1h;
   bool has_store_quorum_ = true;
   double data_path_load_ = 0;
   bool completes_writes_ = true;
@@ -287,7 +288,7 @@ TEST_F(HandshakeServiceTest, StalledClientsAreEvictedForANewPhone) {
     open_raw_connection(ByteView(first_flight).first(std::min(index * 10, first_flight.size())));
   }
   ASSERT_TRUE(wait_for_closed_count(32));
-  EXPECT_TRUE(run_handshake());
+  EXPECT_TRUE(run_handshake()) << result_->error().message;
   expect_count("handshake_failures", "evicted", 33);
 }
 
@@ -323,21 +324,24 @@ TEST(HandshakeThreadPoolTest, OrdersStepsByPriorityAndPredictsTheirDelay) {
   std::vector<HandshakePriority> order;
   HandshakeThreadPool pool(1, 100);
   const MonotonicTime start_time = net::read_monotonic_time();
-  ASSERT_TRUE(pool.submit_step(kNewFlow, [&] {
+  const auto owner = std::make_shared<int>();
+  pool.submit_step(kNewFlow, owner, [&] {
     started.set_value();
     resumed.get_future().wait();
-  }));
+  });
   started.get_future().wait();
 
   const auto submit_step = [&](HandshakePriority priority) {
-    return pool.submit_step(priority, [&, priority] {
+    pool.submit_step(priority, owner, [&, priority] {
       order.push_back(priority);
       if (order.size() == 102) finished.set_value();
     });
   };
-  for (int index = 0; index < 100; ++index) EXPECT_TRUE(submit_step(kNewFlow));
-  EXPECT_FALSE(submit_step(kNewFlow));
-  EXPECT_TRUE(submit_step(kRenewal) && submit_step(kInProgress));
+  // Steps without a live owner never run, and give way to others.
+  for (int index = 0; index < 1000; ++index) pool.submit_step(kNewFlow, {}, [] { FAIL(); });
+  for (int index = 0; index < 100; ++index) submit_step(kNewFlow);
+  submit_step(kRenewal);
+  submit_step(kInProgress);
   EXPECT_EQ(pool.estimate_load(start_time).renewal_queue_delay, 3ms);
   EXPECT_EQ(pool.estimate_load(start_time).new_flow_queue_delay, 203ms);
   EXPECT_GT(pool.estimate_load(start_time + 1h).renewal_queue_delay, 59min);
