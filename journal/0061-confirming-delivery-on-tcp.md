@@ -32,3 +32,15 @@ would avoid the polling, but needs an error-queue read for each write; we did no
 Unacknowledged messages are neither confirmed nor sent again. The core may have read them, and I8
 allows a duplicate only when a gateway fails. Messages that arrive while there is no connection wait
 for up to the send timeout.
+
+## One phone could close everyone's connection
+
+We sent 20 odd messages from a phone to Kamailio 5.6 through a gateway on TCP. Eleven made Kamailio
+close the connection that all phones of the worker share. Stricter validation was the first idea,
+but four of the eleven are valid SIP (punctuation in header names, a folded Content-Length), so it
+would mean copying each core's parser. Kamailio's `tcp_script_mode=1` keeps the connection open
+after a parse error, and the manual now requires it. Framing is the exception, so agent and gateway
+rewrite a folded Content-Length. The gateway also reconnects at once now, instead of after 200 ms.
+
+Not built: moving the endpoints that sent shortly before repeated closes to a second connection. It
+would protect any core, but the busiest phones would always be suspected.

@@ -10,10 +10,9 @@
 namespace sigedge::gateway {
 namespace {
 
-// Phones and proxies need this long to move their messages to other gateways.
-constexpr Duration kMinDrainTime = 2s;
-// A drain ends once no worker has had a message for this long.
-constexpr Duration kDrainIdleTime = 500ms;
+// A drain ends once no worker has been busy for this long. It exceeds a phone's retransmission
+// timeout, because another gateway would deliver a retransmitted message again (I8).
+constexpr Duration kDrainIdleTime = 2s;
 constexpr Duration kDrainPollInterval = 50ms;
 
 SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
@@ -131,8 +130,7 @@ class GatewayProcess {
 
   void check_drain() {
     const MonotonicTime now = net::read_monotonic_time();
-    if (now - drain_started_at_ < std::min(kMinDrainTime, config_.drain_timeout)) return;
-    MonotonicTime last_busy_time;
+    MonotonicTime last_busy_time = drain_started_at_;
     for (const auto& worker : context_.workers) {
       last_busy_time = std::max(last_busy_time, worker->get_last_busy_time());
     }

@@ -167,7 +167,10 @@ void Worker::publish_status() {
   core_connection_count_.set_value(transport_.is_connected(context_.config.core_address));
   const MonotonicTime now = net::read_monotonic_time();
   ringing_calls_.remove_expired(now);
-  if (std::exchange(has_forwarded_, false) || pending_uplink_count_ > 0 ||
+  const bool has_received_duplicate =
+      statistics.duplicate_fragment_count != published_duplicate_count_;
+  published_duplicate_count_ = statistics.duplicate_fragment_count;
+  if (std::exchange(has_forwarded_, false) || has_received_duplicate || pending_uplink_count_ > 0 ||
       statistics.pending_send_count > 0 || !ringing_calls_.is_empty()) {
     last_busy_time_ = now;
   }

@@ -71,6 +71,7 @@ class Worker {
   RingingCalls ringing_calls_;
   std::size_t pending_uplink_count_ = 0;
   bool has_forwarded_ = false;  // Since publish_status().
+  std::uint64_t published_duplicate_count_ = 0;
   std::atomic<bool> has_trunk_ = false;
   std::atomic<MonotonicTime> last_busy_time_;
   net::Timer status_timer_;

@@ -65,9 +65,7 @@ std::optional<Decision> ProxiedMessage::validate_message() {
                            {std::to_string(*message_.max_forwards - 1)});
     }
   }
-  if (message_.find_header(HeaderType::kContentLength) == nullptr) {
-    editor_.prepend_header(HeaderType::kContentLength, {std::to_string(message_.body.size())});
-  }
+  normalize_content_length();
   return std::nullopt;
 }
 
@@ -129,6 +127,15 @@ Decision ProxiedMessage::forward_message() {
 Decision ProxiedMessage::answer_message(Outcome outcome, Status status) const {
   if (!is_answerable(message_)) return {outcome};
   return {outcome, make_response(message_, status, transaction_hash_)};
+}
+
+// The next hop may be a TCP stream that many phones share. Kamailio cannot frame a message whose
+// Content-Length is folded, and closes the connection.
+void ProxiedMessage::normalize_content_length() {
+  const Header* header = message_.find_header(HeaderType::kContentLength);
+  if (header != nullptr && header->line.find('\n') == header->line.size() - 1) return;
+  editor_.remove_headers(HeaderType::kContentLength);
+  editor_.prepend_header(HeaderType::kContentLength, {std::to_string(message_.body.size())});
 }
 
 std::string_view get_transport_parameter(Transport transport) {

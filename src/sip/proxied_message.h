@@ -48,7 +48,7 @@ class ProxiedMessage {
   ProxiedMessage& operator=(const ProxiedMessage&) = delete;
 
   // Returns a decision if the message must not be forwarded. Otherwise updates Max-Forwards and
-  // adds a missing Content-Length. Call it before any other edit.
+  // Content-Length. Call it before any other edit.
   std::optional<Decision> validate_message();
 
   [[nodiscard]] const Message& get_message() const { return message_; }
@@ -70,6 +70,8 @@ class ProxiedMessage {
   [[nodiscard]] Decision answer_message(Outcome outcome, Status status) const;
 
  private:
+  void normalize_content_length();
+
   FrameType frame_type_;
   Message message_;
   MessageEditor editor_;

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxQueuedByteCount = std::size_t{32} << 20;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
-constexpr Duration kReconnectDelay = 200ms;
+constexpr Duration kMinConnectInterval = 200ms;
 constexpr Duration kCloseTimeout = 2s;
 // Equals SIP's transaction timeout (64 * T1), after which no queued message is useful.
 constexpr Duration kAcknowledgementTimeout = 32s;
@@ -66,6 +66,7 @@ net::TcpStreamCallbacks StreamConnection::make_stream_callbacks() {
 }
 
 void StreamConnection::start_connect() {
+  connect_started_at_ = net::read_monotonic_time();
   stream_.emplace(loop_, remote_address_, make_stream_callbacks(), make_stream_options(options_));
 }
 
@@ -115,7 +116,7 @@ void StreamConnection::handle_close(const Error& reason) {
   held_byte_.reset();
   poll_timer_.cancel();
   close_timer_.cancel();
-  reconnect_timer_.start_after(kReconnectDelay);
+  reconnect_timer_.start_at(connect_started_at_ + kMinConnectInterval);
 }
 
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon

@@ -75,6 +75,7 @@ class StreamConnection {
   StreamCallbacks callbacks_;
 
   std::optional<net::TcpStream> stream_;
+  MonotonicTime connect_started_at_;
   bool is_open_ = false;
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;

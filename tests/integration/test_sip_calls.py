@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from harness.call_setup import run_core, run_subscriber
+from harness.sip_socket import Peer, SipSocket
 from harness.sipp import Sipp
 from harness.takeover import count_handshakes, count_store_writes, find_serving_proxy
 from harness.waiting import wait_until
@@ -128,6 +129,24 @@ def test_registration_and_call_survive_agent_and_gateway_restarts(start_network,
     bob.answer_call(alice)
     bob.end_call(alice)
     assert network.core.count_requests("REGISTER") == register_count
+
+
+def test_message_that_kamailio_cannot_parse_leaves_the_shared_connection_open(start_cluster, ports):
+    cluster = start_cluster(core_transport="tcp")
+    agent = Peer(cluster.start_agent().address)
+    with run_core(cluster) as core, SipSocket(ports.allocate_address(), agent) as phone:
+        for old_text, new_text in (
+            ("MESSAGE", "INFO"),
+            ("MESSAGE", "MSRP"),
+            ("Content-Length:", "Content-Length:\r\n"),
+            ("To: <", 'To: "<'),
+            ("Via:", "X.!~: valid\r\nVia:"),
+        ):
+            phone.send_message(phone.make_request().replace_text(old_text, new_text))
+            request = phone.make_request()
+            phone.send_message(request)
+            assert phone.receive_message(like=request).status_code == 404
+        assert len({request.source_port for request in core.get_requests()}) == 1
 
 
 def test_sipp_completes_1000_calls_across_proxy_crash(cluster, ports, tmp_path):

@@ -28,7 +28,7 @@ UNUSUAL_REQUESTS = {
         b"X-Empty:\r\nX-Punctuation: ,;\"<,,\r\n"
         b"V : SIP / 2.0 /\r\n UDP phone.invalid : 5070 ; branch = z9hG4bKfolded ,\r\n"
         b"  SIP/2.0/TCP [2001:db8::1];branch=z9hG4bKearlier\r\n"
-        b"i:folded\r\nl\t:\r\n 0004\r\n\r\n\r\n\r\n"
+        b"i:folded\r\nl\t: 0004\r\n\r\n\r\n\r\n"
     ),
     "binary": (
         b"X.method-!~ urn:service:example SIP/2.0\r\n"

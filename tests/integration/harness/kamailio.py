@@ -31,7 +31,7 @@ class Kamailio(ChildProcess):
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "kamailio-local.cfg").write_text(
             f'listen=udp:{address}\nlisten=tcp:{address}\nalias="{DOMAIN}"\n'
-            "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\n"
+            "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\ntcp_script_mode=1\n"
         )
         config = Path("/etc/kamailio/kamailio.cfg").read_text()
         config = re.sub(r'(?m)^(loadmodule |modparam\()"(jsonrpcs|ctl)\b.*', "", config)
