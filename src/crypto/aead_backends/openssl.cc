@@ -1,22 +1,16 @@
-#include "crypto/aead.h"
+// crypto/aead.h on OpenSSL.
 
 #include <openssl/evp.h>
 
 #include "base/check.h"
+#include "crypto/aead.h"
+#include "crypto/aead_backends/nonce.h"
 #include "crypto/openssl_pointer.h"
 
 namespace sigedge {
 namespace {
 
 enum class Operation : int { kDecrypt = 0, kEncrypt = 1 };
-
-ByteArray<kAeadNonceSize> make_nonce(const AeadKey& key, std::uint64_t sequence_number) {
-  auto nonce = copy_prefix<kAeadNonceSize>(key.get_bytes().subspan(kAeadKeySize));
-  for (std::size_t index = 0; index < sizeof(sequence_number); ++index) {
-    nonce[kAeadNonceSize - 1 - index] ^= static_cast<std::uint8_t>(sequence_number >> (8 * index));
-  }
-  return nonce;
-}
 
 EVP_CIPHER_CTX* get_cipher_context() {
   thread_local const auto context = [] {
