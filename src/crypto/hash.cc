@@ -34,6 +34,20 @@ EVP_MAC_CTX* get_hmac_context() {
   return context.get();
 }
 
+EVP_KDF_CTX* get_hkdf_context() {
+  thread_local const auto context = [] {
+    const OpensslPointer<EVP_KDF, EVP_KDF_free> hkdf(EVP_KDF_fetch(nullptr, "HKDF", nullptr));
+    OpensslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> created(EVP_KDF_CTX_new(hkdf.get()));
+    int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
+    const std::array parameters = {make_digest_parameter(),
+                                   OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
+                                   OSSL_PARAM_construct_end()};
+    SIGEDGE_CHECK(EVP_KDF_CTX_set_params(created.get(), parameters.data()) == 1);
+    return created;
+  }();
+  return context.get();
+}
+
 }  // namespace
 
 Digest compute_sha256(std::initializer_list<ByteView> parts) {
@@ -76,15 +90,11 @@ void expand_label(const SecretKey& secret, std::string_view label, ByteView cont
   info.write_u8(context.size());
   info.write_bytes(context);
 
-  static EVP_KDF* const hkdf = EVP_KDF_fetch(nullptr, "HKDF", nullptr);
-  const OpensslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> kdf_context(EVP_KDF_CTX_new(hkdf));
-  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
-  const std::array parameters = {
-      make_digest_parameter(), OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
-      make_bytes_parameter(OSSL_KDF_PARAM_KEY, secret.get_bytes()),
-      make_bytes_parameter(OSSL_KDF_PARAM_INFO, info.get_written()), OSSL_PARAM_construct_end()};
+  const std::array parameters = {make_bytes_parameter(OSSL_KDF_PARAM_KEY, secret.get_bytes()),
+                                 make_bytes_parameter(OSSL_KDF_PARAM_INFO, info.get_written()),
+                                 OSSL_PARAM_construct_end()};
   SIGEDGE_CHECK(
-      EVP_KDF_derive(kdf_context.get(), output.data(), output.size(), parameters.data()) == 1);
+      EVP_KDF_derive(get_hkdf_context(), output.data(), output.size(), parameters.data()) == 1);
 }
 
 }  // namespace sigedge
