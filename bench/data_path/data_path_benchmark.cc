@@ -42,7 +42,7 @@ class LoadedWorker final : public WorkerOutput {
     worker_.emplace(now_, WorkerOptions{}, Epoch{}, view_, clock_, get_system_random(), *this);
     worker_->handle_trunk_open(now_, kTrunkId);
     TrunkMessageBuffer buffer;
-    receive_trunk_message(encode_trunk_message(GatewayStatus{}, buffer));
+    receive_trunk_batch(std::array{encode_trunk_message(GatewayStatus{}, buffer)});
 
     const double initial_heap_size = read_heap_size();
     for (Phone& phone : phones_) connect_phone(phone);
@@ -66,11 +66,13 @@ class LoadedWorker final : public WorkerOutput {
 
   void receive_batch(std::span<const ByteView> datagrams) {
     now_ += 1us;
+    worker_->prefetch_for_datagrams(datagrams);
     for (const ByteView datagram : datagrams) worker_->handle_datagram(now_, {}, datagram);
   }
 
-  void receive_trunk_message(ByteView message) {
-    worker_->handle_trunk_message(now_, kTrunkId, message);
+  void receive_trunk_batch(std::span<const ByteView> messages) {
+    worker_->prefetch_for_trunk_messages(messages);
+    for (const ByteView message : messages) worker_->handle_trunk_message(now_, kTrunkId, message);
   }
 
   void load_flow(ByteView datagram, const SealedRecord& record) {
@@ -172,7 +174,9 @@ void send_frame(benchmark::State& state, const Bytes& frame) {
             buffers[index]);
       },
       [&] {
-        for (const ByteView message : messages) worker.receive_trunk_message(message);
+        for (std::size_t offset = 0; offset < kChunkSize; offset += kBatchSize) {
+          worker.receive_trunk_batch(std::span(messages).subspan(offset, kBatchSize));
+        }
       });
 }
 

@@ -56,6 +56,8 @@ void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
   read_limit("max_flows", config.worker.max_flow_count);
   read_limit("max_replay_floors", config.worker.max_replay_floor_count);
   read_limit("max_tcp_streams", config.max_stream_count);
+  config.batch_interval =
+      table["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
   config.socket_buffer_size =
       table["socket_buffer_bytes"].read_integer(1 << 16, 1 << 29, config.socket_buffer_size);
 }

@@ -15,6 +15,8 @@ struct ProxyConfig {
   SocketAddress listen_address;  // UDP for datagrams; TCP for handshakes and datagram streams.
   std::vector<SocketAddress> advertised_addresses;
   net::TlsFiles phone_tls;  // Presented to phones; its authority issues their certificates.
+  // How long a busy worker lets datagrams accumulate, so that they share a wake-up.
+  Duration batch_interval = 400us;
   int socket_buffer_size = 64 << 20;
   std::size_t max_stream_count = 100'000;  // Per worker.
   WorkerOptions worker;

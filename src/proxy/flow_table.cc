@@ -26,6 +26,21 @@ Flow* FlowTable::find_endpoint_flow(const EndpointId& endpoint) const {
   return entry == segment.end() ? nullptr : *entry;
 }
 
+// The first pass fetches the hash slots, and the second the flows to which they point.
+template <typename Id>
+void FlowTable::prefetch_entries(const auto& segments, std::span<const Id> ids) const {
+  for (const Id& id : ids) segments[get_segment_index(id.bytes)].prefetch(id);
+  for (const Id& id : ids) segments[get_segment_index(id.bytes)].contains(PrefetchKey<Id>{id});
+}
+
+void FlowTable::prefetch_flows(std::span<const FlowId> flow_ids) const {
+  prefetch_entries(flows_, flow_ids);
+}
+
+void FlowTable::prefetch_endpoint_flows(std::span<const EndpointId> endpoints) const {
+  prefetch_entries(endpoint_flows_, endpoints);
+}
+
 void FlowTable::insert_flow(Flow::Pointer flow) {
   auto& segment = flows_[get_segment_index(flow->id.bytes)];
   const bool is_inserted = segment.insert(std::move(flow)).second;

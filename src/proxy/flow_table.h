@@ -18,6 +18,10 @@ class FlowTable {
   [[nodiscard]] Flow* find_flow(const FlowId& flow_id) const;
   [[nodiscard]] Flow* find_endpoint_flow(const EndpointId& endpoint) const;
 
+  // Starts to load the flows into the cache, so that their cache misses overlap.
+  void prefetch_flows(std::span<const FlowId> flow_ids) const;
+  void prefetch_endpoint_flows(std::span<const EndpointId> endpoints) const;
+
   // Requires !is_full(), and that no resident flow has the same ID.
   void insert_flow(Flow::Pointer flow);
   void erase_flow(Flow& flow);
@@ -33,21 +37,37 @@ class FlowTable {
   [[nodiscard]] std::vector<Flow*> list_segment(std::size_t segment_index) const;
 
  private:
+  // A lookup key that equals nothing. Comparing a flow with it prefetches the flow, whereas
+  // comparing IDs would wait for it.
+  template <typename Id>
+  struct PrefetchKey {
+    const Id& id;
+  };
+
   // Hashes and compares pointers to flows by one of their fields, so that a slot takes 8 bytes.
   template <typename Id, Id Flow::*Field>
   struct FieldTraits {
     using is_transparent = void;  // NOLINT(readability-identifier-naming): required by Abseil.
 
     static const Id& get_id(const Id& id) { return id; }
+    static const Id& get_id(const PrefetchKey<Id>& key) { return key.id; }
     static const Id& get_id(const auto& flow_pointer) { return (*flow_pointer).*Field; }
     std::size_t operator()(const auto& value) const { return absl::HashOf(get_id(value)); }
     bool operator()(const auto& left, const auto& right) const {
       return get_id(left) == get_id(right);
     }
+    bool operator()(const auto& flow_pointer, const PrefetchKey<Id>& /*key*/) const {
+      for (const int offset : {0, 64, 128, 192}) {
+        __builtin_prefetch(reinterpret_cast<const char*>(&*flow_pointer) + offset);
+      }
+      return false;
+    }
   };
   using FlowIdTraits = FieldTraits<FlowId, &Flow::id>;
   using EndpointTraits = FieldTraits<EndpointId, &Flow::endpoint>;
 
+  template <typename Id>
+  void prefetch_entries(const auto& segments, std::span<const Id> ids) const;
   [[nodiscard]] std::size_t get_segment_index(ByteView id) const;
 
   std::size_t max_flow_count_;

@@ -52,8 +52,10 @@ Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& add
   return sockets;
 }
 
-PhoneSocket::PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, DatagramHandler handler)
+PhoneSocket::PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, BatchObserver observer,
+                         DatagramHandler handler)
     : socket_(std::move(socket)),
+      observer_(std::move(observer)),
       handler_(std::move(handler)),
       // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
       receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
@@ -71,6 +73,11 @@ void PhoneSocket::receive_datagrams() {
   const bool is_wildcard = socket_.get_local_address().ip.is_wildcard();
   for (int batch_count = 0; batch_count < kMaxBatchesPerIteration; ++batch_count) {
     const std::span<const net::ReceivedDatagram> batch = receiver_.receive_batch(socket_);
+    std::array<ByteView, kReceiveBatchSize> payloads;
+    for (std::size_t index = 0; index < batch.size(); ++index)
+      payloads[index] = batch[index].payload;
+    observer_(std::span(payloads).first(batch.size()));
+
     // Read after the batch, so that a pause during which it queued up is detected before it.
     const MonotonicTime now = net::read_monotonic_time();
     for (const net::ReceivedDatagram& datagram : batch) {

@@ -17,11 +17,15 @@ Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& add
 using DatagramHandler =
     std::function<void(MonotonicTime now, const PhonePath& source, ByteView datagram)>;
 
+// Sees each batch before its datagrams are handled.
+using BatchObserver = std::function<void(std::span<const ByteView> datagrams)>;
+
 // A worker's UDP socket. It receives and sends in batches, and replies from the local address that
 // the phone contacted.
 class PhoneSocket {
  public:
-  PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, DatagramHandler handler);
+  PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, BatchObserver observer,
+              DatagramHandler handler);
 
   void send_datagram(const PhonePath& path, ByteView datagram);
 
@@ -35,6 +39,7 @@ class PhoneSocket {
   std::uint8_t find_local_address_index(const IpAddress& local_ip);
 
   net::UdpSocket socket_;
+  BatchObserver observer_;
   DatagramHandler handler_;
   net::UdpReceiver receiver_;
   net::UdpSender sender_;

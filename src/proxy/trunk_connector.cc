@@ -49,6 +49,7 @@ void TrunkConnector::connect_gateway(const SocketAddress& address) {
     service::log_info("trunk opened", {{"gateway", address}, {"trunk_id", connection.trunk_id}});
     callbacks_.on_open(connection.trunk_id);
   };
+  callbacks.on_batch = callbacks_.on_batch;
   callbacks.on_message = [this, &connection](ByteView message) {
     callbacks_.on_message(connection.trunk_id, message);
   };

@@ -11,6 +11,7 @@ namespace sigedge::proxy {
 
 struct TrunkCallbacks {
   std::function<void(TrunkId)> on_open;
+  std::function<void(std::span<const ByteView> messages)> on_batch;
   std::function<void(TrunkId, ByteView message)> on_message;
   std::function<void(TrunkId)> on_close;
 };

@@ -33,6 +33,10 @@ class Worker {
   void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
 
+  // Optional. Calling these before a batch of inputs is handled overlaps its cache misses.
+  void prefetch_for_datagrams(std::span<const ByteView> datagrams) const;
+  void prefetch_for_trunk_messages(std::span<const ByteView> messages) const;
+
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
 

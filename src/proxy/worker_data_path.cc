@@ -3,6 +3,29 @@
 #include "proxy/worker.h"
 
 namespace sigedge::proxy {
+namespace {
+
+constexpr std::size_t kTypicalBatchSize = 64;
+
+}  // namespace
+
+void Worker::prefetch_for_datagrams(std::span<const ByteView> datagrams) const {
+  absl::InlinedVector<FlowId, kTypicalBatchSize> flow_ids;
+  for (const ByteView datagram : datagrams) {
+    if (const auto header = decode_datagram_header(datagram)) flow_ids.push_back(header->flow_id);
+  }
+  flows_.prefetch_flows(flow_ids);
+}
+
+void Worker::prefetch_for_trunk_messages(std::span<const ByteView> messages) const {
+  absl::InlinedVector<EndpointId, kTypicalBatchSize> endpoints;
+  for (const ByteView message : messages) {
+    const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
+    const auto* relayed = decoded ? std::get_if<RelayedFrame>(&*decoded) : nullptr;
+    if (relayed != nullptr) endpoints.push_back(relayed->endpoint);
+  }
+  flows_.prefetch_endpoint_flows(endpoints);
+}
 
 void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteView datagram) {
   advance_time(now);

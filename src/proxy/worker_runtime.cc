@@ -24,11 +24,12 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, const ProxyConfig& config,
       epoch_(epoch),
       metrics_(node.get_metrics()),
       store_(loop, node.get_tls_context()),
-      socket_(loop, std::move(socket), make_datagram_handler()),
+      socket_(loop, std::move(socket), make_batch_observer(), make_datagram_handler()),
       streams_(loop, config.max_stream_count, options_.idle_timeout, make_datagram_handler()),
       trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
       tick_timer_(loop, [this] { handle_tick(); }) {
   options_.worker_index = worker_index;
+  loop.set_batch_interval(config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval);
 }
 
@@ -76,6 +77,12 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
 
 void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
 
+BatchObserver WorkerRuntime::make_batch_observer() {
+  return [this](std::span<const ByteView> datagrams) {
+    if (worker_) worker_->prefetch_for_datagrams(datagrams);
+  };
+}
+
 DatagramHandler WorkerRuntime::make_datagram_handler() {
   return [this](MonotonicTime now, const PhonePath& source, ByteView datagram) {
     if (worker_) worker_->handle_datagram(now, source, datagram);
@@ -86,6 +93,9 @@ TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
   TrunkCallbacks callbacks;
   callbacks.on_open = [this](TrunkId trunk_id) {
     worker_->handle_trunk_open(net::read_monotonic_time(), trunk_id);
+  };
+  callbacks.on_batch = [this](std::span<const ByteView> messages) {
+    worker_->prefetch_for_trunk_messages(messages);
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
     worker_->handle_trunk_message(net::read_monotonic_time(), trunk_id, message);

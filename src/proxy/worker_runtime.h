@@ -46,6 +46,7 @@ class WorkerRuntime final : private WorkerOutput {
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
 
+  BatchObserver make_batch_observer();
   DatagramHandler make_datagram_handler();
   TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
