@@ -15,7 +15,10 @@ std::optional<ProxyId> ProxyTrunks::touch_trunk(MonotonicTime now, TrunkId trunk
 
 bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& status) {
   const auto trunk = trunks_.find(trunk_id);
-  if (trunk == trunks_.end()) return false;
+  if (trunk == trunks_.end() ||
+      trunk->second.proxy_id.value_or(status.proxy_id) != status.proxy_id) {
+    return false;
+  }
   trunk->second.proxy_id = status.proxy_id;
 
   // A restarted proxy may connect before its previous trunks have timed out, and those may still

@@ -19,7 +19,7 @@ class ProxyTrunks {
   void add_trunk(MonotonicTime now, TrunkId trunk_id);
   // Records activity on the trunk. Returns its proxy, or nothing before its first ProxyStatus.
   std::optional<ProxyId> touch_trunk(MonotonicTime now, TrunkId trunk_id);
-  // Returns false if the trunk is unknown.
+  // Returns false if the trunk is unknown, or has named another proxy before.
   bool identify_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& status);
   void remove_trunk(MonotonicTime now, TrunkId trunk_id);
   void close_trunk(MonotonicTime now, TrunkId trunk_id);

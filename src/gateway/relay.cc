@@ -132,7 +132,7 @@ void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, 
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
-  if (!trunks_.identify_trunk(now_, trunk_id, status)) return;
+  if (!trunks_.identify_trunk(now_, trunk_id, status)) return trunks_.close_trunk(now_, trunk_id);
   if (!clock_.is_set()) {
     status_.min_deadline = status.cluster_time + kJoinPropagationTime + kSendTimeout;
   }
