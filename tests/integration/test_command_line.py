@@ -19,6 +19,7 @@ def config_paths(tmp_path, ports):
     run_sigedge(
         "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--base-port", 0,
         "--core", ports.allocate_address(),
+        "--set", f'agent.admin_address="{ports.allocate_address()}"',
     )
     paths = {role: tmp_path / f"config/{role}-0.toml" for role in ROLES}
     return paths | {"agent": tmp_path / "agent.toml"}
@@ -68,7 +69,7 @@ def test_every_command_has_an_example_and_rejects_missing_arguments():
 @pytest.mark.parametrize("role", ROLES)
 def test_check_accepts_windows_text_and_binds_no_port(config_paths, role):
     path = config_paths[role]
-    address = Address.parse(read_settings(config_paths["proxy"])["listen_address"])
+    address = Address.parse(read_settings(path)["admin_address"])
     path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes().replace(b"\n", b"\r\n"))
     with SipSocket(address, Peer(address)):
         run_sigedge(role, "--config", path, "--check")
