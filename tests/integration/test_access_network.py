@@ -1,14 +1,17 @@
 """A phone on networks that block UDP, change its address or have a small MTU."""
 
 import re
+import statistics
 import time
 from pathlib import Path
 
-from harness.library_phone import LibraryPhone, open_tcp_core
+import pytest
+
+from harness.library_phone import LibraryPhone, make_phone_config, open_tcp_core
 from harness.network_namespace import (
     DatagramCapture, configure_network, drop_packets, run_in_network_namespace,
 )
-from harness.processes import run_command
+from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
 from harness.sip_socket import complete_transaction, register_phone
 from harness.waiting import wait_until
 
@@ -131,3 +134,54 @@ def test_largest_messages_cross_ipv6_at_the_minimum_mtu_without_ip_fragments(sta
         assert phone.get_status().handshake_count == 1
     counters = Path("/proc/net/snmp6").read_text()
     assert re.findall(r"Ip6Frag(?:Creates|Fails)\s+(\d+)", counters) == ["0", "0"]
+
+
+@run_in_network_namespace
+def test_idle_phone_without_a_standby_reconnects_when_its_tcp_connection_closes(start_cluster):
+    cluster = start_cluster(core_transport="tcp", cold_takeover=True)
+    block_udp(cluster)
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        binding = register_phone(phone, core)
+
+        # The fallback contacted several proxies. A keepalive round releases all but one.
+        def release_other_routes():
+            if cluster.sum_metric("proxy", "sigedge_flows") == 1:
+                return True
+            phone.call_function("notify_wake")
+
+        wait_until(release_other_routes, "only one proxy has the flow")
+        address = phone.get_status().proxy
+        next(proxy for proxy in cluster.proxies if str(proxy.address) == address).kill()
+        check_transaction("cold downlink over tcp", core, phone, binding.make_request(core))
+        assert phone.get_status().handshake_count == 1
+
+
+@run_in_network_namespace
+def test_phone_resolves_its_proxy_name_again_after_a_failure(start_cluster, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.1 localhost\n127.0.0.2 edge.test\n")
+    configure_network(f"mount --bind {hosts_path} /etc/hosts")
+    cluster = start_cluster(proxies=1)
+    with LibraryPhone(cluster, proxies=f"edge.test:{cluster.proxies[0].address.port}") as phone:
+        assert "handshake with 127.0.0.2:" in phone.errors.get(timeout=30)[1]
+        hosts_path.write_text("127.0.0.1 localhost edge.test\n")
+        wait_until(lambda: phone.get_status().state == "connected", "the phone is connected")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("transport", ["UDP", "TCP"])
+@run_in_network_namespace
+def test_round_trip_time_of_the_c_example(start_cluster, tmp_path, transport):
+    request_count = 5000
+    cluster = start_cluster(core_transport="tcp")
+    if transport == "TCP":
+        block_udp(cluster)
+    command = [BINARY_DIRECTORY / "sip_ping", *make_phone_config(cluster).values(), request_count]
+    with open_tcp_core(cluster) as core, ChildProcess(command, tmp_path / "ping.log") as example:
+        for _ in range(request_count):
+            core.send_message(core.receive_message().make_response(), core.last_source)
+        assert example.wait(timeout=30) == 0
+    times_ms = list(map(float, re.findall(rf"over {transport} in (\S+) ms", example.read_log())))
+    assert len(times_ms) == request_count
+    percentiles = statistics.quantiles(times_ms, n=100)
+    print(f"round trip over {transport}: p50 {percentiles[49]:.2f}, p99 {percentiles[98]:.2f} ms")

@@ -30,8 +30,8 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
             return test(*arguments, **keywords)
         test_id = os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)")
         result = subprocess.run(
-            ["unshare", "--map-root-user", "--net", sys.executable, "-m", "pytest", test_id,
-             "--quiet", "--capture=no", "-m", "", "-p", "no:cacheprovider"],
+            ["unshare", "--map-root-user", "--net", "--mount", sys.executable, "-m", "pytest",
+             test_id, "--quiet", "--capture=no", "-m", "", "-p", "no:cacheprovider"],
             cwd=REPOSITORY_ROOT,
             env={**os.environ, NAMESPACE_VARIABLE: "1", "PATH": f"{os.environ['PATH']}:/usr/sbin"},
         )
@@ -41,7 +41,7 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
 
 
 def configure_network(command: str) -> None:
-    """Run an ip or nft `command` in the test's namespace."""
+    """Run an ip, nft or mount `command` in the test's namespace."""
     assert NAMESPACE_VARIABLE in os.environ, "expected a test with @run_in_network_namespace"
     run_command(*command.split())
 
