@@ -16,7 +16,7 @@ constexpr ReceiverLimits kUplinkLimits{.max_message_count = 8'000'000,
                                        .max_reassembly_bytes_per_peer = std::size_t{2} << 20};
 
 // The latest time that the wire format can carry.
-constexpr ClusterTime kNoMaxDeadline{Duration((std::int64_t{1} << 62) - 1)};
+constexpr ClusterTime kLatestDeadline{Duration((std::int64_t{1} << 62) - 1)};
 
 constexpr Duration kMaintenanceInterval = 100ms;
 // How long every proxy may need to learn that a gateway has joined, or that it is draining.
@@ -31,7 +31,7 @@ Relay::Relay(RandomSource& random, RelayOutput& output)
       locator_(trunks_),
       sender_(random.generate_u64(), kMaxPendingDownlinkBytes, *this),
       receiver_(kUplinkLimits),
-      status_{.sender_instance = sender_.get_instance(), .max_deadline = kNoMaxDeadline} {}
+      status_{.sender_instance = sender_.get_instance(), .max_deadline = kLatestDeadline} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
                                                      Bytes message) {
@@ -88,10 +88,16 @@ MonotonicTime Relay::get_next_deadline() const {
   return std::min(next_maintenance_at_, sender_.get_next_deadline());
 }
 
+void Relay::set_core_reachable(MonotonicTime /*now*/, bool is_reachable) {
+  if (std::exchange(is_core_reachable_, is_reachable) != is_reachable) {
+    trunks_.broadcast_message(make_status());
+  }
+}
+
 void Relay::start_drain(MonotonicTime now) {
   status_.max_deadline =
       clock_.is_set() ? clock_.get_time(now) + kDrainPropagationTime + kSendTimeout : ClusterTime{};
-  trunks_.broadcast_message(status_);
+  trunks_.broadcast_message(make_status());
 }
 
 RelayStatistics Relay::get_statistics() const {
@@ -131,13 +137,20 @@ void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, 
   output_.complete_send(message_number, outcome, std::move(message));
 }
 
+GatewayStatus Relay::make_status() const {
+  if (is_core_reachable_) return status_;
+  return {.sender_instance = status_.sender_instance,
+          .min_deadline = kLatestDeadline,
+          .max_deadline = {}};
+}
+
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   if (!trunks_.identify_trunk(now_, trunk_id, status)) return trunks_.close_trunk(now_, trunk_id);
   if (!clock_.is_set()) {
     status_.min_deadline = status.cluster_time + kJoinPropagationTime + kSendTimeout;
   }
   clock_.add_sample(now_, static_cast<std::uint64_t>(status.proxy_id), status.cluster_time);
-  output_.encode_and_send(trunk_id, status_);
+  output_.encode_and_send(trunk_id, make_status());
 }
 
 void Relay::handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed) {

@@ -60,6 +60,8 @@ class Relay final : private SenderLink {
   // Any other call may change the result.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
+  // While the core is unreachable, proxies prefer every other gateway. Idempotent.
+  void set_core_reachable(MonotonicTime now, bool is_reachable);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
 
@@ -73,6 +75,7 @@ class Relay final : private SenderLink {
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
 
+  [[nodiscard]] GatewayStatus make_status() const;
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   void handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed);
   void handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
@@ -86,6 +89,7 @@ class Relay final : private SenderLink {
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;
+  bool is_core_reachable_ = true;
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;
