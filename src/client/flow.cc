@@ -22,6 +22,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       keepalive_(grant.keepalive),
       expires_at_(grant.expires_at),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
+      offset_sampled_at_(now),
       silence_timeout_(
           random.generate_duration(options.silence_timeout, options.silence_timeout * 3 / 2)) {
   // The minimum bounds the handshake rate as a certificate, which caps the lifetime, runs out.

@@ -93,13 +93,13 @@ class Flow {
   ClusterTime renew_at_;
   ClusterTime expires_at_;
   Duration cluster_time_offset_;
+  MonotonicTime offset_sampled_at_;
   DatagramSealer sealer_{Direction::kUplink, 1};
 
   RouteTable routes_;
   std::uint32_t membership_digest_ = 0;
   Transport working_transport_ = Transport::kUdp;  // Of the latest keepalive reply on any route.
   bool has_connected_ = false;
-  bool has_ignored_step_back_ = false;
 
   std::uint16_t discovery_address_index_ = 0;
   std::uint8_t discovery_datagram_count_ = 0;

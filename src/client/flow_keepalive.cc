@@ -124,11 +124,15 @@ void Flow::sample_clocks(MonotonicTime now, Route& route, const KeepaliveReplyFr
   if (rtt > kMaxRttSample) return;
   route.rtt.add_sample(rtt);
 
-  // A large step back needs two replies in a row, because one proxy whose clock has frozen would
-  // otherwise make this phone date its messages in the past.
+  // One proxy whose clock has frozen would make this phone date its messages in the past. A large
+  // step back therefore waits until no reply has supported the current offset for two intervals.
   const Duration offset = reply.cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
-  has_ignored_step_back_ = !has_ignored_step_back_ && offset < cluster_time_offset_ - kMaxRttSample;
-  if (!has_ignored_step_back_) cluster_time_offset_ = offset;
+  if (offset < cluster_time_offset_ - kMaxRttSample &&
+      now - offset_sampled_at_ < 2 * keepalive_.interval) {
+    return;
+  }
+  cluster_time_offset_ = offset;
+  offset_sampled_at_ = now;
 }
 
 // Probes the routes in order until enough of them are answering ones, so that a better route that
