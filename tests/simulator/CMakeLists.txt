@@ -2,6 +2,8 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(sigedge-simulator ${sources})
 # The sources share most of their headers, so a unity build compiles several times faster.
 set_target_properties(sigedge-simulator PROPERTIES UNITY_BUILD ON)
+# Abseil identifies the type of a flag by the address of a symbol that its library shares.
+set_target_properties(sigedge-simulator PROPERTIES CXX_VISIBILITY_PRESET default)
 target_include_directories(sigedge-simulator PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(sigedge-simulator PRIVATE
   sigedge_client sigedge_gateway sigedge_proxy sigedge_store absl::flags_parse)

@@ -31,12 +31,20 @@ void FaultInjector::inject_any_fault() {
                      {"fault: phone restart", &FaultInjector::restart_phone}});
 }
 
-void FaultInjector::inject_takeover_fault() {
-  world_.count_event("fault: takeover");
-  const KeepalivePolicy& keepalive = world_.parameters.issuer.keepalive;
-  if (!keepalive.has_standby) {
-    world_.message_checker.suspend_downlink_bound(keepalive.interval + kMaxTakeoverDelay);
-  }
+void FaultInjector::inject_store_fault() {
+  run_random_action({{"fault: crash", &FaultInjector::crash_any_host},
+                     {"fault: pause", &FaultInjector::pause_any_host},
+                     {"fault: isolation", &FaultInjector::isolate_any_host},
+                     {"fault: partition", &FaultInjector::partition_host_pair},
+                     {"fault: partition", &FaultInjector::partition_host_pair},
+                     {"fault: disk rollback", &FaultInjector::lose_disk},
+                     {"fault: full disk", &FaultInjector::fill_disk},
+                     {"fault: stalled watch", &FaultInjector::stall_watch},
+                     {"change: add store", &FaultInjector::add_store},
+                     {"change: drain store", &FaultInjector::drain_store}});
+}
+
+void FaultInjector::fail_proxy() {
   Host& proxy = choose_serving_proxy();
   const Duration duration = generate_fault_duration();
   switch (random_.generate_integer(0, 4)) {
@@ -47,9 +55,9 @@ void FaultInjector::inject_takeover_fault() {
     case 2:
       return isolate_host(proxy, kRoles, duration);
     case 3:
-      return isolate_host(proxy, std::array{random_.choose_element(kRoles)}, duration);
+      return proxy.pause_process(duration, /*freezes_clock=*/true);
     default:
-      return fail_zone();
+      return isolate_host(proxy, std::array{random_.choose_element(kRoles)}, duration);
   }
 }
 
@@ -85,9 +93,10 @@ void FaultInjector::isolate_any_host() {
 
 void FaultInjector::partition_host_pair() {
   using enum Role;
-  const auto [first_role, second_role] = random_.choose_value<std::pair<Role, Role>>(
-      {{kPhone, kProxy}, {kProxy, kGateway}, {kProxy, kStore}, {kStore, kStore}});
-  Host& first = world_.choose_host(first_role);
+  Host& first = choose_any_host();
+  Role second_role = kProxy;
+  if (first.role == kProxy) second_role = random_.choose_value({kPhone, kGateway, kStore});
+  if (first.role == kStore) second_role = random_.choose_value({kProxy, kStore});
   Host& second = world_.choose_host(second_role);
   const Duration duration = generate_fault_duration();
   const std::string_view direction = random_.choose_value({"->", "<-", "<->"});
@@ -175,6 +184,7 @@ Duration FaultInjector::generate_fault_duration() {
 }
 
 Host& FaultInjector::choose_any_host() {
+  if (world_.parameters.profile == Profile::kStore) return world_.choose_host(Role::kStore);
   if (random_.generate_bool(30)) return choose_serving_proxy();
   return world_.choose_host(random_.choose_element(kRoles));
 }

@@ -12,8 +12,11 @@ class FaultInjector {
 
   // Starts one fault or change of any kind.
   void inject_any_fault();
-  // Makes one proxy or one zone fail, so that P2's conditions still hold. Call it at most once.
-  void inject_takeover_fault();
+  // Starts one fault or change that affects the stores.
+  void inject_store_fault();
+  // Each affects a proxy that serves a phone, most of the time.
+  void fail_proxy();
+  void fail_zone();
   // Adds or drains a node, or makes one store fail.
   void change_membership();
 
@@ -31,7 +34,6 @@ class FaultInjector {
   void freeze_proxy();
   void isolate_any_host();
   void partition_host_pair();
-  void fail_zone();
   void restart_role();
   void lose_disk();
   void lose_all_disks();

@@ -4,7 +4,7 @@ namespace sigedge::simulator {
 namespace {
 
 constexpr Duration kMaxCoreDelay = 40ms;
-constexpr Duration kDrainIdleTime = 500ms;
+constexpr Duration kDrainIdleTime = 2s;  // As in gateway/gateway_process.cc.
 
 }  // namespace
 
@@ -76,7 +76,12 @@ void GatewayProcess::complete_send(std::uint64_t message_number, SendOutcome out
 }
 
 void GatewayProcess::exit_if_idle() {
-  if (relay_.get_statistics().pending_send_count != 0) last_busy_at_ = host_.read_clock();
+  const gateway::RelayStatistics statistics = relay_.get_statistics();
+  if (statistics.pending_send_count != 0 ||
+      statistics.duplicate_fragment_count != duplicate_count_) {
+    duplicate_count_ = statistics.duplicate_fragment_count;
+    last_busy_at_ = host_.read_clock();
+  }
   if (host_.read_clock() - last_busy_at_ < kDrainIdleTime) return;
   world_.control_plane.remove_registration(host_);
   host_.kill_process();

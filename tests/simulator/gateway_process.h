@@ -31,6 +31,7 @@ class GatewayProcess final : public Process, private gateway::RelayOutput {
   std::vector<Stream*> trunks_;                           // By TrunkId.
   std::map<std::uint64_t, std::size_t> message_indexes_;  // By message number.
   MonotonicTime last_busy_at_;
+  std::uint64_t duplicate_count_ = 0;  // As of `last_busy_at_`, while draining.
 };
 
 }  // namespace sigedge::simulator

@@ -33,7 +33,7 @@ Parameters generate_parameters(SeededRandom& random) {
   // The creation slot in a flow ID wraps around at this time.
   constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
   Parameters parameters{
-      .profile = random.choose_value({kChaos, kChaos, kChaos, kTakeover, kMembership}),
+      .profile = random.choose_value({kChaos, kChaos, kChaos, kStore, kTakeover, kMembership}),
       .start_time = kSlotWrapTime - random.generate_duration(0s, 40s),
       // A gateway concludes that a phone is unreachable only after 60 s of stable trunks.
       .fault_phase_duration = random.generate_bool(2) ? 90s : random.generate_duration(8s, 25s),
@@ -56,12 +56,12 @@ Parameters generate_parameters(SeededRandom& random) {
   parameters.issuer.keepalive = {random.choose_value({2s, 5s, 30s}), random.generate_bool(70)};
   parameters.worker.idle_timeout = 3 * parameters.issuer.keepalive.interval + 10s;
   parameters.replica.move_records_per_s = random.choose_value({2, 100'000});
-  if (parameters.profile == kChaos) generate_chaos_parameters(random, parameters);
+  if (!parameters.has_delivery_bound()) generate_chaos_parameters(random, parameters);
   return parameters;
 }
 
 std::string to_string(const Parameters& parameters) {
-  constexpr std::array kProfileNames = {"chaos", "takeover", "membership"};
+  constexpr std::array kProfileNames = {"chaos", "store", "takeover", "membership"};
   const DatagramFaultRates& faults = parameters.datagram_faults;
   const proxy::WorkerOptions& worker = parameters.worker;
   return fmt::format(

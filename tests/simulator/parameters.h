@@ -10,8 +10,9 @@
 namespace sigedge::simulator {
 
 enum class Profile : std::uint8_t {
-  kChaos,       // Any faults, overlapping. Checks safety, and progress after they end.
-  kTakeover,    // One proxy or zone fails under P2's conditions. Also checks the 5 s bound.
+  kChaos,     // Any faults, overlapping. Checks safety, and progress after they end.
+  kStore,     // As kChaos, but with frequent reads and writes, and only faults that affect stores.
+  kTakeover,  // Proxies or a zone fail under P2's conditions. Also checks the 5 s bound.
   kMembership,  // Nodes are added and drained while a store fails. Also checks the 5 s bound.
 };
 
@@ -54,7 +55,9 @@ struct Parameters {
   store::ReplicaOptions replica;
 
   // Whether every message must arrive within 5 s, with no handshake except for renewals (P2).
-  [[nodiscard]] bool has_delivery_bound() const { return profile != Profile::kChaos; }
+  [[nodiscard]] bool has_delivery_bound() const {
+    return profile == Profile::kTakeover || profile == Profile::kMembership;
+  }
 };
 
 Parameters generate_parameters(SeededRandom& random);

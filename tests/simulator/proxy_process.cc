@@ -56,26 +56,25 @@ void ProxyProcess::receive_packet(const Packet& packet) {
   worker.receive_packet(packet);
 }
 
-void ProxyProcess::handle_handshake(
-    const Host& phone, const std::function<void(const HandshakeResult&)>& send_result) {
-  WorkerThread& thread = workers_.front();
-  if (self_.is_draining || !thread.has_write_quorum())
-    return send_result({.retry_after = kRetryHint});
+void ProxyProcess::handle_handshake(const Host& phone, const HandshakeCallback& send_result) {
+  establish_flow({.identity = phone.name, .ip = phone.address.ip},
+                 [this, &phone, send_result](const HandshakeResult& result) {
+                   if (result.grant) {
+                     world_.datagram_checker.record_flow(result.grant->flow_id, result.secret,
+                                                         phone);
+                   }
+                   send_result(result);
+                 });
+}
 
-  const SecretKey secret(world_.random.generate_array<sizeof(SecretKey)>());
-  const proxy::WorkerView& view = view_.worker;
-  const auto issued = std::get<proxy::IssuedFlow>(issuer_.issue_flow(
-      thread.read_cluster_time(), {view.key_ring, view.route_planner, view.revocations, epoch_},
-      {.identity = phone.name, .ip = phone.address.ip}, [&](const FlowId&) { return secret; }));
-  world_.store_checker.record_issue(issued.record);
-  thread.write_record(issued.record, [=, this, &phone, &thread,
-                                      grant = issued.grant](const Result<>& result) mutable {
-    if (!result) return send_result({.retry_after = kRetryHint});
-    world_.store_checker.check_grant(grant.flow_id);
-    world_.datagram_checker.record_flow(grant.flow_id, secret, phone);
-    grant.issued_at = thread.read_cluster_time();
-    send_result({grant, secret});
-  });
+void ProxyProcess::start_store_operation() {
+  const std::optional<FlowId> flow_id = world_.store_checker.choose_granted_flow();
+  if (flow_id && world_.random.generate_bool(75)) {
+    workers_.front().read_checked_record(*flow_id, [](const store::ReadResult& /*result*/) {});
+  } else {
+    establish_flow({.identity = std::to_string(world_.random.generate_u64())},
+                   [](const HandshakeResult& /*result*/) {});
+  }
 }
 
 void ProxyProcess::update_view() {
@@ -94,6 +93,27 @@ void ProxyProcess::start_drain() {
 
 bool ProxyProcess::is_ready() const {
   return registered_self_ && std::ranges::all_of(workers_, &WorkerThread::is_serving);
+}
+
+void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
+                                  const HandshakeCallback& send_result) {
+  WorkerThread& thread = workers_.front();
+  if (self_.is_draining || !thread.has_write_quorum())
+    return send_result({.retry_after = kRetryHint});
+
+  const SecretKey secret(world_.random.generate_array<sizeof(SecretKey)>());
+  const proxy::WorkerView& view = view_.worker;
+  const auto issued = std::get<proxy::IssuedFlow>(issuer_.issue_flow(
+      thread.read_cluster_time(), {view.key_ring, view.route_planner, view.revocations, epoch_},
+      phone, [&](const FlowId&) { return secret; }));
+  world_.store_checker.record_issue(issued.record);
+  thread.write_record(issued.record,
+                      [=, this, &thread, grant = issued.grant](const Result<>& result) mutable {
+                        if (!result) return send_result({.retry_after = kRetryHint});
+                        world_.store_checker.check_grant(grant.flow_id);
+                        grant.issued_at = thread.read_cluster_time();
+                        send_result({grant, secret});
+                      });
 }
 
 Epoch ProxyProcess::replace_epoch() {

@@ -11,20 +11,24 @@ struct HandshakeResult {
   std::optional<Duration> retry_after;
 };
 
+using HandshakeCallback = std::function<void(const HandshakeResult&)>;
+
 // Runs 1 to 3 workers and a proxy::FlowIssuer, and follows the control plane.
 class ProxyProcess final : public Process {
  public:
   ProxyProcess(World& world, Host& host);
 
   void receive_packet(const Packet& packet);
-  void handle_handshake(const Host& phone,
-                        const std::function<void(const HandshakeResult&)>& send_result);
+  void handle_handshake(const Host& phone, const HandshakeCallback& send_result);
+  // Establishes a flow that no phone uses, or reads the record of a granted flow.
+  void start_store_operation();
   void update_view() override;
   void start_drain() override;
   // Whether it is registered, and every worker has a gateway.
   [[nodiscard]] bool is_ready() const;
 
  private:
+  void establish_flow(const proxy::AuthenticatedPhone& phone, const HandshakeCallback& send_result);
   Epoch replace_epoch();
   void publish_view();
   void handle_tick();

@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStartTimeout = 20s;
-// Covers a keepalive interval, the silence timeout and the longest handshake backoff in sequence.
-constexpr Duration kRecoveryTimeout = 80s;
+// Covers the longest keepalive interval, followed by the silence timeout and a handshake.
+constexpr Duration kRecoveryTimeout = 60s;
 
 // Returns false if `condition` is still false after `timeout`.
 bool wait_until(World& world, Duration timeout, const std::function<bool()>& condition) {
@@ -72,24 +72,55 @@ void schedule_repeatedly(World& world, Duration start, Duration end, Duration me
   }
 }
 
+// Schedules the failure of one zone, or of up to two proxies, so that P2's conditions hold.
+void schedule_takeovers(World& world, FaultInjector& injector) {
+  const Parameters& parameters = world.parameters;
+  // After this long, an idle phone has replaced a failed route.
+  const Duration repair_time = parameters.issuer.keepalive.interval + kMaxTakeoverDelay;
+  const auto schedule_failure = [&](Duration delay, bool is_zone_failure) {
+    world.scheduler.schedule_task(delay, [&world, &injector, repair_time, is_zone_failure] {
+      world.count_event("fault: takeover");
+      if (!world.parameters.issuer.keepalive.has_standby) {
+        world.message_checker.suspend_downlink_bound(repair_time);
+      }
+      is_zone_failure ? injector.fail_zone() : injector.fail_proxy();
+    });
+    schedule_repeatedly(world, delay - 500ms, delay + 500ms, 200ms,
+                        [&world] { send_random_message(world); });
+  };
+
+  const Duration delay = world.random.generate_duration(1s, parameters.fault_phase_duration / 2);
+  const bool is_zone_failure = world.random.generate_bool(20);
+  schedule_failure(delay, is_zone_failure);
+  if (!is_zone_failure && parameters.proxy_count > 2 &&
+      delay + repair_time + 1s < parameters.fault_phase_duration) {
+    schedule_failure(delay + repair_time, /*is_zone_failure=*/false);
+  }
+}
+
 void run_fault_phase(World& world, FaultInjector& injector) {
   Parameters& parameters = world.parameters;
   const Duration duration = parameters.fault_phase_duration;
-  const Task send_message = [&world] { send_random_message(world); };
-  schedule_repeatedly(world, 0s, duration, parameters.mean_message_interval, send_message);
+  schedule_repeatedly(world, 0s, duration, parameters.mean_message_interval,
+                      [&world] { send_random_message(world); });
   switch (parameters.profile) {
     case Profile::kChaos:
       schedule_repeatedly(world, 0s, duration, parameters.mean_fault_interval,
                           [&injector] { injector.inject_any_fault(); });
+      break;
+    case Profile::kStore:
+      schedule_repeatedly(world, 0s, duration, 700ms,
+                          [&injector] { injector.inject_store_fault(); });
+      schedule_repeatedly(world, 0s, duration, 50ms, [&world] {
+        world.choose_host(Role::kProxy).get_process<ProxyProcess>().start_store_operation();
+      });
       break;
     case Profile::kMembership:
       schedule_repeatedly(world, 0s, duration, parameters.mean_fault_interval,
                           [&injector] { injector.change_membership(); });
       break;
     case Profile::kTakeover:
-      const Duration delay = world.random.generate_duration(1s, duration - 6s);
-      world.scheduler.schedule_task(delay, [&injector] { injector.inject_takeover_fault(); });
-      schedule_repeatedly(world, delay - 500ms, delay + 500ms, 200ms, send_message);
+      schedule_takeovers(world, injector);
   }
   world.scheduler.run_for(duration);
   parameters.datagram_faults = {};
@@ -133,7 +164,9 @@ void check_recovery(World& world) {
         world.control_plane.get_partition_map()->partitions,
         [](const Partition& partition) { return partition.move.has_value(); });
   };
-  if (!wait_until(world, kRecoveryTimeout, has_no_moves)) {
+  const Duration max_copy_time = 1s * kReplicaCount * world.store_checker.get_record_count() /
+                                 world.parameters.replica.move_records_per_s;
+  if (!wait_until(world, kRecoveryTimeout + max_copy_time, has_no_moves)) {
     throw Violation("progress", "a partition move does not finish");
   }
   if (!wait_until(world, kRecoveryTimeout,

@@ -11,7 +11,13 @@ void StoreChecker::check_grant(const FlowId& flow_id) {
   world_.scheduler.write_trace("flow {} of partition {} is granted", to_string(flow_id),
                                get_partition_index(flow_id));
   records_.at(flow_id).is_granted = true;
-  check_durability("P1");
+  granted_flow_ids_.push_back(flow_id);
+  check_copy_count("P1", records_.at(flow_id));
+}
+
+std::optional<FlowId> StoreChecker::choose_granted_flow() {
+  if (granted_flow_ids_.empty()) return std::nullopt;
+  return world_.random.choose_element(granted_flow_ids_);
 }
 
 void StoreChecker::check_absence(const FlowId& flow_id) {
@@ -69,12 +75,7 @@ void StoreChecker::record_disk_loss(const Host& store) {
 }
 
 void StoreChecker::check_durability(std::string_view property) const {
-  for (const auto& [flow_id, history] : records_) {
-    if (!is_live(history) || count_copies(flow_id) + lost_disks_.size() >= kQuorumSize) continue;
-    throw Violation(property, "flow {} is on {} replicas, expected {} after the loss of {} disks",
-                    to_string(flow_id), count_copies(flow_id), kQuorumSize - lost_disks_.size(),
-                    lost_disks_.size());
-  }
+  for (const auto& [flow_id, history] : records_) check_copy_count(property, history);
 }
 
 bool StoreChecker::is_fully_replicated() const {
@@ -105,6 +106,14 @@ std::size_t StoreChecker::count_copies(const FlowId& flow_id) const {
 
 bool StoreChecker::is_on_disk(std::size_t host_index, const FlowId& flow_id) const {
   return world_.store_hardware[host_index].disk.records.contains(flow_id);
+}
+
+void StoreChecker::check_copy_count(std::string_view property, const RecordHistory& history) const {
+  const std::size_t copy_count = count_copies(history.record.flow_id);
+  if (!is_live(history) || copy_count + lost_disks_.size() >= kQuorumSize) return;
+  throw Violation(property, "flow {} is on {} replicas, expected {} after the loss of {} disks",
+                  to_string(history.record.flow_id), copy_count, kQuorumSize - lost_disks_.size(),
+                  lost_disks_.size());
 }
 
 // A replica that has synced with at least one peer has every record that both peers have had since

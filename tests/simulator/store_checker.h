@@ -17,6 +17,8 @@ class StoreChecker {
   void record_issue(const SealedRecord& record);
   // The grant is being sent to its phone.
   void check_grant(const FlowId& flow_id);
+  // Returns nothing if no flow has been granted.
+  std::optional<FlowId> choose_granted_flow();
   // A quorum client has concluded that the flow has no record.
   void check_absence(const FlowId& flow_id);
 
@@ -31,6 +33,7 @@ class StoreChecker {
   void check_durability(std::string_view property) const;
   // Returns whether every live record that is on one of its replicas is on all of them.
   [[nodiscard]] bool is_fully_replicated() const;
+  [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
 
  private:
   struct RecordHistory {
@@ -46,10 +49,12 @@ class StoreChecker {
   [[nodiscard]] std::vector<std::size_t> list_replicas(const FlowId& flow_id) const;
   [[nodiscard]] std::size_t count_copies(const FlowId& flow_id) const;
   [[nodiscard]] bool is_on_disk(std::size_t host_index, const FlowId& flow_id) const;
+  void check_copy_count(std::string_view property, const RecordHistory& history) const;
   void check_catch_up(const Host& store, const PartitionSet& served_partitions) const;
 
   World& world_;
   std::map<FlowId, RecordHistory> records_;
+  std::vector<FlowId> granted_flow_ids_;
   std::map<std::size_t, Duration> started_at_;  // By host index.
   std::set<std::size_t> lost_disks_;
 };

@@ -1,6 +1,13 @@
 #include "simulator/worker_thread.h"
 
 namespace sigedge::simulator {
+namespace {
+
+bool is_absent(const store::ReadResult& result) {
+  return !result && result.error() == store::ReadError::kAbsent;
+}
+
+}  // namespace
 
 WorkerThread::WorkerThread(World& world, Host& host, proxy::WorkerOptions options,
                            std::function<Epoch()> replace_epoch)
@@ -56,22 +63,30 @@ void WorkerThread::write_record(const SealedRecord& record, store::WriteCallback
   update_store_timer();
 }
 
+void WorkerThread::read_checked_record(const FlowId& flow_id, store::ReadCallback callback) {
+  auto check_result = [this, flow_id, callback = std::move(callback)](store::ReadResult result) {
+    if (!result) {
+      world_.scheduler.write_trace("{} cannot read flow {}: is_absent={}", host_.name,
+                                   to_string(flow_id), is_absent(result));
+    }
+    if (is_absent(result)) world_.store_checker.check_absence(flow_id);
+    callback(std::move(result));
+  };
+  store_.read_record(host_.read_clock(), flow_id, std::move(check_result));
+  update_store_timer();
+}
+
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
   world_.access_network.send_downlink(host_, path, datagram);
 }
 
 void WorkerThread::read_record(const FlowId& flow_id) {
-  store_.read_record(host_.read_clock(), flow_id, [this, flow_id](const store::ReadResult& result) {
+  read_checked_record(flow_id, [this, flow_id](const store::ReadResult& result) {
     if (result) return worker_->handle_record(host_.read_clock(), *result);
-    const bool is_absent = result.error() == store::ReadError::kAbsent;
-    world_.scheduler.write_trace("{} cannot read flow {}: is_absent={}", host_.name,
-                                 to_string(flow_id), is_absent);
-    if (is_absent) world_.store_checker.check_absence(flow_id);
-    worker_->handle_read_failure(
-        host_.read_clock(), flow_id,
-        is_absent ? proxy::ReadFailure::kAbsent : proxy::ReadFailure::kUnavailable);
+    using enum proxy::ReadFailure;
+    worker_->handle_read_failure(host_.read_clock(), flow_id,
+                                 is_absent(result) ? kAbsent : kUnavailable);
   });
-  update_store_timer();
 }
 
 bool WorkerThread::send_trunk_message(TrunkId trunk_id, ByteView message) {

@@ -24,6 +24,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   void handle_tick(Epoch process_epoch);
   void start_drain();
   void write_record(const SealedRecord& record, store::WriteCallback callback);
+  void read_checked_record(const FlowId& flow_id, store::ReadCallback callback);
 
   [[nodiscard]] bool has_started() const { return worker_.has_value(); }
   [[nodiscard]] bool is_serving() const { return worker_ && worker_->get_statistics().is_serving; }
