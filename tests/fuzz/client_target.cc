@@ -1,0 +1,114 @@
+#include <set>
+
+#include "client/client.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/value_generator.h"
+
+namespace sigedge::fuzz {
+namespace {
+
+// A client::Client whose proxies and gateways are authenticated but hostile.
+class ClientHarness final : client::ClientOutput {
+ public:
+  explicit ClientHarness(ByteView input) : generator_(input) {}
+
+  void run_operations() {
+    run_timers(generator_.get_time());
+    while (generator_.has_input()) run_operation(generator_.get_time());
+    run_timers(generator_.get_time() + kSendTimeout);
+    SIGEDGE_CHECK(pending_message_numbers_.empty());
+    client_.close_flow();
+  }
+
+ private:
+  void run_operation(MonotonicTime now) {
+    switch (generator_.generate_index(12)) {
+      case 0:
+      case 1:
+        generator_.advance_time();
+        return run_timers(generator_.get_time());
+      case 2:
+        return finish_handshake(now);
+      case 3:
+        if (const auto number = client_.send_message(now, generator_.generate_message())) {
+          pending_message_numbers_.insert(*number);
+        }
+        return;
+      case 4:
+        return client_.handle_network_change(now);
+      default:
+        return receive_datagram(now);
+    }
+  }
+
+  void run_timers(MonotonicTime now) {
+    client_.handle_timeout(now);
+    // Otherwise the application's event loop would spin.
+    SIGEDGE_CHECK(client_.get_next_deadline() > now);
+    std::ignore = client_.get_status();
+  }
+
+  void finish_handshake(MonotonicTime now) {
+    if (!std::exchange(is_handshake_running_, false)) return;
+    if (generator_.generate_index(8) == 7) return client_.handle_handshake_failure(now, {});
+    const FlowGrant grant{
+        .flow_id = {{++flow_number_}},
+        .issued_at = generator_.generate_cluster_time(),
+        .expires_at = generator_.generate_cluster_time() + 30s,
+        .keepalive = {1ms * (1 << generator_.generate_index(31)), generator_.generate_bool()},
+        .routes = generator_.generate_routes()};
+    if (decode_flow_response(encode_flow_response(grant))) {
+      client_.handle_handshake_success(now, grant, {});
+    } else {
+      client_.handle_handshake_failure(now, 1s);
+    }
+  }
+
+  void receive_datagram(MonotonicTime now) {
+    const DatagramHeader header{
+        Direction::kDownlink,
+        generator_.generate_index(8) == 7 ? FlowId{{generator_.generate_index(4)}}
+                                          : last_sent_.flow_id,
+        generator_.generate_bool() ? generator_.generate_epoch() : last_sent_.epoch,
+        generator_.generate_index(8) == 7 ? generator_.generate_number() : ++sequence_number_};
+    const std::uint64_t echo = last_sent_.sequence_number - generator_.generate_index(4) + 1;
+    const Bytes datagram = generator_.generate_datagram(header, echo);
+    client_.handle_datagram(now, datagram, generator_.generate_transport());
+  }
+
+  void send_datagram(const SocketAddress& /*destination*/, Transport /*transport*/,
+                     ByteView datagram) override {
+    last_sent_ = generator_.learn_from_datagram(datagram);
+  }
+  void start_handshake(const client::HandshakeRequest& /*request*/) override {
+    SIGEDGE_CHECK(!is_handshake_running_);
+    is_handshake_running_ = true;
+  }
+  void deliver_message(ByteView message) override {
+    SIGEDGE_CHECK(!message.empty() && message.size() <= kMaxMessageSize);
+  }
+  void complete_send(std::uint64_t message_number, SendOutcome /*outcome*/) override {
+    const bool was_pending = pending_message_numbers_.erase(message_number) == 1;
+    SIGEDGE_CHECK(was_pending);
+  }
+
+  ValueGenerator generator_;
+  SeededRandom random_{1};
+  const client::ClientOptions options_{.proxy_addresses = {make_address(0), make_address(1)},
+                                       .silence_timeout = 5s};
+  std::set<std::uint64_t> pending_message_numbers_;
+  DatagramHeader last_sent_;
+  std::uint64_t sequence_number_ = 0;
+  std::uint8_t flow_number_ = 0;
+  bool is_handshake_running_ = false;
+  client::Client client_{options_, random_, *this};
+};
+
+}  // namespace
+
+FuzzTarget make_client_target() {
+  return {"client", [](ByteView input) { ClientHarness(input).run_operations(); },
+          make_random_inputs()};
+}
+
+}  // namespace sigedge::fuzz

@@ -1,0 +1,60 @@
+#include "control/etcd_messages.h"
+#include "control/records.h"
+#include "fuzz/fixtures.h"
+#include "fuzz/fuzz_target.h"
+#include "service/http_parser.h"
+
+namespace sigedge::fuzz {
+namespace {
+
+void test_control_json(ByteView input) {
+  const std::string_view text = to_string_view(input);
+  check_round_trip(text, control::decode_node_record, control::encode_node_record);
+  check_round_trip(text, control::decode_revocation_record, control::encode_revocation_record);
+  std::ignore = control::parse_etcd_response(text);
+}
+
+void test_http_message(ByteView input) {
+  constexpr std::size_t kMaxBodySize = 64;
+  service::HttpParser parser(kMaxBodySize);
+  const std::size_t split_offset = input.size() / 2;
+  if (parser.parse_input(input.first(split_offset)) &&
+      parser.parse_input(input.subspan(split_offset))) {
+    SIGEDGE_CHECK(parser.get_message().body.size() <= kMaxBodySize);
+  }
+}
+
+void test_address(ByteView input) {
+  const auto encode = [](const auto& address) { return to_string(address); };
+  check_round_trip(to_string_view(input), parse_socket_address, encode);
+  check_round_trip(to_string_view(input), parse_ip_address, encode);
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> make_control_targets() {
+  const SocketAddress address = make_address(1);
+  const auto encode_member = [&](control::Member member) {
+    return copy_text_bytes(control::encode_node_record({std::move(member), address, "1.0"}));
+  };
+  return {
+      {"control",
+       test_control_json,
+       {encode_member(ProxyMember{"proxy", "zone", {address}}),
+        encode_member(GatewayMember{"gateway", {address}}),
+        encode_member(control::StoreRegistration{"store", "zone", address}),
+        copy_text_bytes(control::encode_revocation_record({1, kStartClusterTime})),
+        copy_text_bytes(R"({"error":{"message":"failed"}})"),
+        copy_text_bytes(R"({"result":{"header":{"revision":"7"},"ID":"1","TTL":"5","prev_kv":{},)"
+                        R"("kvs":[{"key":"YQ=="}],"events":[{"kv":{"version":"1"}}]}})")}},
+      {"http",
+       test_http_message,
+       {copy_text_bytes("GET /ready HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"),
+        copy_text_bytes(
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n")}},
+      {"address",
+       test_address,
+       {copy_text_bytes("192.0.2.1:5060"), copy_text_bytes("[2001:db8::1]:5060")}}};
+}
+
+}  // namespace sigedge::fuzz

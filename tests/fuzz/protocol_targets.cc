@@ -1,0 +1,105 @@
+#include "fuzz/fixtures.h"
+#include "fuzz/fuzz_target.h"
+#include "fuzz/value_generator.h"
+#include "protocol/datagram.h"
+#include "protocol/datagram_stream.h"
+#include "protocol/flow_id.h"
+#include "protocol/renewal_proof.h"
+
+namespace sigedge::fuzz {
+namespace {
+
+FuzzTarget make_datagram_target() {
+  DatagramBuffer buffer;
+  const Bytes authentic = copy_bytes(
+      DatagramSealer(Direction::kUplink, 1)
+          .seal_datagram({}, make_flow_record(0).flow_id, {}, to_byte_view("frames"), buffer));
+  const auto test_datagram = [authentic](ByteView datagram) {
+    const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+    if (!header) return;
+    std::ignore = verify_flow_id(*get_key_ring(), header->flow_id, kStartClusterTime);
+    PlaintextBuffer plaintext;
+    SIGEDGE_CHECK(open_datagram({}, datagram, plaintext).has_value() ==
+                  std::ranges::equal(datagram, authentic));
+  };
+  const auto test_input = [test_datagram](ByteView input) {
+    test_datagram(input);
+    SIGEDGE_CHECK(consume_framed_datagrams(input, test_datagram) <= input.size());
+  };
+  FramedDatagramBuffer framed;
+  return {"datagram", test_input, {authentic, copy_bytes(frame_datagram(authentic, framed))}};
+}
+
+void test_frames(ByteView input) {
+  const auto decode = [](ByteView bytes) {
+    ByteReader reader(bytes);
+    const FrameList frames = read_frames(reader);
+    return reader.is_valid() ? std::optional(frames) : std::nullopt;
+  };
+  const auto encode = [](const FrameList& frames) {
+    Bytes bytes;
+    ByteWriter writer(bytes);
+    for (const Frame& frame : frames) write_frame(writer, frame);
+    return bytes;
+  };
+  check_round_trip(input, decode, encode);
+}
+
+void test_trunk_message(ByteView input) {
+  check_round_trip(input.first(std::min(input.size(), kMaxTrunkMessageSize)), decode_trunk_message,
+                   [](const TrunkMessage& message) {
+                     TrunkMessageBuffer buffer;
+                     return copy_bytes(encode_trunk_message(message, buffer));
+                   });
+}
+
+FuzzTarget make_handshake_target() {
+  const FlowGrant grant = make_flow_grant(0);
+  const Bytes renewal = copy_bytes(encode_preamble(make_renewal_preamble(
+      grant.flow_id, derive_renewal_key(*get_key_ring(), grant.flow_id), kStartClusterTime)));
+  const auto test_input = [renewal](ByteView input) {
+    check_round_trip(input, decode_preamble, encode_preamble);
+    check_round_trip(input, decode_verdict, encode_verdict);
+    check_round_trip(input, decode_flow_request, encode_flow_request);
+    check_round_trip(input, decode_flow_response, encode_flow_response);
+    if (const std::optional<Preamble> preamble = decode_preamble(input)) {
+      SIGEDGE_CHECK(verify_renewal_preamble(*get_key_ring(), *preamble, kStartClusterTime) ==
+                    std::ranges::equal(input, renewal));
+    }
+  };
+  return {"handshake",
+          test_input,
+          {renewal, copy_bytes(encode_verdict({})), copy_bytes(encode_flow_request({})),
+           encode_flow_response(grant), encode_flow_response(FlowRetry{1s}),
+           encode_flow_response(FlowDenial::kRevoked)}};
+}
+
+FuzzTarget make_record_target() {
+  const SealedRecord authentic = make_sealed_record(0);
+  const auto test_input = [authentic](ByteView input) {
+    ByteReader reader(input);
+    const SealedRecord record{FlowId::read_from(reader), reader.read_time(),
+                              copy_bytes(reader.read_remaining())};
+    SIGEDGE_CHECK(open_record(*get_key_ring(), record).has_value() == (record == authentic));
+  };
+  Bytes seed_input;
+  ByteWriter writer(seed_input);
+  writer.write_bytes(authentic.flow_id.bytes);
+  writer.write_time(authentic.expires_at);
+  writer.write_bytes(authentic.content);
+  return {"record", test_input, {seed_input}};
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> make_protocol_targets() {
+  FuzzTarget frames{"frames", test_frames};
+  FuzzTarget trunk{"trunk", test_trunk_message};
+  for (const Bytes& input : make_random_inputs()) {
+    frames.seed_inputs.push_back(ValueGenerator(input).generate_frames(kMaxPlaintextSize));
+    trunk.seed_inputs.push_back(ValueGenerator(input).generate_trunk_message());
+  }
+  return {make_datagram_target(), frames, trunk, make_handshake_target(), make_record_target()};
+}
+
+}  // namespace sigedge::fuzz

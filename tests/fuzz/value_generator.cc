@@ -1,0 +1,141 @@
+#include "fuzz/value_generator.h"
+
+namespace sigedge::fuzz {
+namespace {
+
+AeadKey derive_datagram_key(const DatagramHeader& header) {
+  return derive_traffic_key({}, header.direction, header.flow_id, header.epoch);
+}
+
+}  // namespace
+
+void ValueGenerator::advance_time() { now_ += 1ms * (1 << generate_index(14)); }
+
+DatagramHeader ValueGenerator::learn_from_datagram(ByteView datagram) {
+  const DatagramHeader header = decode_datagram_header(datagram).value();
+  PlaintextBuffer buffer;
+  ByteReader reader(open_datagram(derive_datagram_key(header), datagram, buffer).value());
+  if (header.direction == Direction::kDownlink) reader.read_u64();
+  const FrameList frames = read_frames(reader);
+  if (const auto* frame = find_frame<PathChallengeFrame>(frames)) learn_number(frame->token);
+  if (const auto* frame = find_frame<KeepaliveFrame>(frames)) learn_number(frame->timestamp);
+  if (const auto* frame = find_frame<FragmentFrame>(frames)) {
+    learn_number(frame->message_id.sender_instance);
+  }
+  return header;
+}
+
+std::uint64_t ValueGenerator::generate_number() {
+  const std::uint8_t selector = reader_.read_u8();
+  if (selector < 128) return selector % 4;
+  if (selector < 240) return learned_numbers_.rbegin()[selector % 8 % learned_numbers_.size()];
+  return selector < 250 ? ~std::uint64_t{0} >> generate_index(64) : reader_.read_u64();
+}
+
+ClusterTime ValueGenerator::generate_cluster_time() {
+  const std::uint8_t selector = reader_.read_u8();
+  if (selector >= 240) return ClusterTime(Duration(generate_number() >> 2));
+  const ClusterTime now =
+      kStartClusterTime + std::chrono::floor<std::chrono::seconds>(now_ - kStartTime);
+  return now + 5s * (selector % 4);
+}
+
+EndpointId ValueGenerator::generate_endpoint() {
+  return make_endpoint_id(fmt::format("phone-{}", generate_index(2)), {});
+}
+
+RouteList ValueGenerator::generate_routes() {
+  RouteList routes{.membership_digest = generate_index(3)};
+  routes.entries.resize(generate_index(RouteList::kMaxEntryCount + 1));
+  for (RouteEntry& entry : routes.entries) {
+    entry = {ProxyId{generate_index(8)}, make_address(generate_index(4)), generate_epoch()};
+  }
+  return routes;
+}
+
+Bytes ValueGenerator::generate_message() {
+  constexpr auto kSizes = std::to_array<std::size_t>(
+      {0, 1, 100, kFragmentSize, kFragmentSize + 1, 3 * kFragmentSize, kMaxMessageSize + 1});
+  return Bytes(kSizes[generate_index(kSizes.size())]);
+}
+
+Bytes ValueGenerator::generate_frames(std::size_t max_size) {
+  Bytes encoded;
+  ByteWriter writer(encoded);
+  do {
+    write_frame(writer, generate_frame());
+  } while (generate_index(4) == 3);
+  if (generate_index(32) == 31) writer.write_bytes(reader_.read_bytes(generate_index(32)));
+  encoded.resize(std::min(encoded.size(), max_size));
+  return encoded;
+}
+
+Bytes ValueGenerator::generate_datagram(const DatagramHeader& header, std::uint64_t echo) {
+  Bytes plaintext;
+  ByteWriter writer(plaintext);
+  if (header.direction == Direction::kDownlink) writer.write_u64(echo);
+  writer.write_bytes(generate_frames(kMaxPlaintextSize - plaintext.size()));
+  DatagramSealer sealer(header.direction, header.sequence_number);
+  DatagramBuffer buffer;
+  return copy_bytes(sealer.seal_datagram(derive_datagram_key(header), header.flow_id, header.epoch,
+                                         plaintext, buffer));
+}
+
+Bytes ValueGenerator::generate_trunk_message() {
+  const auto encode = [](const TrunkMessage& message) {
+    TrunkMessageBuffer buffer;
+    return copy_bytes(encode_trunk_message(message, buffer));
+  };
+  switch (generate_index(8)) {
+    case 0:
+      return encode(ProxyStatus{ProxyId{generate_index(32)}, generate_index(2), generate_index(4),
+                                generate_cluster_time(), generate_bool() ? "a" : "b"});
+    case 1:
+      return encode(
+          GatewayStatus{generate_number(), generate_cluster_time(), generate_cluster_time()});
+    case 2:
+      return encode(PresenceQuery{generate_endpoint(), generate_index(4)});
+    case 3:
+      return encode(PresenceReport{generate_endpoint(), generate_index(4), generate_bool()});
+    default:
+      return encode(RelayedFrame{generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)});
+  }
+}
+
+Frame ValueGenerator::generate_frame() {
+  switch (generate_index(12)) {
+    case AckFrame::kType:
+      return AckFrame{{generate_number(), generate_number()}, generate_number()};
+    case KeepaliveFrame::kType:
+      return KeepaliveFrame{generate_index(4), generate_index(3)};
+    case KeepaliveReplyFrame::kType:
+      return KeepaliveReplyFrame{static_cast<std::uint32_t>(generate_number()),
+                                 generate_cluster_time(), generate_bool()};
+    case RoutesFrame::kType:
+      return RoutesFrame{generate_routes()};
+    case UnavailableFrame::kType:
+      return UnavailableFrame{};
+    case ResyncFrame::kType:
+      return ResyncFrame{ProxyId{generate_index(8)}};
+    case PathChallengeFrame::kType:
+      return PathChallengeFrame{generate_number(), generate_bool()};
+    case PathResponseFrame::kType:
+      return PathResponseFrame{generate_number()};
+    case CloseFrame::kType:
+      return CloseFrame{};
+    default:
+      return generate_fragment();
+  }
+}
+
+FragmentFrame ValueGenerator::generate_fragment() {
+  static constexpr ByteArray<kFragmentSize> kContent{};
+  FragmentFrame frame{{generate_number(), generate_number()}, generate_cluster_time()};
+  frame.count = 1 + generate_index(generate_index(8) == 7 ? kMaxFragmentCount : 3);
+  frame.index = generate_index(frame.count);
+  const bool is_short = frame.index + 1 == frame.count && generate_bool();
+  frame.content = ByteView(kContent).first(is_short ? 1 : kFragmentSize);
+  return frame;
+}
+
+}  // namespace sigedge::fuzz
