@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 
 add_sigedge_library(checker
-  PUBLIC sigedge_protocol absl::flat_hash_map absl::flat_hash_set
+  PUBLIC sigedge_protocol absl::flat_hash_map
   PRIVATE absl::strings nlohmann_json::nlohmann_json)
 target_include_directories(sigedge_checker PUBLIC ${PROJECT_SOURCE_DIR}/tools)

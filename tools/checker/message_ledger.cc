@@ -39,7 +39,10 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
   } else if (index >= first_index_) {
     record_.add_violation("P4: a message that nobody sent was delivered",
                           fmt::format("message {} at {:.3f} s", index, to_seconds(now)));
-  } else if (retired_undelivered_.erase(index) != 0) {
+  } else if (auto late = retired_undelivered_.extract(index)) {
+    late.mapped().delivered_at = now;
+    measure_delay(late.mapped());
+    --get_bin(late.mapped()).undelivered_count;
     ++record_.counters[Counter::kMessagesDelivered];
   } else {
     duplicates_.push_back({now - 2 * kRetention, now});
@@ -95,9 +98,11 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
     const Entry& entry = entries_.front();
     if (entry.delivered_at == kNever) {
       end_flight(entry);
-      retired_undelivered_.insert(first_index_);
+      retired_undelivered_.emplace(first_index_, entry);
+    } else {
+      measure_delay(entry);
     }
-    measure_message(entry, timeline);
+    count_message(entry, timeline);
     judge_message(entry, timeline);
     entries_.pop_front();
   }
@@ -139,32 +144,36 @@ void MessageLedger::end_flight(const Entry& entry) {
   --in_flight_count_;
 }
 
-void MessageLedger::measure_message(const Entry& entry, const FaultTimeline& timeline) {
+TimeBin& MessageLedger::get_bin(const Entry& entry) {
+  return *record_.find_bin(std::min(entry.message.scheduled_at, record_.duration - 1us));
+}
+
+void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
-  TimeBin& bin = *record_.find_bin(std::min(message.scheduled_at, record_.duration - 1us));
-  ++bin.sent_count;
-  if (entry.delivered_at == kNever) ++bin.undelivered_count;
+  ++get_bin(entry).sent_count;
+  if (entry.delivered_at == kNever) ++get_bin(entry).undelivered_count;
   if (entry.is_excluded) {
     ++record_.counters[Counter::kMessagesExcluded];
-    return;
-  }
-  if (entry.delivered_at == kNever) {
+  } else if (entry.delivered_at == kNever) {
     if (entry.takeover_event != kNoEvent) ++record_.counters[Counter::kUndeliveredTakeoverSamples];
-    return;
+  } else if (entry.transmission_count > 1 &&
+             phones_[message.phone_index].last_loss_at < message.scheduled_at &&
+             !timeline.has_any_fault(
+                 {message.scheduled_at, entry.delivered_at + 2 * message.network_delay})) {
+    record_.counters[Counter::kSpuriousRetransmissions] += entry.transmission_count - 1;
   }
+}
 
+void MessageLedger::measure_delay(const Entry& entry) {
+  if (entry.is_excluded) return;
+  const SentMessage& message = entry.message;
   const Duration latency = entry.delivered_at - message.scheduled_at;
   const Duration added_delay = latency - message.network_delay;
   record_.latency.add_value(latency);
   record_.added_delay.add_value(added_delay);
-  bin.added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
+  get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
   if (entry.takeover_event != kNoEvent) {
     record_.takeover_by_event[entry.takeover_event][message.direction].add_value(added_delay);
-  }
-  if (entry.transmission_count > 1 &&
-      phones_[message.phone_index].last_loss_at < message.scheduled_at &&
-      !timeline.has_any_fault({message.scheduled_at, entry.delivered_at + latency})) {
-    record_.counters[Counter::kSpuriousRetransmissions] += entry.transmission_count - 1;
   }
 }
 
@@ -192,7 +201,7 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   if (is_exempt(entry, timeline)) {
     ++record_.counters[Counter::kMessagesExempt];
   } else if (is_lost) {
-    record_.add_violation("P2: a message was not delivered",
+    record_.add_violation("P2: a message was not delivered within 12 s",
                           describe_message(message) + (entry.is_rejected ? ", rejected" : ""));
   } else {
     record_.add_violation(

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <span>
@@ -88,7 +88,9 @@ class MessageLedger {
   Entry* find_entry(MessageIndex index);
   void sample_first_message(Entry& entry);
   void end_flight(const Entry& entry);
-  void measure_message(const Entry& entry, const FaultTimeline& timeline);
+  TimeBin& get_bin(const Entry& entry);
+  void count_message(const Entry& entry, const FaultTimeline& timeline);
+  void measure_delay(const Entry& entry);
   void judge_message(const Entry& entry, const FaultTimeline& timeline);
   [[nodiscard]] bool is_exempt(const Entry& entry, const FaultTimeline& timeline) const;
 
@@ -98,7 +100,7 @@ class MessageLedger {
   std::deque<Entry> entries_;
   MessageIndex first_index_ = 0;
   std::size_t in_flight_count_ = 0;
-  absl::flat_hash_set<MessageIndex> retired_undelivered_;
+  absl::flat_hash_map<MessageIndex, Entry> retired_undelivered_;
   // From the earliest possible send to the repeated delivery. Judged once the faults are known.
   std::deque<Interval> duplicates_;
 };

@@ -30,7 +30,7 @@ class HandshakePool {
 
  private:
   struct Thread {
-    net::LoopThread loop_thread{"load-handshake", /*nice_increment=*/5};
+    net::LoopThread loop_thread{"load-handshake"};
     std::list<std::optional<client::HandshakeDriver>> drivers;
   };
 

@@ -1,7 +1,5 @@
 #include "load/lane_runner.h"
 
-#include <thread>
-
 namespace sigedge::load {
 namespace {
 
@@ -19,6 +17,7 @@ LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, co
       timeline_(std::make_shared<checker::FaultTimeline>(context.scenario.topology,
                                                          std::vector<checker::Fault>())),
       step_timer_(loop, [this] { run_step(); }) {
+  loop.set_batch_interval(context.scenario.generator.batch_interval);
   step_timer_.start_after(0s);
 }
 
@@ -131,8 +130,6 @@ void LaneRunner::run_step() {
   MonotonicTime deadline = fleet_.get_next_deadline();
   if (has_started) deadline = std::min(deadline, state_.origin + schedule_.get_next_time());
   step_timer_.start_at(deadline);
-  // A thread that sleeps outside epoll is not woken by each datagram, so its batches grow.
-  if (deadline > now) std::this_thread::sleep_for(state_.scenario.generator.batch_interval);
 }
 
 // Samples are evenly spaced in time, so a stall contributes in proportion to its length.

@@ -1,5 +1,7 @@
 #include "load/local_run.h"
 
+#include <csignal>
+
 #include "load/fault_injector.h"
 #include "load/interruption.h"
 #include "load/node_monitor.h"
@@ -50,7 +52,9 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
 
   // The stores are killed, so that the listing has only what they had written before.
   monitor.stop_sampling();
-  for (const cluster::Node& node : supervisor.get_plan().nodes) supervisor.kill_node(node);
+  const std::vector<cluster::Node>& nodes = supervisor.get_plan().nodes;
+  for (const cluster::Node& node : nodes) supervisor.send_signal(node, SIGKILL);
+  for (const cluster::Node& node : nodes) supervisor.kill_node(node);
   record->merge_from(monitor.list_stores(supervisor.get_plan()));
   return record;
 }

@@ -1,0 +1,166 @@
+import contextlib
+import json
+import os
+import shutil
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, SIGEDGE, ChildProcess, run_command
+from harness.waiting import wait_until
+
+SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
+
+# Other tests share the machine, so the generator may lag. That only adds to the measured delays.
+SMALL_SCENARIO = """
+run = {duration_s = %s, max_generator_lag_ms = %s}
+cluster = {proxies = 3, zones = %s}
+phones = {count = 90, churn_per_s = 3, keepalive_interval_s = 2}
+traffic = {uplink_per_s = 60, downlink_per_s = 60}
+"""
+
+
+def write_scenario(directory, suffix, duration_s=4, max_lag_ms=1000, zone_count=1):
+    path = directory / "scenario.toml"
+    path.write_text(SMALL_SCENARIO % (duration_s, max_lag_ms, zone_count) + suffix)
+    return path
+
+
+def run_scenario(scenario, expected_status=0, command=(SIGEDGE_LOAD,)):
+    report_path = scenario.with_suffix(".json")
+    run_command(
+        "env", f"TMPDIR={scenario.parent}", *command, "run", scenario, "--report", report_path,
+        "--html", scenario.with_suffix(".html"), expected_status=expected_status,
+    )
+    return json.loads(report_path.read_text())
+
+
+def assert_lossless_takeover(report):
+    assert report["passed"] and report["violations"] == []
+    assert (report["flows"], report["rehandshakes"]) == (90, 0)
+    assert report["messages"]["delivered"] == report["messages"]["sent"] > 300
+    assert report["store_writes_per_flow"] == pytest.approx(1, abs=0.05)
+    assert 0 < report["record_bytes_max"] < 256
+    assert all(value > 0 for value in report["proxy"].values())
+    for takeover in report["takeover_ms"].values():
+        assert takeover["count"] > 0 and takeover["max"] < 5000
+
+
+def test_every_committed_scenario_is_valid():
+    scenarios = list(REPOSITORY_ROOT.glob("scenarios/*/*.toml"))
+    assert scenarios
+    for scenario in scenarios:
+        run_command(SIGEDGE_LOAD, "validate", scenario)
+
+
+def test_unknown_key_is_named_and_exits_with_2(tmp_path):
+    scenario = write_scenario(tmp_path, "expect.max_takeover = 1")
+    result = run_command(SIGEDGE_LOAD, "run", scenario, expected_status=2)
+    assert "expect.max_takeover" in result.stderr
+
+
+def test_promises_hold_through_zone_loss_disk_loss_and_floods(tmp_path):
+    events = """event = [
+      {at_s = 0, action = "replay_flood", rate_per_s = 500, duration_s = 10},
+      {at_s = 0, action = "forgery_flood", rate_per_s = 500, duration_s = 10},
+      {at_s = 1, action = "kill", target = "zone:1"},
+      {at_s = 1, action = "burst", count = 90, direction = "downlink"},
+      {at_s = 3, action = "rollback_restart", target = "store:1"},
+      {at_s = 3, action = "add", target = "proxy:3"},
+      {at_s = 8, action = "pause", target = "proxy:2", duration_s = 3},
+    ]"""
+    scenario = write_scenario(tmp_path, events, duration_s=12, zone_count=3)
+    report = run_scenario(scenario)
+    assert_lossless_takeover(report)
+    assert min(report["floods"]["replays"], report["floods"]["forgeries"]) > 4000
+    assert "kill zone:1" in scenario.with_suffix(".html").read_text()
+
+
+def test_isolation_needs_no_privileges():
+    event = """[[event]]
+    at_s = 1
+    action = "isolate"
+    target = "proxy:0"
+    duration_s = 2
+    from = ["phones"]"""
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        directory.chmod(0o777)
+        shutil.copy(SIGEDGE, directory)
+        command = [shutil.copy(SIGEDGE_LOAD, directory)]
+        if os.geteuid() == 0:
+            command = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", *command]
+        report = run_scenario(write_scenario(directory, event), command=command)
+    assert_lossless_takeover(report)
+    # Only a retransmission timeout reveals packets that were silently dropped.
+    assert min(takeover["max"] for takeover in report["takeover_ms"].values()) > 50
+
+
+def test_exceeded_expectation_exits_with_1(tmp_path):
+    suffix = """expect.max_takeover_ms = 1
+    event = [{at_s = 0.5, action = "kill", target = "proxy:0"}]"""
+    report = run_scenario(write_scenario(tmp_path, suffix, duration_s=2), expected_status=1)
+    assert not report["passed"]
+    assert [text.split(":")[0] for text in report["violations"]] == ["expect.max_takeover_ms"]
+
+
+def test_outage_that_never_ends_is_violation(tmp_path):
+    event = 'event = [{at_s = 0.5, action = "kill", target = "proxy:all"}]'
+    report = run_scenario(write_scenario(tmp_path, event, duration_s=1), expected_status=1)
+    assert report["messages"]["undelivered"] > 0
+    assert report["violations"][0].startswith("P2")
+
+
+def test_run_with_stalled_generator_is_invalid(tmp_path):
+    scenario = write_scenario(tmp_path, "", max_lag_ms=100)
+    command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario]
+    with ChildProcess(command, tmp_path / "load.log") as generator:
+        generator.wait_for_log("in flight")
+        generator.send_signal(signal.SIGSTOP)
+        time.sleep(1)
+        generator.send_signal(signal.SIGCONT)
+        assert generator.wait(timeout=60) == 2
+        assert "the generator fell behind" in generator.read_log()
+
+
+def test_shards_and_observer_merge_into_one_report(tmp_path, ports):
+    event = 'event = [{at_s = 1, action = "kill", target = "proxy:1"}]'
+    scenario = write_scenario(tmp_path, event)
+    plan = tmp_path / "plan"
+    cores = f"{ports.allocate_address()},{ports.allocate_address('127.0.0.2')}"
+    run_command(SIGEDGE_LOAD, "plan", scenario, "--dir", plan, "--cores", cores,
+                "--hosts", "edge=127.0.0.1", "--base-port", 0)
+    records = [tmp_path / f"{name}.record" for name in ("observer", "shard-0", "shard-1")]
+    subcommands = [["observe"]]
+    subcommands += [["shard", "--index", index, f"--cores={cores}"] for index in "01"]
+
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, plan / "data", ignore_errors=True)
+        cluster = cleanup.enter_context(ChildProcess(
+            [SIGEDGE, "cluster", "up", "--dir", plan, "--host", "edge"], tmp_path / "cluster.log"
+        ))
+        wait_until(lambda: cluster.check_running() and (plan / "cluster.json").exists(),
+                   "the cluster is ready", 120)
+        start_time = time.time() + 15
+        participants = [
+            cleanup.enter_context(ChildProcess(
+                [SIGEDGE_LOAD, name, scenario, *flags, "--dir", plan, "--start-time", start_time,
+                 "--output", record],
+                record.with_suffix(".log"),
+            ))
+            for (name, *flags), record in zip(subcommands, records)
+        ]
+        processes = json.loads((plan / "cluster.json").read_text())["processes"]
+        time.sleep(start_time + 1 - time.time())
+        os.kill({entry["name"]: entry["pid"] for entry in processes}["proxy:1"], signal.SIGKILL)
+        for participant in participants:
+            assert participant.wait(timeout=60) == 0, participant.read_log()
+
+    report_path = tmp_path / "report.json"
+    run_command(SIGEDGE_LOAD, "check", scenario, *records, "--report", report_path)
+    assert_lossless_takeover(json.loads(report_path.read_text()))
+    for incomplete_records in (records[1:], records[:2]):
+        run_command(SIGEDGE_LOAD, "check", scenario, *incomplete_records, expected_status=2)

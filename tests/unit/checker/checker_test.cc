@@ -1,0 +1,268 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "checker/flow_ledger.h"
+#include "checker/message_ledger.h"
+#include "checker/nonce_checker.h"
+#include "checker/report.h"
+
+namespace sigedge::checker {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr Duration kRunDuration = 300s;
+
+Topology make_topology(bool has_standby = true) {
+  Topology topology{.has_standby = has_standby};
+  topology.node_counts[Role::kProxy] = 6;
+  topology.node_counts[Role::kStore] = 3;
+  topology.node_counts[Role::kGateway] = 2;
+  return topology;
+}
+
+Fault make_fault(Role role, std::size_t index, Interval interval,
+                 FaultKind kind = FaultKind::kCrash) {
+  return {{role, index}, kind, interval, kAllPeers, interval};
+}
+
+TEST(HistogramTest, OverstatesQuantilesByLessThanOnePercent) {
+  Histogram histogram;
+  for (int value = 1; value <= 1000; ++value) histogram.add_value(value * 1ms);
+  EXPECT_GE(histogram.get_quantile(0.5), 500ms);
+  EXPECT_LT(histogram.get_quantile(0.5), 505ms);
+  EXPECT_EQ(histogram.get_quantile(1), 1000ms);
+  EXPECT_EQ(histogram.get_count(), 1000);
+}
+
+TEST(FingerprintsTest, RoundTripsInAboutTwoBytesPerFlowAndRejectsTruncation) {
+  std::mt19937 engine;
+  Fingerprints fingerprints{{0, 0, UINT32_MAX}};
+  while (fingerprints.values.size() < 100'000) fingerprints.values.push_back(engine());
+  Bytes encoding = encode_fingerprints(fingerprints);
+  EXPECT_LT(encoding.size(), 215'000);
+  std::sort(fingerprints.values.begin(), fingerprints.values.end());
+  EXPECT_EQ(decode_fingerprints(encoding).value().values, fingerprints.values);
+  encoding.pop_back();
+  EXPECT_FALSE(decode_fingerprints(encoding));
+}
+
+TEST(FaultTimelineTest, LossOfOneZoneExemptsNothing) {
+  const FaultTimeline timeline(
+      make_topology(), {make_fault(Role::kProxy, 0, {50s}), make_fault(Role::kProxy, 3, {50s}),
+                        make_fault(Role::kStore, 0, {50s}), make_fault(Role::kGateway, 0, {50s})});
+  EXPECT_FALSE(timeline.is_in_outage(50s));
+  EXPECT_FALSE(timeline.is_in_standby_gap(50s));
+  EXPECT_FALSE(timeline.is_gateway_stalled(0, 50s));
+  EXPECT_FALSE(timeline.lacks_store_quorum({60s, 61s}));
+}
+
+TEST(FaultTimelineTest, SecondFailureOpensStandbyGapOnlyWithinKeepaliveInterval) {
+  const Fault first = make_fault(Role::kProxy, 0, {10s});
+  const FaultTimeline close(make_topology(), {first, make_fault(Role::kProxy, 1, {30s})});
+  EXPECT_FALSE(close.is_in_standby_gap(15s));
+  EXPECT_TRUE(close.is_in_standby_gap(55s));
+  EXPECT_FALSE(close.is_in_standby_gap(70s));
+  EXPECT_FALSE(close.is_in_outage(31s));
+  const FaultTimeline distant(make_topology(), {first, make_fault(Role::kProxy, 1, {50s})});
+  EXPECT_FALSE(distant.is_in_standby_gap(51s));
+}
+
+TEST(FaultTimelineTest, StoreOutageStopsOnlyColdTakeover) {
+  std::vector<Fault> faults = {make_fault(Role::kProxy, 0, {30s})};
+  for (std::size_t index = 0; index < 3; ++index) {
+    faults.push_back(make_fault(Role::kStore, index, {10s, 40s}));
+  }
+  EXPECT_FALSE(FaultTimeline(make_topology(), faults).is_in_outage(31s));
+  const FaultTimeline cold(make_topology(/*has_standby=*/false), faults);
+  EXPECT_FALSE(cold.is_in_outage(15s));
+  EXPECT_TRUE(cold.is_in_outage(31s));
+  EXPECT_FALSE(cold.is_in_outage(46s));
+}
+
+TEST(FaultTimelineTest, OutageNeedsAllGatewaysDownAtOnce) {
+  const FaultTimeline timeline(make_topology(), {make_fault(Role::kGateway, 0, {10s, 11s}),
+                                                 make_fault(Role::kGateway, 1, {12s}),
+                                                 make_fault(Role::kGateway, 0, {60s})});
+  EXPECT_FALSE(timeline.is_in_outage(11s));
+  EXPECT_TRUE(timeline.is_in_outage(61s));
+  EXPECT_EQ(timeline.find_ongoing_outage(), 60s);
+}
+
+TEST(FaultTimelineTest, DiskLossCostsCopyOnlyIfPeerIsFaulty) {
+  const Fault wipe = make_fault(Role::kStore, 0, {10s, 12s}, FaultKind::kDiskLoss);
+  EXPECT_EQ(FaultTimeline(make_topology(), {wipe}).get_required_copies(0s), 2);
+  const FaultTimeline overlapping(make_topology(), {wipe, make_fault(Role::kStore, 1, {11s})});
+  EXPECT_EQ(overlapping.get_required_copies(0s), 1);
+  EXPECT_EQ(overlapping.get_required_copies(20s), 2);
+}
+
+class MessageLedgerTest : public testing::Test {
+ protected:
+  MessageIndex send_message(RunTime time, std::uint32_t phone_index = 0,
+                            Direction direction = Direction::kUplink) {
+    return ledger.record_send({time, 25ms, phone_index, 500, direction});
+  }
+
+  std::vector<std::string> finish_run(std::vector<Fault> faults = {}) {
+    ledger.retire_messages(kNever, {make_topology(), std::move(faults)});
+    return describe_violations(record);
+  }
+
+  RunRecord record{kRunDuration};
+  MessageLedger ledger{4, record};
+};
+
+TEST_F(MessageLedgerTest, BoundsDelayWithoutNetworkDelay) {
+  ledger.record_delivery(send_message(1s), 6025ms);
+  EXPECT_THAT(finish_run(), IsEmpty());
+  ledger.record_delivery(send_message(1s), 6026ms);
+  EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P2: a message was delayed")));
+}
+
+TEST_F(MessageLedgerTest, ReportsUndeliveredMessage) {
+  send_message(1s);
+  EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P2: a message was not delivered")));
+  EXPECT_EQ(ledger.get_in_flight_count(), 0);
+}
+
+TEST_F(MessageLedgerTest, ExclusionDoesNotCoverFalseAcknowledgement) {
+  const MessageIndex index = send_message(1s);
+  ledger.record_exclusion(index);
+  ledger.record_acknowledgement(index);
+  EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P5")));
+  EXPECT_EQ(record.counters[Counter::kMessagesExcluded], 1);
+}
+
+TEST_F(MessageLedgerTest, AllowsDuplicateOnlyDuringGatewayFailureAlsoAfterRetirement) {
+  const MessageIndex index = send_message(1s);
+  ledger.record_delivery(index, 2s);
+  ledger.record_delivery(index, 3s);
+  EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {2s, 4s})}), IsEmpty());
+  ledger.record_delivery(index, 100s);
+  EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {2s, 4s})}), ElementsAre(StartsWith("I8")));
+  EXPECT_EQ(record.counters[Counter::kMessagesDuplicated], 2);
+}
+
+TEST_F(MessageLedgerTest, ReportsDeliveryOfUnsentMessage) {
+  ledger.record_delivery(7, 1s);
+  EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P4")));
+}
+
+TEST_F(MessageLedgerTest, SamplesMessagesInFlightAndFirstWithinFiveSeconds) {
+  ledger.record_delivery(send_message(9s), 9025ms);
+  const MessageIndex in_flight = send_message(9990ms);
+  ledger.record_proxy_failure(3, 10s, std::array<std::uint32_t, 2>{0, 1});
+  ledger.record_delivery(in_flight, 10315ms);
+  ledger.record_delivery(send_message(11s), 11125ms);
+  ledger.record_delivery(send_message(11s, 0, Direction::kDownlink), 11225ms);
+  ledger.record_delivery(send_message(11s, 2), 13s);  // Its proxy did not fail.
+  ledger.record_delivery(send_message(12s), 14s);     // The flow's second message.
+  ledger.record_delivery(send_message(16s, 1), 18s);  // Over 5 s after the failure.
+  EXPECT_THAT(finish_run(), IsEmpty());
+
+  const PerDirection<Histogram>& takeover = record.takeover_by_event.at(3);
+  EXPECT_EQ(takeover[Direction::kUplink].get_count(), 2);
+  EXPECT_EQ(takeover[Direction::kUplink].maximum, 300ms);
+  EXPECT_EQ(takeover[Direction::kDownlink].get_count(), 1);
+  EXPECT_EQ(takeover[Direction::kDownlink].maximum, 200ms);
+}
+
+TEST_F(MessageLedgerTest, RetransmissionIsSpuriousOnlyWithoutLoss) {
+  for (const std::uint32_t phone_index : {0, 1}) {
+    const MessageIndex index = send_message(1s, phone_index);
+    ledger.record_transmission(index);
+    ledger.record_delivery(index, 1025ms);
+    ledger.record_transmission(index);
+  }
+  ledger.record_datagram_loss(1, 1050ms);
+  finish_run();
+  EXPECT_EQ(record.counters[Counter::kSpuriousRetransmissions], 1);
+}
+
+TEST(NonceCheckerTest, DistinguishesNetworkDuplicateFromReuse) {
+  RunRecord record;
+  NonceChecker checker(record);
+  for (const std::uint64_t sequence_number : {1, 1'000'000}) {
+    const DatagramHeader header{.sequence_number = sequence_number};
+    EXPECT_TRUE(checker.check_datagram(0, header, Bytes(60, 1)));
+    EXPECT_FALSE(checker.check_datagram(0, header, Bytes(60, 1)));
+    EXPECT_THAT(describe_violations(record), IsEmpty());
+    checker.check_datagram(0, header, Bytes(60, 2));
+    EXPECT_THAT(describe_violations(record), ElementsAre(HasSubstr("(I2)")));
+    record.violations.clear();
+  }
+  checker.check_datagram(1, {.sequence_number = 2}, Bytes(60, 1));
+  EXPECT_THAT(describe_violations(record), ElementsAre(HasSubstr("(I1)")));
+}
+
+TEST(FlowLedgerTest, ReportsOnlyGrantWhollyWithinQuorumLoss) {
+  RunRecord record(kRunDuration);
+  FlowLedger ledger(record);
+  const MonotonicTime origin(1h);
+  ledger.set_origin(origin);
+  ledger.record_grant({}, origin + 9s, origin + 11s, 6h);
+  ledger.record_grant({}, origin + 12s, origin + 13s, 60s);
+  ledger.finish_run(
+      kRunDuration,
+      {make_topology(), {make_fault(Role::kStore, 0, {5s}), make_fault(Role::kStore, 1, {10s})}});
+  EXPECT_THAT(describe_violations(record), ElementsAre(testing::EndsWith("at 12.000 s")));
+  EXPECT_EQ(record.flows_by_required_copies[2].values.size(), 1);
+}
+
+class VerdictTest : public testing::Test {
+ protected:
+  VerdictTest() {
+    record.shard_count = 1;
+    record.shard_indexes = {0};
+    record.counters[Counter::kHandshakesEstablished] = 2;
+    record.flows_by_required_copies[2].values = {10, 20};
+    record.stores = {
+        {"store:0", {{10, 20}}, 200, 2}, {"store:1", {{20}}, 200, 1}, {"store:2", {{10}}, 200, 1}};
+  }
+
+  // Passes the record through its file format and a merge.
+  Verdict judge_record() {
+    RunRecord merged(kRunDuration);
+    merged.merge_from(*decode_run_record(encode_run_record(record)));
+    return judge_run(description, merged);
+  }
+
+  RunDescription description;
+  RunRecord record{kRunDuration};
+};
+
+TEST_F(VerdictTest, PassesWithTwoCopiesOfEachRecord) {
+  EXPECT_TRUE(judge_record().has_passed());
+  EXPECT_EQ(judge_record().stores.writes_per_flow, 1);
+}
+
+TEST_F(VerdictTest, ReportsMissingCopyAndExcessWrites) {
+  record.stores[1] = {"store:1", {}, 0, 30};
+  EXPECT_THAT(describe_violations(judge_record().record),
+              ElementsAre(StartsWith("P1"), StartsWith("P7")));
+}
+
+TEST_F(VerdictTest, MissingShardIsInvalid) {
+  record.shard_count = 2;
+  EXPECT_FALSE(judge_record().is_valid());
+}
+
+TEST_F(VerdictTest, GeneratorLagIsInvalid) {
+  record.generator_lag.add_value(101ms);
+  EXPECT_FALSE(judge_record().is_valid());
+  EXPECT_FALSE(judge_record().has_passed());
+}
+
+TEST_F(VerdictTest, HtmlReportEscapesScenarioName) {
+  description.name = "<script>";
+  EXPECT_THAT(format_html_report(description, judge_record()), Not(HasSubstr("<script>")));
+}
+
+}  // namespace
+}  // namespace sigedge::checker

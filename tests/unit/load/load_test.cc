@@ -1,0 +1,161 @@
+#include <gmock/gmock.h>
+
+#include "load/nat.h"
+#include "load/test_message.h"
+#include "load/timer_wheel.h"
+#include "load/zipf_sampler.h"
+
+namespace sigedge::load {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Result<Scenario> parse_with_suffix(const std::string& suffix) {
+  return parse_scenario("run.duration_s = 100\ncluster.proxies = 4\nphones.count = 10\n" + suffix,
+                        "test.toml");
+}
+
+TEST(ScenarioTest, ZoneHasProxiesStoreAndControlButNoGateway) {
+  const auto scenario =
+      parse_with_suffix(R"(event = [{at_s = 1.5, action = "kill", target = "zone:0"}])");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  EXPECT_EQ(scenario->events[0].time, 1500ms);
+  EXPECT_THAT(scenario->events[0].nodes,
+              ElementsAre(NodeId{Role::kProxy, 0}, NodeId{Role::kProxy, 3}, NodeId{Role::kStore, 0},
+                          NodeId{Role::kControl, 0}));
+}
+
+TEST(ScenarioTest, LaterEventCanTargetAddedNode) {
+  const auto scenario =
+      parse_with_suffix(R"(event = [{at_s = 2, action = "kill", target = "proxy:4"},
+                                               {at_s = 1, action = "add", target = "proxy:4"}])");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  EXPECT_EQ(scenario->topology.node_counts[Role::kProxy], 5);
+  EXPECT_EQ(scenario->cluster.initial_node_counts[Role::kProxy], 4);
+}
+
+TEST(ScenarioTest, ErrorNamesInvalidKey) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"phones.cuont = 1", "cuont"},
+      {"phones.rtt_ms = [60, 40]", "rtt_ms"},
+      {"traffic.uplink_per_s = 5001", "uplink_per_s"},
+      {"traffic.sizes = [[500, 0]]", "sizes"},
+      {R"(event = [{at_s = 101, action = "kill", target = "proxy:0"}])", "at_s"},
+      {R"(event = [{at_s = 1, action = "explode", target = "proxy:0"}])", "explode"},
+      {R"(event = [{at_s = 1, action = "kill", target = "proxy:4"}])", "proxy:4"},
+      {R"(event = [{at_s = 1, action = "pause", target = "proxy:0"}])", "duration_s"},
+      {R"(event = [{at_s = 1, action = "drain", target = "store:0"}])", "at least 3 stores"},
+      {"[[event]]\nat_s = 1\naction = 'replay_flood'\nrate_per_s = 1\nduration_s = 1\n"
+       "target = 'store:0'",
+       "store:0"}};
+  for (const auto& [suffix, expected_text] : cases) {
+    const auto scenario = parse_with_suffix(suffix);
+    ASSERT_FALSE(scenario) << suffix;
+    EXPECT_THAT(scenario.error().message, HasSubstr(expected_text));
+  }
+}
+
+TEST(ScenarioTest, RandomFaultsDependOnlyOnSeed) {
+  const auto describe_faults = [](int seed) {
+    const auto scenario =
+        parse_with_suffix(fmt::format("run.seed = {}\nrandom_faults.mean_gap_s = 5", seed));
+    std::string text;
+    for (const auto& event : describe_scenario(*scenario).events) text += event.description;
+    return text;
+  };
+  EXPECT_EQ(describe_faults(1), describe_faults(1));
+  EXPECT_NE(describe_faults(1), describe_faults(2));
+}
+
+TEST(ZipfSamplerTest, LaneRatesAddUpToTotalRate) {
+  for (const double exponent : {0.0, 0.99, 1.0, 4.0}) {
+    for (const std::size_t phone_count : {50, 12'000'000}) {
+      double total_rate = 0;
+      for (std::size_t index = 0; index < 7; ++index) {
+        total_rate += ZipfSampler({phone_count, exponent, 25'000, 500}, {index, 7}).get_lane_rate();
+      }
+      EXPECT_NEAR(total_rate, 25'000, 1) << exponent << " " << phone_count;
+    }
+  }
+}
+
+TEST(ZipfSamplerTest, CapsBusiestPhonesAndFollowsPowerLawBelowCap) {
+  constexpr int kRate = 200'000;
+  const ZipfSampler sampler({100'000, 1, kRate, 5000}, {});
+  SeededRandom random(1, 0);
+  std::vector<int> counts(100'000);
+  for (int index = 0; index < kRate; ++index) ++counts[sampler.sample_phone_index(random)];
+  EXPECT_NEAR(counts[0], 5000, 250);
+  EXPECT_NEAR(counts[1], 5000, 250);
+  // At exponent 1, every decade of ranks has the same share.
+  const auto sum_decade = [&](int first) {
+    return std::accumulate(counts.begin() + first, counts.begin() + 10 * first, 0.0);
+  };
+  EXPECT_NEAR(sum_decade(10'000) / sum_decade(20), 1, 0.04);
+}
+
+TEST(NatTest, FilteringUncontactedProxyIsNotLostMapping) {
+  Nat nat(NatType::kPortRestricted, 30s, 50ms, 0);
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1);
+  EXPECT_EQ(nat.filter_inbound(1s, 1, socket_index), NatVerdict::kPass);
+  EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatVerdict::kFiltered);
+  EXPECT_EQ(nat.translate_outbound(20s, 2), socket_index);
+  EXPECT_EQ(nat.filter_inbound(31s, 1, socket_index), NatVerdict::kLostMapping);
+  EXPECT_EQ(nat.filter_inbound(31s, 2, socket_index), NatVerdict::kPass);
+}
+
+TEST(NatTest, SymmetricNatHasOneAddressPerProxy) {
+  Nat nat(NatType::kSymmetric, 30s, 50ms, 0);
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1);
+  EXPECT_NE(nat.translate_outbound(0ms, 2), socket_index);
+  EXPECT_EQ(nat.translate_outbound(1s, 1), socket_index);
+  EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatVerdict::kFiltered);
+}
+
+TEST(NatTest, LostMappingEndsThreeRoundTripsAfterPhoneSends) {
+  for (const NatType type : {NatType::kNone, NatType::kPortRestricted, NatType::kSymmetric}) {
+    Nat nat(type, 30s, 50ms, 0);
+    const std::size_t old_index = nat.translate_outbound(0ms, 1);
+    nat.rebind_mappings();
+    EXPECT_EQ(nat.filter_inbound(9s, 1, old_index), NatVerdict::kLostMapping);
+    const std::size_t new_index = nat.translate_outbound(10s, 1);
+    EXPECT_EQ(nat.filter_inbound(10'149ms, 1, old_index), NatVerdict::kLostMapping);
+    EXPECT_EQ(nat.filter_inbound(10'150ms, 1, old_index), NatVerdict::kFiltered);
+    EXPECT_EQ(nat.filter_inbound(10'150ms, 1, new_index), NatVerdict::kPass);
+  }
+}
+
+TEST(TimerWheelTest, ExpiresOnceAtLatestDeadlineAlsoBeyondOneRevolution) {
+  const MonotonicTime start(1h);
+  TimerWheel wheel(4, start);
+  wheel.set_deadline(0, start + 1500us);
+  wheel.set_deadline(1, start + 5ms);
+  wheel.set_deadline(1, start + 70s);
+  wheel.set_deadline(2, start + 5ms);
+  wheel.set_deadline(2, kNoDeadline);
+  wheel.set_deadline(3, {});
+  std::vector<std::pair<std::uint32_t, std::int64_t>> expirations;
+  while (wheel.get_next_tick_time() < start + 140s) {
+    const std::int64_t time_ms = (wheel.get_next_tick_time() - start) / 1ms;
+    for (const std::uint32_t index : wheel.advance_tick()) expirations.emplace_back(index, time_ms);
+  }
+  EXPECT_EQ(expirations, (decltype(expirations){{3, 1}, {0, 2}, {1, 70'000}}));
+}
+
+TEST(TestMessageTest, HasRequestedSizeAndDetectsEveryAlteredBodyByte) {
+  const MessageTag tag{3, 12345};
+  Bytes message = make_test_message({tag, "sip:a@load.test", "phone.invalid"}, 501);
+  ASSERT_EQ(message.size(), 501);
+  const auto parse = [&] { return sip::parse_message(to_string_view(message)); };
+  EXPECT_EQ(verify_test_message(parse()), tag);
+  for (std::size_t offset = message.size() - parse().body.size(); offset < message.size();
+       ++offset) {
+    message[offset] ^= 1;
+    EXPECT_FALSE(verify_test_message(parse())) << offset;
+    message[offset] ^= 1;
+  }
+}
+
+}  // namespace
+}  // namespace sigedge::load
