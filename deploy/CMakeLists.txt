@@ -17,7 +17,7 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sigedge.co
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME sigedge.conf COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)
 install(DIRECTORY grafana prometheus wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/sigedge
-        OPTIONAL COMPONENT server)
+        COMPONENT server)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The sigedge project")

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import functools
 import shutil
 import signal
 import stat
@@ -19,17 +20,21 @@ from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 
 PEM = serialization.Encoding.PEM
-KEY_GENERATORS = {
-    "rsa": lambda: rsa.generate_private_key(65537, 2048),
-    "ecdsa": lambda: ec.generate_private_key(ec.SECP384R1()),
-}
+
+
+@functools.cache
+def get_private_key(key_type, key_name):
+    if key_type == "rsa":
+        return rsa.generate_private_key(65537, 2048)
+    return ec.generate_private_key(ec.SECP384R1())
 
 
 class ExternalCredential:
     """A key and certificate chain that sigedge did not issue. Without names, an authority."""
 
     def __init__(self, key_type, common_name, issuer=None, alternative_names=None):
-        self.key = KEY_GENERATORS[key_type]()
+        # Leaf certificates share a key, because RSA key generation is slow.
+        self.key = get_private_key(key_type, "leaf" if alternative_names else common_name)
         self.subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
         now, day = datetime.datetime.utcnow(), datetime.timedelta(days=1)
         builder = x509.CertificateBuilder(
@@ -127,7 +132,7 @@ def test_signed_request_has_only_the_identity_that_the_operator_gives(cluster, t
     assert request.get_value("P-Asserted-Identity") == "<sip:alice@sigedge.test>"
 
 
-@pytest.mark.parametrize("key_type", KEY_GENERATORS)
+@pytest.mark.parametrize("key_type", ["rsa", "ecdsa"])
 def test_operators_authority_with_intermediates(tmp_path, ports, key_type):
     run_sigedge(
         "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--base-port", 0,

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from harness.processes import run_command
+from harness.etcd import run_etcdctl
 from harness.takeover import count_handshakes
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -23,23 +23,15 @@ def test_etcd_member_with_a_lost_disk_is_replaced(start_cluster):
     cluster = start_cluster(etcd_members=3)
     first_member, lost_member, _ = cluster.get_nodes("control")
 
-    def run_etcdctl(*arguments, expected_status=0):
-        credentials = cluster.credential_directory
-        return run_command(
-            "etcdctl", "--endpoints", f"https://{first_member.address}",
-            "--cacert", credentials / "node-ca.crt", "--cert", credentials / "admin.crt",
-            "--key", credentials / "admin.key", *arguments, expected_status=expected_status,
-        )
-
     def change_members(*arguments):
         # etcd refuses a change until its peers have been connected for 5 s.
         wait_until(
-            lambda: run_etcdctl("member", *arguments, expected_status=None).returncode == 0,
+            lambda: not run_etcdctl(cluster, "member", *arguments, expected_status=None).returncode,
             f"etcd accepts member {arguments[0]}",
             interval_s=1,
         )
 
-    rows = [line.split(", ") for line in run_etcdctl("member", "list").stdout.splitlines()]
+    rows = [line.split(", ") for line in run_etcdctl(cluster, "member", "list").stdout.splitlines()]
     member_id, _, name, peer_url, *_ = next(row for row in rows if row[2] == "control-1")
     lost_member.kill()
     shutil.rmtree(lost_member.data_directory)
