@@ -7,6 +7,8 @@ namespace {
 
 // Bounds what replaying a renewal proof gains.
 constexpr RateLimit kRenewalsPerFlow{.rate_per_s = 1, .burst = 2};
+// A phone that cannot renew loses service, so a renewal may wait longer than a new flow.
+constexpr Duration kMaxRenewalQueueDelay = 1s;
 
 // An IPv6 subscriber controls a whole /64.
 ByteView get_source_key(const IpAddress& source) {
@@ -27,7 +29,7 @@ AdmissionDecision AdmissionController::decide_admission(
   if (!load.has_store_quorum) return make_refusal(now, load, RefusalReason::kStore);
 
   // A renewal is exempt from the source limit, which a flood from behind its NAT could exhaust.
-  if (renewed_flow_id && load.renewal_queue_delay <= options_.max_queue_delay &&
+  if (renewed_flow_id && load.renewal_queue_delay <= kMaxRenewalQueueDelay &&
       renewed_flow_limiter_.try_acquire(now, renewed_flow_id->bytes) &&
       renewal_limiter_.try_acquire(now, options_.renewal_limit)) {
     return HandshakePriority::kRenewal;

@@ -9,7 +9,7 @@
 namespace sigedge::proxy {
 
 struct AdmissionOptions {
-  // A handshake that would wait longer for a handshake thread is refused.
+  // A new flow that would wait longer for a handshake thread is refused.
   Duration max_queue_delay = 200ms;
   // New flows are refused while the busiest worker's utilization (0 to 1) exceeds this.
   double max_data_path_load = 0.85;

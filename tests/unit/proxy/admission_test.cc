@@ -59,6 +59,8 @@ TEST_F(AdmissionTest, DrainLostQuorumAndFullRenewalQueueRefuseRenewalsToo) {
   load_ = {.is_draining = true};
   EXPECT_EQ(describe_renewal(1), "draining");
   load_ = {.new_flow_queue_delay = 201ms, .renewal_queue_delay = 201ms};
+  EXPECT_EQ(describe_renewal(1), "renewal");
+  load_ = {.new_flow_queue_delay = 1001ms, .renewal_queue_delay = 1001ms};
   EXPECT_EQ(describe_renewal(1), "queue_delay");
 }
 
