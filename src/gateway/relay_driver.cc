@@ -36,7 +36,11 @@ RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
       rejected_fragment_count_(add_drop_counter(node, "rejected")),
       trunk_overflow_count_(add_drop_counter(node, "trunk_overflow")) {}
 
-void RelayDriver::send_message(const EndpointId& endpoint, Bytes message) {
+bool RelayDriver::send_message(const EndpointId& endpoint, Bytes message) {
+  return static_cast<bool>(relay_.send_message(prepare_relay_call(), endpoint, std::move(message)));
+}
+
+void RelayDriver::queue_message(const EndpointId& endpoint, Bytes message) {
   queued_messages_.push_back({endpoint, std::move(message)});
   flush_task_.schedule();
 }
@@ -101,13 +105,11 @@ MonotonicTime RelayDriver::prepare_relay_call() {
 
 void RelayDriver::flush_queues() {
   const MonotonicTime now = net::read_monotonic_time();
-  for (const MessageKey& key : std::exchange(queued_confirmations_, {})) {
-    relay_.confirm_delivery(now, key);
-  }
-  for (const DownlinkMessage& message : std::exchange(queued_messages_, {})) {
-    // The content is copied, because a Relay does not return a message that it refuses.
-    if (!relay_.send_message(now, message.endpoint, message.content)) {
-      callbacks_.on_send_complete(std::nullopt, message.content);
+  for (const MessageKey& key : queued_confirmations_) relay_.confirm_delivery(now, key);
+  queued_confirmations_.clear();
+  for (DownlinkMessage& message : std::exchange(queued_messages_, {})) {
+    if (!relay_.send_message(now, message.endpoint, std::move(message.content))) {
+      callbacks_.on_send_complete(std::nullopt, {});
     }
   }
   timer_.start_at(relay_.get_next_deadline());

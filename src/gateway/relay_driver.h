@@ -10,10 +10,10 @@
 
 namespace sigedge::gateway {
 
-// As in RelayOutput, except that these may call the RelayDriver.
+// As in RelayOutput.
 struct RelayCallbacks {
   std::function<void(const UplinkMessage& message)> on_message;
-  // `outcome` is empty if the Relay refused the message.
+  // Both arguments are empty if the Relay refused a queued message.
   std::function<void(std::optional<SendOutcome> outcome, ByteView message)> on_send_complete;
 };
 
@@ -23,8 +23,10 @@ class RelayDriver final : private RelayOutput {
   RelayDriver(net::EventLoop& loop, service::Node& node, net::FileDescriptor trunk_listener,
               RelayCallbacks callbacks);
 
-  // Both take effect at the end of the loop iteration.
-  void send_message(const EndpointId& endpoint, Bytes message);
+  // Returns false if the Relay refuses the message. Must not be called from RelayCallbacks.
+  [[nodiscard]] bool send_message(const EndpointId& endpoint, Bytes message);
+  // These two take effect at the end of the loop iteration, so RelayCallbacks may call them.
+  void queue_message(const EndpointId& endpoint, Bytes message);
   void confirm_delivery(const MessageKey& key);
 
   void start_drain();

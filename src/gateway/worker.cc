@@ -53,7 +53,7 @@ void Worker::handle_uplink(const UplinkMessage& message) {
       rules_.route_uplink(endpoint, message.identity, to_string_view(message.content));
   metrics_.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
-    if (!decision.message.empty()) relay_.send_message(endpoint, std::move(decision.message));
+    if (!decision.message.empty()) relay_.queue_message(endpoint, std::move(decision.message));
     return relay_.confirm_delivery(message.key);
   }
 
@@ -84,7 +84,7 @@ void Worker::complete_uplink(const MessageKey& key, DeliveryOutcome outcome,
   Bytes response = sip::answer_undelivered_request(
       sip::parse_message(to_string_view(unsent_message)), sip::kMessageTooLarge);
   if (response.empty()) return;
-  relay_.send_message(key.peer, std::move(response));
+  relay_.queue_message(key.peer, std::move(response));
   relay_.confirm_delivery(key);
 }
 
@@ -146,7 +146,10 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
     if (decision.status_code != 0) {
       ringing_calls_.record_response(decision.invite_branch, decision.status_code);
     }
-    relay_.send_message(decision.endpoint, std::move(decision.message));
+    if (!relay_.send_message(decision.endpoint, std::move(decision.message))) {
+      // Rebuilding a refused message costs less than keeping a copy of every message.
+      complete_downlink(std::nullopt, rules_.route_downlink(source, frame).message);
+    }
   } else if (!decision.message.empty()) {
     send_to_core(decision.endpoint, source, std::move(decision.message));
   }

@@ -9,15 +9,8 @@ namespace {
 
 constexpr Status kForbidden = {403, "Invalid Route Token"};
 
-// The Via parameter that carries an endpoint token toward the core, or a return token from it.
-constexpr std::string_view kTokenParameter = "token";
-
-std::string make_token_parameter(std::string_view token) {
-  return fmt::format(";{}={}", kTokenParameter, token);
-}
-
 std::string_view get_via_token(const Message& message) {
-  return get_parameter_value(message.top_via.parameters, kTokenParameter);
+  return get_parameter_value(message.top_via.parameters, kViaTokenParameter);
 }
 
 // Returns whether a header of `type` lists `token`, with any separator.
@@ -112,8 +105,7 @@ Decision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   } else if (request.can_create_dialog()) {
     request.add_record_route(token, options_.advertised_address, options_.core_transport);
   }
-  request.add_via(options_.core_transport, options_.advertised_address,
-                  make_token_parameter(token));
+  request.add_via(options_.core_transport, options_.advertised_address, token);
   return request.forward_message();
 }
 
@@ -146,8 +138,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const Peer& source,
   if (find_parameter(message.top_via.parameters, "rport")) request.record_source(source.address);
   const ReturnPath return_path{source, message.top_via.sent_by.port, worker_index_};
   request.add_via(Transport::kUdp, options_.advertised_address,
-                  make_token_parameter(make_return_token(*key_ring_, *endpoint,
-                                                         message.top_via.branch, return_path)));
+                  make_return_token(*key_ring_, *endpoint, message.top_via.branch, return_path));
   return {request.forward_message(), *endpoint};
 }
 

@@ -101,14 +101,19 @@ void ProxiedMessage::add_record_route(std::string_view user, std::string_view ho
 }
 
 void ProxiedMessage::add_via(Transport transport, std::string_view sent_by,
-                             std::string_view parameters) {
-  const std::size_t via_size = std::string_view("Via: SIP/2.0/UDP ;branch=\r\n").size() +
-                               sent_by.size() + kBranchPrefix.size() + transaction_hash_.size() +
-                               parameters.size();
+                             std::string_view token) {
+  fmt::basic_memory_buffer<char, 128> parameters;
+  const auto append_parameter = [&parameters](TextParts parts) {
+    for (const std::string_view part : parts) parameters.append(part);
+  };
+  append_parameter({";branch=", kBranchPrefix, transaction_hash_});
+  if (!token.empty()) append_parameter({";", kViaTokenParameter, "=", token});
+  const std::size_t via_size =
+      std::string_view("Via: SIP/2.0/UDP \r\n").size() + sent_by.size() + parameters.size();
   const bool is_tcp = select_transport(transport, editor_.get_size() + via_size) == Transport::kTcp;
-  editor_.prepend_header(HeaderType::kVia,
-                         {is_tcp ? "SIP/2.0/TCP " : "SIP/2.0/UDP ", sent_by,
-                          ";branch=", kBranchPrefix, transaction_hash_, parameters});
+  editor_.prepend_header(
+      HeaderType::kVia,
+      {is_tcp ? "SIP/2.0/TCP " : "SIP/2.0/UDP ", sent_by, {parameters.data(), parameters.size()}});
 }
 
 std::optional<Via> ProxiedMessage::remove_top_via() {

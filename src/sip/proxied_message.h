@@ -14,6 +14,9 @@ namespace sigedge::sip {
 inline constexpr Status kUnavailable = {480, "Temporarily Unavailable"};
 inline constexpr Status kMessageTooLarge = {513, "Message Too Large"};
 
+// Carries an endpoint token toward the core, or a return token toward the phone.
+inline constexpr std::string_view kViaTokenParameter = "token";
+
 enum class Outcome : std::uint8_t {
   kForwarded,
   kMalformed,     // 400
@@ -61,7 +64,7 @@ class ProxiedMessage {
   // Adds <sip:`user`@`host_port`;lr>. `user` may be empty.
   void add_record_route(std::string_view user, std::string_view host_port, Transport transport);
   // Call it last: the Via names TCP instead of `transport` if the message is too large for UDP.
-  void add_via(Transport transport, std::string_view sent_by, std::string_view parameters = {});
+  void add_via(Transport transport, std::string_view sent_by, std::string_view token = {});
   // Returns the next Via, or nothing if it is missing or malformed.
   std::optional<Via> remove_top_via();
 

@@ -13,8 +13,8 @@ constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
 constexpr Duration kCloseTimeout = 2s;
-// Equals SIP's transaction timeout (64 * T1), after which no queued message is useful.
-constexpr Duration kAcknowledgementTimeout = 32s;
+// By then every send has timed out, and a new connection recovers sooner than TCP's backoff.
+constexpr Duration kAcknowledgementTimeout = kSendTimeout;
 
 net::TcpStreamOptions make_stream_options(const ConnectOptions& options) {
   // write_bytes() enforces kMaxQueuedByteCount, so that the stream never refuses the held byte.
@@ -52,6 +52,12 @@ void StreamConnection::send_message(Bytes message, DeliveryCallback on_complete)
   } else {
     on_complete(DeliveryOutcome::kQueueFull, {});
   }
+}
+
+Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
+  if (!is_open_) return now - stalled_since_;
+  if (unacknowledged_.empty()) return {};
+  return now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);
 }
 
 net::TcpStreamCallbacks StreamConnection::make_stream_callbacks() {
@@ -98,7 +104,9 @@ void StreamConnection::handle_data(ByteView data) {
 }
 
 void StreamConnection::handle_close(const Error& reason) {
+  const MonotonicTime now = net::read_monotonic_time();
   confirm_acknowledged_messages();
+  stalled_since_ = now - get_stall_duration(now);
   const bool is_expected = !options_.is_persistent && unsent_.empty() && unacknowledged_.empty();
   (is_expected ? service::log_debug : service::log_warning)(
       "SIP connection closed", {{"peer", remote_address_}, {"error", reason}});
@@ -109,7 +117,7 @@ void StreamConnection::handle_close(const Error& reason) {
     fail_unsent_messages(kNoDeadline);
     return std::exchange(callbacks_.on_close, {})();
   }
-  fail_unsent_messages(net::read_monotonic_time());
+  fail_unsent_messages(now);
   stream_.reset();
   is_open_ = false;
   framer_ = sip::StreamFramer();
@@ -148,7 +156,7 @@ void StreamConnection::poll_acknowledgements() {
   const MonotonicTime now = net::read_monotonic_time();
   if (confirm_acknowledged_messages()) last_acknowledged_at_ = now;
   if (unacknowledged_.empty()) return;
-  const Duration stall = now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);
+  const Duration stall = get_stall_duration(now);
   if (stall >= kAcknowledgementTimeout) {
     return handle_close(make_error("no TCP acknowledgement within {} s", stall / 1s));
   }

@@ -43,6 +43,8 @@ class StreamConnection {
 
   void send_message(Bytes message, DeliveryCallback on_complete);
   [[nodiscard]] bool is_open() const { return is_open_; }
+  // Returns how long the connection has been closed, or has waited for any acknowledgement.
+  [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
 
  private:
   struct UnsentMessage {
@@ -84,6 +86,7 @@ class StreamConnection {
   std::size_t unsent_byte_count_ = 0;
   std::deque<UnacknowledgedMessage> unacknowledged_;
   MonotonicTime last_acknowledged_at_;
+  MonotonicTime stalled_since_ = net::read_monotonic_time();  // Valid while not open.
 
   net::Timer poll_timer_{loop_, [this] { poll_acknowledgements(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};

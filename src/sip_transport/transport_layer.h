@@ -31,6 +31,11 @@ class TransportLayer {
   // Keeps a connection to `remote_address` open from now on.
   void maintain_connection(const SocketAddress& remote_address);
   [[nodiscard]] bool is_connected(const SocketAddress& remote_address) const;
+  // As in StreamConnection. Requires maintain_connection(remote_address).
+  [[nodiscard]] Duration get_stall_duration(MonotonicTime now,
+                                            const SocketAddress& remote_address) const {
+    return connections_.at(remote_address).get_stall_duration(now);
+  }
 
   // Uses TCP for a message that is too large for UDP, and opens a connection if there is none.
   void send_message(const sip::Peer& destination, Bytes message, DeliveryCallback on_complete = {});
