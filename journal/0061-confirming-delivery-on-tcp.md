@@ -44,3 +44,11 @@ rewrite a folded Content-Length. The gateway also reconnects at once now, instea
 
 Not built: moving the endpoints that sent shortly before repeated closes to a second connection. It
 would protect any core, but the busiest phones would always be suspected.
+
+## A gateway cut off from the core
+
+Our first version kept attracting messages while it could not deliver them. With one of two gateways
+isolated from the core for 7 s, `sigedge-load` found 166 uplink messages that took 5 to 13 s or timed
+out. A worker now tells the proxies after 1.5 s without a connection or without any acknowledgement,
+and they rank it last. TCP's backoff added 6 s after the network healed, so a stalled connection is
+replaced after 10 s instead of 32 s.

@@ -50,6 +50,10 @@ void RelayDriver::confirm_delivery(const MessageKey& key) {
   flush_task_.schedule();
 }
 
+void RelayDriver::set_core_reachable(bool is_reachable) {
+  relay_.set_core_reachable(prepare_relay_call(), is_reachable);
+}
+
 void RelayDriver::start_drain() { relay_.start_drain(prepare_relay_call()); }
 
 RelayStatistics RelayDriver::publish_statistics() {

@@ -29,6 +29,7 @@ class RelayDriver final : private RelayOutput {
   void queue_message(const EndpointId& endpoint, Bytes message);
   void confirm_delivery(const MessageKey& key);
 
+  void set_core_reachable(bool is_reachable);
   void start_drain();
   // Updates the metrics, and returns their source.
   RelayStatistics publish_statistics();

@@ -9,6 +9,8 @@ using sip_transport::DeliveryCallback;
 using sip_transport::DeliveryOutcome;
 
 constexpr Duration kStatusInterval = 50ms;
+// Allows three TCP retransmissions, and still moves a message to another gateway within 5 s (P2).
+constexpr Duration kCoreStallTimeout = 1500ms;
 constexpr std::size_t kMaxPostedByteCount = std::size_t{32} << 20;
 
 }  // namespace
@@ -167,8 +169,8 @@ void Worker::complete_downlink(std::optional<SendOutcome> outcome, ByteView mess
 void Worker::publish_status() {
   const RelayStatistics statistics = relay_.publish_statistics();
   has_trunk_ = statistics.trunk_count > 0;
-  core_connection_count_.set_value(transport_.is_connected(context_.config.core_address));
   const MonotonicTime now = net::read_monotonic_time();
+  publish_core_status(now);
   ringing_calls_.remove_expired(now);
   const bool has_received_duplicate =
       statistics.duplicate_fragment_count != published_duplicate_count_;
@@ -176,6 +178,14 @@ void Worker::publish_status() {
   if (std::exchange(has_forwarded_, false) || has_received_duplicate || pending_uplink_count_ > 0 ||
       statistics.pending_send_count > 0 || !ringing_calls_.is_empty()) {
     last_busy_time_ = now;
+  }
+}
+
+void Worker::publish_core_status(MonotonicTime now) {
+  const SocketAddress& address = context_.config.core_address;
+  core_connection_count_.set_value(transport_.is_connected(address));
+  if (context_.config.sip.core_transport == Transport::kTcp) {
+    relay_.set_core_reachable(transport_.get_stall_duration(now, address) < kCoreStallTimeout);
   }
 }
 

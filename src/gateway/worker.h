@@ -58,6 +58,7 @@ class Worker {
   void complete_downlink(std::optional<SendOutcome> outcome, ByteView message);
 
   void publish_status();
+  void publish_core_status(MonotonicTime now);
 
   net::EventLoop& loop_;
   WorkerContext& context_;

@@ -75,6 +75,21 @@ def test_gateway_reconnects_to_restarted_core_over_ipv6(start_cluster, ports):
         assert received.start_line == f"MESSAGE sip:phone@{phone.address};transport=udp SIP/2.0"
 
 
+def test_uplink_avoids_gateway_that_cannot_reach_the_core(start_cluster, ports):
+    cluster = start_cluster(
+        gateways=2,
+        core_transport="tcp",
+        overrides={"gateway:1.core.address": str(ports.allocate_address())},
+    )
+    with open_core(cluster) as core:
+        # Each endpoint prefers either gateway with equal probability.
+        for _ in range(10):
+            with open_phone(cluster.start_agent(), ports) as phone:
+                request = phone.make_request()
+                phone.send_message(request)
+                core.receive_message(like=request, timeout_s=5)
+
+
 def test_message_too_large_for_peer_without_tcp_gets_513(cluster, ports):
     with (
         open_core(cluster, "tcp", accepts_tcp=False) as core,
