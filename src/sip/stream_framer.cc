@@ -39,7 +39,7 @@ std::optional<Frame> StreamFramer::read_frame() {
 }
 
 std::string_view StreamFramer::get_unread_bytes() const {
-  return std::string_view(buffer_).substr(read_offset_);
+  return std::string_view{buffer_}.substr(read_offset_);
 }
 
 bool StreamFramer::skip_to_message() {

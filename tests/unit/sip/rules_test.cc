@@ -287,7 +287,7 @@ TEST_F(AgentRulesTest, Answers480InsteadOfSendingToAnUnverifiedAddress) {
 
 TEST_F(AgentRulesTest, ReplacesContactOfSuccessButNotOfRedirection) {
   send_register("sip:a@127.0.0.1:5070");
-  const Decision request = rules_.route_downlink(make_request());
+  const PhoneDecision request = rules_.route_downlink(make_request());
   const std::string contact = "Contact: <sip:c@127.0.0.1>\r\n";
   EXPECT_THAT(get_contact_uri(send_uplink(answer_request(request, 200, contact))),
               testing::EndsWith(".invalid"));
