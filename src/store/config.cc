@@ -9,6 +9,7 @@ Result<StoreConfig> load_store_config(const std::string& path) {
     config.node = service::read_node_config(root, net::NodeRole::kStore);
     config.listen_address = root["listen_address"].read_address();
     config.worker_count = root["workers"].read_integer<std::size_t>(1, 256, config.worker_count);
+    config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);
 
     DiskOptions& disk = config.disk;
     disk.data_directory = root["data_directory"].read_path();

@@ -9,8 +9,9 @@ namespace sigedge::store {
 struct StoreConfig {
   service::NodeConfig node;
   SocketAddress listen_address;
-  // Threads that serve connections and reads. Reads that miss the page cache block one each.
-  std::size_t worker_count = 4;
+  std::size_t worker_count = 4;  // Threads that serve connections.
+  // Threads that read records, and so the queue depth of reads that miss the page cache.
+  std::size_t reader_count = 32;
   ReplicaOptions replica;
   DiskOptions disk;
 };

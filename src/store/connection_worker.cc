@@ -3,16 +3,26 @@
 #include "service/log.h"
 
 namespace sigedge::store {
+namespace {
+
+// A large request is read by several threads, each of which replies for its part.
+constexpr std::size_t kMaxReadsPerTask = 32;
+// Refusing later reads keeps an overloaded disk working on those that a client still waits for.
+constexpr Duration kMaxReadQueueDelay = 250ms;
+
+}  // namespace
 
 ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
                                    const Storage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
-                                   StoreMetrics& metrics, ForwardRequest forward_request)
+                                   ReaderPool& readers, StoreMetrics& metrics,
+                                   ForwardRequest forward_request)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn},
       storage_(storage),
       snapshot_(snapshot),
+      readers_(readers),
       metrics_(metrics),
       forward_request_(std::move(forward_request)) {}
 
@@ -55,11 +65,45 @@ void ConnectionWorker::handle_message(ConnectionId connection_id, Requester requ
                                       ByteView message) {
   std::optional<Request> request = decode_permitted_request(message, requester);
   if (!request) return metrics_.invalid_requests.increment();
-  const std::optional<Reply> reply =
-      answer_query(net::read_monotonic_time(), *snapshot_.get_value(), storage_, *request);
-  if (!reply) return forward_request_(connection_id, *std::move(request), message.size());
+  if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
+    split_reads(connection_id, *request, *reads);
+  } else if (std::holds_alternative<FetchRequest>(request->body)) {
+    submit_query(connection_id, *std::move(request));
+  } else if (const auto reply = answer_query(net::read_monotonic_time(), *snapshot_.get_value(),
+                                             storage_, *request)) {
+    send_reply(connection_id, encode_reply(*reply));
+  } else {
+    forward_request_(connection_id, *std::move(request), message.size());
+  }
+}
+
+void ConnectionWorker::split_reads(ConnectionId connection_id, const Request& request,
+                                   const ReadRequest& reads) {
+  for (std::size_t offset = 0; offset < reads.ids.size(); offset += kMaxReadsPerTask) {
+    const std::size_t count = std::min(kMaxReadsPerTask, reads.ids.size() - offset);
+    const auto ids = std::span(reads.ids).subspan(offset, count);
+    const auto flow_ids = std::span(reads.flow_ids).subspan(offset, count);
+    ReadRequest part{{ids.begin(), ids.end()}, {flow_ids.begin(), flow_ids.end()}};
+    submit_query(connection_id, {request.map_version, request.sent_at, std::move(part)});
+  }
+}
+
+void ConnectionWorker::submit_query(ConnectionId connection_id, Request request) {
+  if (!readers_.submit_task(std::bind_front(&ConnectionWorker::run_query, this, connection_id,
+                                            std::move(request), net::read_monotonic_time()))) {
+    metrics_.request_queue_drops.increment();
+  }
+}
+
+void ConnectionWorker::run_query(ConnectionId connection_id, const Request& request,
+                                 MonotonicTime submitted_at) {
+  const MonotonicTime now = net::read_monotonic_time();
+  ReplicaSnapshot snapshot = *snapshot_.get_value();
+  if (now - submitted_at > kMaxReadQueueDelay) snapshot.status.serving.reset();
+  const std::optional<Reply> reply = answer_query(now, snapshot, storage_, request);
+  if (!reply) return;
   if (const auto* reads = std::get_if<ReadReply>(&reply->body)) count_reads(*reads);
-  send_reply(connection_id, encode_reply(*reply));
+  post_reply(connection_id, encode_reply(*reply));
 }
 
 void ConnectionWorker::count_reads(const ReadReply& reply) {

@@ -5,12 +5,14 @@ namespace {
 
 ReadReply answer_read(const ReplicaSnapshot& snapshot, const Storage& storage,
                       std::uint64_t map_version, const ReadRequest& request) {
-  auto records = storage.read_records(request.flow_ids);
   ReadReply reply;
-  reply.results.resize(request.ids.size());
+  reply.results.reserve(request.ids.size());
+  for (const RequestId id : request.ids) reply.results.push_back({.id = id});
+  if (snapshot.status.serving.none()) return reply;
+
+  auto records = storage.read_records(request.flow_ids);
   for (std::size_t index = 0; index < request.ids.size(); ++index) {
     OperationResult& result = reply.results[index];
-    result.id = request.ids[index];
     const std::size_t partition_index = get_partition_index(request.flow_ids[index]);
     if (!records || !snapshot.status.serving[partition_index]) continue;
     result.record = std::move((*records)[index]);

@@ -12,9 +12,9 @@ constexpr Duration kMaxHealthyDelay = 1s;
 // A clock sample is wrong by up to half of its round trip.
 constexpr Duration kMaxClockSampleRoundTrip = 2s;
 
-constexpr Duration kMinHedgeDelay = 10ms;
-constexpr Duration kMaxHedgeDelay = 100ms;
 constexpr Duration kMinRetryScanInterval = 5ms;
+// Keeps the scans below about 5% of the thread's time, however many operations wait.
+constexpr Duration kScanIntervalPerOperation = 2us;
 constexpr Duration kRoundInterval = 100ms;
 // An operation that every replica refuses is retried for this long, which covers a reconnection.
 constexpr Duration kRefusalTimeout = 700ms;
@@ -55,13 +55,16 @@ void QuorumClient::handle_timeout(MonotonicTime now) {
     links_.check_links(now);
   }
   if (now >= next_retry_at_) retry_operations(now);
+  for (Operation& operation : std::exchange(refused_, {})) {
+    invoke_callback(operation, Outcome::kUnavailable);
+  }
   if (std::exchange(has_unsent_batch_, false)) {
     for (NodeIndex node = 0; node < links_.get_node_count(); ++node) flush_batch(now, node);
   }
 }
 
 MonotonicTime QuorumClient::get_next_deadline() const {
-  if (has_unsent_batch_) return {};
+  if (has_unsent_batch_ || !refused_.empty()) return {};
   return operations_.empty() ? next_link_check_at_ : std::min(next_link_check_at_, next_retry_at_);
 }
 
@@ -106,19 +109,18 @@ std::optional<ClusterTime> QuorumClient::get_cluster_time(MonotonicTime now) con
 }
 
 void QuorumClient::start_operation(MonotonicTime now, Operation operation) {
-  if (operations_.size() >= kMaxOperationCount) operation.deadline = now;
+  if (operations_.size() >= kMaxOperationCount) return refused_.push_back(std::move(operation));
+  if (operations_.empty()) next_retry_at_ = now + ReadDelayEstimator::kMinHedgeDelay;
   operation.next_round_at = now + kRoundInterval;
-  auto& [id, started] =
-      *operations_.emplace_hint(operations_.end(), next_id_++, std::move(operation));
-  if (now < started.deadline) ask_replicas(now, id, started);
-  next_retry_at_ = std::min(next_retry_at_, now + kMinHedgeDelay);
+  const auto entry = operations_.emplace_hint(operations_.end(), next_id_++, std::move(operation));
+  ask_replicas(now, entry->first, entry->second);
 }
 
 bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& operation) {
   const std::size_t partition_index = get_partition_index(operation.record.flow_id);
   const auto get_rank = [&](NodeIndex node) {
     const StoreLink& link = links_.get_link(node);
-    return std::pair(!link.status.serving[partition_index], link.estimate_delay(now));
+    return std::pair(!link.status.serving[partition_index], link.read_delay.estimate_delay(now));
   };
   const NodeSet asked_before = operation.asked;
   std::optional<NodeIndex> fastest;
@@ -130,19 +132,20 @@ bool QuorumClient::ask_replicas(MonotonicTime now, RequestId id, Operation& oper
       fastest = node;
     }
   }
-  operation.retry_at = operation.next_round_at;
-  if (fastest) {
-    const Duration hedge_delay = 3 * links_.get_link(*fastest).round_trip_time;
-    operation.retry_at = now + std::clamp(hedge_delay, kMinHedgeDelay, kMaxHedgeDelay);
-    queue_request(now, *fastest, id, operation);
-  }
-  next_retry_at_ =
-      std::min(next_retry_at_, std::max(operation.retry_at, now + kMinRetryScanInterval));
+  if (fastest) queue_request(now, *fastest, id, operation);
   return operation.asked != asked_before;
+}
+
+bool QuorumClient::should_ask_again(MonotonicTime now, const Operation& operation) const {
+  const NodeIndex node = operation.last_asked;
+  return std::holds_alternative<WriteCallback>(operation.callback) || !operation.pending[node] ||
+         now >= links_.get_link(node).read_delay.get_hedge_time(operation.last_asked_at);
 }
 
 void QuorumClient::queue_request(MonotonicTime now, NodeIndex node, RequestId id,
                                  Operation& operation) {
+  operation.last_asked = node;
+  operation.last_asked_at = now;
   operation.asked.set(node);
   operation.pending.set(node);
   has_unsent_batch_ = true;
@@ -187,7 +190,8 @@ void QuorumClient::handle_result(MonotonicTime now, NodeIndex node, OperationRes
 }
 
 void QuorumClient::retry_operations(MonotonicTime now) {
-  MonotonicTime next_retry_at = kNoDeadline;
+  next_retry_at_ =
+      now + std::max(kMinRetryScanInterval, std::ssize(operations_) * kScanIntervalPerOperation);
   std::vector<RequestId> failed_ids;
   for (auto& [id, operation] : operations_) {
     const Duration age = now - (operation.deadline - kOperationTimeout);
@@ -195,22 +199,22 @@ void QuorumClient::retry_operations(MonotonicTime now) {
       failed_ids.push_back(id);
       continue;
     }
-    if (now >= operation.retry_at && !ask_replicas(now, id, operation) &&
+    if (should_ask_again(now, operation) && !ask_replicas(now, id, operation) &&
         now >= operation.next_round_at) {
       operation.next_round_at = now + kRoundInterval;
       operation.asked = operation.votes | operation.pending;
       ask_replicas(now, id, operation);
     }
-    next_retry_at = std::min({next_retry_at, operation.retry_at, operation.deadline});
   }
-  next_retry_at_ = std::max(next_retry_at, now + kMinRetryScanInterval);
   for (const RequestId id : failed_ids)
     finish_operation(operations_.find(id), Outcome::kUnavailable);
 }
 
 void QuorumClient::finish_operation(Operations::iterator entry, Outcome outcome) {
-  const auto extracted = operations_.extract(entry);
-  Operation& operation = extracted.mapped();
+  invoke_callback(operations_.extract(entry).mapped(), outcome);
+}
+
+void QuorumClient::invoke_callback(Operation& operation, Outcome outcome) {
   const auto finish_read = [&](const ReadCallback& callback) {
     if (outcome == Outcome::kFound) return callback(std::move(operation.record));
     callback(outcome == Outcome::kAbsent ? ReadError::kAbsent : ReadError::kUnavailable);

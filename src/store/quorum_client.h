@@ -20,8 +20,8 @@ using WriteCallback = std::function<void(Result<> result)>;
 // Writes records to a quorum and reads them from the fastest replica. It performs no I/O and reads
 // no clock. `now` must not decrease between calls. Not thread-safe.
 //
-// Each operation's callback is invoked once, within kOperationTimeout, and never from inside
-// write_record() or read_record(). A callback may start further operations.
+// Each operation's callback is invoked once, at the latest soon after kOperationTimeout, and never
+// from inside write_record() or read_record(). A callback may start further operations.
 class QuorumClient final : private LinkObserver {
  public:
   // Operations beyond this many fail without a request.
@@ -56,7 +56,8 @@ class QuorumClient final : private LinkObserver {
     SealedRecord record;  // A read uses only the flow ID.
     std::variant<ReadCallback, WriteCallback> callback;
     MonotonicTime deadline;
-    MonotonicTime retry_at;       // When to ask a further replica.
+    NodeIndex last_asked = 0;
+    MonotonicTime last_asked_at;
     MonotonicTime next_round_at;  // When to ask the replicas that refused again.
     NodeSet asked;                // In this round.
     NodeSet pending;
@@ -76,11 +77,13 @@ class QuorumClient final : private LinkObserver {
   void start_operation(MonotonicTime now, Operation operation);
   // Asks replicas that have not been asked in this round. Returns false if there is none.
   bool ask_replicas(MonotonicTime now, RequestId id, Operation& operation);
+  [[nodiscard]] bool should_ask_again(MonotonicTime now, const Operation& operation) const;
   void queue_request(MonotonicTime now, NodeIndex node, RequestId id, Operation& operation);
   void flush_batch(MonotonicTime now, NodeIndex node);
   void handle_result(MonotonicTime now, NodeIndex node, OperationResult& result);
   void retry_operations(MonotonicTime now);
   void finish_operation(Operations::iterator entry, Outcome outcome);
+  static void invoke_callback(Operation& operation, Outcome outcome);
 
   StoreLinks links_;
   ClusterClock clock_;
@@ -88,6 +91,7 @@ class QuorumClient final : private LinkObserver {
   std::vector<Batch> batches_;  // By NodeIndex.
   bool has_unsent_batch_ = false;
   Operations operations_;
+  std::vector<Operation> refused_;  // They exceeded kMaxOperationCount.
   RequestId next_id_ = 1;
   MonotonicTime next_retry_at_ = kNoDeadline;
   MonotonicTime next_link_check_at_;

@@ -77,10 +77,12 @@ rocksdb::ColumnFamilyOptions make_family_options(bool is_segment) {
   rocksdb::BlockBasedTableOptions table;
   // A proxy reads a record once, so a cache above the kernel's would rarely hit.
   table.no_block_cache = true;
+  table.index_block_restart_interval = 8;
   table.checksum = rocksdb::kXXH3;
   rocksdb::ColumnFamilyOptions options;
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kWriteBufferSize;
+  options.max_write_buffer_number = 4;
   if (is_segment) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
     options.disable_auto_compactions = true;

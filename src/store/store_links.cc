@@ -34,20 +34,18 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
 
   StoreLink& link = links_[*node];
   link.waiting_since.reset();
-  const Duration round_trip_time = now - reply->request_sent_at;
   std::shared_ptr<const PartitionMap> newer_map;
   if (const auto* status = std::get_if<StatusReply>(&reply->body)) {
     link.state = LinkState::kUp;
     link.status = status->status;
     link.map_version = reply->map_version;
-    link.round_trip_time = round_trip_time;
     link.is_status_pending = false;
     newer_map = status->map;
   } else if (reply->map_version > map_->version) {
     refresh_status(now, *node);
   }
   if (std::holds_alternative<ReadReply>(reply->body)) {
-    link.round_trip_time += (round_trip_time - link.round_trip_time) / 4;
+    link.read_delay.add_reply(now, reply->request_sent_at);
   }
   observer_.handle_link_reply(now, *node, *reply);
   if (newer_map) observer_.set_map(now, std::move(newer_map));
@@ -102,6 +100,7 @@ void StoreLinks::send_request(MonotonicTime now, NodeIndex node, Request::Body b
   StoreLink& link = links_[node];
   if (!link.is_connected) return;
   if (!link.waiting_since) link.waiting_since = now;
+  if (std::holds_alternative<ReadRequest>(body)) link.read_delay.add_request(now);
   output_.send_request(map_->nodes[node], encode_request({map_->version, now, std::move(body)}));
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "store/messages.h"
+#include "store/read_delay_estimator.h"
 
 namespace sigedge::store {
 
@@ -40,16 +41,11 @@ struct StoreLink {
   ReplicaStatus status;
   std::uint64_t map_version = 0;
 
-  Duration round_trip_time{};
+  ReadDelayEstimator read_delay;
   // Since when a reply, or the first connection, is awaited.
   std::optional<MonotonicTime> waiting_since;
   MonotonicTime status_requested_at;
   bool is_status_pending = false;
-
-  // Estimates how long a read would take. It grows while the store is silent.
-  [[nodiscard]] Duration estimate_delay(MonotonicTime now) const {
-    return std::max(round_trip_time, now - waiting_since.value_or(now));
-  }
 };
 
 // Keeps a connection to every store in the partition map, and tracks each one's status. It

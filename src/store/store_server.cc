@@ -23,15 +23,17 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
       peer_channels_(loop_, node.get_tls_context(), [this] { publish_snapshot(); }),
       replica_(net::read_monotonic_time(), net::read_wall_time(), config.replica, state, storage_,
                peer_channels_, *this),
-      tick_timer_(loop_, [this] {
-        replica_.handle_tick(net::read_monotonic_time());
-        publish_snapshot();
-      }) {
+      tick_timer_(loop_,
+                  [this] {
+                    replica_.handle_tick(net::read_monotonic_time());
+                    publish_snapshot();
+                  }),
+      readers_(config.reader_count) {
   peer_channels_.set_links(replica_.get_links());
   publish_snapshot();
   tick_timer_.start_periodic(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
-    workers_.emplace_back(node.get_tls_context(), storage_, snapshot_, metrics_,
+    workers_.emplace_back(node.get_tls_context(), storage_, snapshot_, readers_, metrics_,
                           std::bind_front(&StoreServer::forward_request, this));
   }
 }

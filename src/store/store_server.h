@@ -20,6 +20,8 @@ class StoreServer final : private ReplicaOutput {
   StoreServer(const StoreConfig& config, service::Node& node, control::ControlClient& control,
               StoreMetrics& metrics, std::unique_ptr<RecordDatabase> database,
               const StoredState& state);
+  // Readers and workers call each other, so the readers stop before either is destroyed.
+  ~StoreServer() override { readers_.stop_threads(); }
 
   void add_connection(net::FileDescriptor socket);
   // `map` is the one in etcd, or null if etcd has none.
@@ -52,6 +54,7 @@ class StoreServer final : private ReplicaOutput {
   Replica replica_;
   SharedValue<ReplicaSnapshot> snapshot_;
   net::Timer tick_timer_;
+  ReaderPool readers_;
   std::deque<ConnectionWorker> workers_;  // A connection ID modulo their count selects one.
 };
 

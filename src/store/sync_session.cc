@@ -3,8 +3,8 @@
 namespace sigedge::store {
 namespace {
 
-// Bounds the bytes in flight (1 MB), and the size of a commit that client writes have to wait for.
-constexpr std::size_t kSyncWindow = 4 * kMaxBatchSize;
+// Bounds the bytes in flight (2 MB), and the size of a commit that client writes have to wait for.
+constexpr std::size_t kSyncWindow = 8 * kMaxBatchSize;
 constexpr std::uint64_t kMinStepCost = 32;
 constexpr Duration kSyncReplyTimeout = 5s;
 constexpr Duration kMaxFetchBurst = 100ms;

@@ -169,6 +169,23 @@ TEST_F(ReplicationTest, ReadIsHedgedOnceAndThenAvoidsPausedStore) {
   }
 }
 
+TEST_F(ReplicationTest, ReadsOfBusyStoreAreHedgedOnlyOnceItStopsReplying) {
+  for (Store& store : stores) store.is_paused = true;
+  const auto count_asked_stores = [&] {
+    return std::ranges::count_if(client_connections.by_store,
+                                 [](const auto& entry) { return !entry.second.requests.empty(); });
+  };
+  const MonotonicTime sent_at = now;
+  client.read_record(now, {}, [](const ReadResult&) {});
+  for (int count = 0; count < 25; ++count) {
+    run_for(8ms);
+    client.get_links().handle_reply(now, "store:0", encode_reply({1, sent_at, ReadReply{}}));
+  }
+  EXPECT_EQ(count_asked_stores(), 1);
+  run_for(400ms);
+  EXPECT_EQ(count_asked_stores(), 3);
+}
+
 TEST_F(ReplicationTest, OperationsPastTheLimitFailQuickly) {
   for (Store& store : stores) store.is_paused = true;
   std::size_t failed_count = 0;
