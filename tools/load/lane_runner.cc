@@ -104,7 +104,12 @@ Progress LaneRunner::get_progress() const {
 
 checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
   using enum checker::Counter;
-  state_.messages.retire_messages(checker::kNever, *timeline_);
+  // Only an abandoned, invalid run ends with messages in flight, and those are not lost.
+  if (state_.messages.get_in_flight_count() == 0) {
+    state_.messages.retire_messages(checker::kNever, *timeline_);
+  } else {
+    state_.record.invalid_reasons.emplace_back("the run was abandoned with messages in flight");
+  }
   state_.flows.finish_run(listed_at, *timeline_);
   checker::Counters& counters = state_.record.counters;
   counters[kHandshakesInconclusive] += handshakes_.get_running_count();
