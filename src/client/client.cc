@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "base/prefetch.h"
 #include "client/flow.h"
 
 namespace sigedge::client {
@@ -112,6 +113,16 @@ void Client::close_flow() {
   for (Flow* flow : {current_flow_.get(), next_flow_.get(), previous_flow_.get()}) {
     if (flow != nullptr) flow->close_routes();
   }
+}
+
+void Client::prefetch_flow() const {
+  if (current_flow_) prefetch_memory(current_flow_.get(), sizeof(Flow));
+}
+
+void Client::prefetch_routes() const {
+  if (!current_flow_) return;
+  for (const Route& route : current_flow_->get_route_table())
+    prefetch_memory(&route, sizeof(Route));
 }
 
 ClientStatus Client::get_status() const {

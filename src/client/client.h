@@ -44,6 +44,11 @@ class Client final : private SenderLink {
   // Tells the proxies to release the flow. The Client must not be used afterwards.
   void close_flow();
 
+  // For a caller with millions of clients. Calling these in successive passes over a batch of
+  // clients overlaps their cache misses.
+  void prefetch_flow() const;
+  void prefetch_routes() const;
+
   [[nodiscard]] ClientStatus get_status() const;
   [[nodiscard]] std::uint64_t get_retransmission_count() const {
     return sender_.get_retransmission_count();

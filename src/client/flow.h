@@ -42,6 +42,7 @@ class Flow {
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] const FlowId& get_id() const { return id_; }
+  [[nodiscard]] const RouteTable& get_route_table() const { return routes_; }
   [[nodiscard]] ClusterTime get_cluster_time(MonotonicTime now) const;
   [[nodiscard]] bool is_expired(MonotonicTime now) const;
   [[nodiscard]] bool is_connected() const;

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/flow_id.h"
 #include "proxy/flow.h"
 
@@ -57,9 +58,7 @@ class FlowTable {
       return get_id(left) == get_id(right);
     }
     bool operator()(const auto& flow_pointer, const PrefetchKey<Id>& /*key*/) const {
-      for (const int offset : {0, 64, 128, 192}) {
-        __builtin_prefetch(reinterpret_cast<const char*>(&*flow_pointer) + offset);
-      }
+      prefetch_memory(&*flow_pointer, sizeof(Flow));
       return false;
     }
   };
