@@ -16,6 +16,9 @@ struct RateLimit {
 // parameter, so that a table of limiters stores it once.
 class RateLimiter {
  public:
+  RateLimiter() = default;
+  explicit RateLimiter(MonotonicTime now) : refilled_at_(now.time_since_epoch()) {}
+
   [[nodiscard]] bool try_acquire(MonotonicTime now, RateLimit limit, std::int64_t token_count = 1) {
     const std::chrono::nanoseconds interval = std::chrono::nanoseconds(1s) / limit.rate_per_s;
     const std::chrono::nanoseconds time = now.time_since_epoch();
@@ -23,6 +26,11 @@ class RateLimiter {
     if (refilled_at - time > interval * limit.burst) return false;
     refilled_at_ = refilled_at;
     return true;
+  }
+
+  // Returns when the bucket is full again, which is soon after the latest acquisition.
+  [[nodiscard]] MonotonicTime get_refill_time() const {
+    return MonotonicTime(std::chrono::ceil<Duration>(refilled_at_));
   }
 
  private:

@@ -14,7 +14,6 @@ namespace sigedge::proxy {
 // A time in whole seconds, which halves its size in a table of millions.
 using Seconds32 = std::chrono::duration<std::uint32_t>;
 using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
-using CoarseMonotonicTime = std::chrono::time_point<MonotonicClockTag, Seconds32>;
 
 // A resident flow: its record, and the soft state of the worker that owns it. The identity follows
 // the struct in the same allocation.
@@ -34,6 +33,8 @@ struct Flow {
     return has_path && path == other;
   }
 
+  [[nodiscard]] ClusterTime get_creation_time() const { return ClusterTime(expires_at) - lifetime; }
+
   FlowId id;
   // The window and the keys belong to the worker's epoch with this number; 0 is no epoch.
   [[no_unique_address]] DenseReplayWindow window;
@@ -41,9 +42,9 @@ struct Flow {
   AeadKey uplink_key;
   AeadKey downlink_key;
 
-  RateLimiter datagram_limiter;
+  RateLimiter datagram_limiter;  // Its refill time also tells how long the flow has been idle.
   CoarseClusterTime expires_at;
-  CoarseMonotonicTime last_active_at;
+  std::chrono::duration<std::uint32_t, std::ratio<1, 10'000>> lifetime;
   PhonePath path;                       // The last validated one, if `has_path`.
   std::uint16_t revocation_number = 0;  // Of the revocation list that `is_revoked` reflects.
   std::uint8_t identity_size = 0;
@@ -54,9 +55,8 @@ struct Flow {
 
   // A keepalive does not read the fields below.
   EndpointId endpoint;
-  ClusterTime created_at;
   SecretKey secret;
 };
-static_assert(sizeof(Flow) == 184, "two flows and the replay floors must fit in 640 bytes");
+static_assert(sizeof(Flow) == 176, "two flows and the replay floors must fit in 640 bytes");
 
 }  // namespace sigedge::proxy

@@ -59,7 +59,7 @@ void FlowTable::offer_endpoint_flow(Flow& flow) {
   auto& segment = endpoint_flows_[get_segment_index(flow.endpoint.bytes)];
   if (const auto entry = segment.find(flow.endpoint); entry != segment.end()) {
     const auto get_precedence = [](const Flow& candidate) {
-      return std::pair<bool, ClusterTime>(candidate.has_path, candidate.created_at);
+      return std::pair<bool, ClusterTime>(candidate.has_path, candidate.get_creation_time());
     };
     if (get_precedence(flow) <= get_precedence(**entry)) return;
     (*entry)->is_endpoint_flow = false;

@@ -155,7 +155,7 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   if (const std::optional<DropReason> reason = check_validity(*flow)) return reason;
   update_epoch(*flow);
   flow->window = DenseReplayWindow(replay_floors_.get_floor(flow->id, flow->expires_at));
-  flow->last_active_at = std::chrono::ceil<Seconds32>(now_);
+  flow->datagram_limiter = RateLimiter(now_);
   flows_.insert_flow(std::move(flow));
   return std::nullopt;
 }
@@ -173,7 +173,7 @@ std::optional<DropReason> Worker::check_validity(Flow& flow) const {
   if (flow.expires_at <= cluster_time_) return DropReason::kExpired;
   if (flow.revocation_number != revocation_number_) {
     flow.revocation_number = revocation_number_;
-    flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.created_at);
+    flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.get_creation_time());
   }
   if (flow.is_revoked) return DropReason::kRevoked;
   return std::nullopt;
@@ -211,7 +211,8 @@ void Worker::evict_idle_flows() {
   for (std::size_t count = 0; count * ticks_per_sweep < segment_count; ++count) {
     eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
-      if (check_validity(*flow) || now_ - flow->last_active_at >= options_.idle_timeout) {
+      if (check_validity(*flow) ||
+          now_ - flow->datagram_limiter.get_refill_time() >= options_.idle_timeout) {
         evict_flow(*flow);
       }
     }

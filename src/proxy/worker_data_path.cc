@@ -85,7 +85,6 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     return count_drop(DropReason::kRateLimit);
   }
 
-  flow.last_active_at = std::chrono::ceil<Seconds32>(now_);
   handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
 }
 
