@@ -83,6 +83,8 @@ Result<GatewayConfig> load_gateway_config(const std::string& path) {
     config.worker_count =
         root["workers"].read_integer<std::size_t>(1, kMaxWorkerCount, config.worker_count);
     config.drain_timeout = root["drain_timeout_s"].read_duration(0s, 1h, config.drain_timeout);
+    config.batch_interval =
+        root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
     read_trunk_table(root["trunk"], config);
     read_sip_table(root["sip"], config);
     read_core_table(root["core"], config);

@@ -44,6 +44,8 @@ struct GatewayConfig {
   service::NodeConfig node;
   std::size_t worker_count = 1;
   Duration drain_timeout = 60s;
+  // How long a busy worker lets messages accumulate, so that they share a wake-up.
+  Duration batch_interval = 300us;
 
   // Of worker 0. The other workers use the following ports.
   SocketAddress trunk_listen_address;

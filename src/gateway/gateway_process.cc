@@ -80,6 +80,7 @@ class GatewayProcess {
       net::LoopThread& thread = *threads_.emplace_back(
           std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
       thread.get_loop().post([&, &loop = thread.get_loop(), index] {
+        loop.set_batch_interval(config_.batch_interval);
         context_.workers[index] =
             std::make_unique<Worker>(loop, context_, index, std::move(sockets[index].first),
                                      std::move(sockets[index].second));

@@ -3,6 +3,12 @@
 #include "net/clock.h"
 
 namespace sigedge::proxy {
+namespace {
+
+// Concurrent handshakes then share wake-ups and store requests.
+constexpr Duration kHandshakeBatchInterval = 2ms;
+
+}  // namespace
 
 ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, ProcessEpoch& epoch,
                            ProxySockets sockets,
@@ -18,6 +24,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   }
   handshake_thread_.run_and_wait([&] {
     net::EventLoop& loop = handshake_thread_.get_loop();
+    loop.set_batch_interval(kHandshakeBatchInterval);
     handshake_store_.emplace(loop, node.get_tls_context());
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
