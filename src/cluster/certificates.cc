@@ -1,12 +1,12 @@
 #include "cluster/certificates.h"
 
-#include <absl/strings/match.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
 
+#include "base/phone_uri.h"
 #include "base/socket_address.h"
 #include "crypto/openssl_pointer.h"
 #include "net/file.h"
@@ -151,11 +151,7 @@ CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_n
 
 CertificateProfile make_phone_profile(std::string_view identity) {
   const std::string name(identity);
-  for (const char* scheme : {"sip:", "sips:", "tel:"}) {
-    if (absl::StartsWithIgnoreCase(name, scheme)) {
-      return {.common_name = "sigedge-phone", .uri = name};
-    }
-  }
+  if (has_phone_uri_scheme(name)) return {.common_name = "sigedge-phone", .uri = name};
   return {.common_name = name};
 }
 

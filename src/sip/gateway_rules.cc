@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/phone_uri.h"
 #include "sip/tokens.h"
 
 namespace sigedge::sip {
@@ -157,8 +158,7 @@ bool GatewayRules::is_advertised_address(const HostPort& host_port) const {
 std::string make_identity_uri(std::string_view identity, std::string_view default_domain) {
   std::string uri;
   uri.reserve(identity.size() + default_domain.size() + sizeof("sip:@"));
-  if (identity.starts_with("sip:") || identity.starts_with("sips:") ||
-      identity.starts_with("tel:")) {
+  if (has_phone_uri_scheme(identity)) {
     append_escaped(uri, identity, "-_.!~*'()+%:@;=[]");
     return uri;
   }

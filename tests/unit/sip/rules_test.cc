@@ -130,6 +130,7 @@ TEST_F(GatewayRulesTest, WithholdsPrivateIdentityFromPhone) {
 
 TEST(IdentityUriTest, EscapesTextThatCouldEndTheUri) {
   EXPECT_EQ(make_identity_uri("tel:+15550100", "d"), "tel:+15550100");
+  EXPECT_EQ(make_identity_uri("SIP:alice@example.net", "d"), "SIP:alice@example.net");
   EXPECT_EQ(make_identity_uri("alice@example.net", "d"), "sip:alice@example.net");
   EXPECT_EQ(make_identity_uri("Zo\xc3\xab 100%", "d"), "sip:Zo%C3%AB%20100%25@d");
   EXPECT_EQ(make_identity_uri("a@h>;x", "d"), "sip:a%40h%3E%3Bx@d");
