@@ -15,8 +15,6 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
                                                         const PhonePath& candidate) {
   Challenges challenges;
   Validation& validation = validations_[flow.id];
-  if (!flow.is_validating) expiry_queue_.emplace_back(now + kValidationTimeout, flow.id);
-
   if (!flow.is_validating || validation.candidate != candidate) {
     flow.is_validating = true;
     validation = {.flow = &flow,
@@ -32,6 +30,7 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
   }
   if (validation.state == State::kPending) {
     validation.expires_at = now + kValidationTimeout;
+    expiry_queue_.emplace_back(validation.expires_at, flow.id);
     challenges.for_candidate = PathChallengeFrame{validation.candidate_token, flow.has_path};
   }
   return challenges;
@@ -88,11 +87,9 @@ void PathValidator::remove_expired(MonotonicTime now) {
   while (!expiry_queue_.empty() && expiry_queue_.front().first <= now) {
     const auto entry = validations_.find(expiry_queue_.front().second);
     expiry_queue_.pop_front();
-    if (entry == validations_.end()) continue;
-    if (entry->second.expires_at <= now) {
+    // A validation that was extended or restarted has a later entry in the queue.
+    if (entry != validations_.end() && entry->second.expires_at <= now) {
       cancel_validation(*entry->second.flow);
-    } else {
-      expiry_queue_.emplace_back(now + kValidationTimeout, entry->first);
     }
   }
 }
