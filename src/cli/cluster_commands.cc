@@ -77,6 +77,16 @@ Result<> archive_local_plan(const fs::path& directory) {
   return {};
 }
 
+// A new cluster cannot start on an earlier one's data, whose partition map has other ports.
+Result<> check_data_directory_unused(const fs::path& data_directory) {
+  const fs::path etcd_path = data_directory / Node{.role = cluster::Role::kControl}.get_file_stem();
+  if (data_directory.empty() || !fs::exists(etcd_path)) return {};
+  return make_error(
+      "--data-dir {} has another cluster's data, expected an unused directory; omit --core to run "
+      "that cluster again",
+      data_directory.string());
+}
+
 Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments) {
   std::vector<std::string> entries = arguments.hosts;
   if (!arguments.hosts_path.empty()) {
@@ -101,9 +111,17 @@ Result<std::vector<cluster::Host>> resolve_hosts(const PlanArguments& arguments)
   return hosts;
 }
 
+// Uses a temporary file, because a local cluster has no agent.toml until it is ready.
+Result<> check_agent_config(const Plan& plan) {
+  const fs::path path = plan.directory / "config" / cluster::kAgentConfigFileName;
+  Result<> result = cluster::write_agent_config(plan, path);
+  if (result) result = run_agent({.config_path = path, .check_only = true});
+  fs::remove(path);
+  return result;
+}
+
 Result<> check_plan_configs(const Plan& plan) {
-  Result<> result = run_agent(
-      {.config_path = plan.directory / cluster::kAgentConfigFileName, .check_only = true});
+  Result<> result = check_agent_config(plan);
   for (const Node& node : plan.nodes) {
     // Other nodes differ from the first of their role only in generated values.
     const bool has_own_settings =
@@ -118,7 +136,7 @@ Result<> check_plan_configs(const Plan& plan) {
   return result;
 }
 
-Result<Plan> create_checked_plan(const fs::path& directory, const PlanArguments& arguments) {
+Result<cluster::PlanOptions> resolve_plan_options(const PlanArguments& arguments) {
   cluster::PlanOptions options = arguments.options;
   const auto core_addresses = net::resolve_addresses(arguments.core_address);
   if (!core_addresses) return make_error("--core: {}", core_addresses.error().message);
@@ -126,7 +144,10 @@ Result<Plan> create_checked_plan(const fs::path& directory, const PlanArguments&
   const Result<std::vector<cluster::Host>> hosts = resolve_hosts(arguments);
   if (!hosts) return hosts.error();
   options.hosts = *hosts;
+  return options;
+}
 
+Result<Plan> create_checked_plan(const fs::path& directory, const cluster::PlanOptions& options) {
   Result<Plan> plan = cluster::create_plan(options, directory);
   if (!plan) return plan;
   if (const Result<> checked = check_plan_configs(*plan); !checked) {
@@ -194,7 +215,9 @@ cluster::OperationOptions make_operation_options(const MembershipArguments& argu
 }  // namespace
 
 Result<> plan_cluster(const std::string& directory, const PlanArguments& arguments) {
-  const Result<Plan> plan = create_checked_plan(directory, arguments);
+  const Result<cluster::PlanOptions> plan_options = resolve_plan_options(arguments);
+  if (!plan_options) return plan_options.error();
+  const Result<Plan> plan = create_checked_plan(directory, *plan_options);
   if (!plan) return plan.error();
   print_nodes(*plan->find_host_nodes({}));
   return {};
@@ -202,10 +225,13 @@ Result<> plan_cluster(const std::string& directory, const PlanArguments& argumen
 
 Result<> run_local_cluster(const std::string& directory, const PlanArguments& arguments,
                            const cluster::SupervisorOptions& options) {
+  const Result<cluster::PlanOptions> plan_options = resolve_plan_options(arguments);
+  if (!plan_options) return plan_options.error();
   const Result<net::FileDescriptor> lock = lock_cluster_directory(directory);
   if (!lock) return lock.error();
+  if (Result<> unused = check_data_directory_unused(options.data_directory); !unused) return unused;
   if (Result<> archived = archive_local_plan(directory); !archived) return archived;
-  const Result<Plan> plan = create_checked_plan(directory, arguments);
+  const Result<Plan> plan = create_checked_plan(directory, *plan_options);
   return plan ? supervise_cluster(*plan, options) : plan.error();
 }
 

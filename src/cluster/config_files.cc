@@ -155,8 +155,7 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
   return write_toml_file(path, settings);
 }
 
-Result<> write_agent_config(const Plan& plan) {
-  const std::filesystem::path path = plan.directory / kAgentConfigFileName;
+Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path) {
   std::vector<SocketAddress> proxies = plan.get_addresses(Role::kProxy);
   proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
   Settings settings = make_tls_settings(plan, path, "phone");

@@ -12,7 +12,7 @@ Result<> validate_overrides(const Plan& plan);
 
 // `node` is a proxy, store or gateway.
 Result<> write_node_config(const Plan& plan, const Node& node);
-Result<> write_agent_config(const Plan& plan);
+Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path);
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node);
 
 }  // namespace sigedge::cluster

@@ -102,7 +102,10 @@ Result<> write_plan_files(const Plan& plan) {
                                    plan.get_credential_path("phone"));
   if (!result) return result;
   result = create_key_ring(plan.get_credential_path(kKeyRingFileName));
-  if (result) result = write_agent_config(plan);
+  // Supervisor::start_cluster() writes a local cluster's agent.toml once its nodes are ready.
+  if (result && !plan.options.hosts.empty()) {
+    result = write_agent_config(plan, plan.directory / kAgentConfigFileName);
+  }
   return result ? save_plan(plan) : result;
 }
 
@@ -184,8 +187,11 @@ Result<Plan> create_plan(const PlanOptions& options, const fs::path& directory) 
   Plan plan{.directory = fs::absolute(directory).lexically_normal(), .options = options};
   Result<> result = assign_nodes(plan);
   if (result) result = write_plan_files(plan);
-  if (!result) return result.error();
-  return plan;
+  if (result) return plan;
+  // None of these entries existed before, so a corrected command can reuse the directory.
+  std::error_code ignored_error;
+  for (const fs::path& entry : list_plan_entries(directory)) fs::remove_all(entry, ignored_error);
+  return result.error();
 }
 
 Result<> export_plan(const Plan& plan, std::string_view host_name,

@@ -115,6 +115,10 @@ Result<> Supervisor::start_cluster() {
     result = poll_until_success([&] { return check_proxy_views(*nodes); }, options_.ready_timeout,
                                 options_.is_cancelled);
   }
+  const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;
+  if (result && plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
+    result = write_agent_config(plan_, agent_config_path);
+  }
   return result ? write_process_list() : result;
 }
 

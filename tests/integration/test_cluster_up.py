@@ -80,6 +80,7 @@ def test_directory_is_exclusive_while_running_and_reusable_afterwards(cluster, p
     [
         (["--etcd", "missing-etcd"], 1, "missing-etcd: No such file"),
         (["--set", "proxy.flow.lifetime_s=0"], 1, "flow.lifetime_s is 0"),
+        (["--set", "agent.silence_timeout_s=0"], 1, "silence_timeout_s is 0"),
         (["--set", "proxy:7.workers=2"], 1, 'override target is "proxy:7"'),
         (["--set", "workers=2"], 1, "expected TARGET.KEY=VALUE"),
         (["--proxies", "0"], 2, "--proxies"),
@@ -93,6 +94,28 @@ def test_error_names_the_cause(tmp_path, ports, flags, expected_status, expected
     )
     assert expected_message in result.stderr
     assert not (tmp_path / "cluster.json").exists()
+    assert not (tmp_path / "agent.toml").exists()
+
+
+def test_failed_plan_leaves_no_files(tmp_path, ports):
+    result = run_sigedge(
+        "cluster", "up", "--dir", tmp_path, "--core", ports.allocate_address(),
+        "--service-name", "two words", expected_status=1,
+    )
+    assert '"two words"' in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["cluster-up.lock"]
+
+
+def test_refused_new_cluster_leaves_the_previous_one_in_place(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1, data_dir=tmp_path / "disk")
+    cluster.supervisor.stop()
+    for flags, expected_message in [
+        (["--core", cluster.core_address, "--data-dir", tmp_path / "disk"], "another cluster's"),
+        (["--core", "127.0.0.1"], "expected HOST:PORT"),
+    ]:
+        result = cluster.run_admin_command("cluster", "up", *flags, expected_status=1)
+        assert expected_message in result.stderr
+        assert cluster.agent_config_path.exists()
 
 
 def test_unrelated_files_are_never_replaced(tmp_path, ports):
