@@ -1,5 +1,6 @@
 """libsigedge as an application developer uses it."""
 
+import ctypes
 import re
 import subprocess
 import time
@@ -7,7 +8,12 @@ import time
 import pytest
 
 from harness.library_phone import (
-    LIBRARY_PATH, EventType, LibraryPhone, make_phone_config, open_tcp_core,
+    LIBRARY_PATH,
+    ConfigStruct,
+    EventType,
+    LibraryPhone,
+    make_phone_config,
+    open_tcp_core,
 )
 from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
 from harness.sip_message import SipMessage
@@ -93,6 +99,14 @@ def test_library_exports_only_its_api_and_links_no_server_dependency():
 def test_invalid_configuration_is_described(cluster, overrides, expected):
     with pytest.raises(ValueError, match=expected):
         LibraryPhone(cluster, **overrides)
+
+
+def test_null_callback_is_refused():
+    error = ctypes.create_string_buffer(100)
+    assert not ctypes.CDLL(str(LIBRARY_PATH)).sigedge_open(
+        ctypes.byref(ConfigStruct()), None, None, error, ctypes.c_size_t(len(error))
+    )
+    assert error.value.startswith(b"callback is NULL")
 
 
 def test_message_queued_before_connecting_by_name_with_pem_text_is_acknowledged(cluster, core):

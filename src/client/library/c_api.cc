@@ -85,6 +85,7 @@ ConnectionCallbacks adapt_callback(sigedge_client* client, sigedge_callback call
 
 Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config& config,
                                                       sigedge_callback callback, void* user_data) {
+  if (callback == nullptr) return Error{"callback is NULL, expected a function"};
   Result<ConnectionOptions> options = convert_config(config);
   if (!options) return options.error();
   auto client = std::make_unique<sigedge_client>();
