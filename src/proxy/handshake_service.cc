@@ -69,8 +69,8 @@ bool receive_up_to(const net::FileDescriptor& socket, std::size_t max_size, Byte
 
 // Saves a wakeup per connection: the kernel reports it once its preamble has arrived, or after 1 s.
 net::FileDescriptor enable_deferred_accept(net::FileDescriptor socket) {
-  const int timeout_s = 1;
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &timeout_s, sizeof timeout_s);
+  constexpr int kTimeoutSeconds = 1;
+  net::set_socket_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kTimeoutSeconds);
   return socket;
 }
 

@@ -60,9 +60,6 @@ void TransportLayer::accept_connection(net::FileDescriptor socket,
     refused_connection_count_.increment();
     return;
   }
-  // Without keepalives, the connections of peers that lost power would fill the table.
-  const int is_enabled = 1;
-  setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof is_enabled);
   connections_.try_emplace(remote_address, loop_, remote_address, std::move(socket),
                            make_stream_callbacks(remote_address));
 }
