@@ -1,7 +1,7 @@
 # What a flow ID carries
 
 **Problem.** The design fixes 16 bytes with at least 80 random bits and a tag. That leaves 48 bits, and three parts of the
-system each wanted some.
+system each needed some.
 
 1. A worker owns a flow by its flow ID (I5), but a gateway addresses an *endpoint*. If the two are unrelated, an endpoint's
    flows land on different workers, and every downlink frame needs a shared index or a hop between threads.
