@@ -9,7 +9,8 @@ endfunction()
 foreach(role proxy store gateway)
   add_systemd_unit(${role} ${role} "${role} --config /etc/sigedge/config/${role}-%i.toml"
     "ExecReload=/usr/bin/sigedge ${role} --config /etc/sigedge/config/${role}-%i.toml --check
-ExecReload=/bin/kill -HUP $MAINPID")
+ExecReload=/bin/kill -HUP $MAINPID
+WatchdogSec=60")
 endforeach()
 add_systemd_unit(control "etcd member" "cluster exec control:%i --dir /etc/sigedge" "")
 

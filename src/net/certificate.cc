@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "base/phone_uri.h"
 #include "crypto/openssl_pointer.h"
 
 namespace sigedge::net {
@@ -49,11 +50,6 @@ std::string read_common_name(const X509& certificate) {
 
 bool is_node_uri(const std::string& uri) { return absl::StartsWithIgnoreCase(uri, kNodeUriPrefix); }
 
-bool is_phone_uri(const std::string& uri) {
-  return absl::StartsWithIgnoreCase(uri, "sip:") || absl::StartsWithIgnoreCase(uri, "sips:") ||
-         absl::StartsWithIgnoreCase(uri, "tel:");
-}
-
 }  // namespace
 
 std::string_view to_string(NodeRole role) { return kRoleNames[static_cast<std::size_t>(role)]; }
@@ -90,7 +86,7 @@ Result<CertificateInfo> read_certificate_info(const X509& certificate) {
     }
     info.identity = path.substr(slash_index + 1);
   } else {
-    const auto phone_uri = std::find_if(uris.begin(), uris.end(), is_phone_uri);
+    const auto phone_uri = std::find_if(uris.begin(), uris.end(), has_phone_uri_scheme);
     info.identity = phone_uri != uris.end() ? *phone_uri : read_common_name(certificate);
   }
   if (info.identity.empty()) {

@@ -31,8 +31,10 @@ class ProxyProcess {
     });
 
     control_.add_metrics(node.get_metrics());
-    control_.allocate_generation([this](std::uint32_t generation) {
+    const net::Task notify_startup = node.defer_startup_notification();
+    control_.allocate_generation([this, notify_startup](std::uint32_t generation) {
       self_.epoch = epoch_.emplace(generation).get_epoch();
+      notify_startup();
       publish_view();
     });
     control_.watch_proxies(make_view_callback(proxies_));

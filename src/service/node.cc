@@ -117,6 +117,7 @@ struct Node::State {
   ReadinessCheck readiness_check;
   std::vector<std::function<Result<>()>> reload_hooks;
   net::Task drain_hook = [this] { stop({}); };
+  bool is_startup_notification_deferred = false;
   bool is_draining = false;
   bool is_last_reload_successful = true;
   bool has_received_termination_signal = false;
@@ -146,8 +147,6 @@ Node::Node(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 Node::~Node() = default;
 
-const NodeConfig& Node::get_config() const { return state_->config; }
-
 net::EventLoop& Node::get_loop() { return state_->loop; }
 
 MetricsRegistry& Node::get_metrics() { return state_->metrics; }
@@ -157,6 +156,11 @@ std::shared_ptr<const net::TlsContext> Node::get_tls_context() const {
 }
 
 std::shared_ptr<const KeyRing> Node::get_key_ring() const { return state_->credentials.key_ring; }
+
+net::Task Node::defer_startup_notification() {
+  state_->is_startup_notification_deferred = true;
+  return [] { sd_notify(0, "READY=1"); };
+}
 
 void Node::set_readiness_check(ReadinessCheck check) { state_->readiness_check = std::move(check); }
 
@@ -175,8 +179,11 @@ Result<> Node::run() {
                        {"name", state_->config.name},
                        {"version", get_version()},
                        {"admin_address", state_->admin_server.get_local_address()}});
-  // Readiness depends on other machines, so it must not delay `systemctl start`. /ready reports it.
-  sd_notify(0, "READY=1");
+  if (!state_->is_startup_notification_deferred) sd_notify(0, "READY=1");
+  net::Timer watchdog_timer(state_->loop, [] { sd_notify(0, "WATCHDOG=1"); });
+  if (std::uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
+    watchdog_timer.start_periodic(std::max<Duration>(Duration(timeout_us / 4), 1ms));
+  }
   state_->loop.run();
   sd_notify(0, "STOPPING=1");
   log_info("stopping");

@@ -21,8 +21,7 @@ class Node {
   static Result<std::unique_ptr<Node>> create(const NodeConfig& config);
   ~Node();
 
-  // These four are thread-safe.
-  [[nodiscard]] const NodeConfig& get_config() const;
+  // These three are thread-safe.
   [[nodiscard]] net::EventLoop& get_loop();
   [[nodiscard]] MetricsRegistry& get_metrics();
   // For connections between nodes. SIGHUP reloads it in place.
@@ -31,6 +30,9 @@ class Node {
   // Null for a store. SIGHUP replaces it, so read it again in a reload hook.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;
 
+  // Returns a task that sends systemd READY=1, which run() otherwise sends at once. It must not
+  // wait for another sigedge node, so that units can be started one by one in any order.
+  [[nodiscard]] net::Task defer_startup_notification();
   // A node is not ready before this call, or while it drains.
   void set_readiness_check(ReadinessCheck check);
   // `hook` runs on SIGHUP, after the TLS context and key ring were reloaded. Its error is logged
