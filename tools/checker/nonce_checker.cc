@@ -25,8 +25,10 @@ bool NonceChecker::check_datagram(std::size_t proxy_index, const DatagramHeader&
   const std::uint64_t sequence_number = header.sequence_number;
   const Observation current{sequence_number, epoch.epoch_number,
                             ByteReader(datagram.last(4)).read_u32()};
+  // A counter's consecutive numbers get neighbouring slots, which saves cache and TLB misses.
   const std::size_t slot_index =
-      absl::HashOf(sequence_number, epoch.epoch_number) % kRecentObservationCount;
+      (absl::HashOf(sequence_number >> 32, epoch.epoch_number) + sequence_number) %
+      kRecentObservationCount;
   Observation& slot = static_cast<std::uint32_t>(sequence_number) < kFirstSequenceNumberCount
                           ? epoch.first_observations[sequence_number]
                           : recent_observations_[slot_index];

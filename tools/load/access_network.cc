@@ -1,7 +1,5 @@
 #include "load/access_network.h"
 
-#include <algorithm>
-
 namespace sigedge::load {
 namespace {
 
@@ -47,21 +45,16 @@ void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, Transit tr
   const PhoneSettings& settings = context_.scenario.phones;
   const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
   if (random_.generate_boolean(settings.duplicate_probability)) {
-    push_datagram(now + delay + generate_extra_delay(), transit);
+    delayed_.push_datagram(now + delay + generate_extra_delay(), transit);
   }
   if (random_.generate_boolean(settings.reorder_probability)) delay += generate_extra_delay();
-  push_datagram(now + delay, std::move(transit));
+  delayed_.push_datagram(now + delay, std::move(transit));
 }
 
-MonotonicTime AccessNetwork::get_next_release_time() const {
-  return delayed_.empty() ? kNoDeadline : delayed_.front().release_order.first;
-}
-
-Transit AccessNetwork::release_datagram() {
-  std::ranges::pop_heap(delayed_, std::greater{}, &DelayedDatagram::release_order);
-  Transit transit = std::move(delayed_.back().transit);
-  delayed_.pop_back();
-  return transit;
+std::span<const Transit> AccessNetwork::release_datagrams(MonotonicTime time) {
+  released_.clear();
+  delayed_.release_datagrams(time, released_);
+  return released_;
 }
 
 void AccessNetwork::send_datagram(std::size_t socket_index, std::size_t proxy_index,
@@ -82,19 +75,9 @@ std::uint64_t AccessNetwork::read_overflow_count() const {
 void AccessNetwork::receive_datagrams(std::size_t socket_index) {
   for (int batch_index = 0; batch_index < kMaxBatchesPerWakeup; ++batch_index) {
     const auto batch = receiver_.receive_batch(sockets_[socket_index]->socket);
-    const MonotonicTime now = net::read_monotonic_time();
-    for (const net::ReceivedDatagram& datagram : batch) {
-      if (const auto proxy_index = context_.find_proxy_index(datagram.source)) {
-        on_receive_(now, socket_index, *proxy_index, datagram.payload);
-      }
-    }
+    on_receive_(socket_index, batch);
     if (batch.size() < kFullBatchSize) return;
   }
-}
-
-void AccessNetwork::push_datagram(MonotonicTime release_at, Transit transit) {
-  delayed_.push_back({{release_at, pushed_count_++}, std::move(transit)});
-  std::ranges::push_heap(delayed_, std::greater{}, &DelayedDatagram::release_order);
 }
 
 }  // namespace sigedge::load

@@ -23,7 +23,10 @@ class CoreReceiver::Thread {
         on_receipts_(std::move(on_receipts)),
         receipts_by_thread_(context.scenario.generator.phone_thread_count),
         shard_streams_(shard_.get_count()) {
-    loop_thread_.run_and_wait([this] { flush_task_.emplace(loop_, [this] { flush_receipts(); }); });
+    loop_thread_.run_and_wait([&] {
+      loop_.set_batch_interval(context.scenario.generator.batch_interval);
+      flush_task_.emplace(loop_, [this] { flush_receipts(); });
+    });
   }
 
   net::LoopThread& get_loop_thread() { return loop_thread_; }

@@ -7,8 +7,6 @@ namespace sigedge::load {
 namespace {
 
 constexpr std::size_t kTracedMessageCount = 1 << 16;
-// A test message's headers are larger, and keepalives and acknowledgements are smaller.
-constexpr std::size_t kMinFirstFragmentSize = 250;
 
 }  // namespace
 
@@ -34,7 +32,6 @@ void DatagramInspector::inspect_downlink(const DatagramHeader& header, ByteView 
 }
 
 void DatagramInspector::trace_transmission(const SecretKey& flow_secret, ByteView datagram) {
-  if (datagram.size() < kMinFirstFragmentSize) return;
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
   const auto* fragment = find_frame<FragmentFrame>(frames);

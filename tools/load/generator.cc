@@ -1,9 +1,15 @@
 #include "load/generator.h"
 
+#include <malloc.h>
+
 namespace sigedge::load {
 
 Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
                                                     net::FileDescriptor core_socket) {
+  // Otherwise each thread's heap grows by one mprotect() per page, which blocks all page faults.
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+
   std::unique_ptr<Generator> generator(new Generator(std::move(context)));
   std::vector<PhoneThread>& threads = generator->phone_threads_;
   for (std::size_t index = 0; index < threads.size(); ++index) {
@@ -23,7 +29,8 @@ Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
 
 Generator::Generator(GeneratorContext context)
     : context_(std::move(context)),
-      handshake_pool_(context_.scenario.generator.handshake_thread_count),
+      handshake_pool_(context_.scenario.generator.handshake_thread_count,
+                      context_.scenario.generator.batch_interval),
       phone_threads_(context_.scenario.generator.phone_thread_count) {}
 
 Generator::~Generator() { stop_threads(); }

@@ -2,7 +2,13 @@
 
 namespace sigedge::load {
 
-HandshakePool::HandshakePool(std::size_t thread_count) : threads_(thread_count) {}
+HandshakePool::HandshakePool(std::size_t thread_count, Duration batch_interval)
+    : threads_(thread_count) {
+  for (Thread& thread : threads_) {
+    net::EventLoop& loop = thread.loop_thread.get_loop();
+    loop.post([&loop, batch_interval] { loop.set_batch_interval(batch_interval); });
+  }
+}
 
 void HandshakePool::start_handshake(HandshakeJob job) {
   Thread& thread = threads_[job_count_++ % threads_.size()];

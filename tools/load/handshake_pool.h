@@ -20,7 +20,7 @@ struct HandshakeJob {
 // would appear in the measured delay of its other phones.
 class HandshakePool {
  public:
-  explicit HandshakePool(std::size_t thread_count);
+  HandshakePool(std::size_t thread_count, Duration batch_interval);
   ~HandshakePool() { stop_threads(); }
 
   // Thread-safe. The caller bounds the number of outstanding jobs.

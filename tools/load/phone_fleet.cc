@@ -1,5 +1,6 @@
 #include "load/phone_fleet.h"
 
+#include "base/prefetch.h"
 #include "load/test_message.h"
 
 namespace sigedge::load {
@@ -11,6 +12,17 @@ using checker::Counter;
 constexpr std::size_t kMaxWorkItemCount = 1024;
 // Phones that wait for a retry hint or for their first keepalive replies, per running handshake.
 constexpr std::size_t kConnectingPhonesPerHandshake = 64;
+// A test message's headers are larger, and keepalives and acknowledgements are smaller.
+constexpr std::size_t kMinFirstFragmentSize = 250;
+// A phone is about 25 cache lines, so this many stay in the L1 cache.
+constexpr std::size_t kPrefetchedPhoneCount = 8;
+
+std::optional<std::uint32_t> get_visited_phone(std::uint32_t timer_index) { return timer_index; }
+
+std::optional<std::uint32_t> get_visited_phone(const Transit& transit) {
+  if (transit.direction == Direction::kUplink) return std::nullopt;
+  return transit.phone_index;
+}
 
 }  // namespace
 
@@ -20,10 +32,10 @@ PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
       handshakes_(handshakes),
       keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood)),
       network_(state.loop, state.context, std::move(sockets), state.random,
-               std::bind_front(&PhoneFleet::receive_datagram, this)),
+               std::bind_front(&PhoneFleet::receive_batch, this)),
       timers_(state.phone_count, created_at_),
+      phones_(state.phone_count),
       serving_proxies_(state.phone_count, kNotReady) {
-  phones_.reserve(state.phone_count);
   phone_indexes_by_flow_.reserve(state.phone_count * 5 / 4);
 }
 
@@ -31,14 +43,14 @@ template <typename Function>
 void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   current_index_ = phone_index;
   now_ = net::read_monotonic_time();
-  client::Client& client = *phones_[phone_index]->client;
+  client::Client& client = *phones_[phone_index].client;
   call(client);
   timers_.set_deadline(phone_index, client.get_next_deadline());
 
   const client::ClientStatus status = client.get_status();
   const std::optional<std::uint16_t> proxy_index =
       state_.context.find_proxy_index(status.serving_address);
-  if (!proxy_index || phones_[phone_index]->is_withdrawn) return;
+  if (!proxy_index || phones_[phone_index].is_withdrawn) return;
   if (!is_ready(phone_index)) {
     if (status.connectivity != client::Connectivity::kConnected || status.is_probing) return;
     ++ready_count_;
@@ -46,26 +58,49 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   serving_proxies_[phone_index] = *proxy_index;
 }
 
+// Each pass follows one more pointer, so the cache misses of several phones overlap.
+template <typename Item, typename Function>
+void PhoneFleet::visit_with_prefetch(std::span<const Item> items, Function visit) {
+  while (!items.empty()) {
+    absl::InlinedVector<const Phone*, kPrefetchedPhoneCount> phones;
+    std::size_t item_count = 0;
+    while (item_count < items.size() && phones.size() < kPrefetchedPhoneCount) {
+      const std::optional<std::uint32_t> phone_index = get_visited_phone(items[item_count++]);
+      if (!phone_index) continue;
+      prefetch_memory(phones.emplace_back(&phones_[*phone_index]), sizeof(Phone));
+      __builtin_prefetch(&serving_proxies_[*phone_index]);
+      timers_.prefetch_timer(*phone_index);
+    }
+    for (const Phone* phone : phones) phone->client->prefetch_flow();
+    for (const Phone* phone : phones) phone->client->prefetch_routes();
+    for (const Item& item : items.first(item_count)) visit(item);
+    items = items.subspan(item_count);
+  }
+}
+
 void PhoneFleet::run_due_work(MonotonicTime now) {
   const GeneratorSettings& settings = state_.scenario.generator;
   const std::size_t concurrency =
       std::max<std::size_t>(settings.connect_concurrency / settings.phone_thread_count, 1);
-  while (phones_.size() < state_.phone_count && handshakes_.get_running_count() < concurrency &&
-         phones_.size() - ready_count_ < kConnectingPhonesPerHandshake * concurrency) {
-    phones_.push_back(std::make_unique<Phone>(generate_nat()));
-    start_client(phones_.size() - 1);
+  while (started_count_ < state_.phone_count && handshakes_.get_running_count() < concurrency &&
+         started_count_ - ready_count_ < kConnectingPhonesPerHandshake * concurrency) {
+    phones_[started_count_].nat = generate_nat();
+    start_client(started_count_++);
   }
 
   // Time order keeps a late generator from firing a timer whose reply has already arrived.
   for (std::size_t count = 0; count < kMaxWorkItemCount && get_next_deadline() <= now; ++count) {
-    if (network_.get_next_release_time() <= timers_.get_next_tick_time()) {
-      leave_network(std::max(now, now_), network_.release_datagram());
-      continue;
-    }
-    for (const std::uint32_t phone_index : timers_.advance_tick()) {
+    const MonotonicTime tick_time = timers_.get_next_tick_time();
+    const std::span<const Transit> transits = network_.release_datagrams(std::min(now, tick_time));
+    visit_with_prefetch(
+        transits, [&](const Transit& transit) { leave_network(std::max(now, now_), transit); });
+    if (tick_time > now) return;
+
+    const std::vector<std::uint32_t> expired_indexes = timers_.advance_tick();
+    visit_with_prefetch(std::span(expired_indexes), [&](std::uint32_t phone_index) {
       call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
-      ++count;
-    }
+    });
+    count += transits.size() + expired_indexes.size();
   }
 }
 
@@ -90,7 +125,7 @@ EndpointId PhoneFleet::get_endpoint(std::uint32_t phone_index) const {
 }
 
 Duration PhoneFleet::get_one_way_delay(std::uint32_t phone_index) const {
-  return phones_[phone_index]->nat.get_one_way_delay();
+  return phones_[phone_index].nat.get_one_way_delay();
 }
 
 void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex message_index,
@@ -105,18 +140,20 @@ void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex m
 }
 
 void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
-  phones_[phone_index]->nat.rebind_mappings();
+  phones_[phone_index].nat.rebind_mappings();
 }
 
 void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
-  phones_[phone_index]->is_withdrawn = true;
+  phones_[phone_index].is_withdrawn = true;
   serving_proxies_[phone_index] = kNotReady;
   --ready_count_;
 }
 
 void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
-  Phone& phone = *phones_[phone_index];
-  for (FlowState& flow : phone.flows) phone_indexes_by_flow_.erase(std::exchange(flow, {}).key);
+  Phone& phone = phones_[phone_index];
+  phone_indexes_by_flow_.erase(std::exchange(phone.flow, {}).key);
+  if (phone.previous_flow)
+    phone_indexes_by_flow_.erase(std::exchange(phone.previous_flow, {})->key);
   ++phone.client_generation;
   phone.is_rehandshaking = false;
   phone.is_withdrawn = false;
@@ -124,7 +161,7 @@ void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
 }
 
 void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
-  Phone& phone = *phones_[phone_index];
+  Phone& phone = phones_[phone_index];
   current_index_ = phone_index;
   now_ = net::read_monotonic_time();
   if (closes_flow) phone.client->close_flow();
@@ -148,17 +185,17 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
   flow->next_sequence_number = header.sequence_number + 1;
 
   const std::uint8_t socket_index =
-      phones_[current_index_]->nat.translate_outbound(to_nat_time(now_), *proxy_index);
+      phones_[current_index_].nat.translate_outbound(to_nat_time(now_), *proxy_index);
   state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
   Transit transit{Direction::kUplink, socket_index, *proxy_index, current_index_,
                   copy_bytes(datagram)};
   if (keeps_latest_uplink_) latest_uplink_ = transit;
-  enter_network(now_, *flow, std::move(transit));
+  enter_network(now_, std::move(transit));
 }
 
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
-  Phone& phone = *phones_[current_index_];
-  const bool has_had_flow = phone.flows[0].key != 0;
+  Phone& phone = phones_[current_index_];
+  const bool has_had_flow = phone.flow.key != 0;
   if (has_had_flow && request.reason != client::HandshakeReason::kRenewal &&
       !std::exchange(phone.is_rehandshaking, true)) {
     ++state_.record.counters[Counter::kRehandshakes];
@@ -167,13 +204,11 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
       {.proxy_address = request.proxy_address,
        .options = {.tls_context = state_.context.get_certificate(current_index_).tls_context,
                    .service_name = state_.context.service_name,
-                   .instance = get_instance(current_index_),
-                   .waits_for_verdict = true},
+                   .instance = get_instance(current_index_)},
        .preamble = request.preamble,
        .on_result = [this, index = current_index_,
                      generation = phone.client_generation](const client::HandshakeResult& result) {
-         if (phones_[index]->client_generation == generation)
-           handle_handshake_result(index, result);
+         if (phones_[index].client_generation == generation) handle_handshake_result(index, result);
        }});
 }
 
@@ -192,7 +227,7 @@ void PhoneFleet::deliver_message(ByteView message) {
     return;
   }
   state_.messages.record_delivery(tag->message_index, time,
-                                  phones_[current_index_]->client_generation);
+                                  phones_[current_index_].client_generation);
 }
 
 void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome) {
@@ -204,7 +239,7 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
 
 void PhoneFleet::start_client(std::uint32_t phone_index) {
   client::ClientOutput& output = *this;
-  phones_[phone_index]->client.emplace(state_.context.client_options, state_.random, output);
+  phones_[phone_index].client.emplace(state_.context.client_options, state_.random, output);
   call_client(phone_index, [&](client::Client& client) { client.handle_timeout(now_); });
 }
 
@@ -216,15 +251,36 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
     });
     return;
   }
-  auto& [newest, previous] = phones_[phone_index]->flows;
-  phone_indexes_by_flow_.erase(previous.key);
-  previous = std::exchange(
-      newest, {.key = get_random_bits(result->grant.flow_id), .secret = result->secret});
-  phone_indexes_by_flow_[newest.key] = phone_index;
+  Phone& phone = phones_[phone_index];
+  if (phone.previous_flow) phone_indexes_by_flow_.erase(phone.previous_flow->key);
+  if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
+  phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
+  phone_indexes_by_flow_[phone.flow.key] = phone_index;
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     client.handle_handshake_success(now_, result->grant, result->secret);
   });
+}
+
+void PhoneFleet::receive_batch(std::size_t socket_index,
+                               std::span<const net::ReceivedDatagram> batch) {
+  const MonotonicTime now = net::read_monotonic_time();
+  absl::InlinedVector<std::uint64_t, 64> flow_keys;
+  for (const net::ReceivedDatagram& datagram : batch) {
+    if (const std::optional<DatagramHeader> header = decode_datagram_header(datagram.payload)) {
+      phone_indexes_by_flow_.prefetch(flow_keys.emplace_back(get_random_bits(header->flow_id)));
+    }
+  }
+  for (const std::uint64_t flow_key : flow_keys) {
+    const auto entry = phone_indexes_by_flow_.find(flow_key);
+    if (entry != phone_indexes_by_flow_.end())
+      prefetch_memory(&phones_[entry->second].nat, sizeof(Nat));
+  }
+  for (const net::ReceivedDatagram& datagram : batch) {
+    if (const auto proxy_index = state_.context.find_proxy_index(datagram.source)) {
+      receive_datagram(now, socket_index, *proxy_index, datagram.payload);
+    }
+  }
 }
 
 void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
@@ -238,13 +294,16 @@ void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
   if (entry == phone_indexes_by_flow_.end() || socket_index == AccessNetwork::kFloodSocketIndex) {
     return;
   }
-  enter_network(now, *find_flow(entry->second, header->flow_id),
-                {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
-                 entry->second, copy_bytes(datagram)});
+  enter_network(now, {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
+                      entry->second, copy_bytes(datagram)});
 }
 
-void PhoneFleet::enter_network(MonotonicTime now, const FlowState& flow, Transit transit) {
-  state_.inspector.trace_transmission(flow.secret, transit.datagram);
+void PhoneFleet::enter_network(MonotonicTime now, Transit transit) {
+  if (transit.datagram.size() >= kMinFirstFragmentSize) {
+    const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
+    state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
+                                        transit.datagram);
+  }
   if (state_.random.generate_boolean(state_.scenario.phones.loss_probability)) {
     record_loss(now, transit);
     return;
@@ -258,7 +317,7 @@ void PhoneFleet::leave_network(MonotonicTime now, const Transit& transit) {
     network_.send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
     return;
   }
-  const NatVerdict verdict = phones_[transit.phone_index]->nat.filter_inbound(
+  const NatVerdict verdict = phones_[transit.phone_index].nat.filter_inbound(
       to_nat_time(now), transit.proxy_index, transit.socket_index);
   if (verdict == NatVerdict::kLostMapping) record_loss(now, transit);
   if (verdict != NatVerdict::kPass) return;
@@ -286,17 +345,17 @@ Nat PhoneFleet::generate_nat() {
 
 PhoneFleet::FlowState* PhoneFleet::find_flow(std::uint32_t phone_index, const FlowId& flow_id) {
   const std::uint64_t key = get_random_bits(flow_id);
-  for (FlowState& flow : phones_[phone_index]->flows) {
-    if (flow.key == key) return &flow;
-  }
-  return nullptr;
+  Phone& phone = phones_[phone_index];
+  if (phone.flow.key == key) return &phone.flow;
+  return phone.previous_flow && phone.previous_flow->key == key ? phone.previous_flow.get()
+                                                                : nullptr;
 }
 
 InstanceId PhoneFleet::get_instance(std::uint32_t phone_index) const {
   InstanceId instance;
   ByteWriter writer(instance.bytes);
   writer.write_u64(state_.lane.get_phone_number(phone_index));
-  writer.write_u64(phones_[phone_index]->endpoint_generation);
+  writer.write_u64(phones_[phone_index].endpoint_generation);
   return instance;
 }
 

@@ -52,14 +52,13 @@ class PhoneFleet final : private client::ClientOutput {
   };
 
   struct Phone {
-    explicit Phone(const Nat& initial_nat) : nat(initial_nat) {}
-
-    Nat nat;
+    Nat nat{NatType::kNone, {}, {}, 0};
     std::uint32_t endpoint_generation = 0;
     std::uint8_t client_generation = 0;
     bool is_rehandshaking = false;
     bool is_withdrawn = false;
-    std::array<FlowState, 2> flows;  // The newest first.
+    FlowState flow;
+    std::unique_ptr<FlowState> previous_flow;
     std::optional<client::Client> client;
   };
 
@@ -72,12 +71,16 @@ class PhoneFleet final : private client::ClientOutput {
   // Invokes `call` with the phone's client, then updates its timer and its serving proxy.
   template <typename Function>
   void call_client(std::uint32_t phone_index, Function call);
+  // Invokes `visit` for each of `items`, after prefetching the phones of several at once.
+  template <typename Item, typename Function>
+  void visit_with_prefetch(std::span<const Item> items, Function visit);
   void start_client(std::uint32_t phone_index);
   void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
 
+  void receive_batch(std::size_t socket_index, std::span<const net::ReceivedDatagram> batch);
   void receive_datagram(MonotonicTime now, std::size_t socket_index, std::uint16_t proxy_index,
                         ByteView datagram);
-  void enter_network(MonotonicTime now, const FlowState& flow, Transit transit);
+  void enter_network(MonotonicTime now, Transit transit);
   void leave_network(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
@@ -93,7 +96,8 @@ class PhoneFleet final : private client::ClientOutput {
   AccessNetwork network_;
   TimerWheel timers_;
 
-  std::vector<std::unique_ptr<Phone>> phones_;  // Grows until every phone has started.
+  std::vector<Phone> phones_;
+  std::size_t started_count_ = 0;
   // Separate from `phones_`, so that a scan of a million phones takes a millisecond.
   std::vector<std::uint16_t> serving_proxies_;
   absl::flat_hash_map<std::uint64_t, std::uint32_t> phone_indexes_by_flow_;

@@ -15,6 +15,9 @@ class TimerWheel {
 
   // Replaces the timer's deadline. kNoDeadline cancels the timer.
   void set_deadline(std::uint32_t timer_index, MonotonicTime deadline);
+  void prefetch_timer(std::uint32_t timer_index) const {
+    __builtin_prefetch(&expiry_ticks_[timer_index]);
+  }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const { return origin_ + next_tick_ * kTick; }
   // Returns the timers that expire at get_next_tick_time(), and moves on to the following tick.
