@@ -1,6 +1,7 @@
 """Compares the CPU time and memory of a sigedge proxy, Kamailio, HAProxy and a bare UDP echo."""
 
 import argparse
+import logging
 import sys
 import tempfile
 from pathlib import Path
@@ -33,12 +34,13 @@ def main() -> int:
     parser.add_argument("--duration-s", type=float, default=5, help="of each workload; default: 5")
     parser.add_argument("--no-saturation", action="store_true", help="run only the fixed rates")
     arguments = parser.parse_args()
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%T")
     workloads = [entry for entry in WORKLOADS if entry.rate_per_s or not arguments.no_saturation]
     settings = Settings(arguments.connections, arguments.duration_s, workloads)
 
     measurements: list[Measurement] = []
     for name in arguments.systems:
-        print(f"measuring {name}", file=sys.stderr)
+        logging.info("measuring %s", name)
         with tempfile.TemporaryDirectory() as directory:
             try:
                 if name == "sigedge":
@@ -46,7 +48,7 @@ def main() -> int:
                 else:
                     measurements.append(measure_peer(name, settings, Path(directory)))
             except RuntimeError as error:
-                print(f"cannot measure {name}: {error}", file=sys.stderr)
+                logging.error("cannot measure %s: %s", name, error)
                 measurements.append(Measurement(name, has_failed=True))
     print_table(settings, measurements)
     return int(any(measurement.has_failed for measurement in measurements))

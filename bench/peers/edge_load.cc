@@ -126,7 +126,8 @@ class LoadWorker {
     });
   }
 
-  ~LoadWorker() { thread_.stop(); }
+  // Required before any worker is destroyed, because that closes connections of the others.
+  void stop_thread() { thread_.stop(); }
 
   void start_phase(const Phase& phase) {
     thread_.run_and_wait([&] {
@@ -269,7 +270,7 @@ void run_phases(const Config& config) {
   std::list<LoadWorker> workers;
   while (workers.size() < config.thread_count) workers.emplace_back(config, counters);
   if (config.tls_context) {
-    wait_for_count("connected_count", counters.connected_count, config.connection_count, 5min);
+    wait_for_count("connected_count", counters.connected_count, config.connection_count, 2min);
   }
   for (const Phase& phase : config.phases) {
     print_marker("start");
@@ -280,6 +281,7 @@ void run_phases(const Config& config) {
     wait_for_count("completed_count", counters.completed_count, counters.sent_count.load(), 30s);
     print_marker(fmt::format("end {}", counters.sent_count - initial_count));
   }
+  for (LoadWorker& worker : workers) worker.stop_thread();
 }
 
 }  // namespace

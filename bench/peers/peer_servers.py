@@ -14,7 +14,8 @@ from workloads import (
 )
 
 COMMANDS = {
-    "kamailio": "kamailio -DD -E -m 2048 -M 64 -Y $directory -f $directory/kamailio.cfg".split(),
+    # With its default allocator instead of TLSF, Kamailio needs far more CPU time and memory.
+    "kamailio": "kamailio -DDE -xtlsf -m2048 -M64 -Y $directory -f $directory/kamailio.cfg".split(),
     "haproxy": "haproxy -f $directory/haproxy.cfg".split(),
     "udp": [str(BINARY_DIRECTORY / "udp_echo"), "$edge_address"],
 }

@@ -1,8 +1,8 @@
 """Measures a one-worker sigedge proxy under sigedge-load, which also checks every promise."""
 
 import json
+import logging
 import math
-import sys
 from pathlib import Path
 from typing import Any
 
@@ -70,14 +70,13 @@ def try_workload(directory: Path, settings: Settings, workload: Workload) -> Rep
     try:
         report = run_scenario(directory, settings.connection_count, settings.duration_s, workload)
     except RuntimeError as error:
-        print(error, file=sys.stderr)
+        logging.info("%s", error)
         return None
     # No promise covers keepalives, so the checker accepts their loss or retransmission.
-    received_per_s = report["proxy"]["datagrams_received"] / settings.duration_s
-    if 0.9 < received_per_s / workload.rate_per_s < 1.1:
-        return report
-    print(f"{workload} failed: received_per_s is {received_per_s:.0f}", file=sys.stderr)
-    return None
+    proxy = report["proxy"]
+    received_per_s = proxy["datagrams_received"] / settings.duration_s
+    logging.info("%s: %d datagrams/s, %.2f CPU s", workload, received_per_s, proxy["cpu_s"])
+    return report if 0.9 < received_per_s / workload.rate_per_s < 1.1 else None
 
 
 def find_highest_rate(directory: Path, settings: Settings, operation: str) -> Report | None:
@@ -105,6 +104,8 @@ def measure_bytes_per_flow(directory: Path, phone_count: int) -> int:
 
 def measure_sigedge(settings: Settings, directory: Path) -> list[Measurement]:
     proxy, with_gateway = Measurement("sigedge"), Measurement(" + gateway")
+    proxy.bytes_per_connection = measure_bytes_per_flow(directory, settings.connection_count)
+    logging.info("%d bytes per flow", proxy.bytes_per_connection)
     for workload in settings.workloads:
         if workload.rate_per_s == 0:
             report = find_highest_rate(directory, settings, workload.operation)
@@ -121,5 +122,4 @@ def measure_sigedge(settings: Settings, directory: Path) -> list[Measurement]:
                 count, settings.duration_s, cpu_s + report["gateway"]["cpu_s"]
             )
         proxy.samples[workload] = Sample(count, settings.duration_s, cpu_s)
-    proxy.bytes_per_connection = measure_bytes_per_flow(directory, settings.connection_count)
     return [proxy, with_gateway]

@@ -13,6 +13,9 @@ class Workload(NamedTuple):
     operation: str  # "keepalive" or "message"
     rate_per_s: int  # 0 saturates the server.
 
+    def __str__(self) -> str:
+        return f"{self.rate_per_s} {self.operation}s/s"
+
 
 # The fixed rates are those of a proxy with 500,000 phones.
 WORKLOADS = [
