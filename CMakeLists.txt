@@ -31,9 +31,7 @@ foreach(directory
     src/store src/client src/proxy src/gateway src/agent src/cluster src/cli
     tools/checker tools/load
     bench/data_path bench/handshake bench/peers bench/store deploy)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
 
 if(SIGEDGE_BUILD_TESTS)

@@ -37,7 +37,7 @@ void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
   const std::vector<HeldDatagram> datagrams = load_queue_.finish_read(sealed.flow_id);
   start_reads();
   if (const std::optional<DropReason> reason = insert_record(sealed)) {
-    load_queue_.mark_unusable(sealed.flow_id);
+    if (reason != DropReason::kOverload) load_queue_.mark_unusable(sealed.flow_id);
     return count_drop(*reason, datagrams.size());
   }
   // The epoch and the window are checked only now, because either may have changed during the read.

@@ -94,7 +94,9 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
                            bool is_newest) {
   for (const Frame& frame : frames) relay_uplink_frame(flow, frame);
   if (find_frame<CloseFrame>(frames) != nullptr) {
-    if (is_newest) evict_flow(flow);
+    // A flow that has returned from an eviction waits for its idle timeout. Otherwise a phone could
+    // reset its rate limit, and cause a store read, with every close.
+    if (is_newest && replay_floors_.get_floor(flow.id, flow.expires_at) == 0) evict_flow(flow);
     return;
   }
 

@@ -131,10 +131,12 @@ class WorkerTest : public testing::Test, public WorkerOutput {
 TEST_F(WorkerTest, RejectsReplayAfterIdleEvictionAndAfterClose) {
   const Bytes datagram = seal_frame();
   send_from_phone(datagram);
-  advance_time(3min);
+  send_from_phone(seal_frame(CloseFrame{}));
   ASSERT_EQ(worker_->get_statistics().flow_count, 0);
   send_from_phone(datagram);
   send_from_phone(seal_frame(CloseFrame{}));
+  ASSERT_EQ(worker_->get_statistics().flow_count, 1);
+  advance_time(3min);
   ASSERT_EQ(worker_->get_statistics().flow_count, 0);
   send_from_phone(datagram, kSecondPath);
   EXPECT_EQ(get_drop_count(DropReason::kReplay), 2);
