@@ -56,10 +56,10 @@ void ProxyTrunks::close_trunk(MonotonicTime now, TrunkId trunk_id) {
   output_.close_trunk(trunk_id);
 }
 
-void ProxyTrunks::close_silent_trunks(MonotonicTime now) {
+void ProxyTrunks::close_silent_trunks(MonotonicTime now, Duration timeout) {
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     const auto [trunk_id, trunk] = *next++;
-    if (now - trunk.last_heard_at > kTrunkSilenceTimeout) close_trunk(now, trunk_id);
+    if (now - trunk.last_heard_at > timeout) close_trunk(now, trunk_id);
   }
 }
 

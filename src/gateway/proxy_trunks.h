@@ -23,7 +23,7 @@ class ProxyTrunks {
   bool identify_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& status);
   void remove_trunk(MonotonicTime now, TrunkId trunk_id);
   void close_trunk(MonotonicTime now, TrunkId trunk_id);
-  void close_silent_trunks(MonotonicTime now);
+  void close_silent_trunks(MonotonicTime now, Duration timeout);
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker
   // has no trunk, or if its queue is full.

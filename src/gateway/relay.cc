@@ -51,11 +51,12 @@ void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
 }
 
 void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id) {
+  advance_time(now);
   trunks_.add_trunk(now, trunk_id);
 }
 
 void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
-  now_ = now;
+  advance_time(now);
   const std::optional<ProxyId> proxy_id = trunks_.touch_trunk(now, trunk_id);
   const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
@@ -74,10 +75,10 @@ void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
 }
 
 void Relay::handle_timeout(MonotonicTime now) {
-  now_ = now;
+  advance_time(now);
   if (next_maintenance_at_ <= now) {
     next_maintenance_at_ = now + kMaintenanceInterval;
-    trunks_.close_silent_trunks(now);
+    trunks_.close_silent_trunks(now, kTrunkSilenceTimeout);
     locator_.remove_unused_states(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
   }
@@ -135,6 +136,14 @@ void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, 
                           Bytes message) {
   locator_.get_state(now_, peer).pending_bytes -= message.size();
   output_.complete_send(message_number, outcome, std::move(message));
+}
+
+// Fencing. After this long a pause, proxies may have sent the queued messages to another gateway.
+void Relay::advance_time(MonotonicTime now) {
+  if (now - now_ > kTrunkSilenceTimeout - kTrunkHeartbeatInterval) {
+    trunks_.close_silent_trunks(now, Duration::zero());
+  }
+  now_ = now;
 }
 
 GatewayStatus Relay::make_status() const {
