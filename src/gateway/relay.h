@@ -75,6 +75,7 @@ class Relay final : private SenderLink {
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
 
+  void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   void handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed);
