@@ -12,7 +12,8 @@ itself and its peers. Two choices differ from the plan:
   asymmetry of the delays would make every store see the others ahead: 0.1 ms at each 250 ms heartbeat is 35 s a day.
 
 When all stores start together, the first by name chooses and the others adopt, so that they cannot choose differently.
-It prefers the time that running proxies send in their status requests, and otherwise takes the median wall clock.
+It takes the median wall clock, or the time that running proxies send in their status requests if that is later.
+(Always preferring a proxy's time was wrong: in simulator seed 1829 the only such proxy had been frozen for 15 s.)
 
 **Wrong guess.** With two stores whose clocks disagree, the first version waited 3 s for the third and then took the
 earlier clock, on the grounds that a late clock expires nothing. The simulator (seed 4292) showed the cost: gateways and

@@ -43,7 +43,8 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, ClusterTime client_time) {
-  client_offset_ = client_time.time_since_epoch() - now.time_since_epoch();
+  const std::optional offset = client_time.time_since_epoch() - now.time_since_epoch();
+  client_offset_ = std::max(client_offset_, offset);
 }
 
 void StoreClock::try_start(MonotonicTime now, const std::string& own_name,
@@ -79,7 +80,8 @@ std::optional<Duration> StoreClock::choose_offset() const {
   const auto [lower, upper] = get_medians(false);
   if (client_offset_ >= lower - kMaxClientDeviation &&
       client_offset_ <= upper + kMaxClientDeviation) {
-    return client_offset_;
+    // Running nodes follow a step forward at once, and a step back only slowly.
+    return std::max(client_offset_, std::optional(lower));
   }
   if (upper - lower <= kClockTolerance) return lower;
   if (lower < min_offset_ && min_offset_ <= upper) return upper;

@@ -99,14 +99,15 @@ def start_refused_agent(cluster):
     return agent
 
 
-def restart_on_small_disk(store):
+def restart_on_small_disk(store, is_full=False):
     """Restart `store` on a private, empty tmpfs, and return the path of that file system."""
+    fill_command = 'fallocate --length 8M "$0/filler"' if is_full else "true"
     store.command = [
         "unshare", "--map-root-user", "--mount", "sh", "-c",
-        'mount -t tmpfs -o size=8m tmpfs "$0" && exec "$@"', str(store.data_directory),
-        *store.command,
+        f'mount -t tmpfs -o size=8m tmpfs "$0" && {fill_command} && exec "$@"',
+        str(store.data_directory), *store.command,
     ]
-    store.restart()
+    store.restart(wait=not is_full)
     return Path(f"/proc/{store.pid}/root{store.data_directory}")
 
 
@@ -222,13 +223,17 @@ def test_full_disks_refuse_handshakes_and_serve_reads_until_freed(cluster, phone
     wait_until(lambda: count_records(cluster.stores[0]) >= 3, "store:0 has been repaired")
 
 
-def test_store_recovers_from_a_write_that_failed_on_a_full_disk(cluster, phones):
+def test_store_recovers_from_a_start_and_a_write_that_failed_on_a_full_disk(cluster, phones):
     store = cluster.stores[1]
-    disk = restart_on_small_disk(store)
+    disk = restart_on_small_disk(store, is_full=True)
+    wait_until(lambda: "waiting for free disk space" in store.read_log(), "the start has failed")
+    (disk / "filler").unlink()
+    store.wait_until_ready()
+
     fill_disk(disk)
     # Unlike records, partition maps are written without regard to the free space.
     cluster.run_admin_command("add", "store:3")
-    wait_until(lambda: "No space left on device" in store.read_log(), "a commit has failed")
+    wait_until(lambda: "commit failed" in store.read_log(), "a commit has failed")
 
     (disk / "filler").unlink()
     cluster.stores[2].kill()

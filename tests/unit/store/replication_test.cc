@@ -110,8 +110,16 @@ TEST_F(ReplicationTest, StoreWithWallClockPastExpiryAdoptsClusterTimeAndKeepsRec
   EXPECT_EQ(find_min_copy_count(records), 3);
 }
 
-TEST_F(ReplicationTest, RestartOfAllStoresContinuesTheClientsTime) {
-  for (Store& store : stores) store.wall_clock_error = 1h;
+TEST_F(StoreStartTest, ClientWhoseClockIsBehindDoesNotSetClusterTime) {
+  start_stores({0, 1, 2});
+  stores[0].unsent_replies.try_emplace(0);
+  stores[0].replica->handle_request(now, 0, {1, now, StatusRequest{get_true_time() - 15s}});
+  ASSERT_TRUE(wait_until_ready());
+  EXPECT_LT(get_clock_error(0), 20ms);
+}
+
+TEST_F(ReplicationTest, RestartOfAllStoresDoesNotMoveTheClientsTimeBack) {
+  for (Store& store : stores) store.wall_clock_error = -1h;
   start_stores({0, 1, 2});
   ASSERT_TRUE(wait_until_ready());
   EXPECT_LT(get_clock_error(2), 20ms);
