@@ -1,0 +1,126 @@
+"""What the audit observes. Times are from time.monotonic(), and binary values are hexadecimal."""
+
+import json
+from dataclasses import dataclass, field
+from enum import StrEnum, auto
+from pathlib import Path
+from typing import NamedTuple
+
+KEEPALIVE_INTERVAL_S = 2
+MAX_DELAY_S = 5
+
+
+class Effect(StrEnum):
+    NO_ROUTE = auto()
+    NO_QUORUM = auto()
+    DISK_LOSS = auto()
+    GATEWAY_FAILURE = auto()
+    FENCING = auto()
+    NEW_EPOCH = auto()
+
+
+class Fault(NamedTuple):
+    description: str
+    start_time: float
+    end_time: float
+    effects: tuple[Effect, ...]
+    ports: tuple[int, ...]  # Of the affected nodes.
+
+
+class SentMessage(NamedTuple):
+    time: float
+    message_id: str
+    phone: str
+    digest: str
+    gateway_port: int | None  # None for an uplink message.
+
+
+class Delivery(NamedTuple):
+    time: float
+    message_id: str
+    phone: str  # The receiving phone, or the identity asserted to the core.
+    digest: str
+    routing_headers: str
+
+
+class Datagram(NamedTuple):
+    time: float
+    source_port: int
+    is_downlink: bool
+    flow_id: str
+    epoch: str
+    sequence_number: int
+    tag: str
+
+
+class Handshake(NamedTuple):
+    start_time: float
+    end_time: float
+    proxy_port: int
+    flow_id: str | None = None
+    replica_count: int = 0  # Stores whose files contained `flow_id` at `end_time`.
+    retry_after_ms: int | None = None
+
+
+class Verdict(NamedTuple):
+    is_admitted: bool
+    retry_after_ms: int  # 0 also if no verdict arrived.
+
+
+class ProbeKind(StrEnum):
+    ORIGINAL = auto()
+    REPLAYED = auto()
+    ALTERED = auto()  # Its unaltered form is never sent.
+
+
+class Probe(NamedTuple):
+    time: float
+    number: int
+    kind: ProbeKind
+    proxy_port: int
+    size: int
+
+
+class ProbeReply(NamedTuple):
+    accepted_number: int | None  # None for a resync.
+    size: int
+
+
+class StoreGrowth(NamedTuple):
+    store: str
+    start_time: float
+    end_time: float
+    write_count: int
+    byte_count: int
+
+
+class CatchUp(NamedTuple):
+    store: str
+    was_ready_without_peers: bool
+    missing_record_count: int  # Of those that all its peers had, when it became ready.
+
+
+@dataclass
+class Record:
+    phones: list[str] = field(default_factory=list)
+    max_send_lag_s: float = 0
+    faults: list[Fault] = field(default_factory=list)
+    sent_messages: list[SentMessage] = field(default_factory=list)
+    deliveries: list[Delivery] = field(default_factory=list)
+    acknowledged_message_ids: list[str] = field(default_factory=list)
+    datagrams: list[Datagram] = field(default_factory=list)
+    handshakes: list[Handshake] = field(default_factory=list)
+    flood_verdicts: list[Verdict] = field(default_factory=list)
+    probes: list[Probe] = field(default_factory=list)
+    probe_replies: list[ProbeReply] = field(default_factory=list)
+    store_growths: list[StoreGrowth] = field(default_factory=list)
+    catch_ups: list[CatchUp] = field(default_factory=list)
+    record_sizes: list[int] = field(default_factory=list)
+    surviving_flow_ids: list[str] = field(default_factory=list)
+    exited_nodes: list[str] = field(default_factory=list)
+
+    def get_faults(self, effect: Effect) -> list[Fault]:
+        return [fault for fault in self.faults if effect in fault.effects]
+
+    def write_json(self, path: Path) -> None:
+        path.write_text(json.dumps(vars(self)))

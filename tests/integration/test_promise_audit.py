@@ -1,0 +1,154 @@
+"""Checks docs/guarantees.md and the public commands from outside the product.
+
+Usage: scripts/test -m slow -rP tests/integration/test_promise_audit.py
+"""
+
+import json
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.network_namespace import run_in_network_namespace
+from harness.node import Node
+from harness.processes import BINARY_DIRECTORY, SIGEDGE, ChildProcess, run_command, run_sigedge
+from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.waiting import wait_until
+from promise_audit.checks import CHECKS
+from promise_audit.mutations import generate_mutations
+from promise_audit.recorder import record_run
+from promise_audit.summary import format_summary
+
+pytestmark = pytest.mark.slow
+
+SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
+EXAMPLE_SCENARIO_PATH = Path(__file__).parent / "promise_audit/example_scenario.toml"
+REQUIRED_SERIES = {
+    "proxy": [
+        'sigedge_handshakes_total{result="established"}',
+        'sigedge_handshakes_total{result="refused"}',
+        'sigedge_handshakes_total{result="failed"}',
+        "sigedge_flows ",
+        "sigedge_relayed_frames_total{direction=",
+        "sigedge_datagrams_dropped_total{reason=",
+    ],
+    "store": ["sigedge_store_writes_total ", "sigedge_store_records "],
+    "gateway": [],
+    "control": [],
+}
+
+
+@run_in_network_namespace
+def test_promises_hold_under_faults_and_each_check_can_fail(start_cluster):
+    record = record_run(start_cluster)
+    print(format_summary(record))
+    failures = [
+        "\n  ".join([f"{check.__name__}: {len(violations)} violations", *violations[:5]])
+        for check in CHECKS
+        if (violations := list(check(record)))
+    ]
+    assert not failures, "\n".join(failures)
+
+    mutations = list(generate_mutations(record))
+    assert {check for check, _ in mutations} == set(CHECKS)
+    for index, (check, mutated_record) in enumerate(mutations):
+        assert any(check(mutated_record)), f"{check.__name__} accepts mutation {index}"
+    print(f"{len(CHECKS)} checks passed, and rejected {len(mutations)} mutated records")
+
+
+@pytest.mark.parametrize("stop_signal, proxy_count", [(signal.SIGINT, 1), (signal.SIGTERM, 4)])
+def test_cluster_up_lists_ready_processes_and_stops_them(tmp_path, ports, stop_signal, proxy_count):
+    command = [SIGEDGE, "cluster", "up", "--dir", "relative directory", "--proxies", proxy_count,
+               "--core", ports.allocate_address()]
+    manifest_path = tmp_path / "relative directory/cluster.json"
+    with ChildProcess(command, tmp_path / "cluster-up.log") as supervisor:
+        wait_until(lambda: supervisor.check_running() and manifest_path.exists(), "it has started")
+        assert manifest_path.with_name("agent.toml").exists()
+        nodes = [
+            Node(entry, tmp_path) for entry in json.loads(manifest_path.read_text())["processes"]
+        ]
+        counts = {"control": 1, "store": 3, "proxy": proxy_count, "gateway": 1}
+        assert {(node.role, node.name) for node in nodes} == {
+            (role, f"{role}:{index}") for role, count in counts.items() for index in range(count)
+        }
+        for node in nodes:
+            assert node.is_ready()
+            assert (node.data_directory is not None) == (node.role in ("store", "control"))
+            status, metrics = node.fetch_page("/metrics")
+            assert status == 200
+            assert [name for name in REQUIRED_SERIES[node.role] if f"\n{name}" not in metrics] == []
+        run_sigedge("status", "--dir", manifest_path.parent)
+
+        nodes[-1].pause()
+        supervisor.send_signal(stop_signal)
+        assert supervisor.wait(timeout=15) == 0
+        assert [node for node in nodes if node.is_running()] == []
+        for node in nodes:
+            node.close()
+
+
+def test_status_fails_until_a_killed_process_is_restarted_by_its_command(cluster):
+    for role in REQUIRED_SERIES:
+        node = cluster.get_nodes(role)[0]
+        node.kill()
+        cluster.run_admin_command("status", expected_status=1)
+        assert json.loads(cluster.run_admin_command("status", "--json", expected_status=1).stdout)
+        assert not node.is_ready()
+        node.restart()
+        cluster.wait_until_healthy()
+
+
+def test_agents_that_share_a_configuration_get_only_their_own_messages(cluster, ports):
+    agents = [cluster.start_agent(), cluster.start_agent()]
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address)) as core,
+        SipSocket(ports.allocate_address(), Peer(agents[0].address, "udp")) as udp_phone,
+        SipSocket(ports.allocate_address(), Peer(agents[1].address, "tcp")) as tcp_phone,
+    ):
+        bindings = {phone: register_phone(phone, core) for phone in (udp_phone, tcp_phone)}
+        assert core.last_source.transport == "udp"
+        for phone, other_phone in ((udp_phone, tcp_phone), (tcp_phone, udp_phone)):
+            request = bindings[phone].make_request(core)
+            complete_transaction(core, phone, request)
+            with pytest.raises(TimeoutError):
+                other_phone.receive_message(like=request, timeout_s=0.2)
+
+
+def test_check_accepts_a_configuration_in_use_and_names_an_unknown_key(cluster, tmp_path):
+    cluster.start_agent()
+    for role in ("proxy", "store", "gateway", "agent"):
+        config_path = cluster.get_nodes(role)[0].config_path
+        run_sigedge(role, "--config", config_path, "--check")
+        text = config_path.read_text()
+        invalid_path = tmp_path / "invalid.toml"
+        for invalid_text in (f"misspelled_key = 1\n{text}", f"{text}misspelled_key = 1\n"):
+            invalid_path.write_text(invalid_text)
+            result = run_sigedge(role, "--config", invalid_path, "--check", expected_status=1)
+            assert "misspelled_key" in result.stderr
+
+
+def test_example_scenario_is_valid_and_its_report_has_the_fixed_keys(tmp_path):
+    run_command(SIGEDGE_LOAD, "validate", EXAMPLE_SCENARIO_PATH)
+    text = EXAMPLE_SCENARIO_PATH.read_text()
+    for key, value in (("duration_s", 4), ("count", 200), ("at_s", 1.5)):
+        text = re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", text)
+    scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
+    scenario_path.write_text(text)
+    run_command(SIGEDGE_LOAD, "run", scenario_path, "--report", report_path)
+
+    report = json.loads(report_path.read_text())
+    assert (report["passed"], report["violations"], report["flows"]) == (True, [], 200)
+    for table, keys in (
+        (report, "rehandshakes handshakes_refused store_writes_per_flow record_bytes_max"),
+        (report["messages"], "sent delivered undelivered duplicated excluded"),
+        (report["messages"], "spurious_retransmissions"),
+        (report["latency_ms"], "p50 p99 p999 max"),
+        (report["takeover_ms"]["uplink"], "count p50 p999 max"),
+        (report["takeover_ms"]["downlink"], "count p50 p999 max"),
+        (report["proxy"], "cpu_s datagrams_received rss_bytes resident_flows"),
+    ):
+        assert set(keys.split()) <= table.keys()
+
+    scenario_path.write_text(f"{text}misspelled_key = 1\n")
+    run_command(SIGEDGE_LOAD, "run", scenario_path, "--report", report_path, expected_status=2)
