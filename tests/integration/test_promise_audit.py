@@ -3,9 +3,11 @@
 Usage: scripts/test -m slow -rP tests/integration/test_promise_audit.py
 """
 
+import contextlib
 import json
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -55,6 +57,30 @@ def test_promises_hold_under_faults_and_each_check_can_fail(start_cluster):
     for index, (check, mutated_record) in enumerate(mutations):
         assert any(check(mutated_record)), f"{check.__name__} accepts mutation {index}"
     print(f"{len(CHECKS)} checks passed, and rejected {len(mutations)} mutated records")
+
+
+def test_gateway_delivers_each_message_once_to_a_core_that_stalls(start_cluster, ports):
+    cluster = start_cluster(core_transport="tcp", gateway_workers=2)
+    (gateway,) = cluster.gateways
+    with (
+        SipSocket(cluster.core_address, Peer(gateway.address, "tcp")) as core,
+        SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address)) as phone,
+    ):
+        wait_until(
+            lambda: gateway.get_metric("sigedge_gateway_core_connections") == 2,
+            "both workers have connected to the core",
+        )
+        register_phone(phone, core)
+        # The core reads nothing for 4 s, and these requests exceed its receive window.
+        requests = [phone.make_request(body=bytes(20_000)) for _ in range(40)]
+        for request in requests:
+            phone.send_message(request)
+            time.sleep(0.1)
+        call_ids = []
+        with contextlib.suppress(TimeoutError):
+            while True:
+                call_ids.append(core.receive_message(timeout_s=3).get_value("Call-ID"))
+    assert (len(call_ids), len(set(call_ids))) == (len(requests), len(requests))
 
 
 @pytest.mark.parametrize("stop_signal, proxy_count", [(signal.SIGINT, 1), (signal.SIGTERM, 4)])
