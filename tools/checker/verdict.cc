@@ -6,11 +6,11 @@
 #include <set>
 
 #include "protocol/limits.h"
+#include "protocol/partition_map.h"
 
 namespace sigedge::checker {
 namespace {
 
-constexpr std::size_t kReplicaCount = 3;
 constexpr std::size_t kGoodputWindowBinCount = 5;
 constexpr double kMaxOverflowFraction = 0.001;
 
@@ -127,15 +127,17 @@ HandshakeGoodput measure_goodput(const RunDescription& description, const RunRec
 }
 
 // Compares the peak of the last quarter with that of the second; the first is the warm-up.
-double measure_rss_growth_percent(const std::vector<ResourceBin>& bins) {
+// Returns nothing if either has no sample.
+std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>& bins) {
   const auto get_peak = [&](std::size_t quarter) {
-    std::uint64_t peak = 1;
+    std::uint64_t peak = 0;
     for (std::size_t index = bins.size() * quarter / 4; index < bins.size() * (quarter + 1) / 4;
          ++index) {
       peak = std::max(peak, bins[index].rss_bytes);
     }
     return static_cast<double>(peak);
   };
+  if (get_peak(1) == 0 || get_peak(3) == 0) return std::nullopt;
   return 100 * (get_peak(3) / get_peak(1) - 1);
 }
 
@@ -191,9 +193,16 @@ void check_expectations(const Expectations& expected, Verdict& verdict) {
                 *expected.min_goodput_percent);
   }
   if (expected.max_rss_growth_percent) {
+    // The proxies are checked even if no record has a sample of them.
+    record.resources_by_role["proxy"].resize(record.bins.size());
     for (const auto& [role, bins] : record.resources_by_role) {
-      check_limit("max_rss_growth_percent", fmt::format("the {} memory growth", role),
-                  measure_rss_growth_percent(bins), *expected.max_rss_growth_percent);
+      if (const std::optional<double> growth = measure_rss_growth_percent(bins)) {
+        check_limit("max_rss_growth_percent", fmt::format("the {} memory growth", role), *growth,
+                    *expected.max_rss_growth_percent);
+      } else {
+        record.invalid_reasons.push_back(fmt::format(
+            "expect.max_rss_growth_percent needs {} samples in the second and last quarter", role));
+      }
     }
   }
 }

@@ -45,7 +45,13 @@ std::size_t select_flood_target(SeededRandom& random, const std::vector<NodeId>&
 
 void send_flood_handshake(LaneState& state, HandshakeQueue& handshakes,
                           const std::vector<NodeId>& proxies) {
-  if (handshakes.is_full()) return;
+  if (handshakes.is_full()) {
+    if (state.record.invalid_reasons.empty()) {
+      state.record.invalid_reasons.emplace_back(
+          "the generator fell behind: a handshake flood used up its file descriptors");
+    }
+    return;
+  }
   const GeneratorContext& context = state.context;
   handshakes.submit_job(
       {.proxy_address = context.proxy_addresses[state.random.select_element(proxies).index],

@@ -259,6 +259,15 @@ TEST_F(VerdictTest, GeneratorLagIsInvalid) {
   EXPECT_FALSE(judge_record().has_passed());
 }
 
+TEST_F(VerdictTest, MemoryLimitIsInvalidWithoutSamplesAndDetectsGrowth) {
+  description.expectations.max_rss_growth_percent = 20;
+  EXPECT_FALSE(judge_record().is_valid());
+  record.resources_by_role["proxy"].assign(record.bins.size(), {.rss_bytes = 100});
+  EXPECT_TRUE(judge_record().has_passed());
+  record.resources_by_role["proxy"].back().rss_bytes = 130;
+  EXPECT_THAT(describe_violations(judge_record().record), ElementsAre(HasSubstr("growth is 30")));
+}
+
 TEST_F(VerdictTest, HtmlReportEscapesScenarioName) {
   description.name = "<script>";
   EXPECT_THAT(format_html_report(description, judge_record()), Not(HasSubstr("<script>")));

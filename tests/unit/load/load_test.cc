@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "load/delay_line.h"
 #include "load/nat.h"
 #include "load/test_message.h"
 #include "load/timer_wheel.h"
@@ -141,6 +142,21 @@ TEST(TimerWheelTest, ExpiresOnceAtLatestDeadlineAlsoBeyondOneRevolution) {
     for (const std::uint32_t index : wheel.advance_tick()) expirations.emplace_back(index, time_ms);
   }
   EXPECT_EQ(expirations, (decltype(expirations){{3, 1}, {0, 2}, {1, 70'000}}));
+}
+
+TEST(DelayLineTest, ReleasesInTimeOrderAndNeverEarly) {
+  const MonotonicTime start(1h);
+  DelayLine line(start);
+  std::vector<Transit> released;
+  line.release_datagrams(start + 8s, released);
+  line.push_datagram(start + 9s + 1us, {.phone_index = 2});
+  line.push_datagram(start + 8500ms, {.phone_index = 1});
+  line.push_datagram(start, {.phone_index = 0});
+  line.release_datagrams(start + 9s, released);
+  EXPECT_EQ(released.size(), 2);
+  line.release_datagrams(line.get_next_release_time(), released);
+  ASSERT_EQ(released.size(), 3);
+  for (std::size_t index = 0; index < 3; ++index) EXPECT_EQ(released[index].phone_index, index);
 }
 
 TEST(TestMessageTest, HasRequestedSizeAndDetectsEveryAlteredBodyByte) {

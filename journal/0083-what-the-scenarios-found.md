@@ -1,0 +1,18 @@
+# What the first scenario runs found
+
+These ran on 2 cores that other work kept saturated, which made several runs invalid and also
+exposed the second and third finding.
+
+| Scenario | Observation | Cause |
+|---|---|---|
+| `faults/gateway-stalls` | One of two gateways lost the core for 7 s; 166 uplink messages took over 5 s | Its trunks stayed live, so proxies kept choosing it. A gateway now reports an unreachable core |
+| `faults/renewal` | 54 of 100 flows with a 20 s lifetime expired | The low-priority handshake thread got little CPU, and renewals were refused at the same queue delay as new flows. They may now wait 1 s |
+| `overload/handshake-flood` | 17,807 of 36,000 handshakes were closed with no retry hint | A connection admitted before its ClientHello was in no queue, so admission saw an idle thread. Such admissions now reserve thread time, which limits only them, so stalled clients cannot lock phones out |
+| `soak/random-30-minutes` | One duplicate among 179,883 messages came 0.8 s after a gateway's 1.6 s isolation had ended | Two proxies closed their trunks about then, probably because TCP's backoff prolonged the silence. The checker's gateway failure ended with the isolation, so the run failed. It now lasts one trunk silence timeout (3 s) longer; the scenario is unchanged |
+
+In that soak run (135 events), peak memory from the second to the last quarter went from 137 to
+139 MB for 6 proxies, 85 to 86 for the stores, 45 to 47 for the gateways and 34 to 39 for the generator.
+
+The takeover benchmarks use uniform traffic at twice the peak rate. A flow gives one sample in each
+direction, and at 2,100 messages/s a proxy's 500,000 flows yield at most 5,250 in 5 s, fewer under a
+Zipf distribution; a p99.9 needs 10,000.
