@@ -7,8 +7,13 @@ exposed the second and third finding.
 |---|---|---|
 | `faults/gateway-stalls` | One of two gateways lost the core for 7 s; 166 uplink messages took over 5 s | Its trunks stayed live, so proxies kept choosing it. A gateway now reports an unreachable core |
 | `faults/renewal` | 54 of 100 flows with a 20 s lifetime expired | The low-priority handshake thread got little CPU, and renewals were refused at the same queue delay as new flows. They may now wait 1 s |
-| `overload/handshake-flood` | 17,807 of 36,000 handshakes were closed with no retry hint | A connection admitted before its ClientHello was in no queue, so admission saw an idle thread. Such admissions now reserve thread time, which limits only them, so stalled clients cannot lock phones out |
+| `overload/handshake-flood` | 17,807 of 36,252 handshakes were closed with no retry hint | A connection admitted before its ClientHello was in no queue, so admission saw an idle thread. Such admissions now reserve thread time, which limits only them, so stalled clients cannot lock phones out |
 | `soak/random-30-minutes` | One duplicate among 179,883 messages came 0.8 s after a gateway's 1.6 s isolation had ended | Two proxies closed their trunks about then, probably because TCP's backoff prolonged the silence. The checker's gateway failure ended with the isolation, so the run failed. It now lasts one trunk silence timeout (3 s) longer; the scenario is unchanged |
+
+The reservation explains only part of the flood's failures. At 1,000 handshakes/s it took timeouts
+from 86 to 0 (one run each). At 4,000/s, 15,841 connections were still closed. There the generator got
+0.2 cores and started only half of its handshakes, because 10,000 were open, which is more than the
+proxy's limit of 8,192. Such a run is now invalid instead of failed.
 
 In that soak run (135 events), peak memory from the second to the last quarter went from 137 to
 139 MB for 6 proxies, 85 to 86 for the stores, 45 to 47 for the gateways and 34 to 39 for the generator.

@@ -152,16 +152,24 @@ class HandshakeService::State {
   }
 
   AdmissionDecision decide_admission(const SocketAddress& peer, const Preamble& preamble,
-                                     std::optional<ClusterTime> cluster_time) {
+                                     std::optional<ClusterTime> cluster_time,
+                                     bool has_client_hello) {
     const MonotonicTime now = net::read_monotonic_time();
     ProxyLoad load = thread_pool_.estimate_load(now);
+    if (!has_client_hello) {
+      load.new_flow_queue_delay = std::max(load.new_flow_queue_delay, reserved_until_ - now);
+    }
     load.data_path_load = callbacks_.get_data_path_load();
     load.has_store_quorum = cluster_time && callbacks_.has_store_quorum();
     load.is_draining = is_draining_;
     const bool is_renewal = preamble.purpose == ConnectionPurpose::kRenewal && cluster_time &&
                             verify_renewal_preamble(*view_.key_ring, preamble, *cluster_time);
-    return admission_.decide_admission(now, load, peer.ip,
-                                       is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
+    const AdmissionDecision decision = admission_.decide_admission(
+        now, load, peer.ip, is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
+    if (!has_client_hello && !std::holds_alternative<Refusal>(decision)) {
+      reserved_until_ = std::max(reserved_until_, now) + load.handshake_interval;
+    }
+    return decision;
   }
 
   void start_handshake(Connection& connection, const Preamble& preamble) {
@@ -171,7 +179,8 @@ class HandshakeService::State {
     receive_up_to(connection.socket, kMaxHandshakeInputSize, client_hello);
 
     const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
-    const AdmissionDecision decision = decide_admission(connection.peer, preamble, cluster_time);
+    const AdmissionDecision decision =
+        decide_admission(connection.peer, preamble, cluster_time, !client_hello.empty());
     if (const auto* refusal = std::get_if<Refusal>(&decision)) {
       return send_refusal(connection, *refusal);
     }
@@ -375,6 +384,9 @@ class HandshakeService::State {
   HandshakeMetrics metrics_;
   IssuerView view_;
   bool is_draining_ = false;
+  // A connection that is admitted before its ClientHello has queued no step yet. Each reserves its
+  // thread time here, which limits such admissions to the handshake capacity.
+  MonotonicTime reserved_until_;
   AdmissionController admission_;
   FlowIssuer issuer_;
   HandshakeConnectionTable connections_;
