@@ -17,6 +17,10 @@ constexpr Duration kSearchInterval = 1s;
 // A search asks all proxies only from its second attempt, and within a global rate.
 constexpr std::size_t kPartialSearchProxyCount = 24;
 constexpr RateLimit kFullSearchQueryLimit{.rate_per_s = 10'000, .burst = 10'000};
+// For searches while a candidate proxy may still have the endpoint. Their usual cause is
+// congestion, which more queries would spread to every proxy
+// (journal/0101-scaling-with-machine-count.md).
+constexpr RateLimit kSpeculativeQueryLimit{.rate_per_s = 500, .burst = 10'000};
 // After a trunk opened or closed, phones need up to two keepalive intervals to find their routes.
 constexpr Duration kMembershipSettlingTime = 60s;
 
@@ -68,13 +72,20 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   EndpointState& state = get_state(now, endpoint);
   const std::size_t proxy_count = trunks_.get_proxy_count();
   if (now < state.next_search_at || proxy_count == 0) return;
+  const bool should_ask_all = proxy_count > kPartialSearchProxyCount && state.search_count > 0;
+  const auto query_count = static_cast<std::int64_t>(
+      should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount));
+  const bool is_speculative = !rank_proxies(now, endpoint).empty();
+  if (is_speculative &&
+      !speculative_limiter_.try_acquire(now, kSpeculativeQueryLimit, query_count)) {
+    return;
+  }
   state.next_search_at = now + kSearchInterval;
   state.awaited_absence_count = proxy_count;
   const PresenceQuery query{endpoint, ++state.search_count};
 
-  const bool is_full = proxy_count > kPartialSearchProxyCount && state.search_count > 1 &&
-                       full_search_limiter_.try_acquire(now, kFullSearchQueryLimit,
-                                                        static_cast<std::int64_t>(proxy_count));
+  const bool is_full =
+      should_ask_all && full_search_limiter_.try_acquire(now, kFullSearchQueryLimit, query_count);
   for (const ProxyId proxy_id : is_full
                                     ? trunks_.list_proxies()
                                     : trunks_.rank_proxies(endpoint, kPartialSearchProxyCount)) {

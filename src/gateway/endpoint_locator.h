@@ -50,6 +50,7 @@ class EndpointLocator {
   std::array<absl::flat_hash_map<EndpointId, EndpointState>, 256> segments_;
   std::size_t sweep_segment_index_ = 0;
   RateLimiter full_search_limiter_;
+  RateLimiter speculative_limiter_;
 };
 
 }  // namespace sigedge::gateway
