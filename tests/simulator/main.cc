@@ -48,9 +48,10 @@ int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, bool is_tracin
 }  // namespace sigedge::simulator
 
 int main(int argument_count, char** arguments) {
-  absl::SetProgramUsageMessage("[--seed N] [--count N] [--trace]");
+  constexpr const char* kUsage = "[--seed N] [--count N] [--trace]";
+  absl::SetProgramUsageMessage(kUsage);
   if (absl::ParseCommandLine(argument_count, arguments).size() != 1) {
-    fmt::print(stderr, "usage: {} {}\n", arguments[0], std::string(absl::ProgramUsageMessage()));
+    fmt::print(stderr, "usage: {} {}\n", arguments[0], kUsage);
     return 2;
   }
   return sigedge::simulator::run_seeds(absl::GetFlag(FLAGS_seed), absl::GetFlag(FLAGS_count),
