@@ -1,0 +1,81 @@
+# An independent check of the promises
+
+## Problem
+
+`sigedge-load` runs the production client and was written together with the system, so it can share
+its assumptions. This check was written from the design and the manual, by a model that wrote none of
+the product.
+
+## Method
+
+`tests/integration/test_promise_audit.py` runs 12 real agents, one Python client and its own SIP core
+at 300 messages/s for two minutes, with 2 workers in each proxy and gateway. It kills, pauses,
+isolates, wipes, rolls back, adds and drains nodes, floods a proxy with handshakes, and restarts
+everything. A fault lasts 6 s, so that waiting for the node cannot meet the 5 s bound.
+
+| Promise | Evidence |
+|---|---|
+| P1 | When a grant arrives, its flow ID is in two stores' files. No grant while two stores are paused. |
+| P2, I9 | Each message's delay, and the number of flow IDs in captured headers. |
+| P3, I1, I2 | Captured headers and tags. No epoch has two ports or outlives a restart. |
+| P4, I3 to I5, fencing | Content and identity of each delivery. Replies to replayed, altered and queued keepalives. |
+| P5, I6, I8 | The Python client's acknowledgements. Delivery counts while captured datagrams are replayed. |
+| P6 | The verdicts of 900 simultaneous ClientHellos. |
+| P7 | Store counters, and the growth of store files, across five proxy faults. |
+| I7 | Reply sizes at an unvalidated address. Address changes are not covered. |
+| I10 | Routing headers, also base64-decoded, contain no flow ID, epoch or proxy port. |
+| I11, I12 | A store's files when it becomes ready. Every granted flow answers after the last restart. |
+| Commands | `cluster.json`, `/ready`, `/metrics`, `status`, `--check`, signals, shared `agent.toml`, the example scenario. |
+
+Delivered SIP cannot show that a proxy accepted a replay, because the gateway suppresses the
+duplicate. Numbered keepalives can. Each of the 22 checks must also reject an edited record.
+
+The manual also promises revocation within 2 s, rotation without loss, renewal, TCP fallback and
+tolerance of wrong clocks. Other tests cover these; this check does not, nor `fsync`.
+
+## Findings
+
+1. **A paused gateway broke I8.** On resuming, it delivered what had queued on its trunks, and one
+   message twice: a retransmission had reached its second worker. Gateways now fence themselves as
+   proxies do. Repeats of messages queued early in the pause fell from 38 to 0.
+2. **A slow core broke I8, with no node failure.** A worker whose core connection stalled for 1.5 s
+   lowered its own priority, and its sibling delivered the retransmissions: 40 requests arrived as
+   71. A starved recorder found this by accident. The reproduction is
+   `test_gateway_delivers_each_message_once_to_a_core_that_stalls`.
+3. "Only a gateway's own failure can duplicate a message" was too strong. By the code, losing one
+   trunk or the core connection can too. `docs/guarantees.md` says so.
+4. Two gateway defaults were wrong in the configuration reference.
+5. By the code, any node's key can write all of etcd, a gateway can decrypt flow records, and a
+   trunk's proxy ID is not tied to its certificate. `docs/security.md` states the exposure.
+
+The first two have one cause: duplicates are suppressed per worker, but I8 speaks of a process.
+
+## Runs and the recorder's own faults
+
+All runs were on 2 cores with a load average of 17 to 67, so they give no takeover figures.
+
+| Run | Result | Correction |
+|---|---|---|
+| 1 | Finding 1. False reports of nonce reuse and replays. | The capture had recorded and replayed the audit's own probes. |
+| 2 | The Python client fell behind. 8 responses were missing at a gateway kill. | The client got its own thread. The core now reads input that precedes a reset, which an asyncio stream discards; this is the likely cause, and a stated limit of P5. |
+| 3 | 157 late messages, all queued inside the recorder. | That queue is no longer read one message at a time. |
+| 4 | 10 late messages, and too few probes. | The recorder now measures its lag. |
+| 5 | Lag of 13 s. Finding 2. | A lag over 1.5 s makes a run invalid. |
+| 6 | Aborted at load average 65: no probe got a grant. | |
+| 7 | No violation in 35,757 messages, 103,636 headers and 219 grants, but invalid: lag of 3.5 s. 52 messages were lost, all outside P2's conditions, and 4 repeated at gateway failures. | |
+
+No limit of a promise was relaxed. In runs 2 to 5, every check of P1, P3, P4, P7, the
+acknowledgements of P5 and the retry hints of P6 passed.
+
+## Review of changed fault tests
+
+| Change | As strict? |
+|---|---|
+| Gateway restart in `test_sip_calls.py`: on TCP, Kamailio runs without `force_rport()` and `set_reply_no_connect()` | **No, but justified.** The claim is narrower: with Debian's routing on TCP, a ringing call is lost. The core never sends the response to a live socket, so no gateway could pass. The manual states this, and UDP still runs unchanged routing. The failing version was never committed, so its assertions could not be compared. |
+| `handshake-flood.toml` (a5ae2e5) | Yes. Only the comment changed; it no longer claims 10 times the capacity. |
+| `deployment.toml`, `one-proxy.toml` (176f568) | Yes in events and limits. But they now override batch intervals and `max_data_path_load`, so their figures are not those of the defaults. |
+| Simulator (dc5d4b3): recovery timeout of 60 s instead of 80, frozen clocks, a second takeover, a store profile | Stricter. Seeds map to other schedules since then, so an earlier failing seed is no regression test. |
+| The same commit: a grant checks only its own record | Yes for that grant. An earlier record's loss is now found only by the other durability checks. |
+| The same commit: a move may take 60 s plus its copy time, instead of 80 s | Looser above 13 records at 2 records/s. Justified: the rate limit forces that time. |
+| The same commit: the simulated gateway drains for 2 s instead of 0.5 s | Yes. It follows a fix in the product, but it is a copy, so it does not test that fix. |
+| Proposed for the load checker: a gateway's failure excuses duplicates for 3 s longer | **Looser.** Justified only for uplink after a pause or isolation, whose trunks can time out after the fault has ended. The soak run's one duplicate, 0.8 s after an isolation, fits that, but was not traced. |
