@@ -78,4 +78,4 @@ acknowledgements of P5 and the retry hints of P6 passed.
 | The same commit: a grant checks only its own record | Yes for that grant. An earlier record's loss is now found only by the other durability checks. |
 | The same commit: a move may take 60 s plus its copy time, instead of 80 s | Looser above 13 records at 2 records/s. Justified: the rate limit forces that time. |
 | The same commit: the simulated gateway drains for 2 s instead of 0.5 s | Yes. It follows a fix in the product, but it is a copy, so it does not test that fix. |
-| Proposed for the load checker: a gateway's failure excuses duplicates for 3 s longer | **Looser.** Justified only for uplink after a pause or isolation, whose trunks can time out after the fault has ended. The soak run's one duplicate, 0.8 s after an isolation, fits that, but was not traced. |
+| Load checker (dfb5338): every gateway failure excuses duplicates for 3 s longer | **Looser, and broader than necessary.** Justified only for uplink after a pause or isolation, whose trunks can time out after the fault has ended. The soak run's one duplicate, 0.8 s after an isolation, fits that, but was not traced. |
