@@ -25,8 +25,8 @@ dropped route return through a route list, which sets a minimum echo. The code h
 One bug: a trunk that named another proxy ID in a later heartbeat left its first ID in the gateway's placement forever, pointing to
 a closed trunk. A seed input found it before any mutation. The gateway now closes such a trunk.
 
-Each target has had only 5 s under libFuzzer: 3,000 to 180,000 inputs for a parser, and 300 to 800 for a state machine. That
-found nothing more, and is too short to mean much. The `relay` target stopped at the bug above.
+Each target has had only 5 to 14 s under libFuzzer, on a busy machine: 8,000 to 180,000 inputs for a parser, and 700 to 1,800 for a
+state machine. That found nothing more, and is too short to mean much.
 
 ## Sanitizers
 
@@ -36,4 +36,5 @@ RocksDB's static objects, whose initialization guards TSan cannot see. `race:lib
 
 ASan and UBSan reported nothing for the nodes of the same scenario. That run failed its timing checks, though: all 1,238 messages
 arrived, but one took 5.2 s, and a store drain had not finished. The machine's load average was 56 on 2 cores, and the generator
-lagged by 0.9 s, so starvation is the likely cause. The unit tests and the simulator have not yet run under ASan.
+lagged by 0.9 s, so starvation is the likely cause. `net_test` and `proxy_test` pass under ASan and UBSan. The other unit tests and the
+simulator have not yet run under them.
