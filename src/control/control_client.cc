@@ -155,10 +155,6 @@ void ControlClient::watch_gateways(ViewCallback<std::vector<GatewayMember>> call
   state_->watch_members(state_->shared_mirror, net::NodeRole::kGateway, std::move(callback));
 }
 
-void ControlClient::watch_stores(ViewCallback<std::vector<StoreRegistration>> callback) {
-  state_->watch_members(state_->shared_mirror, net::NodeRole::kStore, std::move(callback));
-}
-
 void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
   SIGEDGE_CHECK(!state_->revocations);
   state_->revocations.emplace(state_->etcd, state_->shared_mirror,

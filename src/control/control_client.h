@@ -51,7 +51,6 @@ class ControlClient {
   // empties a view.
   void watch_proxies(ViewCallback<std::vector<ProxyMember>> callback);
   void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
-  void watch_stores(ViewCallback<std::vector<StoreRegistration>> callback);
 
   // These two views never go back to an older state. If an etcd restore loses a change, the
   // watchers write it again.

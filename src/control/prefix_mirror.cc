@@ -42,7 +42,7 @@ ValuesByName PrefixMirror::get_values(const std::string& prefix) const {
   ValuesByName values;
   for (auto entry = entries_.lower_bound(prefix);
        entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
-    values.emplace_hint(values.end(), std::string_view(entry->first).substr(prefix.size()),
+    values.emplace_hint(values.end(), std::string_view{entry->first}.substr(prefix.size()),
                         entry->second.value);
   }
   return values;

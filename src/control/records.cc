@@ -35,21 +35,20 @@ Epoch decode_epoch(const json& text) {
 }
 
 json encode_member(const Member& member) {
-  return std::visit(Overloaded{[](const ProxyMember& proxy) -> json {
-                                 return {{"zone", proxy.zone},
-                                         {"addresses", encode_addresses(proxy.addresses)},
-                                         {"epoch", to_string(proxy.epoch)},
-                                         {"draining", proxy.is_draining}};
-                               },
-                               [](const GatewayMember& gateway) -> json {
-                                 return {{"addresses", encode_addresses(gateway.trunk_addresses)}};
-                               },
-                               [](const StoreRegistration& store) -> json {
-                                 return {{"zone", store.zone},
-                                         {"address", to_string(store.address)},
-                                         {"draining", store.is_draining}};
-                               }},
-                    member);
+  return std::visit(
+      Overloaded{[](const ProxyMember& proxy) -> json {
+                   return {{"zone", proxy.zone},
+                           {"addresses", encode_addresses(proxy.addresses)},
+                           {"epoch", to_string(proxy.epoch)},
+                           {"draining", proxy.is_draining}};
+                 },
+                 [](const GatewayMember& gateway) -> json {
+                   return {{"addresses", encode_addresses(gateway.trunk_addresses)}};
+                 },
+                 [](const StoreRegistration& store) -> json {
+                   return {{"zone", store.zone}, {"address", to_string(store.address)}};
+                 }},
+      member);
 }
 
 Member decode_member(const json& object) {
@@ -64,7 +63,7 @@ Member decode_member(const json& object) {
   }
   if (role == net::NodeRole::kStore) {
     return StoreRegistration{object.at("name"), object.at("zone"),
-                             decode_address(object.at("address")), object.at("draining")};
+                             decode_address(object.at("address"))};
   }
   throw std::invalid_argument("invalid role, expected proxy, gateway or store");
 }

@@ -15,7 +15,6 @@ struct StoreRegistration {
   std::string name;
   std::string zone;
   SocketAddress address;
-  bool is_draining = false;
 
   friend bool operator==(const StoreRegistration&, const StoreRegistration&) = default;
 };

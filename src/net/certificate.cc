@@ -75,7 +75,7 @@ Result<CertificateInfo> read_certificate_info(const X509& certificate) {
                        .not_after = read_expiry_time(certificate)};
   const std::vector<std::string> uris = read_alternative_names(certificate, GEN_URI);
   if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
-    const std::string_view path = std::string_view(*uri).substr(std::strlen(kNodeUriPrefix));
+    const std::string_view path = std::string_view{*uri}.substr(std::strlen(kNodeUriPrefix));
     const std::size_t slash_index = path.find('/');
     info.role = parse_node_role(path.substr(0, slash_index));
     if (!info.role || slash_index == std::string_view::npos) {

@@ -20,6 +20,12 @@ bool write_all(const FileDescriptor& file, std::string_view contents) {
   return true;
 }
 
+// Root may replace a file that a service's user must still be able to read.
+bool copy_existing_owner(const std::string& path, const FileDescriptor& file) {
+  struct stat status {};
+  return stat(path.c_str(), &status) != 0 || fchown(file.get(), status.st_uid, status.st_gid) == 0;
+}
+
 bool sync_parent_directory(const std::string& path) {
   const std::string directory_path = path.substr(0, path.rfind('/') + 1) + ".";
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -55,10 +61,10 @@ Result<> write_file_atomically(const std::string& path, std::string_view content
   std::string temporary_path = path + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   const auto publish_file = if_exists == IfExists::kReplace ? rename : link;
-  const bool is_written = file && fchmod(file.get(), mode) == 0 && write_all(file, contents) &&
-                          fsync(file.get()) == 0 &&
-                          publish_file(temporary_path.c_str(), path.c_str()) == 0 &&
-                          sync_parent_directory(path);
+  const bool is_written =
+      file && copy_existing_owner(path, file) && fchmod(file.get(), mode) == 0 &&
+      write_all(file, contents) && fsync(file.get()) == 0 &&
+      publish_file(temporary_path.c_str(), path.c_str()) == 0 && sync_parent_directory(path);
   const int error_number = errno;
   if (file) unlink(temporary_path.c_str());
   if (!is_written) return make_error("cannot write {}: {}", path, describe_errno(error_number));

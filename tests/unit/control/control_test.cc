@@ -137,17 +137,16 @@ TEST_F(ControlTest, ViewFollowsUpdateCleanExitAndCrash) {
 
 TEST_F(ControlTest, PublishesGatewaysAndStoresAndDeliversDrainRequestOnce) {
   const GatewayMember gateway{"node", {*parse_socket_address("192.0.2.1:1")}};
-  const StoreRegistration store{"node", "zone-b", *parse_socket_address("192.0.2.2:2"), true};
+  const StoreRegistration store{"node", "zone-b", *parse_socket_address("192.0.2.2:2")};
   const auto gateway_client = create_client("node", NodeRole::kGateway);
   const auto store_client = create_client("node", NodeRole::kStore);
   gateway_client->register_member(gateway);
   store_client->register_member(store);
   std::vector<GatewayMember> gateways;
-  std::vector<StoreRegistration> stores;
   observer_->watch_gateways([&](const auto& view) { gateways = *view; });
-  observer_->watch_stores([&](const auto& view) { stores = *view; });
-  ASSERT_TRUE(
-      wait_until([&] { return gateways == std::vector{gateway} && stores == std::vector{store}; }));
+  ASSERT_TRUE(wait_until(
+      [&] { return gateways == std::vector{gateway} && store_client->has_registered(); }));
+  EXPECT_EQ(admin_.read_nodes()->back().member, Member(store));
 
   int drain_count = 0;
   gateway_client->watch_drain_request([&] { ++drain_count; });

@@ -91,6 +91,7 @@ TEST(EventLoopTest, DestroyedWatcherReceivesNoEventFromTheSameIteration) {
   EventLoop loop;
   const std::array descriptors = {FileDescriptor(eventfd(1, 0)), FileDescriptor(eventfd(1, 0))};
   std::vector<std::unique_ptr<DescriptorWatcher>> watchers;
+  watchers.reserve(descriptors.size());
   int event_count = 0;
   for (const FileDescriptor& descriptor : descriptors) {
     watchers.push_back(std::make_unique<DescriptorWatcher>(

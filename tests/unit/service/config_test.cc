@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "service/key_ring_file.h"
 #include "service/node_config.h"
 #include "support/result_matchers.h"
@@ -107,6 +109,18 @@ TEST(KeyRingFileTest, WritesPrivateFileAndReplacesItOnlyOnRequest) {
   ASSERT_THAT(write_key_ring_file(path, contents, net::IfExists::kReplace), Succeeds());
   EXPECT_EQ((*load_key_ring(path))->compute_tag(KeyPurpose::kFlowId, {}),
             KeyRing::create(contents.keys, 2)->compute_tag(KeyPurpose::kFlowId, {}));
+}
+
+TEST(KeyRingFileTest, ReplacementKeepsTheOwner) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.write_file("keys.toml", "");
+  if (chown(path.c_str(), 1234, 5678) != 0) GTEST_SKIP() << "changing an owner requires root";
+  ASSERT_THAT(write_key_ring_file(path, {{generate_cluster_key(1)}, 1}, net::IfExists::kReplace),
+              Succeeds());
+  struct stat status {};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_EQ(status.st_uid, 1234);
+  EXPECT_EQ(status.st_gid, 5678);
 }
 
 TEST(KeyRingFileTest, ErrorOmitsTheSecret) {
