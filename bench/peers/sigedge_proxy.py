@@ -31,6 +31,7 @@ def run_scenario(
         run.duration_s = {duration_s}
         [cluster]
         proxies = 1
+        overrides = ["proxy.handshake.max_data_path_load=1"]
         handshake_threads = {GENERATOR_THREAD_COUNT}
         gateway_workers = {min(GENERATOR_THREAD_COUNT, 2)}
         [phones]
@@ -52,7 +53,9 @@ def run_scenario(
         max_p99_ms = 150
     """)
     report_path = directory / "report.json"
+    # Above the proxy's capacity, connected phones' keepalives can keep the rest from connecting.
     result = run_command(
+        "timeout", 40 + duration_s + phone_count / 1000,
         BINARY_DIRECTORY / "sigedge-load", "run", directory / "scenario.toml",
         "--report", report_path, expected_status=None, timeout_s=900,
     )
