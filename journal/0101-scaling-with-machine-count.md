@@ -6,3 +6,62 @@ Do takeover delay and each node's CPU, memory and connections stay flat as the m
 cannot hold 1,000 proxies under load, and several costs grow as a product: trunks (proxies x gateways), store connections
 (proxies x stores) and etcd's watch events (proxies x proxies). The test runs the same load per machine at two sizes, a
 factor of 10 apart, and loses a zone in both.
+
+## Calibration
+
+The machines are AMD EPYC VMs whose packets cross user-space tunnels at MTU 1500. That costs about 35 us of the machine's CPU
+per packet, and some VMs lost 2 of their 6 cores to other guests. All runs use OpenSSL 3.5, and each was made once.
+
+We had planned 4 cores and 30 s keepalives. On 15 such machines, those with proxies were at 99 to 100% CPU with under half of
+the phones connected. Both sizes therefore use 6 cores for 17 proxies, and **60 s keepalives**, twice the default.
+
+## First attempt: flat until a zone was lost
+
+Commit 64c6969. Half of the proxies' machines also had a store. Costs are means per process in the 20 s before the fault.
+
+| | 15 machines | 123 machines |
+|---|---|---|
+| Flows; proxies, stores, gateways | 1 million; 102, 3, 2 | 10 million; 1,020, 30, 20 |
+| All nodes ready; all phones connected | 2 s; 218 s | 7 s; 323 s |
+| Proxy: cores, MB, descriptors | 0.045, 34, 29 | 0.046, 39, 101 |
+| Gateway | 0.33, 36, 129 | 0.34, 79, 1,119 |
+| Store | 0.20, 118, 240 | 0.22, 169, 2,131 |
+| etcd member | 0.13, 73, 139 | 0.62, 246, 1,103 |
+| Zone takeover p99.9, uplink / downlink | 198 / 509 ms | 872 / 545 ms |
+| Undelivered | 0 of 713,105 | **522,696 of 4,489,244** |
+
+The takeover itself met its goal. The large cluster then went into congestion collapse and did not recover in the 80 s until
+the generator fell behind, which made the run invalid. Rates per second, by time since the zone was lost:
+
+| | Before | 5 to 10 s | 15 to 20 s | 25 to 30 s | 40 to 55 s |
+|---|---|---|---|---|---|
+| Packets sent by the phones' machines | 550,000 | 1,278,000 | 1,342,000 | 1,950,000 | 3,851,000 |
+| Packets sent by gateways | 163,000 | 193,000 | 414,000 | 543,000 | 736,000 |
+| Gateway retransmissions | 0 | 1,900 | 4,800 | 20,000 | 96,000 |
+| Packets lost between machines | 0 | 24,000 | 93,000 | 442,000 | 1,903,000 |
+
+Our reading of these counters:
+
+1. **A zone loss doubles the survivors' packet rate** for one keepalive interval, because two thirds of the phones open a new
+   route. That was so at both sizes. With 30 stores, the reads were also less even and less batched. Two machines with a store
+   and proxies reached 50,000 packets/s each way, against 21,000 in the small run, and loss began.
+2. **The gateways spread the overload.** A message that timed out on all its routes started a presence search, and the second
+   search asks every proxy. At 680 proxies, 15 searches a second reach a gateway's limit of 10,000 queries/s. The gateways' output
+   rose by 220,000 packets/s, close to 20 times that limit, while retransmissions rose by 3,000. Each query also costs a reply
+   and a TCP acknowledgement. No metric counts the queries, so this is inferred.
+3. **Phones sustained it.** An unanswered keepalive is sent 4 times, and a phone with too few routes probes them again after 1 s.
+
+The checker also reported 832 duplicates, 8,457 new handshakes, and P5 violations (1,719 acknowledged messages that it did not
+see delivered, and 50,296 with no failure report). By then trunks were timing out, so that copies could reach two gateways, and the
+generator's own links, which carry its receipts, were congested. We did not separate those causes from the product's.
+
+**Change.** A search after timeouts alone now has its own limit of 500 queries/s per gateway worker. A search after every
+candidate has reported the endpoint absent keeps the old limit, so I9's usual case no longer competes with congestion. With
+1,000 proxies and 1,000 timeouts a second, `endpoint_locator_test.cc` counts 337,600 queries in 10 s before and at most 6,000
+after. The cost: during congestion, a phone that has moved away from proxies that still hold its flow may not be found in time.
+
+**Not changed:** the phones' probes. They are what restores a standby within seconds, and slowing them needs its own study.
+
+**Wrong guess.** We expected etcd's watch fan-out or the trunk heartbeats to fail first. With 340 leases expiring, the two
+remaining etcd members used 1.4 cores each and every proxy had the new membership within 25 s. 1,020 idle trunks cost a
+gateway 0.1 cores.
