@@ -148,6 +148,9 @@ Route* Flow::apply_resync(const ResyncFrame& resync, const Epoch& epoch, std::ui
         {resync.proxy_id, get_configured_address(discovery_address_index_), epoch});
   }
   if (route == nullptr || trigger < route->min_echo) return nullptr;
+  // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
+  // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.
+  if (!is_discovery && route->entry.epoch == epoch) return nullptr;
 
   if (is_discovery && route->health == RouteHealth::kSilent) {
     route->configured_address_number = discovery_address_index_ + 1;

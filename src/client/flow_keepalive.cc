@@ -10,6 +10,8 @@ constexpr Duration kCutOffTimeout = 1s;
 constexpr Duration kMinRecoveryInterval = 1s;
 // A slower reply was withheld or queued, and would distort the RTT and the cluster time.
 constexpr Duration kMaxRttSample = 2s;
+// Exceeds the time that a proxy needs to correct a frozen clock from the stores' samples.
+constexpr Duration kMinClockStepDelay = 20s;
 constexpr RateLimit kDiscoveryLimit{.rate_per_s = 1, .burst = 1};
 
 std::uint32_t make_timestamp(MonotonicTime now) {
@@ -85,12 +87,15 @@ void Flow::update_route_health(MonotonicTime now, Route& route, Transport transp
                                const ReceivedFrames& received) {
   const auto* reply = find_frame<KeepaliveReplyFrame>(received.frames);
   if (reply != nullptr) sample_clocks(now, route, *reply);
+  // A challenge may arrive on both transports. Any other datagram, even "unavailable", shows which
+  // transport to use until a route answers.
+  const auto* challenge = find_frame<PathChallengeFrame>(received.frames);
+  if (challenge == nullptr && !is_connected()) working_transport_ = transport;
 
   if (received.has_changed_epoch) {
     if (route.health != RouteHealth::kAnswering) route.health = RouteHealth::kUntried;
-    if (!is_connected()) working_transport_ = transport;
     start_probe(now, route);
-  } else if (const auto* challenge = find_frame<PathChallengeFrame>(received.frames)) {
+  } else if (challenge != nullptr) {
     answer_challenge(now, route, transport, *challenge);
   } else if (find_frame<UnavailableFrame>(received.frames) != nullptr) {
     mark_silent(route);
@@ -128,7 +133,7 @@ void Flow::sample_clocks(MonotonicTime now, Route& route, const KeepaliveReplyFr
   // step back therefore waits until no reply has supported the current offset for two intervals.
   const Duration offset = reply.cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
   if (offset < cluster_time_offset_ - kMaxRttSample &&
-      now - offset_sampled_at_ < 2 * keepalive_.interval) {
+      now - offset_sampled_at_ < std::max<Duration>(2 * keepalive_.interval, kMinClockStepDelay)) {
     return;
   }
   cluster_time_offset_ = offset;

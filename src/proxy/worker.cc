@@ -9,6 +9,9 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
+// In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
+// as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
+constexpr Duration kSupersededIdleTimeout = 5s;
 // How long a drained worker keeps relaying while the last notified phones validate their new
 // routes.
 constexpr Duration kDrainGracePeriod = 2s;
@@ -208,11 +211,14 @@ void Worker::evict_idle_flows() {
   const std::size_t segment_count = flows_.get_segment_count();
   const std::size_t ticks_per_sweep =
       std::max<std::size_t>(options_.idle_timeout / kSweepsPerIdleTimeout / kTickInterval, 1);
+  const Duration superseded_timeout = flows_.is_full()
+                                          ? std::min(kSupersededIdleTimeout, options_.idle_timeout)
+                                          : options_.idle_timeout;
   for (std::size_t count = 0; count * ticks_per_sweep < segment_count; ++count) {
     eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
-      if (check_validity(*flow) ||
-          now_ - flow->datagram_limiter.get_refill_time() >= options_.idle_timeout) {
+      const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
+      if (check_validity(*flow) || now_ - flow->datagram_limiter.get_refill_time() >= timeout) {
         evict_flow(*flow);
       }
     }

@@ -6,6 +6,7 @@ namespace sigedge::proxy {
 namespace {
 
 constexpr std::size_t kTypicalBatchSize = 64;
+constexpr int kKeepalivesPerIdleTimeout = 3;
 
 }  // namespace
 
@@ -120,6 +121,16 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
     reply.emplace_back(UnavailableFrame{});
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
+
+  // A proxy whose clock is behind dates a restarted phone's flow before its previous one. A flow
+  // that has missed a keepalive therefore loses the endpoint to any flow that still sends them.
+  if (flow.is_endpoint_flow || keepalive == nullptr || !flow.is_validated_path(source)) return;
+  Flow& endpoint_flow = *flows_.find_endpoint_flow(flow.endpoint);
+  if (now_ - endpoint_flow.datagram_limiter.get_refill_time() >
+      options_.idle_timeout / kKeepalivesPerIdleTimeout) {
+    evict_flow(endpoint_flow);
+    flows_.offer_endpoint_flow(flow);
+  }
 }
 
 void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token) {

@@ -217,6 +217,34 @@ TEST_F(WorkerTest, DelayedDatagramFromAnotherPathStartsNoValidation) {
   EXPECT_TRUE(replies_.empty());
 }
 
+TEST_F(WorkerTest, FullTableEvictsIdleSupersededFlowButNotEndpointFlow) {
+  start_worker({.max_flow_count = 2});
+  send_from_phone(seal_frame());
+  replies_.clear();
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+  validate_first_path();
+  advance_time(4s);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 2);
+  advance_time(2s);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 1);
+  send_downlink_ack();
+  EXPECT_EQ(replies_.at(0).header.flow_id, record_.flow_id);
+}
+
+TEST_F(WorkerTest, OlderFlowReceivesDownlinkOnlyAfterNewerFlowMissesKeepalive) {
+  validate_first_path();
+  record_.created_at -= 10s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  answer_challenge(replies_.at(0));
+  for (const PhonePath& expected_path : {kFirstPath, kSecondPath}) {
+    advance_time(30s);
+    send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+    send_downlink_ack();
+    EXPECT_EQ(replies_.back().path, expected_path);
+  }
+}
+
 TEST_F(WorkerTest, RevocationStopsResidentFlowInBothDirections) {
   validate_first_path();
   view_.revocations = std::make_shared<Revocations>(Revocations{{{"alice", ClusterTime::max()}}});
