@@ -1,6 +1,6 @@
 // A port from bind(0) is not safe to hand to a child: until the child binds it, and again while the
 // child restarts, any outgoing connection or other cluster can take it. Ports therefore come from
-// below the kernel's ephemeral range, in blocks. The lock of a block is an abstract Unix socket,
+// outside the kernel's ephemeral range, in blocks. The lock of a block is an abstract Unix socket,
 // which has the scope of a port (one network namespace) and is released when its holder exits.
 #include "cluster/port_reservation.h"
 
@@ -8,6 +8,7 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include "net/socket.h"
@@ -15,9 +16,21 @@
 namespace sigedge::cluster {
 namespace {
 
-constexpr std::size_t kFirstPort = 16384;
-constexpr std::size_t kPortLimit = 32768;
 constexpr std::size_t kBlockSize = 16;
+
+// Returns the first port and the limit of the larger range beside the ephemeral one. Below it, only
+// the upper half is used, which leaves well-known ports alone.
+std::pair<std::size_t, std::size_t> read_usable_port_range() {
+  std::size_t first_ephemeral = 0;
+  std::size_t last_ephemeral = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
+  const auto round_up = [](std::size_t port) {
+    return (port + kBlockSize - 1) / kBlockSize * kBlockSize;
+  };
+  if (first_ephemeral / 2 >= UINT16_MAX - last_ephemeral)
+    return {round_up(first_ephemeral / 2), first_ephemeral};
+  return {round_up(last_ephemeral + 1), UINT16_MAX + 1};
+}
 
 net::FileDescriptor lock_block(std::size_t first_port) {
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -45,11 +58,13 @@ Result<std::vector<net::FileDescriptor>> lock_range(const IpAddress& ip, std::si
 }  // namespace
 
 Result<std::uint16_t> PortReservation::reserve_ports(const IpAddress& ip, std::size_t port_count) {
-  const std::size_t block_count = (kPortLimit - kFirstPort - port_count) / kBlockSize;
+  const auto [range_start, range_end] = read_usable_port_range();
+  const std::size_t block_count =
+      (range_end - std::min(range_end, range_start + port_count)) / kBlockSize;
   const std::size_t first_block = std::random_device()();
-  Error last_error;
+  Error last_error{"net.ipv4.ip_local_port_range leaves too few ports"};
   for (std::size_t offset = 0; offset < block_count; ++offset) {
-    const std::size_t first_port = kFirstPort + (first_block + offset) % block_count * kBlockSize;
+    const std::size_t first_port = range_start + (first_block + offset) % block_count * kBlockSize;
     Result<std::vector<net::FileDescriptor>> locks = lock_range(ip, first_port, port_count);
     if (locks) {
       std::ranges::move(*locks, std::back_inserter(block_locks_));
@@ -57,7 +72,7 @@ Result<std::uint16_t> PortReservation::reserve_ports(const IpAddress& ip, std::s
     }
     last_error = locks.error();
   }
-  return make_error("cannot find {} free ports in [{}, {}): {}", port_count, kFirstPort, kPortLimit,
+  return make_error("cannot find {} free ports in [{}, {}): {}", port_count, range_start, range_end,
                     last_error.message);
 }
 
