@@ -6,6 +6,8 @@
 
 #include "protocol/limits.h"
 
+#include "protocol/trunk_messages.h"
+
 namespace sigedge::checker {
 namespace {
 
@@ -57,6 +59,16 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
 bool FaultTimeline::has_failure(Role role, const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     return fault.is_failure_of(role) && fault.interval.overlaps(interval);
+  });
+}
+
+bool FaultTimeline::can_duplicate_messages(const Interval& interval) const {
+  return absl::c_any_of(faults_, [&](const Fault& fault) {
+    // A trunk that a fault silenced can still time out after the fault has ended.
+    const bool is_silent = fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation;
+    return fault.is_failure_of(Role::kGateway) &&
+           fault.interval.overlaps(
+               {interval.start - (is_silent ? kTrunkSilenceTimeout : 0s), interval.end});
   });
 }
 

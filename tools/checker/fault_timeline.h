@@ -66,6 +66,8 @@ class FaultTimeline {
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
   [[nodiscard]] bool has_failure(Role role, const Interval& interval) const;
+  // Returns whether a gateway's failure explains two deliveries of one message within `interval`.
+  [[nodiscard]] bool can_duplicate_messages(const Interval& interval) const;
   [[nodiscard]] bool has_any_fault(const Interval& interval) const;
 
   // Returns whether a message scheduled at `time` may have lacked a route, a gateway or its record.

@@ -1,7 +1,5 @@
 #include "checker/message_ledger.h"
 
-#include "protocol/trunk_messages.h"
-
 namespace sigedge::checker {
 namespace {
 
@@ -110,9 +108,7 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
   }
   for (; !duplicates_.empty() && duplicates_.front().end < time; duplicates_.pop_front()) {
     ++record_.counters[Counter::kMessagesDuplicated];
-    // A trunk that a fault silenced can still time out after the fault has ended.
-    const auto [start, end] = duplicates_.front();
-    if (timeline.has_failure(Role::kGateway, {start - kTrunkSilenceTimeout, end})) continue;
+    if (timeline.can_duplicate_messages(duplicates_.front())) continue;
     record_.add_violation("I8: a message was delivered twice although no gateway failed",
                           fmt::format("at {:.3f} s", to_seconds(duplicates_.front().end)));
   }
