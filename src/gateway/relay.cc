@@ -25,13 +25,15 @@ constexpr Duration kDrainPropagationTime = 500ms;
 
 }  // namespace
 
-Relay::Relay(RandomSource& random, RelayOutput& output)
+Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id)
     : output_(output),
       trunks_(output),
       locator_(trunks_),
       sender_(random.generate_u64(), kMaxPendingDownlinkBytes, *this),
       receiver_(kUplinkLimits),
-      status_{.sender_instance = sender_.get_instance(), .max_deadline = kLatestDeadline} {}
+      status_{.sender_instance = sender_.get_instance(),
+              .max_deadline = kLatestDeadline,
+              .process_id = process_id.value_or(sender_.get_instance())} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
                                                      Bytes message) {
@@ -150,7 +152,8 @@ GatewayStatus Relay::make_status() const {
   if (is_core_reachable_) return status_;
   return {.sender_instance = status_.sender_instance,
           .min_deadline = kLatestDeadline,
-          .max_deadline = {}};
+          .max_deadline = {},
+          .process_id = status_.process_id};
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

@@ -43,8 +43,8 @@ struct RelayStatistics {
 // proxies and the cluster time from its trunks. `now` must not decrease. Not thread-safe.
 class Relay final : private SenderLink {
  public:
-  // The arguments must outlive the Relay.
-  Relay(RandomSource& random, RelayOutput& output);
+  // `random` and `output` must outlive the Relay. Relays of one process share `process_id`.
+  Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id = {});
 
   // Returns the number that complete_send() will report.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,

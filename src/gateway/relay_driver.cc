@@ -11,12 +11,17 @@ service::Counter& add_drop_counter(service::Node& node, const char* reason) {
                                         {{"reason", reason}});
 }
 
+std::uint64_t get_process_id() {
+  static const std::uint64_t process_id = get_system_random().generate_u64();
+  return process_id;
+}
+
 }  // namespace
 
 RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
                          net::FileDescriptor trunk_listener, RelayCallbacks callbacks)
     : callbacks_(std::move(callbacks)),
-      relay_(get_system_random(), *this),
+      relay_(get_system_random(), *this, get_process_id()),
       trunks_(loop, std::move(trunk_listener),
               {.tls_context = node.get_tls_context(),
                .peer_roles = {net::NodeRole::kProxy},

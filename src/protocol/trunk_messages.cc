@@ -20,6 +20,7 @@ struct TrunkBodyWriter {
     writer.write_u64(status.sender_instance);
     writer.write_time(status.min_deadline);
     writer.write_time(status.max_deadline);
+    writer.write_u64(status.process_id);
   }
   void operator()(const RelayedFrame& relayed) const {
     writer.write_bytes(relayed.endpoint.bytes);
@@ -47,7 +48,8 @@ TrunkMessage read_trunk_message(ByteReader& reader) {
       return status;
     }
     case GatewayStatus::kType:
-      return GatewayStatus{reader.read_u64(), reader.read_time(), reader.read_time()};
+      return GatewayStatus{reader.read_u64(), reader.read_time(), reader.read_time(),
+                           reader.read_u64()};
     case RelayedFrame::kType: {
       const RelayedFrame relayed{EndpointId::read_from(reader),
                                  to_string_view(reader.read_bytes(reader.read_u8())),

@@ -41,6 +41,7 @@ struct GatewayStatus {
   // every copy of a message, so all copies reach one gateway even while another joins or drains.
   ClusterTime min_deadline;
   ClusterTime max_deadline;
+  std::uint64_t process_id = 0;  // Shared by the workers of one gateway.
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.

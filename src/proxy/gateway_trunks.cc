@@ -26,6 +26,7 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
     trunk.last_heard_at = now;
     trunk.status = status;
   }
+  update_deadline_range(status.process_id);
   update_serving(now);
 }
 
@@ -65,7 +66,7 @@ std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
   for (const Trunk& trunk : trunks_) {
     if (!trunk.status) continue;
     const GatewayStatus& status = *trunk.status;
-    best = std::max(best, {deadline <= status.max_deadline, deadline >= status.min_deadline,
+    best = std::max(best, {deadline <= trunk.max_deadline, deadline >= trunk.min_deadline,
                            compute_rendezvous_weight(endpoint, status.sender_instance), trunk.id});
   }
   return std::get<3>(best);
@@ -86,6 +87,26 @@ bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
 std::size_t GatewayTrunks::count_live_trunks() const {
   return std::count_if(trunks_.begin(), trunks_.end(),
                        [](const Trunk& trunk) { return trunk.status.has_value(); });
+}
+
+// A gateway's workers are preferred or avoided together. They suppress duplicates separately, so a
+// message that moved between them would be delivered twice by one process (I8).
+void GatewayTrunks::update_deadline_range(std::uint64_t process_id) {
+  const auto is_sibling = [&](const Trunk& trunk) {
+    return trunk.status && trunk.status->process_id == process_id;
+  };
+  ClusterTime min_deadline = ClusterTime::min();
+  ClusterTime max_deadline = ClusterTime::max();
+  for (const Trunk& trunk : trunks_) {
+    if (!is_sibling(trunk)) continue;
+    min_deadline = std::max(min_deadline, trunk.status->min_deadline);
+    max_deadline = std::min(max_deadline, trunk.status->max_deadline);
+  }
+  for (Trunk& trunk : trunks_) {
+    if (!is_sibling(trunk)) continue;
+    trunk.min_deadline = min_deadline;
+    trunk.max_deadline = max_deadline;
+  }
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

@@ -39,8 +39,12 @@ class GatewayTrunks {
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
     std::optional<GatewayStatus> status;  // A trunk is live once it has one.
+    // The intersection of the deadline ranges of all workers of its gateway.
+    ClusterTime min_deadline;
+    ClusterTime max_deadline;
   };
 
+  void update_deadline_range(std::uint64_t process_id);
   void update_serving(MonotonicTime now);
 
   TrunkOutput& output_;
