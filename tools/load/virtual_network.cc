@@ -73,6 +73,8 @@ bool is_selected_peer(Role role, Role peer_role, checker::PeerMask peers) {
 Result<VirtualNetwork> VirtualNetwork::enter(const checker::Topology& topology) {
   Result<> result = enter_network_namespace();
   if (result) result = write_kernel_setting("/proc/sys/net/ipv4/ip_forward", "1");
+  // The namespace inherits the host's setting, and the router's address is not on the nodes' links.
+  if (result) result = write_kernel_setting("/proc/sys/net/ipv4/conf/all/arp_ignore", "0");
   if (result) {
     result = run_with_input("ip -batch -", fmt::format("link set lo up\n"
                                                        "address add {} dev lo\n"
