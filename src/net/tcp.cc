@@ -38,7 +38,8 @@ struct TcpListener::State : std::enable_shared_from_this<State> {
         resume_timer(loop, [this] { watcher->set_interest({.readable = true}); }) {}
 
   void accept_connections() {
-    constexpr int kMaxAcceptsPerIteration = 64;
+    // A loop with a batch interval makes only a few hundred iterations per second.
+    constexpr int kMaxAcceptsPerIteration = 512;
     for (int index = 0; index < kMaxAcceptsPerIteration && socket; ++index) {
       SystemAddress peer{};
       socklen_t size = sizeof peer;
