@@ -19,19 +19,19 @@ struct RankedProxy {
 using RankedProxies = absl::InlinedVector<RankedProxy, 16>;
 
 // Returns the `count` proxies with the highest weights, in descending order.
-RankedProxies select_heaviest(const EndpointId endpoint, std::span<const ProxyId> proxies,
+RankedProxies select_heaviest(const EndpointId& endpoint, std::span<const ProxyId> proxies,
                               std::size_t count) {
   RankedProxies heaviest;
-  std::uint64_t min_weight = 0;
   for (const ProxyId proxy_id : proxies) {
     const std::uint64_t weight =
         compute_rendezvous_weight(endpoint, static_cast<std::uint64_t>(proxy_id));
-    if (weight < min_weight) continue;
-    if (heaviest.size() == count) heaviest.pop_back();
+    if (heaviest.size() == count) {
+      if (weight <= heaviest.back().weight) continue;
+      heaviest.pop_back();
+    }
     heaviest.insert(std::find_if(heaviest.begin(), heaviest.end(),
                                  [&](const RankedProxy& other) { return other.weight < weight; }),
                     {0, weight, proxy_id});
-    if (heaviest.size() == count) min_weight = heaviest.back().weight;
   }
   for (std::size_t rank = 0; rank < heaviest.size(); ++rank) heaviest[rank].rank_in_zone = rank;
   return heaviest;
