@@ -177,6 +177,8 @@ def test_client_discovers_an_unlisted_proxy_when_all_routes_fail(start_cluster, 
     phone = connect_phone(cluster)
     route_addresses = phone.client.route_addresses
     (unlisted_proxy,) = [proxy for proxy in cluster.proxies if proxy.address not in route_addresses]
+    # The first handshake may have gone to any configured address.
+    initial_handshake_count = count_handshakes([unlisted_proxy])
 
     for proxy in cluster.proxies:
         if proxy is not unlisted_proxy:
@@ -189,7 +191,7 @@ def test_client_discovers_an_unlisted_proxy_when_all_routes_fail(start_cluster, 
     phone.check_downlink()
     phone.check_uplink()
 
-    assert count_handshakes([unlisted_proxy]) == 0
+    assert count_handshakes([unlisted_proxy]) == initial_handshake_count
 
 
 def test_client_removes_the_route_to_a_draining_proxy(start_cluster, connect_phone):
