@@ -30,6 +30,11 @@ def make_scaling_case(worker_count: int, cpu_count: int) -> Case:
     })
 
 
+def make_gateway_case(messages_per_s: int, cpu_count: int) -> Case:
+    return Case(f"gateway-{messages_per_s // 1000}k", "gateway-rate", cpu_count,
+                make_traffic_settings(messages_per_s))
+
+
 UNBATCHED: Settings = {
     "cluster.overrides": ["proxy.handshake.max_data_path_load=1",
                           "proxy.worker.batch_interval_ms=0"],
@@ -56,7 +61,7 @@ STANDBY_COST: Settings = {
     "generator.batch_interval_ms": 0.2,
     **make_traffic_settings(6300),
 }
-# A keepalive interval below the 10 s send timeout lets every cold downlink sample be delivered.
+# A keepalive interval below the 10 s send timeout lets most cold downlink samples be delivered.
 STANDBY_DELAY: Settings = {
     "run.duration_s": 16,
     "cluster.handshake_threads": 2,
@@ -80,6 +85,7 @@ GROUPS = {
         Case("gateway-1", "gateway-rate", 12),
         Case("gateway-2", "gateway-rate", 20, TWO_GATEWAY_WORKERS),
     ],
+    "gateway-rates": [make_gateway_case(rate, 10) for rate in (40_000, 60_000, 80_000)],
     "retransmission": [
         Case(f"{alternative or 'default'}.{network}", "retransmission", 2, settings, alternative)
         for alternative in ALTERNATIVES for network, settings in NETWORKS.items()
