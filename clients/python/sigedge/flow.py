@@ -185,6 +185,8 @@ class Flow:
         route = next((route for route in self._routes if route.proxy_id == proxy_id), None)
         discovered_address = dict(self._discovery_probes).get(echo)
         if route is not None and echo >= route.epoch.min_echo:
+            if route.epoch.value == epoch and discovered_address is None:
+                return False
             route.epoch = OpenEpoch(self._cipher, epoch)
         elif route is None and discovered_address is not None:
             route = Route(RouteEntry(proxy_id, discovered_address, epoch), self._cipher, self)
