@@ -10,6 +10,7 @@ design suggested O(log n) lookups, and that gateways remember earlier placements
 
 A proxy ranks only when it issues a route list, because a keepalive carries a digest of the membership, not of the routes. A
 gateway ranks once per downlink transmission, so at 3,000 proxies placement is a large part of its cost per message.
+Keeping the loop's threshold in a variable measured 10.0 us, on another VM, and was reverted.
 
 **I9 without placement history.** The gateway does not read membership from etcd at all. It ranks the proxies that have a live
 trunk. Under rendezvous hashing the phone's proxies are near the top of that order whatever its view was. If the first three

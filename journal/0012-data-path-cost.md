@@ -21,6 +21,7 @@ acknowledgement) and two trunk messages, whose TLS and TCP cost is shared by a b
 | OpenSSL 3.0 EVP | 1,895 | 1,794 | 1,389 | 1,413 | 12,440 |
 | + intel-ipsec-mb | 1,200 | 1,187 | 1,081 | 985 | 11,722 |
 | + prefetch of a receive batch, one HKDF context per thread | 785 | 734 | 561 | 1,095 | 13,144 |
+| + prefetch of a trunk batch (another VM, with huge pages) | 663 | 639 | 499 | 488 | 9,535 |
 
 **Wrong guess:** reusing the HKDF context gains nothing measurable. A load is 46% libcrypto, spread over allocation, name
 lookups and cleansing inside three HKDF calls. The deprecated SHA-256 functions would avoid that, but only by writing HMAC
@@ -60,4 +61,5 @@ the stack, and on 32 cores every buffer crosses caches, which the 2-core floor d
 
 At low rates per worker it is worse: 12 workers sharing 135,000 datagrams/s used 25 us per datagram, because a wake-up of a
 virtual CPU costs more than the datagram. Hence `batch_interval_ms`, with which a busy loop sleeps briefly so that events share a
-wake-up, and one worker as the default.
+wake-up, and one worker as the default. That gained less than expected: 12.0 to 11.3 us per datagram at a production proxy's
+rate, for 0.36 ms of p99 delay (0013).

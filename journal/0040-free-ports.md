@@ -23,5 +23,5 @@ one consecutive port per worker, and with 32 workers that range crosses the next
 **Known gap.** The ports of a node that `sigedge add` creates are locked only while that command
 runs. A spare node's are locked from the start.
 
-**Wrong guess:** that the ephemeral range starts at 32768. On a machine where it was 16384 to 32767, 16 of 35 clusters started
+**Wrong guess:** that the ephemeral range starts at 32768. On a machine where it was 16384 to 32767, at least 8 of 35 clusters started
 together lost a port. The range is now read from the kernel.

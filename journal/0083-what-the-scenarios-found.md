@@ -21,3 +21,18 @@ In that soak run (135 events), peak memory from the second to the last quarter w
 The takeover benchmarks use uniform traffic at twice the peak rate. A flow gives one sample in each
 direction, and at 2,100 messages/s a proxy's 500,000 flows yield at most 5,250 in 5 s, fewer under a
 Zipf distribution; a p99.9 needs 10,000.
+
+## On an idle 32-core machine
+
+All 26 fault, 3 membership and 6 overload scenarios passed there, at 5efbf93 or c969ef5, but not all at the first attempt.
+
+| First result | Cause | Change |
+|---|---|---|
+| 7 invalid, and `store-growth` failed: a node could not bind its port | That machine's ephemeral range was the one that clusters chose from (0040) | The range is read from the kernel. The repeat ran with the machine's range moved instead |
+| 8 invalid: no route to any node under `isolate` | The namespace inherited `arp_ignore = 1` | The tool resets it |
+| `nat-expiry` invalid: etcd elected no leader | Probably a port too | |
+| `handshake-flood`: goodput 72% of its peak | Generator and cluster shared 2 cores, and the low-priority TLS thread got under half of one | None. It passed with 95% on 4 cores, so **it is still a miss on 2** |
+| `benchmarks/handshake-overload`, 20,000/s: 7,633 connections got no verdict | 64 accepts per iteration, in a loop that now batches for 2 ms | 512 per iteration: none without a verdict, goodput 94% of its peak, no message lost |
+
+The second soak run passed: 179,985 messages, 45 undelivered (none that P2 covers), 24 duplicates at gateway failures, no new
+handshake.

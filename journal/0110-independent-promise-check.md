@@ -41,7 +41,8 @@ tolerance of wrong clocks. Other tests cover these; this check does not, nor `fs
 2. **A slow core broke I8, with no node failure.** A worker whose core connection stalled for 1.5 s
    lowered its own priority, and its sibling delivered the retransmissions: 40 requests arrived as
    71. A starved recorder found this by accident. The reproduction is
-   `test_gateway_delivers_each_message_once_to_a_core_that_stalls`.
+   `test_gateway_delivers_each_message_once_to_a_core_that_stalls`. Proxies now prefer or avoid all
+   workers of a gateway together, and that test passes.
 3. "Only a gateway's own failure can duplicate a message" was too strong. By the code, losing one
    trunk or the core connection can too. `docs/guarantees.md` says so.
 4. Two gateway defaults were wrong in the configuration reference.
@@ -79,3 +80,5 @@ acknowledgements of P5 and the retry hints of P6 passed.
 | The same commit: a move may take 60 s plus its copy time, instead of 80 s | Looser above 13 records at 2 records/s. Justified: the rate limit forces that time. |
 | The same commit: the simulated gateway drains for 2 s instead of 0.5 s | Yes. It follows a fix in the product, but it is a copy, so it does not test that fix. |
 | Load checker (dfb5338): every gateway failure excuses duplicates for 3 s longer | **Looser, and broader than necessary.** Justified only for uplink after a pause or isolation, whose trunks can time out after the fault has ended. The soak run's one duplicate, 0.8 s after an isolation, fits that, but was not traced. |
+
+The checker's extra 3 s was then narrowed to pauses and isolations. It still covers both directions.
