@@ -82,7 +82,9 @@ async def test_replay_is_rejected_after_resync_empties_the_window():
     fixture = FlowFixture()
     reply = fixture.seal_downlink(OLD_EPOCH, 1, REPLY)
     assert fixture.flow.handle_datagram(reply)
-    assert fixture.deliver_frames(OLD_EPOCH, 2, encode_resync(1))
+    assert not fixture.deliver_frames(OLD_EPOCH, 2, encode_resync(1))
+    assert fixture.deliver_frames(NEW_EPOCH, 1, encode_resync(1))
+    assert fixture.deliver_frames(OLD_EPOCH, 3, encode_resync(1))
     assert not fixture.flow.handle_datagram(reply)
 
 
