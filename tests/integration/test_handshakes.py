@@ -15,6 +15,7 @@ from harness.takeover import count_store_writes
 from harness.waiting import wait_until
 
 NEW_FLOW_PREAMBLE = b"SGED\x01".ljust(46, b"\0")
+REFUSAL_PREFIX = b"SGED\x01\x00"
 MAX_CONNECTION_COUNT = 64
 MAX_IDENTITY_SIZE = 112
 
@@ -94,14 +95,20 @@ def test_stalled_clients_are_bounded_and_time_out_while_a_phone_connects(cluster
     (proxy,) = cluster.proxies
     stalled_count = 4 * MAX_CONNECTION_COUNT
     partial_inputs = [b"", NEW_FLOW_PREAMBLE[:9], NEW_FLOW_PREAMBLE, NEW_FLOW_PREAMBLE + b"\x16"]
+
+    # On a slow machine, admission refuses some of the burst before it can stall.
+    def count_refusals():
+        return proxy.get_metric("sigedge_handshakes_total", result="refused")
+
+    excess_count = stalled_count - MAX_CONNECTION_COUNT + count_refusals()
     with contextlib.ExitStack() as cleanup:
         clients = []
         for index in range(stalled_count):
             clients.append(cleanup.enter_context(socket.create_connection(proxy.address, 30)))
             clients[-1].sendall(partial_inputs[index % len(partial_inputs)])
         wait_until(
-            lambda: count_failures(cluster, "evicted") >= stalled_count - MAX_CONNECTION_COUNT,
-            "the excess connections are evicted",
+            lambda: count_failures(cluster, "evicted") + count_refusals() >= excess_count,
+            "the excess connections are evicted or refused",
         )
         assert proxy.get_metric("sigedge_handshake_connections") <= MAX_CONNECTION_COUNT
 
@@ -109,9 +116,11 @@ def test_stalled_clients_are_bounded_and_time_out_while_a_phone_connects(cluster
             wait_until(lambda: phone.get_status().state == "connected", "the phone is connected")
         assert count_failures(cluster, "timeout") == 0
 
+        refused_count = 0
         for client in clients:
             with contextlib.suppress(ConnectionResetError):
-                while client.recv(100):
-                    pass
-    assert count_failures(cluster, "evicted") + count_failures(cluster, "timeout") == stalled_count
+                while reply := client.recv(100):
+                    refused_count += reply.startswith(REFUSAL_PREFIX)
+    failed_count = count_failures(cluster, "evicted") + count_failures(cluster, "timeout")
+    assert failed_count + refused_count == stalled_count
     assert count_failures(cluster, "timeout") > 0
