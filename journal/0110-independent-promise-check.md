@@ -82,3 +82,13 @@ acknowledgements of P5 and the retry hints of P6 passed.
 | Load checker (dfb5338): every gateway failure excuses duplicates for 3 s longer | **Looser, and broader than necessary.** Justified only for uplink after a pause or isolation, whose trunks can time out after the fault has ended. The soak run's one duplicate, 0.8 s after an isolation, fits that, but was not traced. |
 
 The checker's extra 3 s was then narrowed to pauses and isolations. It still covers both directions.
+
+A second reader checked the later changes. The stalled client test had stopped showing that the connection table is full, and
+now asserts it. Three benchmarks that had gone from three proxies to two were not equivalent, and are restored. `takeover-all.toml`
+keeps its change from two proxies to three, which is lighter on each survivor.
+
+## Repeat after the last fixes
+
+With the servers of c969ef5 on an idle machine, all 22 checks passed and rejected all 30 edited records: 29,771 messages, 85,922
+headers and 300 grants, with a recorder lag of 0.2 s. Seven messages were lost outside P2's conditions, and none was duplicated. A
+proxy fault alone delayed a message by at most 91 ms, and one during a gateway's pause by 3.7 s.

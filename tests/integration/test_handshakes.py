@@ -111,6 +111,10 @@ def test_stalled_clients_are_bounded_and_time_out_while_a_phone_connects(cluster
             "the excess connections are evicted or refused",
         )
         assert proxy.get_metric("sigedge_handshake_connections") <= MAX_CONNECTION_COUNT
+        wait_until(
+            lambda: proxy.get_metric("sigedge_handshake_connections") == MAX_CONNECTION_COUNT,
+            "the connection table is full",
+        )
 
         with LibraryPhone(cluster) as phone:
             wait_until(lambda: phone.get_status().state == "connected", "the phone is connected")
