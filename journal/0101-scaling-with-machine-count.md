@@ -65,3 +65,27 @@ after. The cost: during congestion, a phone that has moved away from proxies tha
 **Wrong guess.** We expected etcd's watch fan-out or the trunk heartbeats to fail first. With 340 leases expiring, the two
 remaining etcd members used 1.4 cores each and every proxy had the new membership within 25 s. 1,020 idle trunks cost a
 gateway 0.1 cores.
+
+## Second attempt: passed
+
+Commit 5efbf93, with the same load, faults and limits. Four things changed together: the search limit; less hedging of reads at a
+busy store (entry 0053); stores on their own machines, which makes 18 and 153 machines; and a fifth core on the phones' machines.
+
+Both sizes passed, and `docs/capacity.md` has the figures. The large one delivered all 7,140,259 messages with no new handshake.
+From 5 s after the zone's loss until its return, gateways retransmitted under 60 messages a second, and no packet loss showed in
+the totals. Congestion never began, so **this run does not show that the search limit stops a collapse**; only the unit test shows
+its effect. Recovery from a saturated network remains untested, and the first attempt's P5 reports remain unexplained.
+
+The zone's return was the heavier event: every returning route needs a resync, so proxies received 881,000 datagrams/s, against
+560,000 after the loss. In that phase the large run's added delay reached 3.1 s, and the small run's 0.09 s.
+
+## Why not 1,000 machines
+
+CPU time per proxy, gateway and store, and the takeover delay, barely moved over a factor of 10. What grows is linear in the number
+of proxies, not of machines: connections, their memory, and etcd's load. The design's 3,000 proxies are only 3 times this run, or
+about 2 cores per etcd member and 6,000 connections per store, which the store benchmark has held. So for 10 million flows, more
+machines would lower each one's load and answer nothing new.
+
+The trend does leave two questions open: whether a saturated cluster recovers, and how the delay after a zone's return grows.
+Both are better studied on a small cluster with a limited network rate. Keeping 17 proxies on each of 1,000 machines would exceed
+both the design's proxy count and the limit of 192 stores.
