@@ -77,7 +77,9 @@ the totals. Congestion never began, so **this run does not show that the search 
 its effect. Recovery from a saturated network remains untested, and the first attempt's P5 reports remain unexplained.
 
 The zone's return was the heavier event: every returning route needs a resync, so proxies received 881,000 datagrams/s, against
-560,000 after the loss. In that phase the large run's added delay reached 3.1 s, and the small run's 0.09 s.
+560,000 after the loss. In that phase the large run's added delay reached 3.1 s, and the small run's 0.09 s. Every shard saw the
+same peak, and gateways dropped 4,000 duplicate uplink fragments a second, which suggests a queue between one gateway and its
+simulated core. We did not confirm that.
 
 ## Why not 1,000 machines
 
