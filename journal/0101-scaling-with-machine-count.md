@@ -79,7 +79,8 @@ its effect. Recovery from a saturated network remains untested, and the first at
 The zone's return was the heavier event: every returning route needs a resync, so proxies received 881,000 datagrams/s, against
 560,000 after the loss. In that phase the large run's added delay reached 3.1 s, and the small run's 0.09 s. Every shard saw the
 same peak, and gateways dropped 4,000 duplicate uplink fragments a second, which suggests a queue between one gateway and its
-simulated core. We did not confirm that.
+simulated core. Only one gateway had a rising packet rate, from 8,000 to 16,000 a second. Its VM was losing 1.2 of its 3 cores to
+other guests, and the VM of its core up to 1 of 5. So the probable cause is those two machines, not the cluster size.
 
 ## Why not 1,000 machines
 
