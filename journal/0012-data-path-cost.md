@@ -50,7 +50,8 @@ ns per call with another key on each call, for 24 / 800 bytes (`alternatives/aea
 A resident flow was 184 bytes plus its identity, or 224 bytes of heap. In `takeover-kill.toml`, two proxies held 3 million flows
 in 825 MB: 275 bytes each. A phone has two, and 12.4 replay floors of 8.14 bytes, so 651 bytes against a goal of 640. The rate
 limiter's refill time now serves as the time of last activity, and the creation time is a 32-bit distance from the expiry. That
-makes 176 bytes, and one malloc size class less for identities of up to 24 bytes.
+makes 176 bytes, and one malloc size class less for identities of up to 24 bytes. The same scenario then measured
+810 MB, or 270 bytes each: a third of the expected gain.
 
 ## Where the time really goes
 

@@ -5,7 +5,7 @@
 
 | Attempt | Outcome |
 |---|---|
-| `takeover-kill`, 1.5 million phones | Passed at the first attempt. |
+| `takeover-kill`, 1.5 million phones | Passed at the first attempt, and again after the last changes. |
 | `one-proxy` | Never finished connecting: admission refuses handshakes while workers are busy, as designed. The scenario lifts that limit. |
 | `deployment`, 12 million phones | Abandoned at 400,000. They connected at 6,000/s, so all would have taken over 33 minutes. |
 | `burst-standby`, 3 proxies | Stopped while connecting, at a rate that had fallen to 2,700/s. The cause was not found. |

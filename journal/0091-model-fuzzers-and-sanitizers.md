@@ -36,5 +36,5 @@ RocksDB's static objects, whose initialization guards TSan cannot see. `race:lib
 
 ASan and UBSan reported nothing for the nodes of the same scenario. That run failed its timing checks, though: all 1,238 messages
 arrived, but one took 5.2 s, and a store drain had not finished. The machine's load average was 56 on 2 cores, and the generator
-lagged by 0.9 s, so starvation is the likely cause. `net_test` and `proxy_test` pass under ASan and UBSan. The other unit tests and the
-simulator have not yet run under them.
+lagged by 0.9 s, so starvation is the likely cause. On an idle machine, `scripts/sanitize asan` then passed: all unit tests, 200 seeds
+and that scenario, with no report.
