@@ -1,4 +1,5 @@
-add_sigedge_library(crypto PUBLIC sigedge_base PRIVATE OpenSSL::Crypto)
+find_library(NETTLE_LIBRARY nettle REQUIRED)
+add_sigedge_library(crypto PUBLIC sigedge_base PRIVATE OpenSSL::Crypto ${NETTLE_LIBRARY})
 
 function(add_aead_backend name)
   add_library(sigedge_aead_${name} STATIC aead_backends/${name}.cc)
