@@ -18,33 +18,44 @@ struct RankedProxy {
 };
 using RankedProxies = absl::InlinedVector<RankedProxy, 16>;
 
-// Returns the `count` proxies with the highest weights, in descending order.
-RankedProxies select_heaviest(const EndpointId& endpoint, std::span<const ProxyId> proxies,
-                              std::size_t count) {
-  RankedProxies heaviest;
+std::uint64_t get_weight_seed(const EndpointId& endpoint) {
+  return ByteReader(ByteView(endpoint.bytes).last(8)).read_u64();
+}
+
+// The SplitMix64 finalizer. It is a bijection, so two nodes never have equal weights.
+std::uint64_t mix_bits(std::uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+// Appends the `count` proxies with the highest weights, in descending order.
+void append_heaviest(const EndpointId& endpoint, std::span<const ProxyId> proxies,
+                     std::size_t count, RankedProxies& ranked) {
+  count = std::min(count, proxies.size());
+  ranked.resize(ranked.size() + count);
+  const std::span<RankedProxy> heaviest = std::span(ranked).last(count);
+  const std::uint64_t seed = get_weight_seed(endpoint);
+  std::uint64_t min_weight = 0;  // Stays 0 until `heaviest` is full.
+  std::size_t inserted_count = 0;
   for (const ProxyId proxy_id : proxies) {
-    const std::uint64_t weight =
-        compute_rendezvous_weight(endpoint, static_cast<std::uint64_t>(proxy_id));
-    if (heaviest.size() == count) {
-      if (weight <= heaviest.back().weight) continue;
-      heaviest.pop_back();
+    const std::uint64_t weight = mix_bits(seed ^ static_cast<std::uint64_t>(proxy_id));
+    if (weight < min_weight) [[likely]]
+      continue;
+    std::size_t rank = std::min(inserted_count++, count - 1);
+    for (; rank > 0 && heaviest[rank - 1].weight < weight; --rank) {
+      heaviest[rank] = heaviest[rank - 1];
     }
-    heaviest.insert(std::find_if(heaviest.begin(), heaviest.end(),
-                                 [&](const RankedProxy& other) { return other.weight < weight; }),
-                    {0, weight, proxy_id});
+    heaviest[rank] = {0, weight, proxy_id};
+    min_weight = heaviest.back().weight;
   }
-  for (std::size_t rank = 0; rank < heaviest.size(); ++rank) heaviest[rank].rank_in_zone = rank;
-  return heaviest;
+  for (std::size_t rank = 0; rank < count; ++rank) heaviest[rank].rank_in_zone = rank;
 }
 
 }  // namespace
 
 std::uint64_t compute_rendezvous_weight(const EndpointId& endpoint, std::uint64_t node_id) {
-  // The SplitMix64 finalizer is a bijection, so two nodes never have equal weights.
-  std::uint64_t value = ByteReader(ByteView(endpoint.bytes).last(8)).read_u64() ^ node_id;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
+  return mix_bits(get_weight_seed(endpoint) ^ node_id);
 }
 
 Placement::Placement(std::span<const Node> nodes) {
@@ -58,8 +69,7 @@ std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::si
   const std::size_t max_count_per_zone = count - std::min(count, proxies_by_zone_.size()) + 1;
   RankedProxies ranked;
   for (const std::vector<ProxyId>& proxies : proxies_by_zone_) {
-    const RankedProxies heaviest = select_heaviest(endpoint, proxies, max_count_per_zone);
-    ranked.insert(ranked.end(), heaviest.begin(), heaviest.end());
+    append_heaviest(endpoint, proxies, max_count_per_zone, ranked);
   }
   std::sort(ranked.begin(), ranked.end(), [](const RankedProxy& left, const RankedProxy& right) {
     return std::tie(left.rank_in_zone, right.weight) < std::tie(right.rank_in_zone, left.weight);
