@@ -253,7 +253,9 @@ def test_rejection_by_tcp_phone_is_repeated(peers):
 def test_agent_answers_keepalives(peers):
     connection = peers.phone.get_connection(peers.agent.address)
     connection.sendall(b"\r\n\r\n")
-    assert connection.recv(16) == b"\r\n"
+    connection.shutdown(socket.SHUT_WR)
+    with connection.makefile("rb") as stream:
+        assert stream.read() == b"\r\n"
 
     cookie_and_id = bytes.fromhex("2112a442") + os.urandom(12)
     peers.phone.send_message(SipMessage(b"\0\1\0\0" + cookie_and_id))
