@@ -73,6 +73,7 @@ class Flow {
   void activate_routes(MonotonicTime now);
   void probe_silent_routes(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now, Route& route);
+  void mark_suspect(MonotonicTime now, Route& route);
   void start_probe(MonotonicTime now, Route& route);
   void send_probe(MonotonicTime now, Route& route);
   void close_route(Route& route);
@@ -112,7 +113,7 @@ class Flow {
   MonotonicTime recovery_deadline_ = kNoDeadline;  // Set while too few routes are usable.
   Duration recovery_interval_{};
   Duration silence_timeout_;
-  MonotonicTime silence_deadline_ = kNoDeadline;  // Set while no keepalive has been answered.
+  MonotonicTime silence_deadline_ = kNoDeadline;  // Set from a timeout until the next reply.
 };
 
 }  // namespace sigedge::client

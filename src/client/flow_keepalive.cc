@@ -28,13 +28,21 @@ void mark_silent(Route& route) {
   route.configured_address_number = 0;
 }
 
+// Keepalives are most of a cluster's traffic. Unless the phone is unreachable meanwhile, they get
+// the longest timeout, so that a queue does not multiply them (journal/0015-congestion.md).
+void set_probe_deadline(MonotonicTime now, Route& route, bool is_urgent) {
+  route.probe_deadline =
+      now + (is_urgent ? route.rtt.get_timeout(route.probe_count) : RttEstimator::kMaxTimeout);
+  ++route.probe_count;
+}
+
 }  // namespace
 
 void Flow::suspect_route(MonotonicTime now, ProxyId proxy_id) {
   Route* route = routes_.find_route(proxy_id);
   if (route == nullptr || route->health == RouteHealth::kSilent) return;
+  mark_suspect(now, *route);
   if (!route->is_probing()) start_probe(now, *route);
-  route->health = RouteHealth::kSuspect;
 }
 
 void Flow::discover_route(MonotonicTime now) {
@@ -114,8 +122,9 @@ void Flow::answer_challenge(MonotonicTime now, Route& route, Transport transport
 
   // The keepalive's reply confirms the validation, and its retransmission repeats the challenge.
   if (route.health == RouteHealth::kSilent) route.health = RouteHealth::kSuspect;
-  route.probe_count = 1;
-  route.probe_deadline = now + route.rtt.get_timeout(0);
+  // After an address change no route works, whatever its state says.
+  route.probe_count = 0;
+  set_probe_deadline(now, route, challenge.is_address_change || !is_connected());
   send_frames(route, transport, {PathResponseFrame{challenge.token}, make_keepalive(now, route)});
 
   if (!challenge.is_address_change) return;
@@ -199,12 +208,17 @@ void Flow::probe_silent_routes(MonotonicTime now) {
 }
 
 void Flow::handle_probe_timeout(MonotonicTime now, Route& route) {
+  mark_suspect(now, route);
   if (route.health == RouteHealth::kSilent || route.probe_count == kMaxProbeCount) {
     mark_silent(route);
-    return;
+  } else {
+    send_probe(now, route);
   }
-  route.health = RouteHealth::kSuspect;
-  send_probe(now, route);
+}
+
+void Flow::mark_suspect(MonotonicTime now, Route& route) {
+  route.health = std::max(route.health, RouteHealth::kSuspect);
+  if (silence_deadline_ == kNoDeadline) silence_deadline_ = now + silence_timeout_;
 }
 
 void Flow::start_probe(MonotonicTime now, Route& route) {
@@ -223,9 +237,7 @@ void Flow::send_probe(MonotonicTime now, Route& route) {
   if (prefers_udp) send_frames(route, Transport::kTcp, {keepalive});
   send_frames(route, Transport::kUdp, {keepalive});
   if (prefers_tcp) send_frames(route, Transport::kTcp, {keepalive});
-
-  route.probe_deadline = now + route.rtt.get_timeout(route.probe_count++);
-  if (silence_deadline_ == kNoDeadline) silence_deadline_ = now + silence_timeout_;
+  set_probe_deadline(now, route, !is_connected());
 }
 
 void Flow::close_route(Route& route) {
@@ -244,7 +256,7 @@ KeepaliveFrame Flow::make_keepalive(MonotonicTime now, const Route& route) const
 // then faster retries, discovery and TCP connections by every phone would only overload the
 // cluster.
 bool Flow::is_cut_off(MonotonicTime now) const {
-  return silence_deadline_ != kNoDeadline &&
+  return silence_deadline_ != kNoDeadline && !is_connected() &&
          now - (silence_deadline_ - silence_timeout_) >= kCutOffTimeout;
 }
 

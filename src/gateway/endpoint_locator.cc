@@ -45,16 +45,18 @@ EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& e
 ProxyIdList EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
   const EndpointState& state = get_state(now, endpoint);
   ProxyIdList proxies;
+  ProxyIdList unresponsive_proxies;
   const auto append_if_usable = [&](ProxyId proxy_id) {
-    if (!absl::c_linear_search(state.absent_proxies, proxy_id) &&
-        trunks_.find_trunk(proxy_id, endpoint)) {
-      append_unique(proxies, proxy_id);
+    const std::optional<TrunkId> trunk_id = trunks_.find_trunk(proxy_id, endpoint);
+    if (trunk_id && !absl::c_linear_search(state.absent_proxies, proxy_id)) {
+      append_unique(trunks_.is_unresponsive(*trunk_id) ? unresponsive_proxies : proxies, proxy_id);
     }
   };
   // Older holders come last: the next proxy by placement is in another zone than the first.
   if (!state.holders.empty()) append_if_usable(state.holders.front());
   absl::c_for_each(trunks_.rank_proxies(endpoint, kRouteCount), append_if_usable);
   absl::c_for_each(state.holders, append_if_usable);
+  proxies.insert(proxies.end(), unresponsive_proxies.begin(), unresponsive_proxies.end());
   return proxies;
 }
 

@@ -10,6 +10,7 @@ std::optional<ProxyId> ProxyTrunks::touch_trunk(MonotonicTime now, TrunkId trunk
   const auto trunk = trunks_.find(trunk_id);
   if (trunk == trunks_.end()) return std::nullopt;
   trunk->second.last_heard_at = now;
+  unresponsive_trunks_.erase(trunk_id);
   return trunk->second.proxy_id;
 }
 
@@ -34,6 +35,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
 }
 
 void ProxyTrunks::remove_trunk(MonotonicTime now, TrunkId trunk_id) {
+  unresponsive_trunks_.erase(trunk_id);
   const auto trunk = trunks_.extract(trunk_id);
   if (!trunk || !trunk.mapped().proxy_id) return;
   const auto proxy = proxies_.find(*trunk.mapped().proxy_id);
@@ -60,6 +62,14 @@ void ProxyTrunks::close_silent_trunks(MonotonicTime now, Duration timeout) {
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     const auto [trunk_id, trunk] = *next++;
     if (now - trunk.last_heard_at > timeout) close_trunk(now, trunk_id);
+  }
+}
+
+void ProxyTrunks::report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint) {
+  constexpr Duration kMinSilence = 100ms;
+  const std::optional<TrunkId> trunk_id = find_trunk(proxy_id, endpoint);
+  if (trunk_id && now - trunks_.at(*trunk_id).last_heard_at >= kMinSilence) {
+    unresponsive_trunks_.insert(*trunk_id);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/placement.h"
 #include "protocol/trunk_messages.h"
@@ -24,6 +25,13 @@ class ProxyTrunks {
   void remove_trunk(MonotonicTime now, TrunkId trunk_id);
   void close_trunk(MonotonicTime now, TrunkId trunk_id);
   void close_silent_trunks(MonotonicTime now, Duration timeout);
+
+  // A message for `endpoint` timed out. If the trunk that carried it has been silent as well, the
+  // probable cause is the proxy, and the trunk is unresponsive until its next message.
+  void report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint);
+  [[nodiscard]] bool is_unresponsive(TrunkId trunk_id) const {
+    return unresponsive_trunks_.contains(trunk_id);
+  }
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker
   // has no trunk, or if its queue is full.
@@ -52,6 +60,7 @@ class ProxyTrunks {
 
   TrunkOutput& output_;
   std::map<TrunkId, Trunk> trunks_;
+  std::set<TrunkId> unresponsive_trunks_;
   absl::flat_hash_map<ProxyId, Proxy> proxies_;
   std::optional<Placement> placement_;  // Rebuilt on first use after `proxies_` has changed.
   MonotonicTime last_change_at_;

@@ -128,6 +128,11 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
   erase_proxy(locator_.get_state(now, peer).holders, proxy_id);
+  trunks_.report_timeout(now, proxy_id, peer);
+}
+
+bool Relay::admit_retransmission(MonotonicTime now, int previous_timeout_count) {
+  return retransmission_budget_.try_acquire(now, previous_timeout_count);
 }
 
 void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
@@ -137,6 +142,7 @@ void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                           Bytes message) {
   locator_.get_state(now_, peer).pending_bytes -= message.size();
+  if (outcome == SendOutcome::kAcknowledged) retransmission_budget_.count_acknowledgement();
   output_.complete_send(message_number, outcome, std::move(message));
 }
 
@@ -205,6 +211,9 @@ void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
 
 void Relay::handle_presence(ProxyId proxy_id, const PresenceReport& report) {
   const EndpointId& endpoint = report.endpoint;
+  if (report.is_present && report.query_number == 0) {
+    return sender_.skip_route(now_, endpoint, proxy_id);
+  }
   const bool was_candidate =
       report.is_present && absl::c_linear_search(locator_.rank_proxies(now_, endpoint), proxy_id);
   if (locator_.handle_report(now_, proxy_id, report)) {

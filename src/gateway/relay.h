@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "gateway/endpoint_locator.h"
 #include "gateway/proxy_trunks.h"
+#include "gateway/retransmission_budget.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/cluster_clock.h"
@@ -71,6 +72,7 @@ class Relay final : private SenderLink {
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
+  bool admit_retransmission(MonotonicTime now, int previous_timeout_count) override;
   void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
@@ -87,6 +89,7 @@ class Relay final : private SenderLink {
   ProxyTrunks trunks_;
   EndpointLocator locator_;
   MessageSender sender_;
+  RetransmissionBudget retransmission_budget_;
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;

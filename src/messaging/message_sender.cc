@@ -7,7 +7,8 @@
 namespace sigedge {
 namespace {
 
-constexpr Duration kRoutePollInterval = 250ms;
+// How often a message checks for a route, or for the admission of its retransmission.
+constexpr Duration kPollInterval = 250ms;
 // The approximate memory of a pending message besides its content.
 constexpr std::size_t kPendingMessageOverhead = 256;
 
@@ -25,35 +26,40 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   available_bytes_ -= content.size() + kPendingMessageOverhead;
 
   const std::uint64_t number = ++last_number_;
-  PendingMessage& message = messages_[{peer, number}];
+  PendingMessage& message = messages_[peer][number];
   message.peer = peer;
   message.number = number;
   message.content = std::move(content);
   message.expires_at = now + kSendTimeout;
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
-  message.timer = timers_.end();
   transmit_message(now, message);
   return number;
 }
 
 std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const EndpointId& peer,
                                                   ProxyId proxy_id, const AckFrame& ack) {
-  const auto entry = messages_.find({peer, ack.message_id.number});
-  if (ack.message_id.sender_instance != instance_ || entry == messages_.end()) return std::nullopt;
+  const auto messages = messages_.find(peer);
+  if (ack.message_id.sender_instance != instance_ || messages == messages_.end())
+    return std::nullopt;
+  const auto entry = messages->second.find(ack.message_id.number);
+  if (entry == messages->second.end()) return std::nullopt;
   PendingMessage& message = entry->second;
 
   if (ack.missing_fragments != 0) {
     // The bitmap replaces the previous one, because the receiver may be a different gateway now.
     message.missing_fragments = ack.missing_fragments;
-    if (message.current_proxy == proxy_id && !std::exchange(message.has_repaired, true)) {
-      ++retransmission_count_;
-      send_missing_fragments(message);
+    if (message.current_proxy == proxy_id && message.repair_state == RepairState::kNone) {
+      // The last fragment may only have overtaken the missing ones.
+      const Duration reordering_delay = link_.get_routes(now, peer).rtt.get_timeout(0) / 3;
+      message.repair_state = RepairState::kScheduled;
+      set_timer(message, std::min(now + reordering_delay, message.timeout_at));
     }
     return std::nullopt;
   }
 
   std::optional<Duration> rtt;
-  if (message.first_proxy == proxy_id && message.backoff_count == 0) {
+  if (message.first_proxy == proxy_id && !message.has_exhausted_routes &&
+      message.repair_state != RepairState::kSent) {
     rtt = now - message.first_sent_at;
   }
   finish_message(message, SendOutcome::kAcknowledged);
@@ -62,8 +68,12 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
 
 template <typename Function>
 void MessageSender::visit_messages(const EndpointId& peer, Function function) {
-  auto entry = messages_.lower_bound({peer, 0});
-  while (entry != messages_.end() && entry->second.peer == peer) function((entry++)->second);
+  const auto messages = messages_.find(peer);
+  if (messages == messages_.end()) return;
+  // `function` may erase its message, and with the last one the peer's map.
+  auto entry = messages->second.begin();
+  for (std::size_t count = messages->second.size(); count != 0; --count)
+    function((entry++)->second);
 }
 
 void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
@@ -77,7 +87,7 @@ void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyI
 void MessageSender::retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
   visit_messages(peer, [&](PendingMessage& message) {
     const bool is_using_other_route = message.current_proxy && message.current_proxy != proxy_id;
-    if (is_using_other_route && message.backoff_count == 0) return;
+    if (is_using_other_route && !message.has_exhausted_routes) return;
     erase_proxy(message.tried_proxies, proxy_id);
     try_next_route(now, message);
   });
@@ -96,17 +106,30 @@ void MessageSender::abandon_messages(const EndpointId& peer) {
 }
 
 void MessageSender::handle_timeout(MonotonicTime now) {
-  while (get_next_deadline() <= now) {
-    PendingMessage& message = *timers_.begin()->second;
-    if (now >= message.expires_at) {
-      finish_message(message, SendOutcome::kTimedOut);
-      continue;
-    }
-    if (const auto proxy_id = std::exchange(message.current_proxy, std::nullopt)) {
-      link_.handle_route_timeout(now, message.peer, *proxy_id);
-    }
-    transmit_message(now, message);
+  while (get_next_deadline() <= now) handle_message_timeout(now, *timers_.begin()->second);
+}
+
+void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& message) {
+  if (now >= message.expires_at) return finish_message(message, SendOutcome::kTimedOut);
+
+  if (message.current_proxy && message.repair_state == RepairState::kScheduled) {
+    message.repair_state = RepairState::kSent;
+    ++retransmission_count_;
+    const RttEstimator rtt = link_.get_routes(now, message.peer).rtt;
+    set_timer(message, now + rtt.get_timeout(message.timeout_count));
+    return send_missing_fragments(message);
   }
+
+  if (const auto proxy_id = std::exchange(message.current_proxy, std::nullopt)) {
+    link_.handle_route_timeout(now, message.peer, *proxy_id);
+  }
+  if (message.first_proxy) {
+    if (!link_.admit_retransmission(now, message.timeout_count)) {
+      return set_timer(message, now + kPollInterval);
+    }
+    ++message.timeout_count;
+  }
+  transmit_message(now, message);
 }
 
 void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message) {
@@ -114,10 +137,10 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message)
   link_.handle_routes_exhausted(now, message.peer);
   if (!message.tried_proxies.empty()) {
     message.tried_proxies.clear();
-    ++message.backoff_count;
+    message.has_exhausted_routes = true;
     if (try_next_route(now, message)) return;
   }
-  set_timer(message, now + kRoutePollInterval);
+  set_timer(message, now + kPollInterval);
 }
 
 bool MessageSender::try_next_route(MonotonicTime now, PendingMessage& message) {
@@ -136,8 +159,8 @@ bool MessageSender::try_next_route(MonotonicTime now, PendingMessage& message) {
   }
   message.current_proxy = *proxy_id;
   message.tried_proxies.push_back(*proxy_id);
-  message.has_repaired = false;
-  set_timer(message, now + routes.rtt.get_timeout(message.backoff_count));
+  message.repair_state = RepairState::kNone;
+  set_timer(message, now + routes.rtt.get_timeout(message.timeout_count));
   send_missing_fragments(message);
   return true;
 }
@@ -159,15 +182,21 @@ void MessageSender::send_missing_fragments(const PendingMessage& message) {
 }
 
 void MessageSender::set_timer(PendingMessage& message, MonotonicTime time) {
-  if (message.timer != timers_.end()) timers_.erase(message.timer);
-  message.timer = timers_.emplace_hint(timers_.end(), std::min(time, message.expires_at), &message);
+  timers_.erase({message.timeout_at, message.number});
+  message.timeout_at = std::min(time, message.expires_at);
+  timers_.insert({{message.timeout_at, message.number}, &message});
 }
 
 void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome) {
+  const std::uint64_t number = message.number;
   available_bytes_ += message.content.size() + kPendingMessageOverhead;
-  timers_.erase(message.timer);
-  link_.complete_send(message.peer, message.number, outcome, std::move(message.content));
-  messages_.erase({message.peer, message.number});
+  timers_.erase({message.timeout_at, number});
+  link_.complete_send(message.peer, number, outcome, std::move(message.content));
+
+  const auto messages = messages_.find(message.peer);
+  messages->second.erase(number);
+  if (messages->second.empty()) messages_.erase(messages);
+  if (messages_.empty()) messages_ = {};  // An idle sender holds no memory.
 }
 
 }  // namespace sigedge

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -34,6 +36,10 @@ class SenderLink {
   virtual void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) = 0;
   virtual void handle_route_timeout(MonotonicTime now, const EndpointId& peer,
                                     ProxyId proxy_id) = 0;
+  // Returns false to postpone the retransmission of a message that has timed out.
+  virtual bool admit_retransmission(MonotonicTime /*now*/, int /*previous_timeout_count*/) {
+    return true;
+  }
   // A message has no route, or has timed out on all of them.
   virtual void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) = 0;
   virtual void complete_send(const EndpointId& peer, std::uint64_t message_number,
@@ -42,7 +48,7 @@ class SenderLink {
 
 // Fragments messages and retransmits them until they are acknowledged or kSendTimeout has passed.
 // Each retransmission uses the best route that the message has not tried, which is all there is to
-// a takeover. The timeout backs off only after every route was tried. Not thread-safe.
+// a takeover. The timeout doubles whenever it expires. Not thread-safe.
 class MessageSender {
  public:
   // `instance` must be random. `link` must outlive the sender.
@@ -68,22 +74,23 @@ class MessageSender {
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {
-    return timers_.empty() ? kNoDeadline : timers_.begin()->first;
+    return timers_.empty() ? kNoDeadline : timers_.begin()->first.first;
   }
 
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
-  [[nodiscard]] std::size_t get_pending_count() const { return messages_.size(); }
+  [[nodiscard]] std::size_t get_pending_count() const { return timers_.size(); }
   [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }
 
  private:
-  struct PendingMessage;
-  using TimerMap = std::multimap<MonotonicTime, PendingMessage*>;
+  // A repair resends the fragments that a partial acknowledgement reported missing.
+  enum class RepairState : std::uint8_t { kNone, kScheduled, kSent };
 
   struct PendingMessage {
     EndpointId peer;
     std::uint64_t number = 0;
     Bytes content;
     MonotonicTime expires_at;
+    MonotonicTime timeout_at;
     std::uint64_t missing_fragments = 0;
 
     // Set by the first transmission.
@@ -92,15 +99,16 @@ class MessageSender {
     ClusterTime deadline;
 
     std::optional<ProxyId> current_proxy;  // From which an acknowledgement is expected.
-    ProxyIdList tried_proxies;             // Since the last backoff.
-    int backoff_count = 0;
-    bool has_repaired = false;  // The current transmission has answered a partial acknowledgement.
-    TimerMap::iterator timer;
+    ProxyIdList tried_proxies;             // Since it last exhausted its routes.
+    int timeout_count = 0;
+    bool has_exhausted_routes = false;
+    RepairState repair_state = RepairState::kNone;  // Of the current transmission.
   };
 
   template <typename Function>
   void visit_messages(const EndpointId& peer, Function function);
 
+  void handle_message_timeout(MonotonicTime now, PendingMessage& message);
   // Returns false, and sends nothing, if the message has tried every route.
   bool try_next_route(MonotonicTime now, PendingMessage& message);
   void transmit_message(MonotonicTime now, PendingMessage& message);
@@ -113,8 +121,9 @@ class MessageSender {
   std::size_t available_bytes_;
   std::uint64_t last_number_ = 0;
   std::uint64_t retransmission_count_ = 0;
-  std::map<std::pair<EndpointId, std::uint64_t>, PendingMessage> messages_;
-  TimerMap timers_;
+  absl::flat_hash_map<EndpointId, std::map<std::uint64_t, PendingMessage>> messages_;
+  // One entry per message, by its `timeout_at` and number.
+  absl::btree_map<std::pair<MonotonicTime, std::uint64_t>, PendingMessage*> timers_;
 };
 
 }  // namespace sigedge

@@ -11,6 +11,8 @@ namespace sigedge {
 // one drops to a lower sample at once, and rises gradually.
 class RttEstimator {
  public:
+  static constexpr Duration kMaxTimeout = 1s;
+
   void add_sample(Duration rtt) {
     estimate_ = std::max(1us, has_estimate() ? std::min(rtt, (3 * estimate_ + rtt) / 4) : rtt);
   }
@@ -27,7 +29,6 @@ class RttEstimator {
   static constexpr Duration kInitialTimeout = 250ms;
   // Covers the core's delayed TCP acknowledgement (40 ms), a store read and scheduling delay.
   static constexpr Duration kJitterMargin = 80ms;
-  static constexpr Duration kMaxTimeout = 1s;
 
   Duration estimate_{};
 };

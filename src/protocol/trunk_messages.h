@@ -61,7 +61,8 @@ struct PresenceQuery {
   std::uint32_t query_number = 0;
 };
 
-// Proxy to gateway: answers a PresenceQuery, or a RelayedFrame for an endpoint without a flow.
+// Proxy to gateway: answers a PresenceQuery, or a RelayedFrame that the endpoint will not receive,
+// because it has no flow or, if `is_present`, has yet to learn the epoch of the proxy.
 struct PresenceReport {
   static constexpr std::uint8_t kType = 0x15;
 

@@ -96,7 +96,6 @@ class MessageSender:
                 continue
             if tried_routes.issuperset(routes):
                 tried_routes.clear()
-                backoff_factor *= 2
             route = next(route for route in routes if route not in tried_routes)
             tried_routes.add(route)
             message.wakeup.clear()
@@ -107,6 +106,7 @@ class MessageSender:
                 async with asyncio.timeout(timeout_s):
                     await message.wakeup.wait()
             except TimeoutError:
+                backoff_factor *= 2
                 if route in self._rank_routes():
                     route.mark_suspect()
                     route.start_probe()

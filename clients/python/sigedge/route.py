@@ -26,6 +26,7 @@ class RouteState(Enum):
 class RouteOwner(Protocol):
     def send_datagram(self, datagram: bytes, address: Address) -> None: ...
     def get_keepalive_digest(self, route: "Route") -> int: ...
+    def get_routes(self, state: RouteState) -> list["Route"]: ...
     def update_active_routes(self) -> None: ...
 
 
@@ -101,6 +102,8 @@ class Route:
 
     def _schedule_retransmission(self, transmission_count: int) -> None:
         timeout_s = min(self.timeout_s * 2 ** (transmission_count - 1), MAX_TIMEOUT_S)
+        if self._owner.get_routes(RouteState.ANSWERING):
+            timeout_s = MAX_TIMEOUT_S
         self._retransmission_timer = asyncio.get_running_loop().call_later(
             timeout_s, self._continue_probe, transmission_count
         )

@@ -29,6 +29,7 @@ class MessageSenderTest : public testing::Test, public SenderLink {
                                 static_cast<int>(proxy_id), fragment.index));
   }
   void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
+  bool admit_retransmission(MonotonicTime, int) override { return admits_retransmissions_; }
   void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}
   void complete_send(const EndpointId&, std::uint64_t, SendOutcome outcome, Bytes) override {
     outcomes_.push_back(outcome);
@@ -47,18 +48,18 @@ class MessageSenderTest : public testing::Test, public SenderLink {
 
   MonotonicTime now_;
   ProxyIdList proxies_ = {kPrimary, kStandby};
+  bool admits_retransmissions_ = true;
   std::vector<std::string> sent_;
   std::vector<SendOutcome> outcomes_;
   MessageSender sender_{kInstance, 1 << 20, *this};
 };
 
-TEST_F(MessageSenderTest, TriesEveryRouteBeforeBackingOffAndStopsAtDeadline) {
+TEST_F(MessageSenderTest, AlternatesRoutesWithBackoffAndStopsAtDeadline) {
   send_message(1);
   advance_time(3500ms);
   EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "250 ms, proxy 2, fragment 0",
-                                 "500 ms, proxy 1, fragment 0", "1000 ms, proxy 2, fragment 0",
-                                 "1500 ms, proxy 1, fragment 0", "2500 ms, proxy 2, fragment 0",
-                                 "3500 ms, proxy 1, fragment 0"));
+                                 "750 ms, proxy 1, fragment 0", "1750 ms, proxy 2, fragment 0",
+                                 "2750 ms, proxy 1, fragment 0"));
   advance_time(kSendTimeout - 3500ms);
   EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kTimedOut));
   EXPECT_EQ(sender_.get_next_deadline(), kNoDeadline);
@@ -69,8 +70,38 @@ TEST_F(MessageSenderTest, ResendsOnlyMissingAndLastFragmentsOncePerTimeout) {
   sent_.clear();
   sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b0010});
   sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b0010});
-  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 1", "0 ms, proxy 1, fragment 3"));
+  advance_time(100ms);
+  sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b0010});
+  advance_time(200ms);
+  EXPECT_THAT(sent_, ElementsAre("83 ms, proxy 1, fragment 1", "83 ms, proxy 1, fragment 3"));
   EXPECT_THAT(outcomes_, ElementsAre());
+}
+
+TEST_F(MessageSenderTest, DoesNotResendReorderedFragment) {
+  const MessageId id = send_message(kFragmentSize + 1);
+  sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b01});
+  advance_time(30ms);
+  sender_.handle_ack(now_, kPeer, kPrimary, {id});
+  advance_time(1s);
+  EXPECT_EQ(sender_.get_retransmission_count(), 0);
+}
+
+TEST_F(MessageSenderTest, PostponesRetransmissionUntilItIsAdmitted) {
+  admits_retransmissions_ = false;
+  send_message(1);
+  advance_time(1100ms);
+  admits_retransmissions_ = true;
+  advance_time(200ms);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "1250 ms, proxy 2, fragment 0"));
+}
+
+TEST_F(MessageSenderTest, AbandonsEveryMessageOfOnePeer) {
+  send_message(1);
+  send_message(1);
+  EXPECT_TRUE(sender_.send_message(now_, kOtherPeer, Bytes(1)));
+  sender_.abandon_messages(kPeer);
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kUnreachable, SendOutcome::kUnreachable));
+  EXPECT_EQ(sender_.get_pending_count(), 1);
 }
 
 TEST_F(MessageSenderTest, IgnoresAckOfAnotherPeerOrInstance) {
