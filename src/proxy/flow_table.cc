@@ -11,19 +11,27 @@ constexpr std::size_t kMaxSegmentSize = 4096;
 
 FlowTable::FlowTable(std::size_t max_flow_count)
     : max_flow_count_(max_flow_count),
-      flows_(std::bit_ceil(max_flow_count / kMaxSegmentSize)),
-      endpoint_flows_(flows_.size()) {}
+      flows_(std::bit_ceil(max_flow_count / kMaxSegmentSize),
+             decltype(flows_)::value_type(0, {&arena_}, {&arena_})),
+      endpoint_flows_(flows_.size(),
+                      decltype(endpoint_flows_)::value_type(0, {&arena_}, {&arena_})) {}
+
+FlowTable::~FlowTable() {
+  for (const auto& segment : flows_) {
+    for (const FlowHandle handle : segment) arena_.destroy_flow(handle);
+  }
+}
 
 Flow* FlowTable::find_flow(const FlowId& flow_id) const {
   const auto& segment = flows_[get_segment_index(flow_id.bytes)];
   const auto entry = segment.find(flow_id);
-  return entry == segment.end() ? nullptr : entry->get();
+  return entry == segment.end() ? nullptr : &arena_.get_flow(*entry);
 }
 
 Flow* FlowTable::find_endpoint_flow(const EndpointId& endpoint) const {
   const auto& segment = endpoint_flows_[get_segment_index(endpoint.bytes)];
   const auto entry = segment.find(endpoint);
-  return entry == segment.end() ? nullptr : *entry;
+  return entry == segment.end() ? nullptr : &arena_.get_flow(*entry);
 }
 
 // The first pass fetches the hash slots, and the second the flows to which they point.
@@ -41,18 +49,20 @@ void FlowTable::prefetch_endpoint_flows(std::span<const EndpointId> endpoints) c
   prefetch_entries(endpoint_flows_, endpoints);
 }
 
-void FlowTable::insert_flow(Flow::Pointer flow) {
-  auto& segment = flows_[get_segment_index(flow->id.bytes)];
-  const bool is_inserted = segment.insert(std::move(flow)).second;
+Flow& FlowTable::insert_flow(const FlowRecord& record) {
+  const FlowHandle handle = arena_.create_flow(record);
+  const bool is_inserted = flows_[get_segment_index(record.flow_id.bytes)].insert(handle).second;
   SIGEDGE_CHECK(is_inserted);
   ++flow_count_;
+  return arena_.get_flow(handle);
 }
 
 void FlowTable::erase_flow(Flow& flow) {
-  if (flow.is_endpoint_flow) endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(&flow);
+  if (flow.is_endpoint_flow) {
+    endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(flow.endpoint);
+  }
   --flow_count_;
-  const FlowId flow_id = flow.id;
-  flows_[get_segment_index(flow_id.bytes)].erase(flow_id);
+  arena_.destroy_flow(flows_[get_segment_index(flow.id.bytes)].extract(flow.id).value());
 }
 
 void FlowTable::offer_endpoint_flow(Flow& flow) {
@@ -61,18 +71,19 @@ void FlowTable::offer_endpoint_flow(Flow& flow) {
     const auto get_precedence = [](const Flow& candidate) {
       return std::pair<bool, ClusterTime>(candidate.has_path, candidate.get_creation_time());
     };
-    if (get_precedence(flow) <= get_precedence(**entry)) return;
-    (*entry)->is_endpoint_flow = false;
+    Flow& previous = arena_.get_flow(*entry);
+    if (get_precedence(flow) <= get_precedence(previous)) return;
+    previous.is_endpoint_flow = false;
     segment.erase(entry);
   }
   flow.is_endpoint_flow = true;
-  segment.insert(&flow);
+  segment.insert(*flows_[get_segment_index(flow.id.bytes)].find(flow.id));
 }
 
 std::vector<Flow*> FlowTable::list_segment(std::size_t segment_index) const {
   std::vector<Flow*> flows;
   flows.reserve(flows_[segment_index].size());
-  for (const Flow::Pointer& flow : flows_[segment_index]) flows.push_back(flow.get());
+  for (const FlowHandle handle : flows_[segment_index]) flows.push_back(&arena_.get_flow(handle));
   return flows;
 }
 

@@ -6,7 +6,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/flow_id.h"
-#include "proxy/flow.h"
+#include "proxy/flow_arena.h"
 
 namespace sigedge::proxy {
 
@@ -15,6 +15,9 @@ namespace sigedge::proxy {
 class FlowTable {
  public:
   explicit FlowTable(std::size_t max_flow_count);
+  FlowTable(const FlowTable&) = delete;
+  FlowTable& operator=(const FlowTable&) = delete;
+  ~FlowTable();
 
   [[nodiscard]] Flow* find_flow(const FlowId& flow_id) const;
   [[nodiscard]] Flow* find_endpoint_flow(const EndpointId& endpoint) const;
@@ -24,7 +27,7 @@ class FlowTable {
   void prefetch_endpoint_flows(std::span<const EndpointId> endpoints) const;
 
   // Requires !is_full(), and that no resident flow has the same ID.
-  void insert_flow(Flow::Pointer flow);
+  Flow& insert_flow(const FlowRecord& record);
   void erase_flow(Flow& flow);
 
   // Makes `flow` its endpoint's flow, unless that has a better one. A flow with a validated path is
@@ -45,25 +48,29 @@ class FlowTable {
     const Id& id;
   };
 
-  // Hashes and compares pointers to flows by one of their fields, so that a slot takes 8 bytes.
+  // Hashes and compares handles by a field of their flows, so that a slot takes 4 bytes.
   template <typename Id, Id Flow::*Field>
   struct FieldTraits {
     using is_transparent = void;  // NOLINT(readability-identifier-naming): required by Abseil.
 
     static const Id& get_id(const Id& id) { return id; }
     static const Id& get_id(const PrefetchKey<Id>& key) { return key.id; }
-    static const Id& get_id(const auto& flow_pointer) { return (*flow_pointer).*Field; }
+    [[nodiscard]] const Id& get_id(FlowHandle handle) const {
+      return arena->get_flow(handle).*Field;
+    }
     std::size_t operator()(const auto& value) const { return absl::HashOf(get_id(value)); }
     bool operator()(const auto& left, const auto& right) const {
       return get_id(left) == get_id(right);
     }
-    bool operator()(const auto& flow_pointer, const PrefetchKey<Id>& /*key*/) const {
-      prefetch_memory(&*flow_pointer, sizeof(Flow));
+    bool operator()(FlowHandle handle, const PrefetchKey<Id>& /*key*/) const {
+      prefetch_memory(&arena->get_flow(handle), sizeof(Flow));
       return false;
     }
+
+    const FlowArena* arena = nullptr;
   };
-  using FlowIdTraits = FieldTraits<FlowId, &Flow::id>;
-  using EndpointTraits = FieldTraits<EndpointId, &Flow::endpoint>;
+  template <typename Id, Id Flow::*Field>
+  using Segment = absl::flat_hash_set<FlowHandle, FieldTraits<Id, Field>, FieldTraits<Id, Field>>;
 
   template <typename Id>
   void prefetch_entries(const auto& segments, std::span<const Id> ids) const;
@@ -71,8 +78,9 @@ class FlowTable {
 
   std::size_t max_flow_count_;
   std::size_t flow_count_ = 0;
-  std::vector<absl::flat_hash_set<Flow::Pointer, FlowIdTraits, FlowIdTraits>> flows_;
-  std::vector<absl::flat_hash_set<Flow*, EndpointTraits, EndpointTraits>> endpoint_flows_;
+  FlowArena arena_;
+  std::vector<Segment<FlowId, &Flow::id>> flows_;
+  std::vector<Segment<EndpointId, &Flow::endpoint>> endpoint_flows_;
 };
 
 }  // namespace sigedge::proxy

@@ -110,8 +110,8 @@ void Worker::set_view(WorkerView view) {
   view_ = std::move(view);
 }
 
-// Epoch, keys, windows and floors change in this one step (I4). The keys and the window of each
-// resident flow are replaced when it is next used.
+// Epoch and floors change in this one step (I4). Resident flows keep their windows, because a phone
+// has one counter for all epochs.
 void Worker::adopt_epoch(const Epoch& epoch) {
   epoch_ = epoch;
   ++epoch_number_;
@@ -153,14 +153,14 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   if (!record || record->service != options_.service) return DropReason::kUnknownFlow;
   if (flows_.is_full()) return DropReason::kOverload;
 
-  Flow::Pointer flow = Flow::create(*record);
-  flow->revocation_number = revocation_number_ - 1;
-  if (const std::optional<DropReason> reason = check_validity(*flow)) return reason;
-  update_epoch(*flow);
-  flow->window = DenseReplayWindow(replay_floors_.get_floor(flow->id, flow->expires_at));
-  flow->datagram_limiter = RateLimiter(now_);
-  flows_.insert_flow(std::move(flow));
-  return std::nullopt;
+  Flow& flow = flows_.insert_flow(*record);
+  flow.revocation_number = revocation_number_ - 1;
+  flow.epoch_number = epoch_number_ - 1;
+  flow.window = DenseReplayWindow(replay_floors_.get_floor(flow.id, flow.expires_at));
+  flow.datagram_limiter = RateLimiter(now_);
+  const std::optional<DropReason> reason = check_validity(flow);
+  if (reason) flows_.erase_flow(flow);
+  return reason;
 }
 
 void Worker::start_reads() {
@@ -182,22 +182,13 @@ std::optional<DropReason> Worker::check_validity(Flow& flow) const {
   return std::nullopt;
 }
 
-void Worker::update_epoch(Flow& flow) const {
-  if (flow.epoch_number == epoch_number_) return;
-  flow.epoch_number = epoch_number_;
-  flow.uplink_key = derive_traffic_key(flow.secret, Direction::kUplink, flow.id, epoch_);
-  flow.downlink_key = derive_traffic_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
-  flow.window = DenseReplayWindow();
-}
-
 Flow* Worker::find_valid_flow(const EndpointId& endpoint) {
   Flow* flow = flows_.find_endpoint_flow(endpoint);
   return flow == nullptr || check_validity(*flow) ? nullptr : flow;
 }
 
 void Worker::evict_flow(Flow& flow) {
-  if (flow.epoch_number == epoch_number_ && flow.window.get_highest() != 0 &&
-      flow.expires_at > cluster_time_) {
+  if (flow.epoch_number == epoch_number_ && flow.expires_at > cluster_time_) {
     replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
   }
   path_validator_.cancel_validation(flow);
@@ -235,7 +226,6 @@ void Worker::send_drain_notices() {
     next_drain_notice_at_ += Duration(1s) * flows.size() / options_.drain_flows_per_s;
     for (Flow* flow : flows) {
       if (!flow->has_path || check_validity(*flow)) continue;
-      update_epoch(*flow);
       const RouteList routes =
           view_.route_planner->plan_routes(flow->endpoint, flow->path.address.ip);
       send_frames(*flow, flow->path, flow->window.get_highest(),

@@ -72,7 +72,6 @@ class Worker {
   std::optional<DropReason> insert_record(const SealedRecord& sealed);
   void start_reads();
   std::optional<DropReason> check_validity(Flow& flow) const;
-  void update_epoch(Flow& flow) const;
   Flow* find_valid_flow(const EndpointId& endpoint);
   void evict_flow(Flow& flow);
   void evict_idle_flows();
@@ -89,7 +88,7 @@ class Worker {
   WorkerView view_;
   std::uint16_t revocation_number_ = 0;
   Epoch epoch_;
-  std::uint32_t epoch_number_ = 1;
+  std::uint8_t epoch_number_ = 0;  // May wrap: a false match costs a needless floor or timeout.
   DatagramSealer sealer_;
 
   FlowTable flows_;

@@ -58,19 +58,14 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
 void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                               ByteView datagram) {
   if (const std::optional<DropReason> reason = check_validity(flow)) return count_drop(*reason);
-  update_epoch(flow);
 
-  const bool has_current_epoch = header.epoch == epoch_;
   PlaintextBuffer buffer;
-  const std::optional<ByteView> plaintext =
-      has_current_epoch ? open_datagram(flow.uplink_key, datagram, buffer)
-                        : open_datagram(derive_traffic_key(flow.secret, Direction::kUplink, flow.id,
-                                                           header.epoch),
-                                        datagram, buffer);
+  const std::optional<ByteView> plaintext = open_datagram(
+      derive_traffic_key(flow.secret, Direction::kUplink, flow.id, header.epoch), datagram, buffer);
   if (!plaintext) return count_drop(DropReason::kAuthentication);
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
-  if (!has_current_epoch) {
+  if (header.epoch != epoch_) {
     send_frames(flow, source, header.sequence_number, {ResyncFrame{proxy_id_}});
     return count_drop(DropReason::kStaleEpoch);
   }
@@ -81,6 +76,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     return count_drop(DropReason::kMalformed);
   }
   if (!flow.window.try_accept(header.sequence_number)) return count_drop(DropReason::kReplay);
+  flow.epoch_number = epoch_number_;
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
   if (!flow.datagram_limiter.try_acquire(now_, options_.flow_datagram_limit)) {
     return count_drop(DropReason::kRateLimit);
@@ -178,7 +174,11 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
     output_.encode_and_send(trunk_id, PresenceReport{relayed.endpoint});
     return;
   }
-  update_epoch(*flow);
+  // The phone may not know this epoch yet. The frame then only prompts it to resync.
+  if (flow->epoch_number != epoch_number_) {
+    output_.encode_and_send(trunk_id,
+                            PresenceReport{.endpoint = relayed.endpoint, .is_present = true});
+  }
   const bool is_held = path_validator_.hold_frame(*flow, relayed.frame);
   if (flow->has_path) {
     send_encoded_frame(*flow, relayed.frame);
@@ -209,8 +209,8 @@ void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
 
 void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {
   DatagramBuffer buffer;
-  output_.send_datagram(
-      path, sealer_.seal_datagram(flow.downlink_key, flow.id, epoch_, plaintext, buffer));
+  const AeadKey key = derive_traffic_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
+  output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
 }
 
 void Worker::count_drop(DropReason reason, std::size_t datagram_count) {

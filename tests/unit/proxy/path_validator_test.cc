@@ -9,16 +9,16 @@ namespace {
 
 TEST(PathValidatorTest, ValidationExpiresThreeSecondsAfterItsLatestChallenge) {
   PathValidator validator(get_system_random());
-  const Flow::Pointer flow = Flow::create({.identity = "alice"});
-  validator.challenge_path(MonotonicTime(0s), *flow, {.transport = Transport::kUdp});
-  validator.cancel_validation(*flow);
-  validator.challenge_path(MonotonicTime(1s), *flow, {.transport = Transport::kTcp});
-  validator.challenge_path(MonotonicTime(2s), *flow, {.transport = Transport::kTcp});
+  Flow flow;
+  validator.challenge_path(MonotonicTime(0s), flow, {.transport = Transport::kUdp});
+  validator.cancel_validation(flow);
+  validator.challenge_path(MonotonicTime(1s), flow, {.transport = Transport::kTcp});
+  validator.challenge_path(MonotonicTime(2s), flow, {.transport = Transport::kTcp});
 
   validator.remove_expired(MonotonicTime(4999ms));
-  EXPECT_TRUE(flow->is_validating);
+  EXPECT_TRUE(flow.is_validating);
   validator.remove_expired(MonotonicTime(5s));
-  EXPECT_FALSE(flow->is_validating);
+  EXPECT_FALSE(flow.is_validating);
 }
 
 }  // namespace

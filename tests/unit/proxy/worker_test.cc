@@ -44,7 +44,11 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   }
   void read_record(const FlowId& /*flow_id*/) override { is_reading_ = true; }
   Epoch acquire_epoch() override { return generate_epoch(1, random_); }
-  bool send_trunk_message(TrunkId /*trunk_id*/, ByteView /*message*/) override { return true; }
+  bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
+    const TrunkMessage decoded = decode_trunk_message(message).value();
+    if (const auto* report = std::get_if<PresenceReport>(&decoded)) reports_.push_back(*report);
+    return true;
+  }
   void close_trunk(TrunkId /*trunk_id*/) override {}
 
   void start_worker(const WorkerOptions& options) {
@@ -125,6 +129,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   DatagramSealer sealer_{Direction::kUplink, 1};
   std::optional<Worker> worker_;
   std::vector<Reply> replies_;
+  std::vector<PresenceReport> reports_;
   bool is_reading_ = false;
 };
 
@@ -173,6 +178,17 @@ TEST_F(WorkerTest, ForwardsNothingThatWasHeldDuringPause) {
   finish_read();
   EXPECT_EQ(get_relayed_count(), 0);
   EXPECT_EQ(get_drop_count(DropReason::kStaleEpoch), 1);
+}
+
+TEST_F(WorkerTest, RedirectsDownlinkUntilPhoneUsesNewEpoch) {
+  validate_first_path();
+  worker_->adopt_epoch(acquire_epoch());
+  send_downlink_ack();
+  EXPECT_EQ(replies_.size(), 1);
+  send_from_phone(seal_frame());
+  send_downlink_ack();
+  ASSERT_EQ(reports_.size(), 1);
+  EXPECT_TRUE(reports_[0].is_present);
 }
 
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
