@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kReceiveBatchSize = 64;
 // Bounds how long a flood on the socket can delay trunks and timers.
-constexpr int kMaxBatchesPerIteration = 4;
+constexpr int kMaxBatchesPerIteration = 12;
 
 // The program is select_worker(get_shard(flow_id), worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
