@@ -53,7 +53,8 @@ void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
   const auto read_limit = [&](std::string_view key, std::size_t& limit) {
     limit = table[key].read_integer<std::size_t>(1, 1'000'000'000, limit);
   };
-  read_limit("max_flows", config.worker.max_flow_count);
+  config.worker.max_flow_count =
+      table["max_flows"].read_integer<std::size_t>(1, 100'000'000, config.worker.max_flow_count);
   read_limit("max_replay_floors", config.worker.max_replay_floor_count);
   read_limit("max_tcp_streams", config.max_stream_count);
   config.batch_interval =
