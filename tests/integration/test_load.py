@@ -126,6 +126,47 @@ def test_run_with_stalled_generator_is_invalid(tmp_path):
         assert "the generator fell behind" in generator.read_log()
 
 
+def test_batching_generator_reaches_every_proxy_worker(tmp_path):
+    suffix = """generator = {batch_interval_ms = 10, phone_sockets = 1}
+    event = [
+      {at_s = 1, action = "kill", target = "proxy:0"},
+      {at_s = 1, action = "burst", count = 90},
+    ]"""
+    scenario = write_scenario(tmp_path, suffix)
+    scenario.write_text(scenario.read_text().replace("zones =", "proxy_workers = 3, zones ="))
+    assert_lossless_takeover(run_scenario(scenario))
+
+
+@pytest.mark.parametrize("reason", ["interrupted", "the generator fell behind"])
+def test_run_that_ends_early_reports_earlier_fault(tmp_path, reason):
+    events = """event = [
+      {at_s = 0.5, action = "kill", target = "proxy:0"},
+      {at_s = 4, action = "rebind", count = 1},
+    ]"""
+    scenario = write_scenario(tmp_path, events, duration_s=200, max_lag_ms=200)
+    report_path = tmp_path / "report.json"
+    command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario, "--report", report_path]
+    with ChildProcess(command, tmp_path / "load.log") as generator:
+        generator.wait_for_log("in flight")
+        generator.wait_for_log("rebind")
+        if reason == "interrupted":
+            generator.send_signal(signal.SIGINT)
+        else:
+            generator.send_signal(signal.SIGSTOP)
+            time.sleep(4.2)
+            generator.send_signal(signal.SIGCONT)
+        assert generator.wait(timeout=60) == 2
+
+    report = json.loads(report_path.read_text())
+    assert any(reason in text for text in report["invalid_reasons"])
+    assert not any("not delivered" in text for text in report["violations"])
+    assert all(takeover["count"] > 0 for takeover in report["events"][0]["takeover_ms"].values())
+    assert report["events"][0]["generator_lag_ms"]["count"] >= 600
+    lag_sample_counts = [point["generator_lag_ms"]["count"] for point in report["time_series"]]
+    assert (lag_sample_counts[:3], lag_sample_counts[-1]) == ([200] * 3, 0)
+    assert report["proxy"]["rss_bytes"] > 0
+
+
 def test_shards_and_observer_merge_into_one_report(tmp_path, ports):
     event = 'event = [{at_s = 1, action = "kill", target = "proxy:1"}]'
     scenario = write_scenario(tmp_path, event)

@@ -15,6 +15,7 @@ foreach(name ${entries})
 endforeach()
 
 # These tests run both ends of a flow.
+target_link_libraries(load_test PRIVATE sigedge_proxy)
 if(TARGET proxy_test)
   target_link_libraries(proxy_test PRIVATE sigedge_client sigedge_cluster)
 endif()

@@ -30,11 +30,17 @@ std::uint64_t Histogram::get_count() const {
 Duration Histogram::get_quantile(double quantile) const {
   const auto rank = static_cast<std::uint64_t>(std::ceil(quantile * get_count()));
   std::uint64_t cumulative_count = 0;
-  for (const auto& [microseconds, count] : counts_by_microseconds) {
+  for (const auto& [microseconds, count] : get_sorted_counts()) {
     cumulative_count += count;
     if (cumulative_count >= rank) return std::min(Duration(microseconds), maximum);
   }
   return maximum;
+}
+
+Histogram::SortedCounts Histogram::get_sorted_counts() const {
+  SortedCounts counts(counts_by_microseconds.begin(), counts_by_microseconds.end());
+  std::sort(counts.begin(), counts.end());
+  return counts;
 }
 
 }  // namespace sigedge::checker

@@ -3,9 +3,6 @@
 namespace sigedge::checker {
 namespace {
 
-// The time series is coarse, to keep the record of a shard small.
-constexpr int kTimeSeriesPrecisionBits = 4;
-
 std::string describe_message(const SentMessage& message) {
   return fmt::format("{} message of phone {} at {:.3f} s", get_direction_name(message.direction),
                      message.phone_index, to_seconds(message.scheduled_at));
@@ -94,17 +91,9 @@ void MessageLedger::record_proxy_failure(std::size_t event_index, RunTime time,
 }
 
 void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline) {
-  for (; !entries_.empty() && entries_.front().message.scheduled_at < time; ++first_index_) {
-    const Entry& entry = entries_.front();
-    if (entry.delivered_at == kNever) {
-      end_flight(entry);
-      retired_undelivered_.emplace(first_index_, entry);
-    } else {
-      measure_delay(entry);
-    }
-    count_message(entry, timeline);
-    judge_message(entry, timeline);
-    entries_.pop_front();
+  while (!entries_.empty() && entries_.front().message.scheduled_at < time) {
+    judge_message(entries_.front(), timeline);
+    retire_first_message(timeline);
   }
   for (; !duplicates_.empty() && duplicates_.front().end < time; duplicates_.pop_front()) {
     ++record_.counters[Counter::kMessagesDuplicated];
@@ -112,6 +101,14 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
     record_.add_violation("I8: a message was delivered twice although no gateway failed",
                           fmt::format("at {:.3f} s", to_seconds(duplicates_.front().end)));
   }
+}
+
+void MessageLedger::abandon_messages(const FaultTimeline& timeline) {
+  while (!entries_.empty()) {
+    if (entries_.front().delivered_at != kNever) judge_message(entries_.front(), timeline);
+    retire_first_message(timeline);
+  }
+  retire_messages(kNever, timeline);
 }
 
 const SentMessage* MessageLedger::find_message(MessageIndex index) {
@@ -139,13 +136,26 @@ void MessageLedger::sample_first_message(Entry& entry) {
   }
 }
 
+void MessageLedger::retire_first_message(const FaultTimeline& timeline) {
+  const Entry& entry = entries_.front();
+  if (entry.delivered_at == kNever) {
+    end_flight(entry);
+    retired_undelivered_.emplace(first_index_, entry);
+  } else {
+    measure_delay(entry);
+  }
+  count_message(entry, timeline);
+  entries_.pop_front();
+  ++first_index_;
+}
+
 void MessageLedger::end_flight(const Entry& entry) {
   --phones_[entry.message.phone_index].in_flight_count;
   --in_flight_count_;
 }
 
 TimeBin& MessageLedger::get_bin(const Entry& entry) {
-  return *record_.find_bin(std::min(entry.message.scheduled_at, record_.duration - 1us));
+  return record_.get_nearest_bin(entry.message.scheduled_at);
 }
 
 void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timeline) {
@@ -155,7 +165,9 @@ void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timel
   if (entry.is_excluded) {
     ++record_.counters[Counter::kMessagesExcluded];
   } else if (entry.delivered_at == kNever) {
-    if (entry.takeover_event != kNoEvent) ++record_.counters[Counter::kUndeliveredTakeoverSamples];
+    if (entry.takeover_event == kNoEvent) return;
+    ++record_.counters[Counter::kUndeliveredTakeoverSamples];
+    ++record_.takeover_by_event[entry.takeover_event].undelivered_counts[message.direction];
   } else if (entry.transmission_count > 1 &&
              phones_[message.phone_index].last_loss_at < message.scheduled_at &&
              !timeline.has_any_fault(
@@ -173,7 +185,8 @@ void MessageLedger::measure_delay(const Entry& entry) {
   record_.added_delay.add_value(added_delay);
   get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
   if (entry.takeover_event != kNoEvent) {
-    record_.takeover_by_event[entry.takeover_event][message.direction].add_value(added_delay);
+    record_.takeover_by_event[entry.takeover_event].delays[message.direction].add_value(
+        added_delay);
   }
 }
 

@@ -54,6 +54,12 @@ class MessageLedger {
 
   // Judges and forgets the messages that were scheduled before `time`.
   void retire_messages(RunTime time, const FaultTimeline& timeline);
+  // Ends a run early. The messages in flight count as undelivered, but violate no promise.
+  void abandon_messages(const FaultTimeline& timeline);
+
+  void prefetch_phone(std::uint32_t phone_index) const {
+    __builtin_prefetch(&phones_[phone_index]);
+  }
 
   // Returns nullptr if the message is retired or was never sent.
   [[nodiscard]] const SentMessage* find_message(MessageIndex index);
@@ -87,6 +93,7 @@ class MessageLedger {
 
   Entry* find_entry(MessageIndex index);
   void sample_first_message(Entry& entry);
+  void retire_first_message(const FaultTimeline& timeline);
   void end_flight(const Entry& entry);
   TimeBin& get_bin(const Entry& entry);
   void count_message(const Entry& entry, const FaultTimeline& timeline);

@@ -14,8 +14,10 @@ struct SummaryRow {
 std::string_view get_outcome_name(const Verdict& verdict);
 // Returns one line for each violated rule.
 std::vector<std::string> describe_violations(const RunRecord& record);
-// CPU time and datagrams are totals; memory and flows are those of the last bin.
+// CPU time and datagrams are totals; memory and flows are those of the last sampled bin.
 ResourceBin summarize_resources(const std::vector<ResourceBin>& bins);
+// Returns the generator's lag in the bins that overlap the 5 s after the start of `event`.
+Histogram get_event_lag(const RunRecord& record, const EventSummary& event);
 std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
                                           const Verdict& verdict);
 

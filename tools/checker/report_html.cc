@@ -31,10 +31,11 @@ ChartSeries make_series(std::string name, const std::vector<Bin>& bins, Function
 
 std::vector<Chart> make_charts(const RunRecord& record) {
   const double bin_width_s = to_seconds(record.bin_width);
-  const auto make_delay_series = [&](const char* name, double quantile) {
+  const auto make_delay_series = [&](const char* name, double quantile,
+                                     Histogram TimeBin::*delays = &TimeBin::added_delay) {
     return make_series(name, record.bins, [&](const TimeBin& bin) -> std::optional<double> {
-      if (bin.added_delay.get_count() == 0) return std::nullopt;
-      return to_milliseconds(bin.added_delay.get_quantile(quantile));
+      if ((bin.*delays).get_count() == 0) return std::nullopt;
+      return to_milliseconds((bin.*delays).get_quantile(quantile));
     });
   };
   const auto make_rate_series = [&](const char* name, std::uint64_t TimeBin::*count) {
@@ -60,6 +61,10 @@ std::vector<Chart> make_charts(const RunRecord& record) {
       {"Handshakes per second",
        {make_rate_series("established", &TimeBin::established_count),
         make_rate_series("refused", &TimeBin::refused_count)}},
+      {"Generator lag (ms)",
+       {make_delay_series("p50", 0.5, &TimeBin::generator_lag),
+        make_delay_series("max", 1, &TimeBin::generator_lag)},
+       true},
       cpu,
       memory};
 }

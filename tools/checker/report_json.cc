@@ -32,10 +32,16 @@ Json make_resource_object(const std::string& role, const ResourceBin& bin) {
 Json make_event_array(const RunDescription& description, const RunRecord& record) {
   Json events = Json::array();
   for (const EventSummary& event : description.events) {
-    events.push_back({{"at_s", to_seconds(event.interval.start)}, {"event", event.description}});
+    events.push_back({{"at_s", to_seconds(event.interval.start)},
+                      {"event", event.description},
+                      {"generator_lag_ms", make_delay_object(get_event_lag(record, event))}});
   }
-  for (const auto& [event_index, histograms] : record.takeover_by_event) {
-    events.at(event_index)["takeover_ms"] = make_takeover_object(histograms);
+  for (const auto& [event_index, samples] : record.takeover_by_event) {
+    Json& event = events.at(event_index);
+    event["takeover_ms"] = make_takeover_object(samples.delays);
+    event["undelivered_takeover_samples"] = {
+        {"uplink", samples.undelivered_counts[Direction::kUplink]},
+        {"downlink", samples.undelivered_counts[Direction::kDownlink]}};
   }
   return events;
 }
@@ -49,7 +55,9 @@ Json make_time_series(const RunRecord& record) {
                   {"messages_undelivered", bin.undelivered_count},
                   {"handshakes_established", bin.established_count},
                   {"handshakes_refused", bin.refused_count},
-                  {"added_delay_ms", make_delay_object(bin.added_delay)}};
+                  {"added_delay_ms", make_delay_object(bin.added_delay)},
+                  {"generator_lag_ms", make_delay_object(bin.generator_lag)},
+                  {"generator_dropped_datagrams", bin.overflow_count}};
     for (const auto& [role, bins] : record.resources_by_role) {
       point[role] = make_resource_object(role, bins.at(index));
     }

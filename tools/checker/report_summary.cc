@@ -1,3 +1,4 @@
+#include "checker/fault_timeline.h"
 #include "checker/report.h"
 
 namespace sigedge::checker {
@@ -9,6 +10,29 @@ std::string describe_delays(const Histogram& histogram) {
   };
   return fmt::format("p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f}, max {:.1f} ms ({} samples)",
                      get_ms(0.5), get_ms(0.99), get_ms(0.999), get_ms(1), histogram.get_count());
+}
+
+// A run that ended early has no samples in its last bins.
+std::span<const ResourceBin> trim_unsampled_bins(std::span<const ResourceBin> bins) {
+  while (!bins.empty() && bins.back().rss_bytes == 0) bins = bins.first(bins.size() - 1);
+  return bins;
+}
+
+void append_takeover_rows(const RunDescription& description, const RunRecord& record,
+                          std::vector<SummaryRow>& rows) {
+  for (const auto& [event_index, samples] : record.takeover_by_event) {
+    const EventSummary& event = description.events.at(event_index);
+    const std::string suffix =
+        fmt::format(": {} at {:g} s", event.description, to_seconds(event.interval.start));
+    for (const Direction direction : kDirections) {
+      std::string delays = describe_delays(samples.delays[direction]);
+      if (samples.undelivered_counts[direction] > 0) {
+        delays += fmt::format(", {} undelivered", samples.undelivered_counts[direction]);
+      }
+      rows.push_back({fmt::format("takeover {}", get_direction_name(direction)), delays + suffix});
+    }
+    rows.push_back({"generator lag", describe_delays(get_event_lag(record, event)) + suffix});
+  }
 }
 
 }  // namespace
@@ -30,11 +54,21 @@ std::vector<std::string> describe_violations(const RunRecord& record) {
 
 ResourceBin summarize_resources(const std::vector<ResourceBin>& bins) {
   ResourceBin total;
-  for (const ResourceBin& bin : bins) {
+  for (const ResourceBin& bin : trim_unsampled_bins(bins)) {
     total = {total.cpu_s + bin.cpu_s, total.datagrams_received + bin.datagrams_received,
              bin.rss_bytes, bin.resident_flows};
   }
   return total;
+}
+
+Histogram get_event_lag(const RunRecord& record, const EventSummary& event) {
+  const std::size_t last_index = (event.interval.start + kDeliveryBound) / record.bin_width;
+  Histogram lag;
+  for (std::size_t index = event.interval.start / record.bin_width;
+       index <= last_index && index < record.bins.size(); ++index) {
+    lag.merge_from(record.bins[index].generator_lag);
+  }
+  return lag;
 }
 
 std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
@@ -59,14 +93,7 @@ std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
       {"latency", describe_delays(record.latency)},
       {"added delay", describe_delays(record.added_delay)},
   };
-  for (const auto& [event_index, histograms] : record.takeover_by_event) {
-    const EventSummary& event = description.events.at(event_index);
-    for (const Direction direction : kDirections) {
-      rows.push_back({fmt::format("takeover {}", get_direction_name(direction)),
-                      fmt::format("{}: {} at {:g} s", describe_delays(histograms[direction]),
-                                  event.description, to_seconds(event.interval.start))});
-    }
-  }
+  append_takeover_rows(description, record, rows);
   if (verdict.goodput.overload > 0) {
     rows.push_back(
         {"handshake goodput", fmt::format("{:.0f}/s under overload, {:.0f}/s at peak",
@@ -74,8 +101,10 @@ std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
   }
   for (const auto& [role, bins] : record.resources_by_role) {
     const ResourceBin total = summarize_resources(bins);
+    const auto bin_count = std::max<std::int64_t>(std::ssize(trim_unsampled_bins(bins)), 1);
+    const Duration sampled_duration = std::min(record.duration, bin_count * record.bin_width);
     rows.push_back(
-        {role, fmt::format("{:.2f} cores, {:.0f} MB", total.cpu_s / to_seconds(record.duration),
+        {role, fmt::format("{:.2f} cores, {:.0f} MB", total.cpu_s / to_seconds(sampled_duration),
                            total.rss_bytes / 1e6)});
   }
   rows.push_back({"generator lag", describe_delays(record.generator_lag)});

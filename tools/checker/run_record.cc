@@ -18,7 +18,9 @@ void merge_bin(TimeBin& total, const TimeBin& bin) {
   total.undelivered_count += bin.undelivered_count;
   total.established_count += bin.established_count;
   total.refused_count += bin.refused_count;
+  total.overflow_count += bin.overflow_count;
   total.added_delay.merge_from(bin.added_delay);
+  total.generator_lag.merge_from(bin.generator_lag);
 }
 
 void merge_bin(ResourceBin& total, const ResourceBin& bin) {
@@ -57,6 +59,15 @@ TimeBin* RunRecord::find_bin(RunTime time) {
   return time < 0s || time >= duration ? nullptr : &bins[time / bin_width];
 }
 
+TimeBin& RunRecord::get_nearest_bin(RunTime time) {
+  return *find_bin(std::clamp<RunTime>(time, 0s, duration - 1us));
+}
+
+void RunRecord::add_lag_sample(RunTime time, Duration lag) {
+  generator_lag.add_value(lag);
+  get_nearest_bin(time).generator_lag.add_value(lag, kTimeSeriesPrecisionBits);
+}
+
 void RunRecord::merge_from(RunRecord other) {
   SIGEDGE_CHECK(duration == other.duration);
   shard_count = std::max(shard_count, other.shard_count);
@@ -75,9 +86,11 @@ void RunRecord::merge_from(RunRecord other) {
   latency.merge_from(other.latency);
   added_delay.merge_from(other.added_delay);
   generator_lag.merge_from(other.generator_lag);
-  for (const auto& [event_index, histograms] : other.takeover_by_event) {
+  for (const auto& [event_index, samples] : other.takeover_by_event) {
     for (const Direction direction : kDirections) {
-      takeover_by_event[event_index][direction].merge_from(histograms[direction]);
+      TakeoverSamples& total = takeover_by_event[event_index];
+      total.delays[direction].merge_from(samples.delays[direction]);
+      total.undelivered_counts[direction] += samples.undelivered_counts[direction];
     }
   }
   merge_bins(bins, other.bins);

@@ -67,13 +67,25 @@ struct Violation {
   std::string example;
 };
 
+// The time series is coarse, to keep the record of a shard small.
+inline constexpr int kTimeSeriesPrecisionBits = 4;
+
 // One point of the time series. Messages are binned by their scheduled time.
 struct TimeBin {
   std::uint64_t sent_count = 0;
   std::uint64_t undelivered_count = 0;
   std::uint64_t established_count = 0;
   std::uint64_t refused_count = 0;
+  std::uint64_t overflow_count = 0;  // Datagrams that the generator's own sockets dropped.
   Histogram added_delay;
+  Histogram generator_lag;
+};
+
+// The takeover samples of one event.
+struct TakeoverSamples {
+  PerDirection<Histogram> delays;
+  // Not delivered within 12 s, or before the run was abandoned.
+  PerDirection<std::uint64_t> undelivered_counts;
 };
 
 // The sum over the processes of one role, for one time bin.
@@ -101,6 +113,8 @@ struct RunRecord {
   void add_violation(const std::string& rule, std::string example, std::uint64_t count = 1);
   // Returns nullptr outside the timed part of the run.
   TimeBin* find_bin(RunTime time);
+  TimeBin& get_nearest_bin(RunTime time);
+  void add_lag_sample(RunTime time, Duration lag);
   // Requires that both records have the same duration.
   void merge_from(RunRecord other);
 
@@ -116,7 +130,7 @@ struct RunRecord {
   Histogram latency;      // From the scheduled send to delivery.
   Histogram added_delay;  // The latency minus the one-way delay of the access network.
   Histogram generator_lag;
-  std::map<std::size_t, PerDirection<Histogram>> takeover_by_event;
+  std::map<std::size_t, TakeoverSamples> takeover_by_event;
   std::vector<TimeBin> bins;
   std::map<std::string, std::vector<ResourceBin>> resources_by_role;
 

@@ -34,10 +34,19 @@ void from_json(const nlohmann::json& input, Fingerprints& fingerprints) {
   fingerprints = *std::move(decoded);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, counts_by_microseconds, maximum)
+void to_json(nlohmann::json& output, const Histogram& histogram) {
+  output = {{"counts", histogram.get_sorted_counts()}, {"maximum", histogram.maximum}};
+}
+
+void from_json(const nlohmann::json& input, Histogram& histogram) {
+  const auto counts = input.at("counts").get<Histogram::SortedCounts>();
+  histogram = {{counts.begin(), counts.end()}, input.at("maximum").get<Duration>()};
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, count, example)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeBin, sent_count, undelivered_count, established_count,
-                                   refused_count, added_delay)
+                                   refused_count, overflow_count, added_delay, generator_lag)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TakeoverSamples, delays, undelivered_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceBin, cpu_s, datagrams_received, rss_bytes,
                                    resident_flows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreListing, name, records, max_record_size, write_count)

@@ -214,9 +214,9 @@ Verdict judge_run(const RunDescription& description, RunRecord record) {
   check_validity(description, verdict.record);
   verdict.stores = check_stores(description, verdict.record);
   verdict.goodput = measure_goodput(description, verdict.record);
-  for (const auto& [event_index, histograms] : verdict.record.takeover_by_event) {
+  for (const auto& [event_index, samples] : verdict.record.takeover_by_event) {
     for (const Direction direction : kDirections) {
-      verdict.takeover[direction].merge_from(histograms[direction]);
+      verdict.takeover[direction].merge_from(samples.delays[direction]);
     }
   }
   check_expectations(description.expectations, verdict);

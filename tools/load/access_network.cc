@@ -1,11 +1,17 @@
 #include "load/access_network.h"
 
+#include <poll.h>
+
 namespace sigedge::load {
 namespace {
 
-constexpr int kSocketBufferSize = 16 << 20;
-constexpr int kMaxBatchesPerWakeup = 16;
+constexpr int kSocketBufferSize = 64 << 20;
+constexpr int kMaxBatchesPerWakeup = 64;
 constexpr std::size_t kFullBatchSize = 64;
+
+bool is_batching(const GeneratorContext& context) {
+  return context.scenario.generator.batch_interval > 0s;
+}
 
 }  // namespace
 
@@ -26,8 +32,11 @@ Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const AddressPoo
 AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
                               net::UdpSocket udp_socket)
     : socket(std::move(udp_socket)),
-      sender(socket),
-      watcher(loop, socket.get_descriptor(), {.readable = true},
+      sender(socket, network.context_.proxy_addresses,
+             network.context_.scenario.cluster.proxy_worker_count,
+             is_batching(network.context_) ? SegmentingSender::kMaxSegmentCount : 1),
+      // A socket in an epoll set costs its senders a contended lock for each datagram.
+      watcher(loop, socket.get_descriptor(), {.readable = !is_batching(network.context_)},
               [&network, index = network.sockets_.size()](net::IoEvents) {
                 network.receive_datagrams(index);
               }) {}
@@ -41,29 +50,36 @@ AccessNetwork::AccessNetwork(net::EventLoop& loop, const GeneratorContext& conte
   }
 }
 
-void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, Transit transit) {
+void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, const Transit& transit) {
   const PhoneSettings& settings = context_.scenario.phones;
   const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
   if (random_.generate_boolean(settings.duplicate_probability)) {
     delayed_.push_datagram(now + delay + generate_extra_delay(), transit);
   }
   if (random_.generate_boolean(settings.reorder_probability)) delay += generate_extra_delay();
-  delayed_.push_datagram(now + delay, std::move(transit));
-}
-
-std::span<const Transit> AccessNetwork::release_datagrams(MonotonicTime time) {
-  released_.clear();
-  delayed_.release_datagrams(time, released_);
-  return released_;
+  delayed_.push_datagram(now + delay, transit);
 }
 
 void AccessNetwork::send_datagram(std::size_t socket_index, std::size_t proxy_index,
                                   ByteView datagram) {
-  sockets_[socket_index]->sender.queue_datagram(context_.proxy_addresses[proxy_index], datagram);
+  sockets_[socket_index]->sender.queue_datagram(proxy_index, datagram);
 }
 
 void AccessNetwork::flush_sockets() {
   for (const auto& socket : sockets_) socket->sender.flush();
+}
+
+bool AccessNetwork::poll_sockets() {
+  std::array<pollfd, kFloodSocketIndex + 1> requests{};
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    requests[index] = {.fd = sockets_[index]->socket.get_descriptor(), .events = POLLIN};
+  }
+  poll(requests.data(), requests.size(), 0);
+  bool are_all_empty = true;
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    if (requests[index].revents != 0) are_all_empty &= receive_datagrams(index);
+  }
+  return are_all_empty;
 }
 
 std::uint64_t AccessNetwork::read_overflow_count() const {
@@ -72,12 +88,13 @@ std::uint64_t AccessNetwork::read_overflow_count() const {
   return count;
 }
 
-void AccessNetwork::receive_datagrams(std::size_t socket_index) {
+bool AccessNetwork::receive_datagrams(std::size_t socket_index) {
   for (int batch_index = 0; batch_index < kMaxBatchesPerWakeup; ++batch_index) {
     const auto batch = receiver_.receive_batch(sockets_[socket_index]->socket);
     on_receive_(socket_index, batch);
-    if (batch.size() < kFullBatchSize) return;
+    if (batch.size() < kFullBatchSize) return true;
   }
+  return false;
 }
 
 }  // namespace sigedge::load

@@ -4,8 +4,8 @@
 #include "load/generator_context.h"
 #include "load/nat.h"
 #include "load/seeded_random.h"
+#include "load/segmenting_sender.h"
 #include "net/event_loop.h"
-#include "net/udp.h"
 
 namespace sigedge::load {
 
@@ -22,21 +22,26 @@ class AccessNetwork {
   static Result<std::vector<net::UdpSocket>> bind_sockets(const AddressPool& addresses,
                                                           std::size_t thread_index);
 
-  // `on_receive` gets datagrams as they arrive, before any simulated delay.
+  // `on_receive` gets datagrams as they arrive, before any simulated delay. With a batch interval,
+  // it gets them in poll_sockets().
   AccessNetwork(net::EventLoop& loop, const GeneratorContext& context,
                 std::vector<net::UdpSocket> sockets, SeededRandom& random,
                 ReceiveCallback on_receive);
 
-  void delay_datagram(MonotonicTime now, Duration delay, Transit transit);
+  void delay_datagram(MonotonicTime now, Duration delay, const Transit& transit);
   [[nodiscard]] MonotonicTime get_next_release_time() const {
     return delayed_.get_next_release_time();
   }
   // Returns the datagrams that are due at `time`, valid until the next call.
-  std::span<const Transit> release_datagrams(MonotonicTime time);
+  std::span<const Transit> release_datagrams(MonotonicTime time) {
+    return delayed_.release_datagrams(time);
+  }
 
   // The datagram leaves at the next flush_sockets() or sooner.
   void send_datagram(std::size_t socket_index, std::size_t proxy_index, ByteView datagram);
   void flush_sockets();
+  // Receives a bounded number of datagrams, and returns whether that emptied every socket.
+  bool poll_sockets();
 
   [[nodiscard]] std::uint64_t read_overflow_count() const;
 
@@ -45,11 +50,12 @@ class AccessNetwork {
     Socket(AccessNetwork& network, net::EventLoop& loop, net::UdpSocket udp_socket);
 
     net::UdpSocket socket;
-    net::UdpSender sender;
+    SegmentingSender sender;
     net::DescriptorWatcher watcher;
   };
 
-  void receive_datagrams(std::size_t socket_index);
+  // Returns whether the socket is now empty.
+  bool receive_datagrams(std::size_t socket_index);
 
   const GeneratorContext& context_;
   SeededRandom& random_;
@@ -57,7 +63,6 @@ class AccessNetwork {
   net::UdpReceiver receiver_{kMaxDatagramSize};
   std::vector<std::unique_ptr<Socket>> sockets_;
   DelayLine delayed_{net::read_monotonic_time()};
-  std::vector<Transit> released_;
 };
 
 }  // namespace sigedge::load

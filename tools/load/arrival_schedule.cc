@@ -7,7 +7,7 @@ using checker::from_seconds;
 using checker::kNever;
 using checker::RunTime;
 
-constexpr int kMaxArrivalsPerStream = 128;
+constexpr int kMaxArrivalsPerStream = 512;
 
 }  // namespace
 

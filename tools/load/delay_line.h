@@ -11,7 +11,7 @@ struct Transit {
   std::uint8_t socket_index = 0;
   std::uint16_t proxy_index = 0;
   std::uint32_t phone_index = 0;
-  Bytes datagram;
+  ByteView datagram;
 };
 
 // Holds datagrams until their release time, rounded up to a bucket, at constant cost each. A bucket
@@ -20,9 +20,10 @@ class DelayLine {
  public:
   explicit DelayLine(MonotonicTime now) : first_bucket_time_(now), buckets_(kBucketCount) {}
 
-  void push_datagram(MonotonicTime release_at, Transit transit);
-  // Appends the datagrams that are due at `time` to `released`.
-  void release_datagrams(MonotonicTime time, std::vector<Transit>& released);
+  // Copies the datagram.
+  void push_datagram(MonotonicTime release_at, const Transit& transit);
+  // Returns the datagrams that are due at `time`, valid until the next call.
+  std::span<const Transit> release_datagrams(MonotonicTime time);
   // No datagram is due before the result.
   [[nodiscard]] MonotonicTime get_next_release_time() const;
 
@@ -33,8 +34,11 @@ class DelayLine {
 
   MonotonicTime first_bucket_time_;
   int first_bucket_index_ = 0;
-  std::vector<std::vector<Transit>> buckets_;        // A ring buffer.
-  std::vector<std::vector<Transit>> spare_buckets_;  // Empty, with their memory still in the cache.
+  // A ring buffer. A bucket holds its datagrams contiguously, so reading it misses the cache once.
+  std::vector<Bytes> buckets_;
+  std::vector<Bytes> released_buckets_;  // `released_` points into these.
+  std::vector<Bytes> spare_buckets_;     // Empty, with their memory still in the cache.
+  std::vector<Transit> released_;
 };
 
 }  // namespace sigedge::load

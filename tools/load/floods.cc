@@ -74,11 +74,11 @@ void send_replay(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>&
 }
 
 void send_forgery(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>& proxies) {
-  Transit transit = fleet.get_latest_uplink();
-  corrupt_datagram(state.random, transit.datagram);
-  fleet.get_network().send_datagram(transit.socket_index,
-                                    select_flood_target(state.random, proxies, transit.proxy_index),
-                                    transit.datagram);
+  checker::CapturedDatagram capture = fleet.get_latest_uplink();
+  corrupt_datagram(state.random, capture.content);
+  fleet.get_network().send_datagram(capture.socket_index,
+                                    select_flood_target(state.random, proxies, capture.proxy_index),
+                                    capture.content);
   ++state.record.counters[checker::Counter::kForgeriesSent];
 }
 

@@ -1,14 +1,19 @@
 #include "load/generator.h"
 
-#include <malloc.h>
+#ifdef SIGEDGE_USE_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+#include <future>
 
 namespace sigedge::load {
 
 Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
                                                     net::FileDescriptor core_socket) {
-  // Otherwise each thread's heap grows by one mprotect() per page, which blocks all page faults.
-  mallopt(M_TOP_PAD, 64 << 20);
-  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+#ifdef SIGEDGE_USE_MIMALLOC
+  // Huge pages save TLB misses, but in a virtual machine the first access to one can take 10 ms.
+  mi_option_set_enabled(mi_option_large_os_pages, context.scenario.generator.batch_interval > 0s);
+#endif
 
   std::unique_ptr<Generator> generator(new Generator(std::move(context)));
   std::vector<PhoneThread>& threads = generator->phone_threads_;
@@ -78,9 +83,17 @@ checker::RunRecord Generator::finish_run(RunTime listed_at) {
   checker::RunRecord record(context_.scenario.duration);
   record.shard_count = context_.shard.get_count();
   record.shard_indexes = {context_.shard.index};
+  // Judging and freeing a million phones takes about a second.
+  std::vector<std::future<checker::RunRecord>> lane_records;
+  lane_records.reserve(phone_threads_.size());
   for (PhoneThread& thread : phone_threads_) {
-    record.merge_from(thread.runner->finish_run(listed_at));
+    lane_records.push_back(std::async(std::launch::async, [&thread, listed_at] {
+      checker::RunRecord lane_record = thread.runner->finish_run(listed_at);
+      thread.runner.reset();
+      return lane_record;
+    }));
   }
+  for (auto& lane_record : lane_records) record.merge_from(lane_record.get());
   return record;
 }
 

@@ -25,7 +25,7 @@ class Generator {
                             const std::vector<NodeId>& proxies);
   void set_timeline(const checker::FaultTimeline& timeline);
 
-  // Stops the threads, and merges their records.
+  // Stops the threads, destroys the phones, and merges their records. Call it at most once.
   checker::RunRecord finish_run(RunTime listed_at);
 
  private:

@@ -1,9 +1,12 @@
 #include "load/lane_runner.h"
 
+#include <thread>
+
 namespace sigedge::load {
 namespace {
 
 constexpr Duration kLagSampleInterval = 5ms;
+constexpr Duration kOverflowSampleInterval = 20 * kLagSampleInterval;
 
 }  // namespace
 
@@ -16,9 +19,12 @@ LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, co
       schedule_(state_.random),
       timeline_(std::make_shared<checker::FaultTimeline>(context.scenario.topology,
                                                          std::vector<checker::Fault>())),
-      step_timer_(loop, [this] { run_step(); }) {
-  loop.set_batch_interval(context.scenario.generator.batch_interval);
-  step_timer_.start_after(0s);
+      step_timer_(loop, [this] { step_timer_.start_at(run_step(net::read_monotonic_time())); }) {
+  if (context.scenario.generator.batch_interval > 0s) {
+    post_batch({});
+  } else {
+    step_timer_.start_after(0s);
+  }
 }
 
 void LaneRunner::start_run(MonotonicTime origin) {
@@ -43,7 +49,7 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
   switch (event.action) {
     case Action::kBurst:
       schedule_for_phones(event, interval, [this, &event](RunTime at, std::uint32_t phone_index) {
-        traffic_.send_message(at, event.direction, phone_index);
+        traffic_.queue_message(at, event.direction, phone_index);
       });
       break;
     case Action::kRebind:
@@ -108,18 +114,18 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
   if (state_.messages.get_in_flight_count() == 0) {
     state_.messages.retire_messages(checker::kNever, *timeline_);
   } else {
+    state_.messages.abandon_messages(*timeline_);
     state_.record.invalid_reasons.emplace_back("the run was abandoned with messages in flight");
   }
   state_.flows.finish_run(listed_at, *timeline_);
   checker::Counters& counters = state_.record.counters;
   counters[kHandshakesInconclusive] += handshakes_.get_running_count();
   counters[kDisconnectedPhones] = state_.phone_count - fleet_.get_ready_count();
-  counters[kDatagramsOverflowed] = fleet_.get_network().read_overflow_count();
+  count_overflows(next_lag_sample_time_);
   return std::move(state_.record);
 }
 
-void LaneRunner::run_step() {
-  const MonotonicTime now = net::read_monotonic_time();
+MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   const bool has_started = now >= state_.origin;
   if (has_started) measure_lag(now);
 
@@ -127,6 +133,7 @@ void LaneRunner::run_step() {
   if (has_started) {
     const RunTime time = now - state_.origin;
     schedule_.run_due_arrivals(time);
+    traffic_.send_queued_messages();
     std::erase_if(deferred_reconnections_, std::bind_front(&LaneRunner::try_reconnect, this));
     state_.messages.retire_messages(time - checker::MessageLedger::kRetention, *timeline_);
   }
@@ -134,7 +141,18 @@ void LaneRunner::run_step() {
 
   MonotonicTime deadline = fleet_.get_next_deadline();
   if (has_started) deadline = std::min(deadline, state_.origin + schedule_.get_next_time());
-  step_timer_.start_at(deadline);
+  return deadline;
+}
+
+// The thread sleeps here and not in its loop, so that nothing wakes it between two batches.
+void LaneRunner::post_batch(MonotonicTime start_time) {
+  state_.loop.post([this, start_time] {
+    std::this_thread::sleep_for(start_time - net::read_monotonic_time());
+    const MonotonicTime now = net::read_monotonic_time();
+    const bool are_sockets_empty = fleet_.get_network().poll_sockets();
+    const bool is_idle = run_step(now) > now && are_sockets_empty;
+    post_batch(is_idle ? now + state_.scenario.generator.batch_interval : now);
+  });
 }
 
 // Samples are evenly spaced in time, so a stall contributes in proportion to its length.
@@ -144,8 +162,15 @@ void LaneRunner::measure_lag(MonotonicTime now) {
   const RunTime oldest_due_time =
       std::min(fleet_.get_next_deadline() - state_.origin, schedule_.get_next_paced_time());
   for (; next_lag_sample_time_ <= time; next_lag_sample_time_ += kLagSampleInterval) {
-    state_.record.generator_lag.add_value(next_lag_sample_time_ - oldest_due_time);
+    state_.record.add_lag_sample(next_lag_sample_time_, next_lag_sample_time_ - oldest_due_time);
+    if (next_lag_sample_time_ % kOverflowSampleInterval == 0s) count_overflows(time);
   }
+}
+
+void LaneRunner::count_overflows(RunTime time) {
+  const std::uint64_t count = fleet_.get_network().read_overflow_count();
+  state_.record.get_nearest_bin(time).overflow_count +=
+      count - std::exchange(state_.record.counters[checker::Counter::kDatagramsOverflowed], count);
 }
 
 void LaneRunner::schedule_for_phones(const Event& event, checker::Interval interval,

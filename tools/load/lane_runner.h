@@ -38,8 +38,11 @@ class LaneRunner {
   checker::RunRecord finish_run(RunTime listed_at);
 
  private:
-  void run_step();
+  // Handles a bounded amount of the work that is due at `now`, and returns the next deadline.
+  MonotonicTime run_step(MonotonicTime now);
+  void post_batch(MonotonicTime start_time);
   void measure_lag(MonotonicTime now);
+  void count_overflows(RunTime time);
   // Invokes `handler` for this lane's share of the event's phones, evenly over `interval`.
   void schedule_for_phones(const Event& event, checker::Interval interval,
                            std::function<void(RunTime, std::uint32_t phone_index)> handler);

@@ -23,6 +23,13 @@ std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& s
   return processes;
 }
 
+Result<> wait_for_fault_tasks(FaultInjector& injector, MonotonicTime deadline) {
+  return wait_until([&]() -> Result<bool> {
+    if (const Result<> polled = injector.poll_operations(); !polled) return polled.error();
+    return !injector.has_running_task() || net::read_monotonic_time() > deadline;
+  });
+}
+
 Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                                                cluster::Supervisor& supervisor,
                                                const VirtualNetwork* network,
@@ -39,14 +46,19 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
   Result<checker::RunRecord> record = run_timed_phase(scenario, origin, generator, injector, [&] {
     monitor.set_processes(list_running_processes(supervisor));
   });
-  if (!record) return record;
-
-  const Result<> settled = wait_until([&]() -> Result<bool> {
-    if (const Result<> polled = injector.poll_operations(); !polled) return polled.error();
-    return !injector.has_running_task() ||
-           net::read_monotonic_time() > origin + scenario.duration + kTaskTimeout;
-  });
-  if (!settled) return settled.error();
+  Result<> completion;
+  if (record) {
+    completion = wait_for_fault_tasks(injector, origin + scenario.duration + kTaskTimeout);
+  } else {
+    completion = record.error();
+    record = generator.finish_run(scenario.duration + kMaxListingDelay);
+  }
+  // A run that ends early still reports what it has measured.
+  if (!completion) {
+    record->invalid_reasons.push_back(
+        fmt::format("at {:.1f} s: {}", checker::to_seconds(net::read_monotonic_time() - origin),
+                    completion.error().message));
+  }
   injector.report_violations(*record);
   record->connect_duration = *connect_duration;
 

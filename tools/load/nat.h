@@ -15,7 +15,7 @@ enum class NatVerdict : std::uint8_t {
 // other phones of its thread. Only outbound datagrams refresh a mapping.
 class Nat {
  public:
-  static constexpr std::size_t kSocketCount = 16;
+  static constexpr std::size_t kSocketCount = kMaxPhoneSocketCount;
   // Since the start of the generator. 32 bits keep a phone small.
   using Time = std::chrono::duration<std::uint32_t, std::milli>;
 

@@ -9,13 +9,11 @@ namespace {
 using checker::Counter;
 
 // Bounds the time between two reads of the sockets.
-constexpr std::size_t kMaxWorkItemCount = 1024;
+constexpr std::size_t kMaxWorkItemCount = 4096;
 // Phones that wait for a retry hint or for their first keepalive replies, per running handshake.
 constexpr std::size_t kConnectingPhonesPerHandshake = 64;
 // A test message's headers are larger, and keepalives and acknowledgements are smaller.
 constexpr std::size_t kMinFirstFragmentSize = 250;
-// A phone is about 25 cache lines, so this many stay in the L1 cache.
-constexpr std::size_t kPrefetchedPhoneCount = 8;
 
 std::optional<std::uint32_t> get_visited_phone(std::uint32_t timer_index) { return timer_index; }
 
@@ -36,7 +34,7 @@ PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
       timers_(state.phone_count, created_at_),
       phones_(state.phone_count),
       serving_proxies_(state.phone_count, kNotReady) {
-  phone_indexes_by_flow_.reserve(state.phone_count * 5 / 4);
+  owners_by_flow_.reserve(state.phone_count * 9 / 8);
 }
 
 template <typename Function>
@@ -58,21 +56,33 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   serving_proxies_[phone_index] = *proxy_index;
 }
 
-// Each pass follows one more pointer, so the cache misses of several phones overlap.
+void PhoneFleet::prefetch_endpoint(std::uint32_t phone_index) const {
+  __builtin_prefetch(&serving_proxies_[phone_index]);
+  prefetch_memory(&phones_[phone_index].nat, sizeof(Nat));
+  __builtin_prefetch(&phones_[phone_index].endpoint_generation);
+}
+
+// Each pass follows one more pointer.
+void PhoneFleet::prefetch_clients(const PhoneIndexBatch& phone_indexes) const {
+  for (const std::uint32_t index : phone_indexes) {
+    prefetch_memory(&phones_[index], sizeof(Phone));
+    __builtin_prefetch(&serving_proxies_[index]);
+    timers_.prefetch_timer(index);
+  }
+  for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_flow();
+  for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_routes();
+}
+
 template <typename Item, typename Function>
 void PhoneFleet::visit_with_prefetch(std::span<const Item> items, Function visit) {
   while (!items.empty()) {
-    absl::InlinedVector<const Phone*, kPrefetchedPhoneCount> phones;
+    PhoneIndexBatch phone_indexes;
     std::size_t item_count = 0;
-    while (item_count < items.size() && phones.size() < kPrefetchedPhoneCount) {
+    while (item_count < items.size() && phone_indexes.size() < kPrefetchedPhoneCount) {
       const std::optional<std::uint32_t> phone_index = get_visited_phone(items[item_count++]);
-      if (!phone_index) continue;
-      prefetch_memory(phones.emplace_back(&phones_[*phone_index]), sizeof(Phone));
-      __builtin_prefetch(&serving_proxies_[*phone_index]);
-      timers_.prefetch_timer(*phone_index);
+      if (phone_index) phone_indexes.push_back(*phone_index);
     }
-    for (const Phone* phone : phones) phone->client->prefetch_flow();
-    for (const Phone* phone : phones) phone->client->prefetch_routes();
+    prefetch_clients(phone_indexes);
     for (const Item& item : items.first(item_count)) visit(item);
     items = items.subspan(item_count);
   }
@@ -151,9 +161,8 @@ void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
 
 void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
   Phone& phone = phones_[phone_index];
-  phone_indexes_by_flow_.erase(std::exchange(phone.flow, {}).key);
-  if (phone.previous_flow)
-    phone_indexes_by_flow_.erase(std::exchange(phone.previous_flow, {})->key);
+  owners_by_flow_.erase(std::exchange(phone.flow, {}).key);
+  if (phone.previous_flow) owners_by_flow_.erase(std::exchange(phone.previous_flow, {})->key);
   ++phone.client_generation;
   phone.is_rehandshaking = false;
   phone.is_withdrawn = false;
@@ -187,10 +196,9 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
   const std::uint8_t socket_index =
       phones_[current_index_].nat.translate_outbound(to_nat_time(now_), *proxy_index);
   state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
-  Transit transit{Direction::kUplink, socket_index, *proxy_index, current_index_,
-                  copy_bytes(datagram)};
-  if (keeps_latest_uplink_) latest_uplink_ = transit;
-  enter_network(now_, std::move(transit));
+  if (keeps_latest_uplink_) latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
+  enter_network(now_, get_one_way_delay(current_index_),
+                {Direction::kUplink, socket_index, *proxy_index, current_index_, datagram});
 }
 
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
@@ -252,10 +260,10 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
     return;
   }
   Phone& phone = phones_[phone_index];
-  if (phone.previous_flow) phone_indexes_by_flow_.erase(phone.previous_flow->key);
+  if (phone.previous_flow) owners_by_flow_.erase(phone.previous_flow->key);
   if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
   phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
-  phone_indexes_by_flow_[phone.flow.key] = phone_index;
+  owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     client.handle_handshake_success(now_, result->grant, result->secret);
@@ -265,16 +273,18 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
 void PhoneFleet::receive_batch(std::size_t socket_index,
                                std::span<const net::ReceivedDatagram> batch) {
   const MonotonicTime now = net::read_monotonic_time();
-  absl::InlinedVector<std::uint64_t, 64> flow_keys;
+  absl::InlinedVector<std::uint64_t, 64> traced_flow_keys;
   for (const net::ReceivedDatagram& datagram : batch) {
-    if (const std::optional<DatagramHeader> header = decode_datagram_header(datagram.payload)) {
-      phone_indexes_by_flow_.prefetch(flow_keys.emplace_back(get_random_bits(header->flow_id)));
-    }
+    const std::optional<DatagramHeader> header = decode_datagram_header(datagram.payload);
+    if (!header) continue;
+    const std::uint64_t flow_key = get_random_bits(header->flow_id);
+    owners_by_flow_.prefetch(flow_key);
+    if (datagram.payload.size() >= kMinFirstFragmentSize) traced_flow_keys.push_back(flow_key);
   }
-  for (const std::uint64_t flow_key : flow_keys) {
-    const auto entry = phone_indexes_by_flow_.find(flow_key);
-    if (entry != phone_indexes_by_flow_.end())
-      prefetch_memory(&phones_[entry->second].nat, sizeof(Nat));
+  for (const std::uint64_t flow_key : traced_flow_keys) {
+    if (const auto entry = owners_by_flow_.find(flow_key); entry != owners_by_flow_.end()) {
+      prefetch_memory(&phones_[entry->second.phone_index].flow, sizeof(FlowState));
+    }
   }
   for (const net::ReceivedDatagram& datagram : batch) {
     if (const auto proxy_index = state_.context.find_proxy_index(datagram.source)) {
@@ -290,15 +300,16 @@ void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
   if (!header) return;
   state_.inspector.inspect_downlink(*header, datagram, proxy_index);
 
-  const auto entry = phone_indexes_by_flow_.find(get_random_bits(header->flow_id));
-  if (entry == phone_indexes_by_flow_.end() || socket_index == AccessNetwork::kFloodSocketIndex) {
+  const auto entry = owners_by_flow_.find(get_random_bits(header->flow_id));
+  if (entry == owners_by_flow_.end() || socket_index == AccessNetwork::kFloodSocketIndex) {
     return;
   }
-  enter_network(now, {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
-                      entry->second, copy_bytes(datagram)});
+  enter_network(now, entry->second.one_way_delay,
+                {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
+                 entry->second.phone_index, datagram});
 }
 
-void PhoneFleet::enter_network(MonotonicTime now, Transit transit) {
+void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit& transit) {
   if (transit.datagram.size() >= kMinFirstFragmentSize) {
     const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
     state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
@@ -308,8 +319,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Transit transit) {
     record_loss(now, transit);
     return;
   }
-  const Duration delay = get_one_way_delay(transit.phone_index);
-  network_.delay_datagram(now, delay, std::move(transit));
+  network_.delay_datagram(now, delay, transit);
 }
 
 void PhoneFleet::leave_network(MonotonicTime now, const Transit& transit) {
@@ -340,7 +350,7 @@ Nat PhoneFleet::generate_nat() {
   return {settings.nat_type,
           random.generate_duration(settings.nat_timeout.minimum, settings.nat_timeout.maximum),
           random.generate_duration(settings.rtt.minimum, settings.rtt.maximum),
-          random.generate_index(Nat::kSocketCount)};
+          random.generate_index(state_.scenario.generator.phone_socket_count)};
 }
 
 PhoneFleet::FlowState* PhoneFleet::find_flow(std::uint32_t phone_index, const FlowId& flow_id) {

@@ -9,6 +9,10 @@ namespace sigedge::load {
 // The phones of one lane: production clients, each behind its own NAT and delay. Not thread-safe.
 class PhoneFleet final : private client::ClientOutput {
  public:
+  // A phone is about 25 cache lines, so this many stay in the L1 cache.
+  static constexpr std::size_t kPrefetchedPhoneCount = 16;
+  using PhoneIndexBatch = absl::InlinedVector<std::uint32_t, kPrefetchedPhoneCount>;
+
   // The references must outlive the fleet.
   PhoneFleet(LaneState& state, HandshakeQueue& handshakes, std::vector<net::UdpSocket> sockets);
 
@@ -26,6 +30,11 @@ class PhoneFleet final : private client::ClientOutput {
   [[nodiscard]] std::vector<std::uint32_t> find_served_phones(
       const std::vector<NodeId>& proxies) const;
 
+  // Starts to load what is_ready(), get_endpoint() and get_one_way_delay() read.
+  void prefetch_endpoint(std::uint32_t phone_index) const;
+  // Starts to load the whole state of several phones, so that their cache misses overlap.
+  void prefetch_clients(const PhoneIndexBatch& phone_indexes) const;
+
   // These require a phone that has been ready.
   [[nodiscard]] EndpointId get_endpoint(std::uint32_t phone_index) const;
   [[nodiscard]] Duration get_one_way_delay(std::uint32_t phone_index) const;
@@ -40,7 +49,9 @@ class PhoneFleet final : private client::ClientOutput {
 
   [[nodiscard]] AccessNetwork& get_network() { return network_; }
   // The uplink datagram that a phone sent last, if the scenario has a forgery flood.
-  [[nodiscard]] const Transit& get_latest_uplink() const { return latest_uplink_; }
+  [[nodiscard]] const checker::CapturedDatagram& get_latest_uplink() const {
+    return latest_uplink_;
+  }
 
  private:
   static constexpr std::uint16_t kNotReady = 0xffff;
@@ -49,6 +60,12 @@ class PhoneFleet final : private client::ClientOutput {
     std::uint64_t key = 0;  // The random bits of the flow ID.
     std::uint64_t next_sequence_number = 0;
     SecretKey secret;
+  };
+
+  // The delay is a copy of the NAT's, so that receiving a keepalive reply does not read the phone.
+  struct FlowOwner {
+    std::uint32_t phone_index = 0;
+    std::chrono::duration<std::uint32_t, std::micro> one_way_delay{};
   };
 
   struct Phone {
@@ -80,7 +97,7 @@ class PhoneFleet final : private client::ClientOutput {
   void receive_batch(std::size_t socket_index, std::span<const net::ReceivedDatagram> batch);
   void receive_datagram(MonotonicTime now, std::size_t socket_index, std::uint16_t proxy_index,
                         ByteView datagram);
-  void enter_network(MonotonicTime now, Transit transit);
+  void enter_network(MonotonicTime now, Duration delay, const Transit& transit);
   void leave_network(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
@@ -100,12 +117,12 @@ class PhoneFleet final : private client::ClientOutput {
   std::size_t started_count_ = 0;
   // Separate from `phones_`, so that a scan of a million phones takes a millisecond.
   std::vector<std::uint16_t> serving_proxies_;
-  absl::flat_hash_map<std::uint64_t, std::uint32_t> phone_indexes_by_flow_;
+  absl::flat_hash_map<std::uint64_t, FlowOwner> owners_by_flow_;
   // By phone index and message number.
   absl::flat_hash_map<std::pair<std::uint32_t, std::uint64_t>, checker::MessageIndex>
       pending_sends_;
   std::size_t ready_count_ = 0;
-  Transit latest_uplink_;
+  checker::CapturedDatagram latest_uplink_;
 
   // The phone and the time of the client call in progress.
   std::uint32_t current_index_ = 0;

@@ -58,7 +58,11 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   read_thread_count(table["handshake_threads"], cluster.handshake_thread_count);
   cluster.flow_lifetime = read_optional_duration(table["flow_lifetime_s"]);
   for (const ConfigValue& value : table["overrides"].read_array()) {
-    cluster.overrides.push_back(value.read_string());
+    const std::string& text = cluster.overrides.emplace_back(value.read_string());
+    // The generator groups datagrams by proxy worker, so it must know their number.
+    if (text.find(".workers") != std::string::npos) {
+      value.reject("another key; use proxy_workers, gateway_workers or store_workers");
+    }
   }
 }
 
@@ -116,6 +120,8 @@ void read_generator_settings(const ConfigValue& table, GeneratorSettings& genera
   generator.connect_concurrency =
       table["connect_concurrency"].read_integer<std::size_t>(1, 8192, 0);
   generator.batch_interval = table["batch_interval_ms"].read_duration(0ms, 10ms, 0ms);
+  generator.phone_socket_count = table["phone_sockets"].read_integer<std::size_t>(
+      1, kMaxPhoneSocketCount, generator.phone_socket_count);
 }
 
 checker::Expectations read_expectations(const ConfigValue& table) {

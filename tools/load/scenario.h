@@ -92,13 +92,20 @@ struct TrafficSettings {
   std::vector<double> size_weights = {60, 30, 10};
 };
 
+inline constexpr std::size_t kMaxPhoneSocketCount = 16;
+
 // Per shard. A thread count of 0 selects a default.
 struct GeneratorSettings {
   std::size_t phone_thread_count = 0;
   std::size_t handshake_thread_count = 0;
   std::size_t core_thread_count = 0;
   std::size_t connect_concurrency = 0;
+  // Above 0, phone threads poll their sockets at this interval and send with UDP_SEGMENT. It is off
+  // by default because it adds to measured delays; turn it on for more than 100,000 datagrams/s,
+  // where it more than halves their CPU time (journal/0084-generator-data-path.md).
   Duration batch_interval{};
+  // The sockets over which a thread's new phones are spread. Fewer make larger batches.
+  std::size_t phone_socket_count = kMaxPhoneSocketCount;
 };
 
 struct Scenario {

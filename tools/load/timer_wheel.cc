@@ -24,6 +24,7 @@ std::vector<std::uint32_t> TimerWheel::advance_tick() {
   const std::uint32_t tick = next_tick_++;
   std::vector<std::uint32_t>& slot = slots_[tick % kSlotCount];
   std::vector<std::uint32_t> timer_indexes = std::exchange(slot, {});
+  for (const std::uint32_t timer_index : timer_indexes) prefetch_timer(timer_index);
   std::size_t expired_count = 0;
   for (const std::uint32_t timer_index : timer_indexes) {
     std::uint32_t& expiry_tick = expiry_ticks_[timer_index];

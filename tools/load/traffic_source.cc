@@ -47,11 +47,31 @@ void TrafficSource::schedule_traffic(ArrivalSchedule& schedule) {
           state_.lane);
       schedule.add_poisson_arrivals(
           {start, end}, sampler.get_lane_rate(), [this, direction, sampler](RunTime time) {
-            send_message(time, direction, sampler.sample_phone_index(state_.random));
+            queue_message(time, direction, sampler.sample_phone_index(state_.random));
           });
     }
     start = end;
   }
+}
+
+void TrafficSource::queue_message(RunTime scheduled_at, Direction direction,
+                                  std::uint32_t phone_index) {
+  queued_messages_.push_back({scheduled_at, direction, phone_index});
+  if (queued_messages_.size() == PhoneFleet::kPrefetchedPhoneCount) send_queued_messages();
+}
+
+void TrafficSource::send_queued_messages() {
+  PhoneFleet::PhoneIndexBatch sender_indexes;
+  for (const QueuedMessage& message : queued_messages_) {
+    state_.messages.prefetch_phone(message.phone_index);
+    fleet_.prefetch_endpoint(message.phone_index);
+    if (message.direction == Direction::kUplink) sender_indexes.push_back(message.phone_index);
+  }
+  fleet_.prefetch_clients(sender_indexes);
+  for (const QueuedMessage& message : queued_messages_) {
+    send_message(message.scheduled_at, message.direction, message.phone_index);
+  }
+  queued_messages_.clear();
 }
 
 void TrafficSource::send_message(RunTime scheduled_at, Direction direction,

@@ -16,11 +16,20 @@ class TrafficSource {
 
   // Adds the scenario's Zipf-distributed traffic, with its surges.
   void schedule_traffic(ArrivalSchedule& schedule);
-  // If the phone is not ready, the message goes to a random one that is.
-  void send_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
+  // The message is sent by send_queued_messages(). If the phone is not ready then, the message goes
+  // to a random one that is.
+  void queue_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
+  void send_queued_messages();
   void handle_receipt(const Receipt& receipt);
 
  private:
+  struct QueuedMessage {
+    RunTime scheduled_at;
+    Direction direction;
+    std::uint32_t phone_index;
+  };
+
+  void send_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
   Bytes make_message(checker::MessageIndex index, std::size_t gateway_index);
 
   LaneState& state_;
@@ -29,6 +38,7 @@ class TrafficSource {
   std::string core_address_;
   std::vector<std::string> gateway_addresses_;
   std::discrete_distribution<std::size_t> size_distribution_;
+  std::vector<QueuedMessage> queued_messages_;
 };
 
 }  // namespace sigedge::load

@@ -131,6 +131,17 @@ TEST_F(MessageLedgerTest, ReportsUndeliveredMessage) {
   EXPECT_EQ(ledger.get_in_flight_count(), 0);
 }
 
+TEST_F(MessageLedgerTest, AbandonedRunKeepsTakeoverSamplesAndCountsThoseInFlight) {
+  ledger.record_proxy_failure(7, 1s, std::array<std::uint32_t, 2>{0, 1});
+  ledger.record_delivery(send_message(2s, 0), 2225ms);
+  send_message(2s, 1);
+  ledger.abandon_messages({make_topology(), {}});
+  const TakeoverSamples& samples = record.takeover_by_event.at(7);
+  EXPECT_EQ(samples.delays[Direction::kUplink].maximum, 200ms);
+  EXPECT_EQ(samples.undelivered_counts[Direction::kUplink], 1);
+  EXPECT_THAT(describe_violations(record), IsEmpty());
+}
+
 TEST_F(MessageLedgerTest, ExclusionDoesNotCoverFalseAcknowledgement) {
   const MessageIndex index = send_message(1s);
   ledger.record_exclusion(index);
@@ -166,7 +177,7 @@ TEST_F(MessageLedgerTest, SamplesMessagesInFlightAndFirstWithinFiveSeconds) {
   ledger.record_delivery(send_message(16s, 1), 18s);  // Over 5 s after the failure.
   EXPECT_THAT(finish_run(), IsEmpty());
 
-  const PerDirection<Histogram>& takeover = record.takeover_by_event.at(3);
+  const PerDirection<Histogram>& takeover = record.takeover_by_event.at(3).delays;
   EXPECT_EQ(takeover[Direction::kUplink].get_count(), 2);
   EXPECT_EQ(takeover[Direction::kUplink].maximum, 300ms);
   EXPECT_EQ(takeover[Direction::kDownlink].get_count(), 1);

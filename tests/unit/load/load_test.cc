@@ -2,9 +2,12 @@
 
 #include "load/delay_line.h"
 #include "load/nat.h"
+#include "load/segmenting_sender.h"
 #include "load/test_message.h"
 #include "load/timer_wheel.h"
 #include "load/zipf_sampler.h"
+#include "protocol/flow_id.h"
+#include "proxy/phone_socket.h"
 
 namespace sigedge::load {
 namespace {
@@ -39,6 +42,7 @@ TEST(ScenarioTest, LaterEventCanTargetAddedNode) {
 TEST(ScenarioTest, ErrorNamesInvalidKey) {
   const std::pair<std::string, std::string> cases[] = {
       {"phones.cuont = 1", "cuont"},
+      {"cluster.overrides = ['proxy.workers=2']", "proxy_workers"},
       {"phones.rtt_ms = [60, 40]", "rtt_ms"},
       {"traffic.uplink_per_s = 5001", "uplink_per_s"},
       {"traffic.sizes = [[500, 0]]", "sizes"},
@@ -147,16 +151,63 @@ TEST(TimerWheelTest, ExpiresOnceAtLatestDeadlineAlsoBeyondOneRevolution) {
 TEST(DelayLineTest, ReleasesInTimeOrderAndNeverEarly) {
   const MonotonicTime start(1h);
   DelayLine line(start);
-  std::vector<Transit> released;
-  line.release_datagrams(start + 8s, released);
-  line.push_datagram(start + 9s + 1us, {.phone_index = 2});
-  line.push_datagram(start + 8500ms, {.phone_index = 1});
-  line.push_datagram(start, {.phone_index = 0});
-  line.release_datagrams(start + 9s, released);
-  EXPECT_EQ(released.size(), 2);
-  line.release_datagrams(line.get_next_release_time(), released);
-  ASSERT_EQ(released.size(), 3);
-  for (std::size_t index = 0; index < 3; ++index) EXPECT_EQ(released[index].phone_index, index);
+  const auto release_texts = [&](MonotonicTime time) {
+    std::vector<std::string> texts;
+    for (const Transit& transit : line.release_datagrams(time)) {
+      texts.push_back(fmt::format("{} {}", transit.phone_index, to_string_view(transit.datagram)));
+    }
+    return texts;
+  };
+  line.release_datagrams(start + 8s);
+  line.push_datagram(start + 9s + 1us, {.phone_index = 3, .datagram = to_byte_view("d")});
+  line.push_datagram(start + 8500ms, {.phone_index = 1, .datagram = to_byte_view("bbb")});
+  line.push_datagram(start + 8500ms, {.phone_index = 2, .datagram = to_byte_view("c")});
+  line.push_datagram(start, {.phone_index = 0, .datagram = to_byte_view("a")});
+  EXPECT_THAT(release_texts(start + 9s), ElementsAre("0 a", "1 bbb", "2 c"));
+  EXPECT_THAT(release_texts(line.get_next_release_time()), ElementsAre("3 d"));
+}
+
+TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWorker) {
+  constexpr std::size_t kWorkerCount = 3;
+  constexpr std::size_t kDatagramCount = 150;
+  const SocketAddress loopback{IpAddress::from_ipv4({127, 0, 0, 1})};
+  const auto socket = net::UdpSocket::bind(loopback);
+  const std::array proxy_addresses = {net::UdpSocket::bind(loopback)->get_local_address()};
+  const auto workers = proxy::bind_worker_sockets(proxy_addresses[0], kWorkerCount, 1 << 20);
+  ASSERT_TRUE(workers) << workers.error().message;
+  SegmentingSender sender(*socket, proxy_addresses, kWorkerCount,
+                          SegmentingSender::kMaxSegmentCount);
+  net::UdpReceiver receiver(net::kMaxUdpPayloadSize);
+  SeededRandom random(1, 0);
+
+  // With 4 flows, one worker gets half of the datagrams, which exceeds both limits of a group.
+  const std::pair<std::size_t, std::vector<std::size_t>> cases[] = {
+      {4, {100}}, {4, {kMaxDatagramSize}}, {40, {100, 100, 101, 500, kMaxDatagramSize}}};
+  for (const auto& [flow_count, sizes] : cases) {
+    // By worker index and shard.
+    std::map<std::pair<std::size_t, int>, std::vector<Bytes>> expected, received;
+    for (std::size_t count = 0; count < kDatagramCount; ++count) {
+      const int shard = random.generate_index(flow_count);
+      Bytes datagram(random.select_element(sizes), shard);
+      datagram.front() = static_cast<std::uint8_t>(Direction::kUplink);
+      datagram.back() = count;
+      sender.queue_datagram(0, datagram);
+      expected[{select_worker(shard, kWorkerCount), shard}].push_back(datagram);
+    }
+    sender.flush();
+
+    const MonotonicTime deadline = net::read_monotonic_time() + 10s;
+    for (std::size_t count = 0; count < kDatagramCount && net::read_monotonic_time() < deadline;) {
+      for (std::size_t index = 0; index < kWorkerCount; ++index) {
+        for (const net::ReceivedDatagram& datagram : receiver.receive_batch((*workers)[index])) {
+          const int shard = datagram.payload[kDatagramFlowIdOffset + kFlowIdShardOffset];
+          received[{index, shard}].push_back(copy_bytes(datagram.payload));
+          ++count;
+        }
+      }
+    }
+    EXPECT_TRUE(received == expected) << flow_count << " flows, first size " << sizes[0];
+  }
 }
 
 TEST(TestMessageTest, HasRequestedSizeAndDetectsEveryAlteredBodyByte) {
