@@ -32,12 +32,32 @@ bool is_unused(MonotonicTime now, const EndpointState& state) {
   return state.pending_bytes == 0 && now - state.last_used_at > kStateLifetime;
 }
 
+SearchState& get_search_state(EndpointState& state) {
+  if (!state.search) state.search = std::make_unique<SearchState>();
+  return *state.search;
+}
+
+bool is_absent(const EndpointState& state, ProxyId proxy_id) {
+  return state.search && absl::c_linear_search(state.search->absent_proxies, proxy_id);
+}
+
+std::size_t get_segment_index(const EndpointId& endpoint) { return endpoint.bytes[1]; }
+
 }  // namespace
 
+void EndpointState::erase_holder(ProxyId proxy_id) {
+  if (auto* holder = absl::c_find(holders, proxy_id); holder != holders.end())
+    holders.erase(holder);
+}
+
+void EndpointLocator::prefetch_state(const EndpointId& endpoint) const {
+  segments_[get_segment_index(endpoint)].prefetch(endpoint);
+}
+
 EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& endpoint) {
-  EndpointState& state = segments_[endpoint.bytes[1]][endpoint];
+  EndpointState& state = segments_[get_segment_index(endpoint)][endpoint];
   if (is_unused(now, state)) state.holders.clear();
-  if (now >= state.absence_expires_at) state.absent_proxies.clear();
+  if (state.search && now >= state.search->absence_expires_at) state.search->absent_proxies.clear();
   state.last_used_at = now;
   return state;
 }
@@ -48,7 +68,7 @@ ProxyIdList EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& e
   ProxyIdList unresponsive_proxies;
   const auto append_if_usable = [&](ProxyId proxy_id) {
     const std::optional<TrunkId> trunk_id = trunks_.find_trunk(proxy_id, endpoint);
-    if (trunk_id && !absl::c_linear_search(state.absent_proxies, proxy_id)) {
+    if (trunk_id && !is_absent(state, proxy_id)) {
       append_unique(trunks_.is_unresponsive(*trunk_id) ? unresponsive_proxies : proxies, proxy_id);
     }
   };
@@ -63,18 +83,21 @@ ProxyIdList EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& e
 void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoint,
                                      ProxyId proxy_id) {
   EndpointState& state = get_state(now, endpoint);
-  state.awaited_absence_count = 0;
-  erase_proxy(state.absent_proxies, proxy_id);
-  erase_proxy(state.holders, proxy_id);
+  if (state.search) {
+    state.search->awaited_absence_count = 0;
+    erase_proxy(state.search->absent_proxies, proxy_id);
+  }
+  if (!state.holders.empty() && state.holders.front() == proxy_id) return;
+  state.erase_holder(proxy_id);
   if (state.holders.size() == kMaxHolderCount) state.holders.pop_back();
   state.holders.insert(state.holders.begin(), proxy_id);
 }
 
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
-  EndpointState& state = get_state(now, endpoint);
+  SearchState& search = get_search_state(get_state(now, endpoint));
   const std::size_t proxy_count = trunks_.get_proxy_count();
-  if (now < state.next_search_at || proxy_count == 0) return;
-  const bool should_ask_all = proxy_count > kPartialSearchProxyCount && state.search_count > 0;
+  if (now < search.next_search_at || proxy_count == 0) return;
+  const bool should_ask_all = proxy_count > kPartialSearchProxyCount && search.search_count > 0;
   const auto query_count = static_cast<std::int64_t>(
       should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount));
   const bool is_speculative = !rank_proxies(now, endpoint).empty();
@@ -82,9 +105,9 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
       !speculative_limiter_.try_acquire(now, kSpeculativeQueryLimit, query_count)) {
     return;
   }
-  state.next_search_at = now + kSearchInterval;
-  state.awaited_absence_count = proxy_count;
-  const PresenceQuery query{endpoint, ++state.search_count};
+  search.next_search_at = now + kSearchInterval;
+  search.awaited_absence_count = proxy_count;
+  const PresenceQuery query{endpoint, ++search.search_count};
 
   const bool is_full =
       should_ask_all && full_search_limiter_.try_acquire(now, kFullSearchQueryLimit, query_count);
@@ -102,14 +125,15 @@ bool EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
     return false;
   }
   EndpointState& state = get_state(now, report.endpoint);
-  erase_proxy(state.holders, proxy_id);
+  state.erase_holder(proxy_id);
+  SearchState& search = get_search_state(state);
   if (report.query_number == 0) {
-    if (state.absent_proxies.empty()) state.absence_expires_at = now + kAbsenceLifetime;
-    append_unique(state.absent_proxies, proxy_id);
+    if (search.absent_proxies.empty()) search.absence_expires_at = now + kAbsenceLifetime;
+    append_unique(search.absent_proxies, proxy_id);
     return false;
   }
-  if (report.query_number != state.search_count || state.awaited_absence_count == 0) return false;
-  return --state.awaited_absence_count == 0 &&
+  if (report.query_number != search.search_count || search.awaited_absence_count == 0) return false;
+  return --search.awaited_absence_count == 0 &&
          now - trunks_.get_last_change_time() >= kMembershipSettlingTime;
 }
 

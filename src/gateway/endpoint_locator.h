@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <memory>
 
 #include "base/rate_limiter.h"
 #include "gateway/proxy_trunks.h"
@@ -10,18 +11,25 @@
 
 namespace sigedge::gateway {
 
-// What a gateway knows about an endpoint with recent messages. It holds nothing for other phones.
-struct EndpointState {
-  ProxyIdList holders;         // Seen to have a flow of the endpoint; most recent first.
-  ProxyIdList absent_proxies;  // Recently reported that they have none.
+// Exists only for an endpoint that a proxy has lacked, or whose routes have all timed out.
+struct SearchState {
+  ProxyIdList absent_proxies;  // Recently reported that they have no flow of the endpoint.
   MonotonicTime absence_expires_at;
-  MonotonicTime last_used_at;
-  RttEstimator rtt;
-  std::uint32_t pending_bytes = 0;  // Of downlink messages.
-
   MonotonicTime next_search_at;
   std::uint32_t search_count = 0;
   std::uint32_t awaited_absence_count = 0;  // Until the latest search proves it unreachable.
+};
+
+// What a gateway knows about an endpoint with recent messages. It holds nothing for other phones.
+struct EndpointState {
+  void erase_holder(ProxyId proxy_id);
+
+  // Seen to have a flow of the endpoint; most recent first.
+  absl::InlinedVector<ProxyId, 2> holders;
+  MonotonicTime last_used_at;
+  RttEstimator rtt;
+  std::uint32_t pending_bytes = 0;  // Of downlink messages.
+  std::unique_ptr<SearchState> search;
 };
 
 // Finds the proxies through which an endpoint is reachable. Placement is almost always right. When
@@ -33,6 +41,7 @@ class EndpointLocator {
 
   // Creates the state if necessary. The reference is valid until the next call.
   EndpointState& get_state(MonotonicTime now, const EndpointId& endpoint);
+  void prefetch_state(const EndpointId& endpoint) const;
 
   ProxyIdList rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);

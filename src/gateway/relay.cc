@@ -127,7 +127,7 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
 }
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
-  erase_proxy(locator_.get_state(now, peer).holders, proxy_id);
+  locator_.get_state(now, peer).erase_holder(proxy_id);
   trunks_.report_timeout(now, proxy_id, peer);
 }
 
