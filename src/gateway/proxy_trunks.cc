@@ -21,6 +21,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
     return false;
   }
   trunk->second.proxy_id = status.proxy_id;
+  trunk->second.last_answered_at = now;
 
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
   // deliver a late heartbeat. Every heartbeat reclaims its entry, so the live trunk wins.
@@ -85,6 +86,16 @@ bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
 void ProxyTrunks::broadcast_message(const TrunkMessage& message) {
   for (const auto& [trunk_id, trunk] : trunks_) {
     if (trunk.proxy_id) output_.encode_and_send(trunk_id, message);
+  }
+}
+
+void ProxyTrunks::answer_delayed_heartbeats(const GatewayStatus& status) {
+  constexpr Duration kMaxAnswerInterval = kTrunkHeartbeatInterval * 3 / 2;
+  for (auto& [trunk_id, trunk] : trunks_) {
+    if (trunk.proxy_id && trunk.last_heard_at - trunk.last_answered_at > kMaxAnswerInterval &&
+        output_.encode_and_send(trunk_id, status)) {
+      trunk.last_answered_at = trunk.last_heard_at;
+    }
   }
 }
 

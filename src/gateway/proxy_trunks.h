@@ -37,6 +37,9 @@ class ProxyTrunks {
   // has no trunk, or if its queue is full.
   bool send_message(ProxyId proxy_id, const EndpointId& endpoint, const TrunkMessage& message);
   void broadcast_message(const TrunkMessage& message);
+  // Sends `status` on each trunk that is active although its heartbeat is overdue. That heartbeat
+  // is behind a backlog, and the proxy would close the trunk for lack of an answer.
+  void answer_delayed_heartbeats(const GatewayStatus& status);
 
   [[nodiscard]] std::optional<TrunkId> find_trunk(ProxyId proxy_id,
                                                   const EndpointId& endpoint) const;
@@ -51,6 +54,7 @@ class ProxyTrunks {
  private:
   struct Trunk {
     MonotonicTime last_heard_at;
+    MonotonicTime last_answered_at;
     std::optional<ProxyId> proxy_id;
   };
   struct Proxy {

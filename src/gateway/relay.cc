@@ -29,20 +29,24 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint6
     : output_(output),
       trunks_(output),
       locator_(trunks_),
-      sender_(random.generate_u64(), kMaxPendingDownlinkBytes, *this),
+      sender_(random.generate_u64(), SIZE_MAX, *this),
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,
               .process_id = process_id.value_or(sender_.get_instance())} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
-                                                     Bytes message) {
+                                                     Bytes&& message) {
   const std::size_t size = message.size();
-  if (locator_.get_state(now, endpoint).pending_bytes > kMaxPendingBytesPerEndpoint) {
+  if (pending_bytes_ + size > kMaxPendingDownlinkBytes ||
+      locator_.get_state(now, endpoint).pending_bytes > kMaxPendingBytesPerEndpoint) {
     return SendError::kQueueFull;
   }
   auto message_number = sender_.send_message(now, endpoint, std::move(message));
-  if (message_number) locator_.get_state(now, endpoint).pending_bytes += size;
+  if (message_number) {
+    pending_bytes_ += size;
+    locator_.get_state(now, endpoint).pending_bytes += size;
+  }
   return message_number;
 }
 
@@ -76,11 +80,24 @@ void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
   trunks_.remove_trunk(now, trunk_id);
 }
 
+void Relay::prefetch_for_trunk_message(ByteView message) const {
+  const TrunkMessage decoded = decode_trunk_message(message).value_or(TrunkMessage());
+  const auto* relayed = std::get_if<RelayedFrame>(&decoded);
+  if (relayed == nullptr) return;
+  prefetch_endpoint(relayed->endpoint);
+  ByteReader reader(relayed->frame);
+  const FrameList frames = read_frames(reader);
+  if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
+    prefetch_delivery({relayed->endpoint, fragment->message_id, fragment->deadline});
+  }
+}
+
 void Relay::handle_timeout(MonotonicTime now) {
   advance_time(now);
   if (next_maintenance_at_ <= now) {
     next_maintenance_at_ = now + kMaintenanceInterval;
     trunks_.close_silent_trunks(now, kTrunkSilenceTimeout);
+    trunks_.answer_delayed_heartbeats(make_status());
     locator_.remove_unused_states(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
   }
@@ -141,6 +158,7 @@ void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
 
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                           Bytes message) {
+  pending_bytes_ -= message.size();
   locator_.get_state(now_, peer).pending_bytes -= message.size();
   if (outcome == SendOutcome::kAcknowledged) retransmission_budget_.count_acknowledgement();
   output_.complete_send(message_number, outcome, std::move(message));

@@ -22,8 +22,8 @@ struct UplinkMessage {
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
 class RelayOutput : public TrunkOutput {
  public:
-  // Called at most once per message (I8). The phone gets no acknowledgement until
-  // confirm_delivery(message.key).
+  // Called at most once per message (I8), except after cancel_delivery(). The phone gets no
+  // acknowledgement until confirm_delivery(message.key).
   virtual void deliver_message(const UplinkMessage& message) = 0;
   // Returns ownership of `message`, from which the caller can build a failure response.
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
@@ -47,15 +47,23 @@ class Relay final : private SenderLink {
   // `random` and `output` must outlive the Relay. Relays of one process share `process_id`.
   Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id = {});
 
-  // Returns the number that complete_send() will report.
+  // Returns the number that complete_send() will report. Leaves `message` intact on kQueueFull.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
-                                                Bytes message);
+                                                Bytes&& message);
   // Acknowledges a message that has reached the core (P5).
   void confirm_delivery(MonotonicTime now, const MessageKey& key);
+  // Lets the next copy of a message be delivered. Requires that no byte of it was sent to the core.
+  void cancel_delivery(const MessageKey& key) { receiver_.cancel_delivery(key); }
 
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id);
   void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
+
+  // These start to load what a later call needs into the cache, so that the cache misses of a batch
+  // overlap: for send_message(), confirm_delivery() and handle_trunk_message().
+  void prefetch_endpoint(const EndpointId& endpoint) const { locator_.prefetch_state(endpoint); }
+  void prefetch_delivery(const MessageKey& key) const { receiver_.prefetch_entry(key); }
+  void prefetch_for_trunk_message(ByteView message) const;
 
   void handle_timeout(MonotonicTime now);
   // Any other call may change the result.
@@ -89,6 +97,7 @@ class Relay final : private SenderLink {
   ProxyTrunks trunks_;
   EndpointLocator locator_;
   MessageSender sender_;
+  std::size_t pending_bytes_ = 0;  // The content of the messages in `sender_`.
   RetransmissionBudget retransmission_budget_;
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.

@@ -16,6 +16,20 @@ std::uint64_t get_process_id() {
   return process_id;
 }
 
+// `handle_entry` may append to `queue` if it takes its entry by value.
+template <typename Entry>
+void drain_queue(std::vector<Entry>& queue, auto prefetch_entry, auto handle_entry) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  std::size_t prefetched_count = 0;
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    while (prefetched_count < std::min(index + kPrefetchDistance, queue.size())) {
+      prefetch_entry(queue[prefetched_count++]);
+    }
+    handle_entry(std::move(queue[index]));
+  }
+  queue.clear();
+}
+
 }  // namespace
 
 RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
@@ -41,10 +55,6 @@ RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
       rejected_fragment_count_(add_drop_counter(node, "rejected")),
       trunk_overflow_count_(add_drop_counter(node, "trunk_overflow")) {}
 
-bool RelayDriver::send_message(const EndpointId& endpoint, Bytes message) {
-  return static_cast<bool>(relay_.send_message(prepare_relay_call(), endpoint, std::move(message)));
-}
-
 void RelayDriver::queue_message(const EndpointId& endpoint, Bytes message) {
   queued_messages_.push_back({endpoint, std::move(message)});
   flush_task_.schedule();
@@ -52,6 +62,11 @@ void RelayDriver::queue_message(const EndpointId& endpoint, Bytes message) {
 
 void RelayDriver::confirm_delivery(const MessageKey& key) {
   queued_confirmations_.push_back(key);
+  flush_task_.schedule();
+}
+
+void RelayDriver::cancel_delivery(const MessageKey& key) {
+  queued_cancellations_.push_back(key);
   flush_task_.schedule();
 }
 
@@ -95,6 +110,7 @@ net::ChannelServerCallbacks RelayDriver::make_trunk_callbacks() {
     relay_.handle_trunk_open(prepare_relay_call(), trunk_id);
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
+    throttle_.count_trunk_message(trunk_id, message.size());
     relay_.handle_trunk_message(prepare_relay_call(), trunk_id, message);
   };
   callbacks.on_close = [this](TrunkId trunk_id, const Error& reason) {
@@ -103,6 +119,9 @@ net::ChannelServerCallbacks RelayDriver::make_trunk_callbacks() {
   };
   callbacks.on_reject = [](const SocketAddress& peer, const Error& reason) {
     service::log_warning("trunk rejected", {{"peer", peer}, {"error", reason}});
+  };
+  callbacks.on_batch = [this](std::span<const ByteView> messages) {
+    for (const ByteView message : messages) relay_.prefetch_for_trunk_message(message);
   };
   return callbacks;
 }
@@ -114,14 +133,24 @@ MonotonicTime RelayDriver::prepare_relay_call() {
 
 void RelayDriver::flush_queues() {
   const MonotonicTime now = net::read_monotonic_time();
-  for (const MessageKey& key : queued_confirmations_) relay_.confirm_delivery(now, key);
-  queued_confirmations_.clear();
-  for (DownlinkMessage& message : std::exchange(queued_messages_, {})) {
-    if (!relay_.send_message(now, message.endpoint, std::move(message.content))) {
-      callbacks_.on_send_complete(std::nullopt, {});
-    }
-  }
-  timer_.start_at(relay_.get_next_deadline());
+  drain_queue(
+      queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
+      [&](const MessageKey& key) { relay_.confirm_delivery(now, key); });
+  for (const MessageKey& key : std::exchange(queued_cancellations_, {}))
+    relay_.cancel_delivery(key);
+  drain_queue(
+      queued_messages_,
+      [&](const DownlinkMessage& message) { relay_.prefetch_endpoint(message.endpoint); },
+      [&](DownlinkMessage message) {
+        if (!relay_.send_message(now, message.endpoint, std::move(message.content))) {
+          callbacks_.on_send_complete(std::nullopt, message.content);
+        }
+      });
+
+  const bool was_throttled = std::exchange(is_throttled_, throttle_.finish_iteration());
+  if (is_throttled_ != was_throttled) callbacks_.on_throttle_change(is_throttled_);
+  // The throttle needs a next iteration even if no trunk has more input.
+  timer_.start_at(is_throttled_ ? now : relay_.get_next_deadline());
 }
 
 }  // namespace sigedge::gateway

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "gateway/downlink_throttle.h"
 #include "gateway/relay.h"
 #include "net/message_channel.h"
 #include "service/node.h"
@@ -13,8 +14,10 @@ namespace sigedge::gateway {
 // As in RelayOutput.
 struct RelayCallbacks {
   std::function<void(const UplinkMessage& message)> on_message;
-  // Both arguments are empty if the Relay refused a queued message.
+  // `outcome` is empty if the Relay refused the message.
   std::function<void(std::optional<SendOutcome> outcome, ByteView message)> on_send_complete;
+  // Whether to stop reading the core's connections, as DownlinkThrottle decides.
+  std::function<void(bool is_throttled)> on_throttle_change;
 };
 
 // Runs a Relay on an event loop, with TLS trunks, a timer and metrics.
@@ -23,12 +26,12 @@ class RelayDriver final : private RelayOutput {
   RelayDriver(net::EventLoop& loop, service::Node& node, net::FileDescriptor trunk_listener,
               RelayCallbacks callbacks);
 
-  // Returns false if the Relay refuses the message. Must not be called from RelayCallbacks.
-  [[nodiscard]] bool send_message(const EndpointId& endpoint, Bytes message);
-  // These two take effect at the end of the loop iteration, so RelayCallbacks may call them.
+  // These three take effect at the end of the loop iteration, so RelayCallbacks may call them.
   void queue_message(const EndpointId& endpoint, Bytes message);
   void confirm_delivery(const MessageKey& key);
+  void cancel_delivery(const MessageKey& key);
 
+  void count_core_request() { throttle_.count_core_request(); }
   void set_core_reachable(bool is_reachable);
   void start_drain();
   // Updates the metrics, and returns their source.
@@ -55,6 +58,9 @@ class RelayDriver final : private RelayOutput {
   net::ChannelServer trunks_;
   std::vector<DownlinkMessage> queued_messages_;
   std::vector<MessageKey> queued_confirmations_;
+  std::vector<MessageKey> queued_cancellations_;
+  DownlinkThrottle throttle_;
+  bool is_throttled_ = false;
   net::DeferredTask flush_task_;
   net::Timer timer_;
 

@@ -25,7 +25,9 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
           "sigedge_gateway_core_connections", "Open TCP connections to core.address.")),
       relay_(loop, context.node, std::move(trunk_listener),
              {.on_message = std::bind_front(&Worker::handle_uplink, this),
-              .on_send_complete = std::bind_front(&Worker::complete_downlink, this)}),
+              .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
+              .on_throttle_change =
+                  [this](bool is_throttled) { transport_.set_read_paused(is_throttled); }}),
       transport_(loop, std::move(sip_socket), context.node.get_metrics(),
                  {.is_trusted_source = std::bind_front(&Worker::is_core, this),
                   .on_frame = std::bind_front(&Worker::handle_downlink, this)}),
@@ -78,6 +80,7 @@ void Worker::complete_uplink(const MessageKey& key, DeliveryOutcome outcome,
                              ByteView unsent_message) {
   --pending_uplink_count_;
   if (outcome == DeliveryOutcome::kDelivered) return relay_.confirm_delivery(key);
+  if (outcome == DeliveryOutcome::kQueueFull) return relay_.cancel_delivery(key);
   if (context_.config.sip.core_transport == Transport::kTcp ||
       unsent_message.size() <= sip::kMaxUdpMessageSize) {
     return;
@@ -148,10 +151,10 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
     if (decision.status_code != 0) {
       ringing_calls_.record_response(decision.invite_branch, decision.status_code);
     }
-    if (!relay_.send_message(decision.endpoint, std::move(decision.message))) {
-      // Rebuilding a refused message costs less than keeping a copy of every message.
-      complete_downlink(std::nullopt, rules_.route_downlink(source, frame).message);
+    if (source.transport == Transport::kTcp && !frame.text.starts_with("SIP/")) {
+      relay_.count_core_request();
     }
+    relay_.queue_message(decision.endpoint, std::move(decision.message));
   } else if (!decision.message.empty()) {
     send_to_core(decision.endpoint, source, std::move(decision.message));
   }

@@ -48,8 +48,12 @@ class MessageReceiver {
   // From now on, copies of the message are acknowledged. Returns the proxy that relayed the latest
   // copy, through which the caller acknowledges it, or nothing if the message has expired.
   std::optional<ProxyId> confirm_delivery(const MessageKey& key);
+  // Forgets a complete message that the caller has discarded, so that a later copy completes it.
+  void cancel_delivery(const MessageKey& key);
 
   void forget_expired(ClusterTime now);
+  // Starts to load the entry of `key` into the cache.
+  void prefetch_entry(const MessageKey& key) const;
 
  private:
   using PeerMessageId = std::pair<EndpointId, MessageId>;
@@ -70,6 +74,7 @@ class MessageReceiver {
     std::map<PeerMessageId, Reassembly> reassemblies;
   };
 
+  Bucket& get_bucket(ClusterTime deadline);
   FragmentResult reassemble_message(Bucket& bucket, const PeerMessageId& id,
                                     const FragmentFrame& fragment);
   bool reserve_memory(const EndpointId& peer, std::size_t fragment_count);

@@ -21,7 +21,8 @@ struct ChannelServer::State : std::enable_shared_from_this<State> {
     ChannelCallbacks channel_callbacks{
         .on_open = [self, id](const CertificateInfo& info) { self->handle_open(id, info); },
         .on_message = [self, id](ByteView message) { self->callbacks.on_message(id, message); },
-        .on_close = [self, id](const Error& reason) { self->handle_close(id, reason); }};
+        .on_close = [self, id](const Error& reason) { self->handle_close(id, reason); },
+        .on_batch = callbacks.on_batch};
     if (callbacks.on_drain)
       channel_callbacks.on_drain = [self, id] { self->callbacks.on_drain(id); };
     opening_peers.emplace(id, peer);

@@ -69,6 +69,7 @@ struct ChannelServerCallbacks {
   std::function<void(ChannelId, const Error& reason)> on_close;  // Optional. Only after on_open.
   // Optional. A connection failed before it opened.
   std::function<void(const SocketAddress& peer, const Error& reason)> on_reject;
+  std::function<void(std::span<const ByteView> messages)> on_batch;  // As in ChannelCallbacks.
 };
 
 // Accepts and owns channels.

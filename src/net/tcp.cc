@@ -106,6 +106,11 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
     connect_timer->start_after(delay);
   }
 
+  void update_interest() {
+    watcher->set_interest(
+        {.readable = !is_read_paused, .writable = is_send_blocked && send_errno == 0});
+  }
+
   void handle_events(IoEvents events) {
     if (phase == Phase::kConnecting) return finish_connect();
     if (events.readable) read_input();
@@ -124,7 +129,7 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
     }
     phase = Phase::kOpen;
     connect_timer.reset();
-    watcher->set_interest({.readable = true});
+    update_interest();
     flush_task.schedule();
     if (callbacks.on_connect) callbacks.on_connect();
   }
@@ -165,12 +170,12 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
       if (size < 0 && errno != EAGAIN) {
         // read_input() reports the error after the remaining input, which often gives its cause.
         send_errno = errno;
-        return watcher->set_interest({.readable = true});
+        return update_interest();
       }
       if (size > 0) remove_sent_bytes(size);
     }
     is_send_blocked = !queue.empty();
-    watcher->set_interest({.readable = true, .writable = is_send_blocked});
+    update_interest();
     if (is_send_blocked) return;
     if (is_closing) {
       shutdown(socket.get(), SHUT_WR);
@@ -205,6 +210,7 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
   SocketAddress remote_address;  // Of an outgoing connection.
   Phase phase = Phase::kOpen;
   bool is_closing = false;
+  bool is_read_paused = false;
   bool is_send_blocked = false;
   int send_errno = 0;
 
@@ -261,6 +267,11 @@ bool TcpStream::write(ByteView data) {
 void TcpStream::close_after_flush() {
   state_->is_closing = true;
   state_->flush_task.schedule();
+}
+
+void TcpStream::set_read_paused(bool is_paused) {
+  state_->is_read_paused = is_paused;
+  if (state_->phase == State::Phase::kOpen) state_->update_interest();
 }
 
 std::size_t TcpStream::get_queued_byte_count() const {

@@ -69,6 +69,8 @@ class TcpStream {
   // Sends the queue and a FIN, and discards input until the peer closes. The caller applies its own
   // timeout to on_close.
   void close_after_flush();
+  // While reading is paused, neither input nor a closed connection is reported.
+  void set_read_paused(bool is_paused);
 
   [[nodiscard]] std::size_t get_queued_byte_count() const;
   // The total that write() has accepted.

@@ -50,8 +50,12 @@ void StreamConnection::send_message(Bytes message, DeliveryCallback on_complete)
     unacknowledged_.push_back({stream_->get_written_byte_count() + 1, now, std::move(on_complete)});
     if (!poll_timer_.is_armed()) poll_timer_.start_at(now + kMinPollInterval);
   } else {
-    on_complete(DeliveryOutcome::kQueueFull, {});
+    complete_delivery(on_complete, DeliveryOutcome::kQueueFull);
   }
+}
+
+void StreamConnection::set_read_paused(bool is_paused) {
+  if (is_open_) stream_->set_read_paused(is_paused);
 }
 
 Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
@@ -111,7 +115,7 @@ void StreamConnection::handle_close(const Error& reason) {
   (is_expected ? service::log_debug : service::log_warning)(
       "SIP connection closed", {{"peer", remote_address_}, {"error", reason}});
   for (const UnacknowledgedMessage& message : std::exchange(unacknowledged_, {})) {
-    message.on_complete(DeliveryOutcome::kUnconfirmed, {});
+    complete_delivery(message.on_complete, DeliveryOutcome::kUnconfirmed);
   }
   if (!options_.is_persistent) {
     fail_unsent_messages(kNoDeadline);
@@ -142,11 +146,17 @@ void StreamConnection::write_held_byte() {
   if (const auto byte = std::exchange(held_byte_, std::nullopt)) stream_->write({&*byte, 1});
 }
 
+void StreamConnection::complete_delivery(const DeliveryCallback& on_complete,
+                                         DeliveryOutcome outcome, ByteView unsent_message) const {
+  callbacks_.on_outcome(outcome);
+  if (on_complete) on_complete(outcome, unsent_message);
+}
+
 bool StreamConnection::confirm_acknowledged_messages() {
   const std::uint64_t acknowledged_offset = stream_->read_acknowledged_byte_count();
   const std::size_t initial_count = unacknowledged_.size();
   while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= acknowledged_offset) {
-    unacknowledged_.front().on_complete(DeliveryOutcome::kDelivered, {});
+    complete_delivery(unacknowledged_.front().on_complete, DeliveryOutcome::kDelivered);
     unacknowledged_.pop_front();
   }
   return unacknowledged_.size() < initial_count;
@@ -166,7 +176,8 @@ void StreamConnection::poll_acknowledgements() {
 void StreamConnection::fail_unsent_messages(MonotonicTime max_deadline) {
   while (!unsent_.empty() && unsent_.front().deadline <= max_deadline) {
     unsent_byte_count_ -= unsent_.front().content.size();
-    unsent_.front().on_complete(DeliveryOutcome::kUnreachable, unsent_.front().content);
+    complete_delivery(unsent_.front().on_complete, DeliveryOutcome::kUnreachable,
+                      unsent_.front().content);
     unsent_.pop_front();
   }
 }

@@ -22,6 +22,7 @@ using DeliveryCallback = std::function<void(DeliveryOutcome outcome, ByteView un
 
 struct StreamCallbacks {
   std::function<void(const sip::Frame& frame)> on_frame;  // Pings are answered, not reported.
+  std::function<void(DeliveryOutcome)> on_outcome;        // Of every sent message.
   net::Task on_close;                                     // Must destroy the connection.
 };
 
@@ -41,7 +42,10 @@ class StreamConnection {
   StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
                    const ConnectOptions& options, StreamCallbacks callbacks);
 
+  // `on_complete` may be empty.
   void send_message(Bytes message, DeliveryCallback on_complete);
+  // Lasts until the connection closes, and has no effect unless it is open.
+  void set_read_paused(bool is_paused);
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Returns how long the connection has been closed, or has waited for any acknowledgement.
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
@@ -66,6 +70,8 @@ class StreamConnection {
 
   bool write_bytes(ByteView bytes);
   void write_held_byte();
+  void complete_delivery(const DeliveryCallback& on_complete, DeliveryOutcome outcome,
+                         ByteView unsent_message = {}) const;
   // Completes the acknowledged messages, and returns whether there were any.
   bool confirm_acknowledged_messages();
   void poll_acknowledgements();

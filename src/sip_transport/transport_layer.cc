@@ -73,10 +73,13 @@ bool TransportLayer::is_connected(const SocketAddress& remote_address) const {
   return connection != connections_.end() && connection->second.is_open();
 }
 
+void TransportLayer::set_read_paused(bool is_paused) {
+  for (auto& [address, connection] : connections_) connection.set_read_paused(is_paused);
+}
+
 void TransportLayer::send_message(const sip::Peer& destination, Bytes message,
                                   DeliveryCallback on_complete) {
-  auto complete_delivery = [this, on_complete = std::move(on_complete)](DeliveryOutcome outcome,
-                                                                        ByteView unsent_message) {
+  const auto complete_delivery = [&](DeliveryOutcome outcome, ByteView unsent_message) {
     count_delivery(outcome);
     if (on_complete) on_complete(outcome, unsent_message);
   };
@@ -85,10 +88,10 @@ void TransportLayer::send_message(const sip::Peer& destination, Bytes message,
                       message);
   } else if (const auto entry = connections_.find(destination.address);
              entry != connections_.end()) {
-    entry->second.send_message(std::move(message), std::move(complete_delivery));
+    entry->second.send_message(std::move(message), std::move(on_complete));
   } else if (connections_.size() < kMaxConnectionCount) {
     open_connection(destination.address, /*is_persistent=*/false)
-        .send_message(std::move(message), std::move(complete_delivery));
+        .send_message(std::move(message), std::move(on_complete));
   } else {
     complete_delivery(DeliveryOutcome::kQueueFull, {});
   }
@@ -126,6 +129,7 @@ StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remot
               [this, remote_address](const sip::Frame& frame) {
                 callbacks_.on_frame({remote_address, Transport::kTcp}, frame);
               },
+          .on_outcome = [this](DeliveryOutcome outcome) { count_delivery(outcome); },
           .on_close =
               [this, remote_address] {
                 connections_.erase(remote_address);

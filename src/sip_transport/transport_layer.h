@@ -37,6 +37,9 @@ class TransportLayer {
     return connections_.at(remote_address).get_stall_duration(now);
   }
 
+  // Applies to the TCP connections that are open now.
+  void set_read_paused(bool is_paused);
+
   // Uses TCP for a message that is too large for UDP, and opens a connection if there is none.
   void send_message(const sip::Peer& destination, Bytes message, DeliveryCallback on_complete = {});
   // send_message() calls it. Others call it for a message that they drop before sending.

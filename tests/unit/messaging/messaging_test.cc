@@ -162,6 +162,14 @@ class MessageReceiverTest : public testing::Test {
   MessageReceiver receiver_{kLimits};
 };
 
+TEST_F(MessageReceiverTest, CompletesMessageAgainAfterEachCancelledDelivery) {
+  for (std::size_t attempt = 0; attempt <= kLimits.max_message_count; ++attempt) {
+    ASSERT_EQ(receive_fragment(1).status, Status::kComplete);
+    ASSERT_EQ(receive_fragment(1).status, Status::kDuplicate);
+    receiver_.cancel_delivery({kPeer, {kInstance, 1}, kDeadline});
+  }
+}
+
 TEST_F(MessageReceiverTest, AcknowledgesDuplicateOnlyAfterDelivery) {
   EXPECT_EQ(receive_fragment(1).status, Status::kComplete);
   EXPECT_EQ(receive_fragment(1).status, Status::kDuplicate);

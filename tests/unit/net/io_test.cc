@@ -260,6 +260,22 @@ TEST_F(TcpTest, BoundsTheQueueAndCountsOnlyAcknowledgedBytesAfterReset) {
   EXPECT_LE(client.read_acknowledged_byte_count(), 2 * 65'536);
 }
 
+TEST_F(TcpTest, WritesButDoesNotReadWhileReadingIsPaused) {
+  std::size_t client_byte_count = 0;
+  std::size_t server_byte_count = 0;
+  TcpStream client(loop_, address_,
+                   {.on_data = [&](ByteView data) { return client_byte_count = data.size(); }});
+  TcpStream server(loop_, accept_socket(),
+                   {.on_data = [&](ByteView data) { return server_byte_count = data.size(); }});
+  server.set_read_paused(true);
+  client.write(Bytes(1));
+  server.write(Bytes(1));
+  EXPECT_TRUE(loop_.run_until([&] { return client_byte_count == 1; }, kIoTimeout));
+  EXPECT_FALSE(loop_.run_until([&] { return server_byte_count == 1; }, 50ms));
+  server.set_read_paused(false);
+  EXPECT_TRUE(loop_.run_until([&] { return server_byte_count == 1; }, kIoTimeout));
+}
+
 TEST_F(TcpTest, FailsWhenUnconsumedInputExceedsTheLimit) {
   TcpStream client(loop_, address_, {});
   client.write(Bytes(101));
