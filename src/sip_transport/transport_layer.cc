@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kMaxConnectionCount = 1024;
 constexpr std::size_t kReceiveBatchSize = 32;
+// A busy gateway worker makes only a few hundred loop iterations per second.
+constexpr int kMaxBatchesPerIteration = 16;
 constexpr int kSocketBufferSize = 8 << 20;
 
 // Indexed by DeliveryOutcome.
@@ -102,8 +104,12 @@ void TransportLayer::count_delivery(DeliveryOutcome outcome) {
 }
 
 void TransportLayer::receive_datagrams() {
-  for (const net::ReceivedDatagram& datagram : receiver_.receive_batch(socket_)) {
-    handle_datagram({datagram.source, Transport::kUdp}, datagram.payload);
+  for (int batch_index = 0; batch_index < kMaxBatchesPerIteration; ++batch_index) {
+    const auto datagrams = receiver_.receive_batch(socket_);
+    for (const net::ReceivedDatagram& datagram : datagrams) {
+      handle_datagram({datagram.source, Transport::kUdp}, datagram.payload);
+    }
+    if (datagrams.size() < kReceiveBatchSize) break;
   }
 }
 
