@@ -1,6 +1,6 @@
 #include "load/test_message.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <charconv>
 
@@ -21,20 +21,20 @@ fmt::memory_buffer format_headers(const MessageEnvelope& envelope) {
   fmt::memory_buffer headers;
   const std::uint64_t tag = pack_tag(envelope.tag);
   fmt::format_to(fmt::appender(headers),
-                 "MESSAGE sip:peer@load.test SIP/2.0\r\n"
-                 "Via: SIP/2.0/TCP {};branch=z9hG4bK{:016x}\r\n",
+                 FMT_COMPILE("MESSAGE sip:peer@load.test SIP/2.0\r\n"
+                             "Via: SIP/2.0/TCP {};branch=z9hG4bK{:016x}\r\n"),
                  envelope.sent_by, tag);
   if (!envelope.route_uri.empty()) {
-    fmt::format_to(fmt::appender(headers), "Route: <{}>\r\n", envelope.route_uri);
+    fmt::format_to(fmt::appender(headers), FMT_COMPILE("Route: <{}>\r\n"), envelope.route_uri);
   }
   fmt::format_to(fmt::appender(headers),
-                 "Max-Forwards: 70\r\n"
-                 "From: <{}>;tag=1\r\n"
-                 "To: <sip:peer@load.test>\r\n"
-                 "Call-ID: {:016x}\r\n"
-                 "CSeq: 1 MESSAGE\r\n"
-                 "Content-Type: text/plain\r\n"
-                 "Content-Length: ",
+                 FMT_COMPILE("Max-Forwards: 70\r\n"
+                             "From: <{}>;tag=1\r\n"
+                             "To: <sip:peer@load.test>\r\n"
+                             "Call-ID: {:016x}\r\n"
+                             "CSeq: 1 MESSAGE\r\n"
+                             "Content-Type: text/plain\r\n"
+                             "Content-Length: "),
                  envelope.sender_uri, tag);
   return headers;
 }
@@ -55,7 +55,7 @@ Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_siz
   fmt::memory_buffer headers = format_headers(envelope);
   const std::size_t header_size = headers.size() + std::string_view("65536\r\n\r\n").size();
   const std::size_t body_size = std::max(message_size, header_size + kMinBodySize) - header_size;
-  fmt::format_to(fmt::appender(headers), "{:5}\r\n\r\n", body_size);
+  fmt::format_to(fmt::appender(headers), FMT_COMPILE("{:5}\r\n\r\n"), body_size);
 
   Bytes message(headers.size() + body_size + sizeof(std::uint64_t));
   std::memcpy(message.data(), headers.data(), headers.size());
