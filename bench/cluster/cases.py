@@ -35,17 +35,33 @@ def make_gateway_case(messages_per_s: int, cpu_count: int) -> Case:
                 make_traffic_settings(messages_per_s))
 
 
+def make_gateway_scaling_case(worker_count: int, cpu_count: int) -> Case:
+    """Offers each gateway worker 100,000 messages/s."""
+    return Case(f"gateway-{worker_count}", "gateway-rate", cpu_count, {
+        "cluster.gateway_workers": worker_count,
+        "cluster.proxy_workers": min(1 + 2 * worker_count, 8),
+        "phones.count": 5000 * worker_count,
+        "generator.phone_threads": 1 + 4 * worker_count,
+        "generator.core_threads": worker_count,
+        **make_traffic_settings(100_000 * worker_count),
+    })
+
+
 UNBATCHED: Settings = {
     "cluster.overrides": ["proxy.handshake.max_data_path_load=1",
                           "proxy.worker.batch_interval_ms=0"],
 }
-TWO_GATEWAY_WORKERS: Settings = {
-    "cluster.gateway_workers": 2,
-    "cluster.proxy_workers": 5,
+# For 2 s, one gateway worker is offered about twice its capacity.
+GATEWAY_OVERLOAD: Settings = {
+    "run.duration_s": 12,
+    "cluster.proxy_workers": 8,
     "phones.count": 10_000,
-    "generator.phone_threads": 9,
-    "generator.core_threads": 4,
-    **make_traffic_settings(200_000),
+    "generator.phone_threads": 16,
+    "event.action": "surge",
+    "event.at_s": 2,
+    "event.duration_s": 2,
+    "event.factor": 8,
+    **make_traffic_settings(40_000),
 }
 NETWORKS: dict[str, Settings] = {
     "clean": {},
@@ -81,11 +97,10 @@ GROUPS = {
     "unbatched": [Case("unbatched", "production-rate", 12, UNBATCHED)],
     "workers-4": [Case("workers-4", "proxy-workers", 32)],
     "workers-8": [make_scaling_case(8, 32)],
-    "gateway": [
-        Case("gateway-1", "gateway-rate", 12),
-        Case("gateway-2", "gateway-rate", 20, TWO_GATEWAY_WORKERS),
-    ],
-    "gateway-rates": [make_gateway_case(rate, 10) for rate in (40_000, 60_000, 80_000)],
+    "gateway": [make_gateway_scaling_case(1, 12), make_gateway_scaling_case(2, 20)],
+    "gateway-4": [make_gateway_scaling_case(4, 32)],
+    "gateway-overload": [Case("gateway-overload", "gateway-rate", 32, GATEWAY_OVERLOAD)],
+    "gateway-rates": [make_gateway_case(rate, 10) for rate in (100_000, 130_000, 160_000)],
     "retransmission": [
         Case(f"{alternative or 'default'}.{network}", "retransmission", 2, settings, alternative)
         for alternative in ALTERNATIVES for network, settings in NETWORKS.items()

@@ -34,7 +34,7 @@ def format_scenario(case: Case) -> str:
         (tables["event"],) = tables["event"]
     for setting, value in case.settings.items():
         name, key = setting.split(".")
-        tables[name][key] = value
+        tables.setdefault(name, {})[key] = value
     lines = []
     for name, table in tables.items():
         lines.append("[[event]]" if name == "event" else f"[{name}]")
@@ -61,7 +61,7 @@ def start_case(case: Case, cpus: list[int], options: argparse.Namespace) -> subp
 def format_figures(report: dict[str, Any]) -> str:
     figures = ["m{sent}/{undelivered}/{spurious_retransmissions}".format(**report["messages"]),
                f"d{report['proxy']['datagrams_received'] / 1000:.1f}"]
-    if report["events"]:
+    if any(delays["count"] for delays in report["takeover_ms"].values()):
         figures += [direction[0].upper() + "{count}/{p50:.0f}/{p99:.0f}/{max:.0f}".format(**delays)
                     for direction, delays in report["takeover_ms"].items()]
     else:
