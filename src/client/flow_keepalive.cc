@@ -5,11 +5,13 @@
 namespace sigedge::client {
 namespace {
 
-constexpr int kMaxProbeCount = 4;
+constexpr int kMaxProbeCount = 3;
+constexpr Duration kRoutineProbeTimeout = 750ms;
 constexpr Duration kCutOffTimeout = 1s;
 constexpr Duration kMinRecoveryInterval = 1s;
-// A slower reply was withheld or queued, and would distort the RTT and the cluster time.
-constexpr Duration kMaxRttSample = 2s;
+constexpr Duration kMaxFullRecoveryInterval = 2s;
+// A slower reply was withheld or queued, and would distort the cluster time.
+constexpr Duration kMaxClockSampleRtt = 2s;
 // Exceeds the time that a proxy needs to correct a frozen clock from the stores' samples.
 constexpr Duration kMinClockStepDelay = 20s;
 constexpr RateLimit kDiscoveryLimit{.rate_per_s = 1, .burst = 1};
@@ -28,12 +30,14 @@ void mark_silent(Route& route) {
   route.configured_address_number = 0;
 }
 
-// Keepalives are most of a cluster's traffic. Unless the phone is unreachable meanwhile, they get
-// the longest timeout, so that a queue does not multiply them (journal/0015-congestion.md).
+// Keepalives are most of a cluster's traffic, so a queue must not multiply them. Their timeout
+// exceeds the latest round trip, and is short only while the phone is unreachable
+// (journal/0015-congestion.md).
 void set_probe_deadline(MonotonicTime now, Route& route, bool is_urgent) {
-  route.probe_deadline =
-      now + (is_urgent ? route.rtt.get_timeout(route.probe_count) : RttEstimator::kMaxTimeout);
   ++route.probe_count;
+  const Duration timeout =
+      is_urgent ? route.rtt.get_timeout(route.probe_count) : kRoutineProbeTimeout;
+  route.probe_deadline = now + std::max(timeout, route.rtt.get_latest_sample() * 5 / 4);
 }
 
 }  // namespace
@@ -135,13 +139,13 @@ void Flow::answer_challenge(MonotonicTime now, Route& route, Transport transport
 
 void Flow::sample_clocks(MonotonicTime now, Route& route, const KeepaliveReplyFrame& reply) {
   const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply.timestamp);
-  if (rtt > kMaxRttSample) return;
   route.rtt.add_sample(rtt);
+  if (rtt > kMaxClockSampleRtt) return;
 
   // One proxy whose clock has frozen would make this phone date its messages in the past. A large
   // step back therefore waits until no reply has supported the current offset for two intervals.
   const Duration offset = reply.cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
-  if (offset < cluster_time_offset_ - kMaxRttSample &&
+  if (offset < cluster_time_offset_ - kMaxClockSampleRtt &&
       now - offset_sampled_at_ < std::max<Duration>(2 * keepalive_.interval, kMinClockStepDelay)) {
     return;
   }
@@ -191,7 +195,7 @@ void Flow::activate_routes(MonotonicTime now) {
     return;
   }
   const Duration max_interval = std::max(
-      is_cut_off(now) ? keepalive_.interval / 8 : keepalive_.interval, kMinRecoveryInterval);
+      is_cut_off(now) ? keepalive_.interval / 4 : keepalive_.interval, kMinRecoveryInterval);
   if (recovery_deadline_ > now + max_interval) {
     recovery_interval_ = std::clamp(2 * recovery_interval_, kMinRecoveryInterval, max_interval);
     recovery_deadline_ =
@@ -199,11 +203,21 @@ void Flow::activate_routes(MonotonicTime now) {
   }
 }
 
+// The first attempts try everything. Later ones try one route or address, because phones that all
+// kept trying everything would saturate the cluster when it returns.
 void Flow::probe_silent_routes(MonotonicTime now) {
   recovery_deadline_ = kNoDeadline;
-  if (is_cut_off(now)) discover_route(now);
+  absl::InlinedVector<Route*, kRouteCount> routes;
   for (Route& route : routes_) {
-    if (route.health == RouteHealth::kSilent && !route.is_probing()) start_probe(now, route);
+    if (route.health == RouteHealth::kSilent && !route.is_probing()) routes.push_back(&route);
+  }
+  if (recovery_interval_ <= kMaxFullRecoveryInterval || routes.empty()) {
+    if (is_cut_off(now)) discover_route(now);
+    for (Route* route : routes) start_probe(now, *route);
+  } else if (is_cut_off(now) && random_.generate_u64() % 2 == 0) {
+    discover_route(now);
+  } else {
+    start_probe(now, *routes[random_.generate_u64() % routes.size()]);
   }
 }
 

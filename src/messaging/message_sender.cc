@@ -20,7 +20,7 @@ std::size_t count_fragments(const Bytes& content) {
 
 Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
                                                              const EndpointId& peer,
-                                                             Bytes content) {
+                                                             Bytes&& content) {
   if (content.empty() || content.size() > kMaxMessageSize) return SendError::kInvalidSize;
   if (content.size() + kPendingMessageOverhead > available_bytes_) return SendError::kQueueFull;
   available_bytes_ -= content.size() + kPendingMessageOverhead;

@@ -55,8 +55,9 @@ class MessageSender {
   MessageSender(std::uint64_t instance, std::size_t max_pending_bytes, SenderLink& link)
       : link_(link), instance_(instance), available_bytes_(max_pending_bytes) {}
 
+  // Moves from `content` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& peer,
-                                                Bytes content);
+                                                Bytes&& content);
 
   // Returns a round-trip sample if `ack` completes a message through its first route.
   std::optional<Duration> handle_ack(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id,

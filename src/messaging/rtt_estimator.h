@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -11,13 +12,14 @@ namespace sigedge {
 // one drops to a lower sample at once, and rises gradually.
 class RttEstimator {
  public:
-  static constexpr Duration kMaxTimeout = 1s;
-
   void add_sample(Duration rtt) {
-    estimate_ = std::max(1us, has_estimate() ? std::min(rtt, (3 * estimate_ + rtt) / 4) : rtt);
+    latest_sample_ = std::clamp<Duration>(rtt, 1us, kMaxSample);
+    estimate_ = has_estimate() ? std::min(latest_sample_, (3 * estimate_ + latest_sample_) / 4)
+                               : latest_sample_;
   }
 
   [[nodiscard]] bool has_estimate() const { return estimate_ != Duration::zero(); }
+  [[nodiscard]] Duration get_latest_sample() const { return latest_sample_; }
 
   // Returns the timeout, doubled `backoff_count` times. The cap keeps a takeover within 5 s.
   [[nodiscard]] Duration get_timeout(int backoff_count) const {
@@ -26,11 +28,16 @@ class RttEstimator {
   }
 
  private:
+  using CompactDuration = std::chrono::duration<std::int32_t, std::micro>;
+
   static constexpr Duration kInitialTimeout = 250ms;
   // Covers the core's delayed TCP acknowledgement (40 ms), a store read and scheduling delay.
   static constexpr Duration kJitterMargin = 80ms;
+  static constexpr Duration kMaxTimeout = 1s;
+  static constexpr Duration kMaxSample = 4s;
 
-  Duration estimate_{};
+  CompactDuration estimate_{};
+  CompactDuration latest_sample_{};
 };
 
 }  // namespace sigedge

@@ -32,6 +32,7 @@ RENEWAL_DATAGRAM_COUNT = 2**23
 MAX_CLOCK_SAMPLE_ROUND_TRIP_S = 2
 MAX_DISCOVERY_PROBE_COUNT = 8
 INITIAL_RECOVERY_BACKOFF_S = 1.0
+MAX_FULL_RECOVERY_BACKOFF_S = 2.0
 
 
 class Transport(Protocol):
@@ -251,11 +252,14 @@ class Flow:
                 backoff_s = INITIAL_RECOVERY_BACKOFF_S
             else:
                 max_backoff_s = self.grant.keepalive_interval_ms / 1000
-                for route in self.get_routes(RouteState.SILENT):
-                    route.start_probe()
+                probes = [route.start_probe for route in self.get_routes(RouteState.SILENT)]
                 if not self._active_routes:
-                    self._send_discovery_probe()
-                    max_backoff_s /= 8
+                    probes.append(self._send_discovery_probe)
+                    max_backoff_s /= 4
+                if probes and backoff_s > MAX_FULL_RECOVERY_BACKOFF_S:
+                    probes = [random.choice(probes)]
+                for send_probe in probes:
+                    send_probe()
                 backoff_s = min(2 * backoff_s, max_backoff_s)
 
     def _send_discovery_probe(self) -> None:

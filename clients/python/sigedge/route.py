@@ -9,7 +9,9 @@ from sigedge.datagram import FlowCipher, OpenEpoch
 from sigedge.frames import FrameType, encode_frame, encode_keepalive
 from sigedge.wire import Address, RouteEntry
 
-MAX_KEEPALIVE_TRANSMISSIONS = 4
+MAX_KEEPALIVE_TRANSMISSIONS = 3
+ROUTINE_KEEPALIVE_TIMEOUT_S = 0.75
+MAX_ROUND_TRIP_S = 4.0
 INITIAL_TIMEOUT_S = 0.25
 MAX_TIMEOUT_S = 1.0
 
@@ -43,6 +45,7 @@ class Route:
         self.timeout_s = INITIAL_TIMEOUT_S
         self.has_accepted_datagram = False
         self.needs_close = False
+        self._latest_round_trip_s = 0.0
         self._cipher = cipher
         self._owner = owner
         self._retransmission_timer: asyncio.TimerHandle | None = None
@@ -79,6 +82,7 @@ class Route:
         """Update `timeout_s` from an echoed timestamp; return the round-trip time in seconds."""
         round_trip_s = (_get_timestamp_ms() - timestamp_ms) % 2**32 / 1000
         self.timeout_s = min(1.5 * round_trip_s + 0.08, MAX_TIMEOUT_S)
+        self._latest_round_trip_s = min(round_trip_s, MAX_ROUND_TRIP_S)
         return round_trip_s
 
     def close(self) -> None:
@@ -101,9 +105,10 @@ class Route:
             self._owner.update_active_routes()
 
     def _schedule_retransmission(self, transmission_count: int) -> None:
-        timeout_s = min(self.timeout_s * 2 ** (transmission_count - 1), MAX_TIMEOUT_S)
+        timeout_s = min(self.timeout_s * 2 ** transmission_count, MAX_TIMEOUT_S)
         if self._owner.get_routes(RouteState.ANSWERING):
-            timeout_s = MAX_TIMEOUT_S
+            timeout_s = ROUTINE_KEEPALIVE_TIMEOUT_S
+        timeout_s = max(timeout_s, 1.25 * self._latest_round_trip_s)
         self._retransmission_timer = asyncio.get_running_loop().call_later(
             timeout_s, self._continue_probe, transmission_count
         )
