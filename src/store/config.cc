@@ -10,6 +10,8 @@ Result<StoreConfig> load_store_config(const std::string& path) {
     config.listen_address = root["listen_address"].read_address();
     config.worker_count = root["workers"].read_integer<std::size_t>(1, 256, config.worker_count);
     config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);
+    config.batch_interval =
+        root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
 
     DiskOptions& disk = config.disk;
     disk.data_directory = root["data_directory"].read_path();

@@ -12,6 +12,8 @@ struct StoreConfig {
   std::size_t worker_count = 4;  // Threads that serve connections.
   // Threads that read records, and so the queue depth of reads that miss the page cache.
   std::size_t reader_count = 32;
+  // Of the workers; see net::EventLoop::set_batch_interval().
+  Duration batch_interval = 2ms;
   ReplicaOptions replica;
   DiskOptions disk;
 };

@@ -5,7 +5,8 @@
 namespace sigedge::store {
 namespace {
 
-// A large request is read by several threads, each of which replies for its part.
+// A large request is read by several threads, each of which replies for its part. Small
+// requests share a task, because waking a thread costs as much as several reads.
 constexpr std::size_t kMaxReadsPerTask = 32;
 // Refusing later reads keeps an overloaded disk working on those that a client still waits for.
 constexpr Duration kMaxReadQueueDelay = 250ms;
@@ -13,10 +14,10 @@ constexpr Duration kMaxReadQueueDelay = 250ms;
 }  // namespace
 
 ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
-                                   const Storage& storage,
+                                   Duration batch_interval, const Storage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
                                    ReaderPool& readers, StoreMetrics& metrics,
-                                   ForwardRequest forward_request)
+                                   ForwardRequests forward_requests)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn},
@@ -24,7 +25,9 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
       snapshot_(snapshot),
       readers_(readers),
       metrics_(metrics),
-      forward_request_(std::move(forward_request)) {}
+      forward_requests_(std::move(forward_requests)) {
+  thread_.run_and_wait([&] { thread_.get_loop().set_batch_interval(batch_interval); });
+}
 
 ConnectionWorker::~ConnectionWorker() {
   thread_.stop();
@@ -68,13 +71,15 @@ void ConnectionWorker::handle_message(ConnectionId connection_id, Requester requ
   if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
     split_reads(connection_id, *request, *reads);
   } else if (std::holds_alternative<FetchRequest>(request->body)) {
-    submit_query(connection_id, *std::move(request));
+    submit_queries({{connection_id, *std::move(request)}});
   } else if (const auto reply = answer_query(net::read_monotonic_time(), *snapshot_.get_value(),
                                              storage_, *request)) {
     send_reply(connection_id, encode_reply(*reply));
   } else {
-    forward_request_(connection_id, *std::move(request), message.size());
+    replica_requests_.push_back({connection_id, *std::move(request)});
+    replica_request_size_ += message.size();
   }
+  flush_task_.schedule();
 }
 
 void ConnectionWorker::split_reads(ConnectionId connection_id, const Request& request,
@@ -84,15 +89,30 @@ void ConnectionWorker::split_reads(ConnectionId connection_id, const Request& re
     const auto ids = std::span(reads.ids).subspan(offset, count);
     const auto flow_ids = std::span(reads.flow_ids).subspan(offset, count);
     ReadRequest part{{ids.begin(), ids.end()}, {flow_ids.begin(), flow_ids.end()}};
-    submit_query(connection_id, {request.map_version, request.sent_at, std::move(part)});
+    if (read_record_count_ + count > kMaxReadsPerTask) flush_reads();
+    reads_.push_back({connection_id, {request.map_version, request.sent_at, std::move(part)}});
+    read_record_count_ += count;
   }
 }
 
-void ConnectionWorker::submit_query(ConnectionId connection_id, Request request) {
-  if (!readers_.submit_task(std::bind_front(&ConnectionWorker::run_query, this, connection_id,
-                                            std::move(request), net::read_monotonic_time()))) {
-    metrics_.request_queue_drops.increment();
-  }
+void ConnectionWorker::submit_queries(std::vector<ReceivedRequest> queries) {
+  const std::size_t query_count = queries.size();
+  auto task = [this, queries = std::move(queries), submitted_at = net::read_monotonic_time()] {
+    for (const auto& [connection_id, request] : queries) {
+      run_query(connection_id, request, submitted_at);
+    }
+  };
+  if (!readers_.submit_task(std::move(task))) metrics_.request_queue_drops.increment(query_count);
+}
+
+void ConnectionWorker::flush_reads() {
+  if (std::exchange(read_record_count_, 0) > 0) submit_queries(std::exchange(reads_, {}));
+}
+
+void ConnectionWorker::flush_requests() {
+  flush_reads();
+  if (replica_requests_.empty()) return;
+  forward_requests_(std::exchange(replica_requests_, {}), std::exchange(replica_request_size_, 0));
 }
 
 void ConnectionWorker::run_query(ConnectionId connection_id, const Request& request,

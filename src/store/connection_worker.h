@@ -11,16 +11,23 @@
 
 namespace sigedge::store {
 
+struct ReceivedRequest {
+  ConnectionId connection_id = 0;
+  Request request;
+};
+
 // A thread that serves a share of a store's incoming connections. It passes reads to the reader
-// pool and writes to the replica. The public methods are thread-safe.
+// pool and writes to the replica, in one batch for each loop iteration. The public methods are
+// thread-safe.
 class ConnectionWorker {
  public:
-  using ForwardRequest = std::function<void(ConnectionId, Request request, std::size_t size)>;
+  // `size` is the total size of the encoded requests.
+  using ForwardRequests = std::function<void(std::vector<ReceivedRequest>, std::size_t size)>;
 
-  // The references must outlive the worker. `forward_request` runs on the worker's thread.
-  ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context, const Storage& storage,
-                   const SharedValue<ReplicaSnapshot>& snapshot, ReaderPool& readers,
-                   StoreMetrics& metrics, ForwardRequest forward_request);
+  // The references must outlive the worker. `forward_requests` runs on the worker's thread.
+  ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context, Duration batch_interval,
+                   const Storage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
+                   ReaderPool& readers, StoreMetrics& metrics, ForwardRequests forward_requests);
   ~ConnectionWorker();
 
   void add_connection(ConnectionId connection_id, net::FileDescriptor socket);
@@ -35,7 +42,9 @@ class ConnectionWorker {
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
   void handle_message(ConnectionId connection_id, Requester requester, ByteView message);
   void split_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
-  void submit_query(ConnectionId connection_id, Request request);
+  void submit_queries(std::vector<ReceivedRequest> queries);
+  void flush_reads();
+  void flush_requests();
   // Runs on a reader thread.
   void run_query(ConnectionId connection_id, const Request& request, MonotonicTime submitted_at);
   void count_reads(const ReadReply& reply);
@@ -46,9 +55,16 @@ class ConnectionWorker {
   const SharedValue<ReplicaSnapshot>& snapshot_;
   ReaderPool& readers_;
   StoreMetrics& metrics_;
-  ForwardRequest forward_request_;
+  ForwardRequests forward_requests_;
   net::LoopThread thread_{"store-worker"};
   std::unordered_map<ConnectionId, Connection> connections_;
+
+  // The requests of the current iteration.
+  std::vector<ReceivedRequest> reads_;
+  std::size_t read_record_count_ = 0;
+  std::vector<ReceivedRequest> replica_requests_;
+  std::size_t replica_request_size_ = 0;
+  net::DeferredTask flush_task_{thread_.get_loop(), [this] { flush_requests(); }};
 };
 
 }  // namespace sigedge::store

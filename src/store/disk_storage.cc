@@ -1,5 +1,7 @@
 #include "store/disk_storage.h"
 
+#include <thread>
+
 #include "service/log.h"
 
 namespace sigedge::store {
@@ -8,6 +10,9 @@ namespace {
 // 86 million records take 3 hours, which is half of their default lifetime.
 constexpr std::size_t kScrubbedRecordsPerSecond = 8192;
 constexpr std::uintmax_t kMaxReserveDivisor = 20;
+// A sync has a fixed CPU cost however few records it covers, so a fast disk's sync rate is limited.
+// The first commit after an idle period does not wait.
+constexpr Duration kMinCommitInterval = 4ms;
 
 }  // namespace
 
@@ -44,9 +49,11 @@ Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
 
 void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
   commit_thread_.get_loop().post([this, commit = std::move(commit)] {
-    const MonotonicTime started_at = net::read_monotonic_time();
+    std::this_thread::sleep_for(commit_started_at_ + kMinCommitInterval -
+                                net::read_monotonic_time());
+    commit_started_at_ = net::read_monotonic_time();
     const bool is_durable = run_commit(*commit);
-    on_commit_(is_durable, net::read_monotonic_time() - started_at);
+    on_commit_(is_durable, net::read_monotonic_time() - commit_started_at_);
   });
 }
 

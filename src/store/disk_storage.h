@@ -35,6 +35,7 @@ class DiskStorage final : public Storage {
   std::function<void(bool, Duration)> on_commit_;
   mutable SharedValue<std::optional<DatabaseError>> fault_;
   FlowId scrub_position_;
+  MonotonicTime commit_started_at_;
   net::LoopThread commit_thread_{"store-commit"};
   net::LoopThread scrub_thread_{"store-scrub"};
   std::optional<net::Timer> scrub_timer_;

@@ -33,8 +33,9 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
   publish_snapshot();
   tick_timer_.start_periodic(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
-    workers_.emplace_back(node.get_tls_context(), storage_, snapshot_, readers_, metrics_,
-                          std::bind_front(&StoreServer::forward_request, this));
+    workers_.emplace_back(node.get_tls_context(), config.batch_interval, storage_, snapshot_,
+                          readers_, metrics_,
+                          std::bind_front(&StoreServer::forward_requests, this));
   }
 }
 
@@ -85,12 +86,16 @@ void StoreServer::propose_map(const PartitionMap& map) {
   });
 }
 
-void StoreServer::forward_request(ConnectionId connection_id, Request request, std::size_t size) {
-  if (forwarded_byte_count_ > kMaxForwardedBytes) return metrics_.request_queue_drops.increment();
+void StoreServer::forward_requests(std::vector<ReceivedRequest> requests, std::size_t size) {
+  if (forwarded_byte_count_ > kMaxForwardedBytes) {
+    return metrics_.request_queue_drops.increment(requests.size());
+  }
   forwarded_byte_count_ += size;
-  post_to_replica([=, this, request = std::move(request)](MonotonicTime now) mutable {
+  post_to_replica([=, this, requests = std::move(requests)](MonotonicTime now) mutable {
     forwarded_byte_count_ -= size;
-    replica_.handle_request(now, connection_id, std::move(request));
+    for (auto& [connection_id, request] : requests) {
+      replica_.handle_request(now, connection_id, std::move(request));
+    }
   });
 }
 

@@ -36,7 +36,7 @@ class StoreServer final : private ReplicaOutput {
   void propose_map(const PartitionMap& map) override;
 
   // These two are thread-safe.
-  void forward_request(ConnectionId connection_id, Request request, std::size_t size);
+  void forward_requests(std::vector<ReceivedRequest> requests, std::size_t size);
   void post_to_replica(std::function<void(MonotonicTime now)> task);
   void publish_snapshot();
 
