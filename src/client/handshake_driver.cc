@@ -22,9 +22,11 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
     return data.size();
   };
   const auto on_close = [this](const Error& reason) { report_result(reason.message); };
-  stream_.emplace(
-      loop, proxy_address, net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close},
-      net::TcpStreamOptions{.connect_timeout = kHandshakeTimeout, .source_ip = source_ip});
+  stream_.emplace(loop, proxy_address,
+                  net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close},
+                  net::TcpStreamOptions{.connect_timeout = kHandshakeTimeout,
+                                        .source_ip = source_ip,
+                                        .delays_acknowledgements = true});
   stream_->write(handshake_.take_output());
   timer_.start_at(started_at_ + kVerdictTimeout);
 }

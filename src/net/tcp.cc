@@ -1,6 +1,7 @@
 #include "net/tcp.h"
 
 #include <linux/sockios.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include "net/buffer.h"
@@ -166,7 +167,9 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
     if (phase != Phase::kOpen || send_errno != 0) return;
     const ByteView unsent = ByteView(queue).subspan(queue_offset);
     if (!unsent.empty()) {
-      const ssize_t size = send(socket.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+      // MSG_MORE puts the FIN in the segment of the last bytes.
+      const int flags = MSG_NOSIGNAL | (is_closing ? MSG_MORE : 0);
+      const ssize_t size = send(socket.get(), unsent.data(), unsent.size(), flags);
       if (size < 0 && errno != EAGAIN) {
         // read_input() reports the error after the remaining input, which often gives its cause.
         send_errno = errno;
@@ -241,6 +244,7 @@ TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
     state_->schedule_connect_failure(loop, {}, socket.error());
     return;
   }
+  if (options.delays_acknowledgements) set_socket_option(*socket, IPPROTO_TCP, TCP_QUICKACK, 0);
   state_->watch_socket(loop, *std::move(socket), {.writable = true});
   state_->schedule_connect_failure(
       loop, options.connect_timeout,

@@ -37,6 +37,9 @@ struct TcpStreamOptions {
   // For outgoing connections only.
   Duration connect_timeout = 3s;
   std::optional<IpAddress> source_ip;
+  // Acknowledgements, including that of the SYN, share a segment with the next data. For a protocol
+  // in which the client sends first and the two sides alternate.
+  bool delays_acknowledgements = false;
 };
 
 struct TcpStreamCallbacks {

@@ -67,10 +67,12 @@ bool receive_up_to(const net::FileDescriptor& socket, std::size_t max_size, Byte
   return true;
 }
 
-// Saves a wakeup per connection: the kernel reports it once its preamble has arrived, or after 1 s.
-net::FileDescriptor enable_deferred_accept(net::FileDescriptor socket) {
+net::FileDescriptor configure_listener(net::FileDescriptor socket) {
+  // Saves a wakeup: the kernel reports a connection once its preamble has arrived, or after 1 s.
   constexpr int kTimeoutSeconds = 1;
   net::set_socket_option(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kTimeoutSeconds);
+  // Each flight of the phone is acknowledged by the reply to it, not by a separate segment.
+  net::set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
   return socket;
 }
 
@@ -89,7 +91,7 @@ class HandshakeService::State {
         admission_(options.admission, get_system_random()),
         issuer_(options.issuer, get_system_random()),
         sweep_timer_(loop, [this] { close_expired_connections(); }),
-        listener_(loop, enable_deferred_accept(std::move(socket)),
+        listener_(loop, configure_listener(std::move(socket)),
                   std::bind_front(&State::accept_connection, this)),
         thread_pool_(options.thread_count, options.max_connection_count) {}
 

@@ -5,8 +5,9 @@
 namespace sigedge::proxy {
 namespace {
 
-// Concurrent handshakes then share wake-ups and store requests.
-constexpr Duration kHandshakeBatchInterval = 2ms;
+// Concurrent handshakes then share wake-ups, store requests and warm caches. A handshake waits for
+// about four intervals.
+constexpr Duration kHandshakeBatchInterval = 8ms;
 
 }  // namespace
 

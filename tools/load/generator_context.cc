@@ -14,6 +14,8 @@ constexpr std::size_t kPhonesPerThread = 500'000;
 constexpr std::size_t kMessagesPerThreadPerS = 30'000;
 constexpr std::size_t kMaxDefaultPhoneThreadCount = 12;
 constexpr std::size_t kPhonesPerCertificate = 1000;
+constexpr std::size_t kHandshakesPerGeneratorThread = 48;
+constexpr std::size_t kHandshakesPerProxyThread = 128;
 
 // Every shard must choose the same phone thread count, so that does not depend on the machine.
 void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
@@ -31,7 +33,12 @@ void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
   settings.phone_thread_count = std::min(settings.phone_thread_count, phone_count);
   set_default(settings.core_thread_count, settings.phone_thread_count / 3);
   set_default(settings.handshake_thread_count, std::thread::hardware_concurrency() / 2);
-  set_default(settings.connect_concurrency, 16 * settings.handshake_thread_count);
+  // More concurrency than the proxies' threads can use would only cause refusals.
+  const std::size_t proxy_thread_count =
+      scenario.cluster.initial_node_counts[Role::kProxy] * scenario.cluster.handshake_thread_count;
+  set_default(settings.connect_concurrency,
+              std::min(kHandshakesPerGeneratorThread * settings.handshake_thread_count,
+                       kHandshakesPerProxyThread * proxy_thread_count / shard_count));
 }
 
 Result<> issue_certificates(const cluster::Plan& plan, GeneratorContext& context) {
