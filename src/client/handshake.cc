@@ -30,6 +30,11 @@ HandshakeFailure describe_refusal(Duration retry_after) {
 
 }  // namespace
 
+std::unique_ptr<net::TlsEngine> create_tls_session(const net::TlsContext& context,
+                                                   net::TlsSessionOptions options) {
+  return std::make_unique<net::TlsSession>(context, net::TlsSide::kClient, std::move(options));
+}
+
 Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
     : options_(std::move(options)), unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
   if (!options_.waits_for_verdict) start_tls_session();
@@ -68,10 +73,10 @@ Bytes Handshake::take_output() {
 }
 
 void Handshake::start_tls_session() {
-  tls_session_.emplace(*options_.tls_context, net::TlsSide::kClient,
-                       net::TlsSessionOptions{.peer_roles = {net::NodeRole::kProxy},
-                                              .alpn = std::string(kAlpnProtocol),
-                                              .server_name = options_.service_name});
+  tls_session_ =
+      options_.create_tls_engine(*options_.tls_context, {.peer_roles = {net::NodeRole::kProxy},
+                                                         .alpn = std::string(kAlpnProtocol),
+                                                         .server_name = options_.service_name});
 }
 
 std::optional<HandshakeResult> Handshake::handle_tls_input(ByteView input) {

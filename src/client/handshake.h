@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,13 @@
 
 namespace sigedge::client {
 
+using TlsEngineFactory =
+    std::function<std::unique_ptr<net::TlsEngine>(const net::TlsContext&, net::TlsSessionOptions)>;
+
+// Creates the client side of a net::TlsSession.
+std::unique_ptr<net::TlsEngine> create_tls_session(const net::TlsContext& context,
+                                                   net::TlsSessionOptions options);
+
 struct HandshakeOptions {
   // The phone's certificate and key, and the authority that issues proxy certificates.
   std::shared_ptr<const net::TlsContext> tls_context;
@@ -18,6 +26,7 @@ struct HandshakeOptions {
   // Sends the ClientHello only once admitted. That adds a round trip, but a refusal then costs the
   // phone no public-key work either.
   bool waits_for_verdict = false;
+  TlsEngineFactory create_tls_engine = create_tls_session;
 };
 
 struct HandshakeSuccess {
@@ -56,7 +65,7 @@ class Handshake {
   Bytes unsent_preamble_;
   Bytes verdict_bytes_;
   Bytes response_bytes_;
-  std::optional<net::TlsSession> tls_session_;
+  std::unique_ptr<net::TlsEngine> tls_session_;
 };
 
 }  // namespace sigedge::client

@@ -1,10 +1,10 @@
-// Shared by TlsContext and TlsSession.
+// Shared by TlsContext and the implementations of TlsEngine.
 #pragma once
 
 #include <openssl/ssl.h>
 
 #include "crypto/openssl_pointer.h"
-#include "net/tls_context.h"
+#include "net/tls_session.h"
 
 namespace sigedge::net {
 
@@ -18,6 +18,12 @@ struct TlsContext::Credentials {
 
 // Installs the callbacks that apply each session's TlsSessionOptions.
 void install_session_callbacks(SSL_CTX& native_context);
+
+// Verifies the chain in `store` and the role of its holder. `not_after` is the chain's earliest.
+Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options);
+
+// Returns an empty string if `alert` is not about the local certificate.
+std::string_view describe_certificate_alert(int alert);
 
 // Returns the reason of the thread's first OpenSSL error, and clears the error queue.
 std::string take_openssl_error();

@@ -80,22 +80,6 @@ Error describe_chain_error(int error_code, const TlsSessionOptions& options) {
   }
 }
 
-Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options) {
-  if (X509_verify_cert(store) != 1) {
-    return describe_chain_error(X509_STORE_CTX_get_error(store), options);
-  }
-  Result<CertificateInfo> peer = read_certificate_info(*X509_STORE_CTX_get0_cert(store));
-  if (!peer) return peer;
-  if (const Result<> result = check_peer_role(*peer, options.peer_roles); !result) {
-    return result.error();
-  }
-  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
-  for (int index = 1; index < sk_X509_num(chain); ++index) {
-    peer->not_after = std::min(peer->not_after, read_expiry_time(*sk_X509_value(chain, index)));
-  }
-  return peer;
-}
-
 int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   const auto* const ssl =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
@@ -142,7 +126,24 @@ void configure_client(SSL* ssl, const TlsSessionOptions& options) {
   }
 }
 
-// Returns an empty string if `alert` is not about the local certificate.
+}  // namespace
+
+Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options) {
+  if (X509_verify_cert(store) != 1) {
+    return describe_chain_error(X509_STORE_CTX_get_error(store), options);
+  }
+  Result<CertificateInfo> peer = read_certificate_info(*X509_STORE_CTX_get0_cert(store));
+  if (!peer) return peer;
+  if (const Result<> result = check_peer_role(*peer, options.peer_roles); !result) {
+    return result.error();
+  }
+  const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
+  for (int index = 1; index < sk_X509_num(chain); ++index) {
+    peer->not_after = std::min(peer->not_after, read_expiry_time(*sk_X509_value(chain, index)));
+  }
+  return peer;
+}
+
 std::string_view describe_certificate_alert(int alert) {
   switch (alert) {
     case SSL_AD_CERTIFICATE_EXPIRED:
@@ -162,8 +163,6 @@ std::string_view describe_certificate_alert(int alert) {
       return {};
   }
 }
-
-}  // namespace
 
 void install_session_callbacks(SSL_CTX& native_context) {
   SSL_CTX_set_cert_verify_callback(&native_context, handle_peer_certificate, nullptr);
@@ -293,6 +292,10 @@ void TlsSession::export_keying_material(std::string_view label, ByteView context
   SIGEDGE_CHECK(SSL_export_keying_material(state_->ssl.get(), output.data(), output.size(),
                                            label.data(), label.size(), context.data(),
                                            context.size(), /*use_context=*/1) == 1);
+}
+
+SSL_CTX* TlsSession::get_native_context(const TlsContext& context) {
+  return context.get_credentials()->native_context.get();
 }
 
 }  // namespace sigedge::net

@@ -4,8 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
 #include "net/tls_context.h"
+#include "net/tls_engine.h"
+
+struct ssl_ctx_st;
 
 namespace sigedge::net {
 
@@ -23,37 +25,33 @@ struct TlsSessionOptions {
   std::optional<ClusterTime> verification_time;
 };
 
-// One mutual TLS 1.3 connection, without I/O. After each call, including the constructor and a
-// failed call, send get_output() to the peer and call clear_output(). Not thread-safe.
-class TlsSession {
+// A TlsEngine on libssl.
+class TlsSession final : public TlsEngine {
  public:
   // The session keeps the current credentials of `context`, and may outlive it.
   TlsSession(const TlsContext& context, TlsSide side, TlsSessionOptions options);
   TlsSession(TlsSession&&) noexcept;
   TlsSession& operator=(TlsSession&&) noexcept;
-  ~TlsSession();
+  ~TlsSession() override;
 
-  // Consumes all of `ciphertext`, advances the handshake, and appends application data to
-  // `plaintext`. An error is final. A client learns that its certificate was rejected only after
-  // is_established(), from the next input.
-  Result<> process_input(ByteView ciphertext, Bytes& plaintext);
-  // Requires is_established(). Does nothing after an error.
-  void write_plaintext(ByteView plaintext);
+  Result<> process_input(ByteView ciphertext, Bytes& plaintext) override;
+  void write_plaintext(ByteView plaintext) override;
   void write_close_notify();
 
-  [[nodiscard]] ByteView get_output() const;
-  void clear_output();
+  [[nodiscard]] ByteView get_output() const override;
+  void clear_output() override;
 
-  [[nodiscard]] bool is_established() const;
-  [[nodiscard]] bool is_closed_by_peer() const;
-  // Whether the session failed because either side rejected the other's certificate.
-  [[nodiscard]] bool has_certificate_error() const;
+  [[nodiscard]] bool is_established() const override;
+  [[nodiscard]] bool is_closed_by_peer() const override;
+  [[nodiscard]] bool has_certificate_error() const override;
 
   // Requires is_established(). `not_after` is the earliest in the verified chain.
   [[nodiscard]] const CertificateInfo& get_peer() const;
-  // Fills `output` (RFC 8446 section 7.5). Requires is_established().
   void export_keying_material(std::string_view label, ByteView context,
-                              MutableByteView output) const;
+                              MutableByteView output) const override;
+
+  // Returns the current credentials of `context`, which stay valid until it is reloaded.
+  static ssl_ctx_st* get_native_context(const TlsContext& context);
 
  private:
   struct State;

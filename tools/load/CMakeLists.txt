@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 find_package(mimalloc REQUIRED)
 
 add_sigedge_library(load
-  PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_net sigedge_sip
+  PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_net sigedge_sip OpenSSL::SSL
   PRIVATE sigedge_service sigedge_store)
 # Its many small files include the same large headers.
 set_target_properties(sigedge_load PROPERTIES UNITY_BUILD ON)

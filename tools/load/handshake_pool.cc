@@ -1,5 +1,7 @@
 #include "load/handshake_pool.h"
 
+#include "load/minimal_tls_client.h"
+
 namespace sigedge::load {
 
 HandshakePool::HandshakePool(std::size_t thread_count, Duration batch_interval)
@@ -13,14 +15,19 @@ HandshakePool::HandshakePool(std::size_t thread_count, Duration batch_interval)
 void HandshakePool::start_handshake(HandshakeJob job) {
   Thread& thread = threads_[job_count_++ % threads_.size()];
   net::EventLoop& loop = thread.loop_thread.get_loop();
-  loop.post([&thread, &loop, job = std::move(job)] {
+  loop.post([&thread, &loop, job = std::move(job)]() mutable {
+    job.options.create_tls_engine = [&thread](const net::TlsContext& context,
+                                              net::TlsSessionOptions options) {
+      return std::make_unique<MinimalTlsClient>(thread.crypto, context, std::move(options));
+    };
     const auto driver = thread.drivers.emplace(thread.drivers.end());
-    const auto finish_job = [&thread, driver,
-                             on_result = job.on_result](const client::HandshakeResult& result) {
+    auto finish_job = [&thread, driver, on_result = std::move(job.on_result)](
+                          const client::HandshakeResult& result) {
       on_result(result);
       thread.drivers.erase(driver);
     };
-    driver->emplace(loop, job.proxy_address, job.options, job.preamble, finish_job, job.source_ip);
+    driver->emplace(loop, job.proxy_address, std::move(job.options), job.preamble,
+                    std::move(finish_job), job.source_ip);
   });
 }
 

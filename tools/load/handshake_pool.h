@@ -4,6 +4,7 @@
 #include <list>
 
 #include "client/handshake_driver.h"
+#include "load/handshake_crypto.h"
 #include "net/loop_thread.h"
 
 namespace sigedge::load {
@@ -16,7 +17,7 @@ struct HandshakeJob {
   client::HandshakeDriver::ResultCallback on_result;  // Invoked on a thread of the pool.
 };
 
-// Runs handshakes on their own threads, because a millisecond of public-key work on a phone thread
+// Runs handshakes on their own threads, because public-key work on a phone thread
 // would appear in the measured delay of its other phones.
 class HandshakePool {
  public:
@@ -31,6 +32,7 @@ class HandshakePool {
  private:
   struct Thread {
     net::LoopThread loop_thread{"load-handshake"};
+    HandshakeCrypto crypto;
     std::list<std::optional<client::HandshakeDriver>> drivers;
   };
 
