@@ -127,7 +127,7 @@ def test_run_with_stalled_generator_is_invalid(tmp_path):
 
 
 def test_batching_generator_reaches_every_proxy_worker(tmp_path):
-    suffix = """generator = {batch_interval_ms = 10, phone_sockets = 1}
+    suffix = """generator = {batch_interval_ms = 10, phone_sockets = 1, prefault_mb = 10}
     event = [
       {at_s = 1, action = "kill", target = "proxy:0"},
       {at_s = 1, action = "burst", count = 90},

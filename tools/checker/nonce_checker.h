@@ -17,6 +17,7 @@ class NonceChecker {
   // `record` must outlive the checker.
   explicit NonceChecker(RunRecord& record);
 
+  void prefetch_slot(const DatagramHeader& header) const;
   // Returns false for an exact copy of an earlier datagram, which only the network produces.
   bool check_datagram(std::size_t proxy_index, const DatagramHeader& header, ByteView datagram);
 

@@ -52,12 +52,24 @@ AccessNetwork::AccessNetwork(net::EventLoop& loop, const GeneratorContext& conte
 
 void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, const Transit& transit) {
   const PhoneSettings& settings = context_.scenario.phones;
+  DelayLine& line = transit.direction == Direction::kUplink ? uplink_ : downlink_;
   const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
   if (random_.generate_boolean(settings.duplicate_probability)) {
-    delayed_.push_datagram(now + delay + generate_extra_delay(), transit);
+    line.push_datagram(now + delay + generate_extra_delay(), transit);
   }
   if (random_.generate_boolean(settings.reorder_probability)) delay += generate_extra_delay();
-  delayed_.push_datagram(now + delay, transit);
+  line.push_datagram(now + delay, transit);
+}
+
+MonotonicTime AccessNetwork::get_next_release_time() const {
+  return std::min(uplink_.get_next_release_time(), downlink_.get_next_release_time());
+}
+
+void AccessNetwork::release_uplink(MonotonicTime time) {
+  for (const Transit& transit : uplink_.release_datagrams(time)) {
+    send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
+  }
+  flush_sockets();
 }
 
 void AccessNetwork::send_datagram(std::size_t socket_index, std::size_t proxy_index,

@@ -29,12 +29,12 @@ class AccessNetwork {
                 ReceiveCallback on_receive);
 
   void delay_datagram(MonotonicTime now, Duration delay, const Transit& transit);
-  [[nodiscard]] MonotonicTime get_next_release_time() const {
-    return delayed_.get_next_release_time();
-  }
-  // Returns the datagrams that are due at `time`, valid until the next call.
-  std::span<const Transit> release_datagrams(MonotonicTime time) {
-    return delayed_.release_datagrams(time);
+  [[nodiscard]] MonotonicTime get_next_release_time() const;
+  // Sends the uplink datagrams that are due at `time`.
+  void release_uplink(MonotonicTime time);
+  // Returns the downlink datagrams that are due at `time`, valid until the next call.
+  std::span<const Transit> release_downlink(MonotonicTime time) {
+    return downlink_.release_datagrams(time);
   }
 
   // The datagram leaves at the next flush_sockets() or sooner.
@@ -62,7 +62,8 @@ class AccessNetwork {
   ReceiveCallback on_receive_;
   net::UdpReceiver receiver_{kMaxDatagramSize};
   std::vector<std::unique_ptr<Socket>> sockets_;
-  DelayLine delayed_{net::read_monotonic_time()};
+  DelayLine uplink_{net::read_monotonic_time()};
+  DelayLine downlink_{net::read_monotonic_time()};
 };
 
 }  // namespace sigedge::load

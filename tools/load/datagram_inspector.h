@@ -17,6 +17,7 @@ class DatagramInspector {
   void add_flow(const FlowId& flow_id, const SecretKey& secret);
   void inspect_uplink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index,
                       std::size_t socket_index);
+  void prefetch_downlink(const DatagramHeader& header) const { nonces_.prefetch_slot(header); }
   void inspect_downlink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index);
 
   // Counts a transmission of the message whose first fragment `datagram` carries, if any.

@@ -17,7 +17,8 @@ struct TransitHeader {
   std::uint32_t datagram_size;
 };
 
-// A burst's larger buckets are freed.
+// These bound the memory that a burst leaves behind.
+constexpr std::size_t kMaxSpareBucketCount = 256;
 constexpr std::size_t kMaxSpareBucketCapacity = 128 << 10;
 
 }  // namespace
@@ -35,12 +36,17 @@ void DelayLine::push_datagram(MonotonicTime release_at, const Transit& transit) 
                     transit.phone_index, static_cast<std::uint32_t>(transit.datagram.size())});
   bucket.insert(bucket.end(), header.begin(), header.end());
   bucket.insert(bucket.end(), transit.datagram.begin(), transit.datagram.end());
+  // For the next keepalive: a store that misses the cache stalls the header decoding after it.
+  prefetch_memory(bucket.data() + bucket.size(), 128);
 }
 
 std::span<const Transit> DelayLine::release_datagrams(MonotonicTime time) {
   for (Bytes& bucket : released_buckets_) {
     bucket.clear();
-    if (bucket.capacity() <= kMaxSpareBucketCapacity) spare_buckets_.push_back(std::move(bucket));
+    if (bucket.capacity() <= kMaxSpareBucketCapacity &&
+        spare_buckets_.size() < kMaxSpareBucketCount) {
+      spare_buckets_.push_back(std::move(bucket));
+    }
   }
   released_buckets_.clear();
   for (; first_bucket_time_ <= time; first_bucket_time_ += kBucketWidth) {

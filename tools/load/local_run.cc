@@ -4,6 +4,7 @@
 
 #include "load/fault_injector.h"
 #include "load/interruption.h"
+#include "load/memory_prefault.h"
 #include "load/node_monitor.h"
 #include "load/plan_options.h"
 #include "load/run_phases.h"
@@ -38,6 +39,8 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
   if (!connect_duration) return connect_duration.error();
   FaultInjector injector(scenario, supervisor, network);
   if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
+  const Result<> prefaulted = prefault_memory(scenario.generator.prefault_byte_count);
+  if (!prefaulted) return prefaulted.error();
 
   const MonotonicTime origin = net::read_monotonic_time();
   injector.set_origin(origin);

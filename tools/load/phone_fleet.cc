@@ -9,18 +9,14 @@ namespace {
 using checker::Counter;
 
 // Bounds the time between two reads of the sockets.
-constexpr std::size_t kMaxWorkItemCount = 4096;
+constexpr std::size_t kMaxWorkItemCount = 2048;
 // Phones that wait for a retry hint or for their first keepalive replies, per running handshake.
 constexpr std::size_t kConnectingPhonesPerHandshake = 64;
 // A test message's headers are larger, and keepalives and acknowledgements are smaller.
 constexpr std::size_t kMinFirstFragmentSize = 250;
 
-std::optional<std::uint32_t> get_visited_phone(std::uint32_t timer_index) { return timer_index; }
-
-std::optional<std::uint32_t> get_visited_phone(const Transit& transit) {
-  if (transit.direction == Direction::kUplink) return std::nullopt;
-  return transit.phone_index;
-}
+std::uint32_t get_phone_index(std::uint32_t timer_index) { return timer_index; }
+std::uint32_t get_phone_index(const Transit& transit) { return transit.phone_index; }
 
 }  // namespace
 
@@ -77,11 +73,8 @@ template <typename Item, typename Function>
 void PhoneFleet::visit_with_prefetch(std::span<const Item> items, Function visit) {
   while (!items.empty()) {
     PhoneIndexBatch phone_indexes;
-    std::size_t item_count = 0;
-    while (item_count < items.size() && phone_indexes.size() < kPrefetchedPhoneCount) {
-      const std::optional<std::uint32_t> phone_index = get_visited_phone(items[item_count++]);
-      if (phone_index) phone_indexes.push_back(*phone_index);
-    }
+    const std::size_t item_count = std::min(items.size(), kPrefetchedPhoneCount);
+    for (const Item& item : items.first(item_count)) phone_indexes.push_back(get_phone_index(item));
     prefetch_clients(phone_indexes);
     for (const Item& item : items.first(item_count)) visit(item);
     items = items.subspan(item_count);
@@ -98,12 +91,14 @@ void PhoneFleet::run_due_work(MonotonicTime now) {
     start_client(started_count_++);
   }
 
-  // Time order keeps a late generator from firing a timer whose reply has already arrived.
+  // A late generator must not cause retransmissions, which would make it later still. Uplink
+  // datagrams therefore bypass the backlog, and replies and timers are handled in time order.
+  network_.release_uplink(now);
   for (std::size_t count = 0; count < kMaxWorkItemCount && get_next_deadline() <= now; ++count) {
     const MonotonicTime tick_time = timers_.get_next_tick_time();
-    const std::span<const Transit> transits = network_.release_datagrams(std::min(now, tick_time));
+    const std::span<const Transit> transits = network_.release_downlink(std::min(now, tick_time));
     visit_with_prefetch(
-        transits, [&](const Transit& transit) { leave_network(std::max(now, now_), transit); });
+        transits, [&](const Transit& transit) { deliver_datagram(std::max(now, now_), transit); });
     if (tick_time > now) return;
 
     const std::vector<std::uint32_t> expired_indexes = timers_.advance_tick();
@@ -221,6 +216,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
 }
 
 void PhoneFleet::deliver_message(ByteView message) {
+  state_.messages.prefetch_phone(current_index_);
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   const std::optional<MessageTag> tag = verify_test_message(parsed);
   const RunTime time = now_ - state_.origin;
@@ -270,15 +266,16 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   });
 }
 
-void PhoneFleet::receive_batch(std::size_t socket_index,
-                               std::span<const net::ReceivedDatagram> batch) {
-  const MonotonicTime now = net::read_monotonic_time();
+// Unless it is inlined, GCC deletes the call of prefetch(), which has no side effect.
+[[gnu::flatten]] void PhoneFleet::prefetch_batch(
+    std::span<const net::ReceivedDatagram> batch) const {
   absl::InlinedVector<std::uint64_t, 64> traced_flow_keys;
   for (const net::ReceivedDatagram& datagram : batch) {
     const std::optional<DatagramHeader> header = decode_datagram_header(datagram.payload);
     if (!header) continue;
     const std::uint64_t flow_key = get_random_bits(header->flow_id);
     owners_by_flow_.prefetch(flow_key);
+    state_.inspector.prefetch_downlink(*header);
     if (datagram.payload.size() >= kMinFirstFragmentSize) traced_flow_keys.push_back(flow_key);
   }
   for (const std::uint64_t flow_key : traced_flow_keys) {
@@ -286,6 +283,12 @@ void PhoneFleet::receive_batch(std::size_t socket_index,
       prefetch_memory(&phones_[entry->second.phone_index].flow, sizeof(FlowState));
     }
   }
+}
+
+void PhoneFleet::receive_batch(std::size_t socket_index,
+                               std::span<const net::ReceivedDatagram> batch) {
+  const MonotonicTime now = net::read_monotonic_time();
+  prefetch_batch(batch);
   for (const net::ReceivedDatagram& datagram : batch) {
     if (const auto proxy_index = state_.context.find_proxy_index(datagram.source)) {
       receive_datagram(now, socket_index, *proxy_index, datagram.payload);
@@ -322,11 +325,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
   network_.delay_datagram(now, delay, transit);
 }
 
-void PhoneFleet::leave_network(MonotonicTime now, const Transit& transit) {
-  if (transit.direction == Direction::kUplink) {
-    network_.send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
-    return;
-  }
+void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   const NatVerdict verdict = phones_[transit.phone_index].nat.filter_inbound(
       to_nat_time(now), transit.proxy_index, transit.socket_index);
   if (verdict == NatVerdict::kLostMapping) record_loss(now, transit);

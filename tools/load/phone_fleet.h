@@ -94,11 +94,12 @@ class PhoneFleet final : private client::ClientOutput {
   void start_client(std::uint32_t phone_index);
   void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
 
+  void prefetch_batch(std::span<const net::ReceivedDatagram> batch) const;
   void receive_batch(std::size_t socket_index, std::span<const net::ReceivedDatagram> batch);
   void receive_datagram(MonotonicTime now, std::size_t socket_index, std::uint16_t proxy_index,
                         ByteView datagram);
   void enter_network(MonotonicTime now, Duration delay, const Transit& transit);
-  void leave_network(MonotonicTime now, const Transit& transit);
+  void deliver_datagram(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
   Nat generate_nat();

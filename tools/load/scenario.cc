@@ -122,6 +122,8 @@ void read_generator_settings(const ConfigValue& table, GeneratorSettings& genera
   generator.batch_interval = table["batch_interval_ms"].read_duration(0ms, 10ms, 0ms);
   generator.phone_socket_count = table["phone_sockets"].read_integer<std::size_t>(
       1, kMaxPhoneSocketCount, generator.phone_socket_count);
+  generator.prefault_byte_count =
+      1'000'000 * table["prefault_mb"].read_integer<std::size_t>(0, 1'000'000, 0);
 }
 
 checker::Expectations read_expectations(const ConfigValue& table) {

@@ -106,6 +106,9 @@ struct GeneratorSettings {
   Duration batch_interval{};
   // The sockets over which a thread's new phones are spread. Fewer make larger batches.
   std::size_t phone_socket_count = kMaxPhoneSocketCount;
+  // Off by default, because it takes seconds. Set it for a burst in a new virtual machine, where it
+  // saves a third of the phone threads' time (journal/0085-generator-memory.md).
+  std::size_t prefault_byte_count = 0;
 };
 
 struct Scenario {

@@ -1,6 +1,7 @@
 #include "load/timer_wheel.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 namespace sigedge::load {
@@ -16,11 +17,12 @@ void TimerWheel::set_deadline(std::uint32_t timer_index, MonotonicTime deadline)
   const std::uint32_t tick =
       (std::max(deadline, get_next_tick_time()) - origin_ + kTick - 1us) / kTick;
   if (std::exchange(expiry_ticks_[timer_index], tick) != tick) {
-    slots_[tick % kSlotCount].push_back(timer_index);
+    changed_timers_.push_back(timer_index);
   }
 }
 
 std::vector<std::uint32_t> TimerWheel::advance_tick() {
+  insert_changed_timers();
   const std::uint32_t tick = next_tick_++;
   std::vector<std::uint32_t>& slot = slots_[tick % kSlotCount];
   std::vector<std::uint32_t> timer_indexes = std::exchange(slot, {});
@@ -37,6 +39,20 @@ std::vector<std::uint32_t> TimerWheel::advance_tick() {
   }
   timer_indexes.resize(expired_count);
   return timer_indexes;
+}
+
+void TimerWheel::insert_changed_timers() {
+  std::erase_if(changed_timers_,
+                [&](std::uint32_t index) { return expiry_ticks_[index] == kCancelled; });
+  const auto get_slot = [&](std::uint32_t index) -> std::vector<std::uint32_t>& {
+    return slots_[expiry_ticks_[index] % kSlotCount];
+  };
+  for (const std::uint32_t index : changed_timers_)
+    prefetch_memory(&get_slot(index), sizeof(slots_[0]));
+  for (const std::uint32_t index : changed_timers_)
+    prefetch_memory(std::to_address(get_slot(index).end()), 1);
+  for (const std::uint32_t index : changed_timers_) get_slot(index).push_back(index);
+  changed_timers_.clear();
 }
 
 }  // namespace sigedge::load

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace sigedge::load {
@@ -16,7 +17,7 @@ class TimerWheel {
   // Replaces the timer's deadline. kNoDeadline cancels the timer.
   void set_deadline(std::uint32_t timer_index, MonotonicTime deadline);
   void prefetch_timer(std::uint32_t timer_index) const {
-    __builtin_prefetch(&expiry_ticks_[timer_index]);
+    prefetch_memory(&expiry_ticks_[timer_index], 1);
   }
 
   [[nodiscard]] MonotonicTime get_next_tick_time() const { return origin_ + next_tick_ * kTick; }
@@ -28,11 +29,15 @@ class TimerWheel {
   static constexpr std::uint32_t kSlotCount = 1 << 16;
   static constexpr std::uint32_t kCancelled = 0;
 
+  void insert_changed_timers();
+
   MonotonicTime origin_;
   std::uint32_t next_tick_ = 1;
   std::vector<std::uint32_t> expiry_ticks_;
   // A replaced deadline leaves a stale entry, which is discarded when its slot is visited.
   std::vector<std::vector<std::uint32_t>> slots_;
+  // Inserted together before the next tick, so that the cache misses on their slots overlap.
+  std::vector<std::uint32_t> changed_timers_;
 };
 
 }  // namespace sigedge::load
