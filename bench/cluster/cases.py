@@ -51,6 +51,13 @@ UNBATCHED: Settings = {
     "cluster.overrides": ["proxy.handshake.max_data_path_load=1",
                           "proxy.worker.batch_interval_ms=0"],
 }
+MANY_TRUNKS: Settings = {
+    "cluster.proxies": 6,
+    "cluster.proxy_workers": 4,
+    "cluster.handshake_threads": 2,
+    "phones.count": 20_000,
+    "generator.phone_threads": 8,
+}
 # For 2 s, one gateway worker is offered about twice its capacity.
 GATEWAY_OVERLOAD: Settings = {
     "run.duration_s": 12,
@@ -99,6 +106,7 @@ GROUPS = {
     "workers-8": [make_scaling_case(8, 32)],
     "gateway": [make_gateway_scaling_case(1, 12), make_gateway_scaling_case(2, 20)],
     "gateway-4": [make_gateway_scaling_case(4, 32)],
+    "gateway-trunks": [Case("gateway-trunks", "gateway-rate", 32, MANY_TRUNKS)],
     "gateway-overload": [Case("gateway-overload", "gateway-rate", 32, GATEWAY_OVERLOAD)],
     "gateway-rates": [make_gateway_case(rate, 10) for rate in (100_000, 130_000, 160_000)],
     "retransmission": [

@@ -29,7 +29,7 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint6
     : output_(output),
       trunks_(output),
       locator_(trunks_),
-      sender_(random.generate_u64(), SIZE_MAX, *this),
+      sender_(random.generate_u64(), kMaxPendingDownlinkBytes, *this),
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,
@@ -38,15 +38,11 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint6
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
                                                      Bytes&& message) {
   const std::size_t size = message.size();
-  if (pending_bytes_ + size > kMaxPendingDownlinkBytes ||
-      locator_.get_state(now, endpoint).pending_bytes > kMaxPendingBytesPerEndpoint) {
+  if (locator_.get_state(now, endpoint).pending_bytes > kMaxPendingBytesPerEndpoint) {
     return SendError::kQueueFull;
   }
   auto message_number = sender_.send_message(now, endpoint, std::move(message));
-  if (message_number) {
-    pending_bytes_ += size;
-    locator_.get_state(now, endpoint).pending_bytes += size;
-  }
+  if (message_number) locator_.get_state(now, endpoint).pending_bytes += size;
   return message_number;
 }
 
@@ -158,7 +154,6 @@ void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
 
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                           Bytes message) {
-  pending_bytes_ -= message.size();
   locator_.get_state(now_, peer).pending_bytes -= message.size();
   if (outcome == SendOutcome::kAcknowledged) retransmission_budget_.count_acknowledgement();
   output_.complete_send(message_number, outcome, std::move(message));

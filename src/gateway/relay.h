@@ -47,7 +47,7 @@ class Relay final : private SenderLink {
   // `random` and `output` must outlive the Relay. Relays of one process share `process_id`.
   Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id = {});
 
-  // Returns the number that complete_send() will report. Leaves `message` intact on kQueueFull.
+  // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
                                                 Bytes&& message);
   // Acknowledges a message that has reached the core (P5).
@@ -97,7 +97,6 @@ class Relay final : private SenderLink {
   ProxyTrunks trunks_;
   EndpointLocator locator_;
   MessageSender sender_;
-  std::size_t pending_bytes_ = 0;  // The content of the messages in `sender_`.
   RetransmissionBudget retransmission_budget_;
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.
