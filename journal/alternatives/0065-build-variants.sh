@@ -6,7 +6,7 @@ set -euo pipefail
 
 mkdir -p build/variants
 g++ -std=c++20 -O1 -DNDEBUG -D_GLIBCXX_ASSERTIONS -Isrc -Itools -o build/variants/timing.o \
-  -c journal/alternatives/0065-gateway-worker-timing.cc
+  -include tools/load/test_message.cc -c journal/alternatives/0065-gateway-worker-timing.cc
 read -ra libraries < <(grep -A8 'build bin/sigedge:' build/release/build.ninja |
   sed -n 's/ *LINK_LIBRARIES =//p')
 
@@ -16,7 +16,7 @@ build_variant() {
   sed -i "$sed_script" "$source_file"
   ninja -C build/release sigedge >/dev/null
   cp build/release/bin/sigedge "build/variants/sigedge-$name"
-  (cd build/release && g++ ../variants/timing.o tools/load/libsigedge_load.a "${libraries[@]}" \
+  (cd build/release && g++ ../variants/timing.o "${libraries[@]}" \
     -fuse-ld=mold -o "../variants/timing-$name")
   cp build/variants/original "$source_file"
 }
