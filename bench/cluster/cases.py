@@ -108,6 +108,10 @@ GROUPS = {
     "gateway-4": [make_gateway_scaling_case(4, 32)],
     "gateway-trunks": [Case("gateway-trunks", "gateway-rate", 32, MANY_TRUNKS)],
     "gateway-overload": [Case("gateway-overload", "gateway-rate", 32, GATEWAY_OVERLOAD)],
+    "gateway-2-overload": [
+        Case("gateway-2-overload", "gateway-rate", 32,
+             {**GATEWAY_OVERLOAD, "cluster.gateway_workers": 2, **make_traffic_settings(75_000)}),
+    ],
     "gateway-rates": [make_gateway_case(rate, 10) for rate in (100_000, 130_000, 160_000)],
     "retransmission": [
         Case(f"{alternative or 'default'}.{network}", "retransmission", 2, settings, alternative)

@@ -1,8 +1,8 @@
 // Prints the CPU time per message of one saturated gateway worker, kernel included. Scripted
 // proxies and a scripted core use real TLS and TCP on loopback, and alternate with it on one
-// thread. Usage: PROGRAM CLUSTER_DIRECTORY/credentials PHONE_COUNT TRUNK_COUNT Compile with -Isrc
-// -Itools, and link libsigedge_gateway.a, libsigedge_sip_transport.a and the libraries of
-// sigedge-load.
+// thread. 0065-build-variants.sh builds it.
+//
+// Usage: PROGRAM CLUSTER_DIRECTORY/credentials PHONE_COUNT TRUNK_COUNT
 #include <deque>
 #include <numeric>
 #include <random>
