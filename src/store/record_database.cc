@@ -2,6 +2,7 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
 
 #include "protocol/limits.h"
@@ -13,16 +14,18 @@ namespace {
 constexpr std::string_view kDiskFormatVersion = "1";
 constexpr std::string_view kFormatKey = "format";
 constexpr std::string_view kMapKey = "map";
-// It also bounds the log, which a restart replays.
-constexpr std::size_t kWriteBufferSize = std::size_t{64} << 20;
+// It also bounds the log, which a restart replays. A smaller one adds files that reads search.
+constexpr std::size_t kWriteBufferSize = std::size_t{32} << 20;
+constexpr std::size_t kDigestKeySize = 4;
+constexpr std::size_t kSlotAndShardSize = 3;  // The prefix of a flow ID.
 
 rocksdb::Slice to_slice(ByteView bytes) { return to_string_view(bytes); }
 ByteView from_slice(const rocksdb::Slice& slice) { return to_byte_view(slice.ToStringView()); }
 std::string make_segment_name(SegmentId segment) { return fmt::format("segment-{}", segment); }
 
 // These keys start with a zero byte, and so precede kFormatKey and kMapKey.
-ByteArray<4> make_digest_key(BucketId bucket) {
-  ByteArray<4> key;
+ByteArray<kDigestKeySize> make_digest_key(BucketId bucket) {
+  ByteArray<kDigestKeySize> key;
   ByteWriter(key).write_u32(bucket);
   return key;
 }
@@ -83,6 +86,11 @@ rocksdb::ColumnFamilyOptions make_family_options(bool is_segment) {
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kWriteBufferSize;
   options.max_write_buffer_number = 4;
+  // An insertion searches the skip list from the previous key with its prefix, not from the top.
+  options.memtable_insert_with_hint_prefix_extractor.reset(
+      rocksdb::NewFixedPrefixTransform(is_segment ? kSlotAndShardSize : kDigestKeySize));
+  // Only digests are compacted, and only the files with the latest slots are rewritten.
+  options.target_file_size_base = std::size_t{1} << 20;
   if (is_segment) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
     options.disable_auto_compactions = true;
