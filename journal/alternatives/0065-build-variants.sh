@@ -1,12 +1,10 @@
 #!/usr/bin/env bash
 # From the repository root, builds 0065-gateway-worker-timing.cc and sigedge into build/variants:
-# once as they are, and once for each single change.
+# once as they are, and once for each single change. It applies to commit 93dfc39.
 # Usage: 0065-build-variants.sh OPENSSL_HASH_CC   (src/crypto/hash.cc of commit 3947c64)
 set -euo pipefail
 
 mkdir -p build/variants
-g++ -std=c++20 -O1 -DNDEBUG -D_GLIBCXX_ASSERTIONS -Isrc -Itools -o build/variants/timing.o \
-  -include tools/load/test_message.cc -c journal/alternatives/0065-gateway-worker-timing.cc
 read -ra libraries < <(grep -A8 'build bin/sigedge:' build/release/build.ninja |
   sed -n 's/ *LINK_LIBRARIES =//p')
 
@@ -16,6 +14,8 @@ build_variant() {
   sed -i "$sed_script" "$source_file"
   ninja -C build/release sigedge >/dev/null
   cp build/release/bin/sigedge "build/variants/sigedge-$name"
+  g++ -std=c++20 -O1 -DNDEBUG -D_GLIBCXX_ASSERTIONS -Isrc -Itools -o build/variants/timing.o \
+    -include tools/load/test_message.cc -c journal/alternatives/0065-gateway-worker-timing.cc
   (cd build/release && g++ ../variants/timing.o "${libraries[@]}" \
     -fuse-ld=mold -o "../variants/timing-$name")
   cp build/variants/original "$source_file"

@@ -24,7 +24,7 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
       fragment.deadline > now + kMaxTimeToDeadline) {
     return {};
   }
-  Bucket& bucket = get_bucket(fragment.deadline);
+  Bucket& bucket = buckets_[get_bucket_end(fragment.deadline)];
   const PeerMessageId id{peer, fragment.message_id};
 
   if (const auto entry = bucket.complete_messages.find(id);
@@ -80,16 +80,6 @@ void MessageReceiver::prefetch_entry(const MessageKey& key) const {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
   if (bucket == buckets_.end()) return;
   bucket->second.complete_messages.prefetch(PeerMessageId{key.peer, key.id});
-}
-
-// A new bucket starts at the size of the preceding interval's, so a steady rate causes no rehash.
-MessageReceiver::Bucket& MessageReceiver::get_bucket(ClusterTime deadline) {
-  const auto [bucket, is_new] = buckets_.try_emplace(get_bucket_end(deadline));
-  const auto previous = is_new ? buckets_.find(bucket->first - BucketDuration(1)) : buckets_.end();
-  if (previous != buckets_.end()) {
-    bucket->second.complete_messages.reserve(previous->second.complete_messages.size());
-  }
-  return bucket->second;
 }
 
 FragmentResult MessageReceiver::reassemble_message(Bucket& bucket, const PeerMessageId& id,

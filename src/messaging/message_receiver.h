@@ -74,7 +74,6 @@ class MessageReceiver {
     std::map<PeerMessageId, Reassembly> reassemblies;
   };
 
-  Bucket& get_bucket(ClusterTime deadline);
   FragmentResult reassemble_message(Bucket& bucket, const PeerMessageId& id,
                                     const FragmentFrame& fragment);
   bool reserve_memory(const EndpointId& peer, std::size_t fragment_count);
