@@ -1,19 +1,74 @@
 # The cost of establishing a flow
 
 **Problem.** 12 million phones must connect, and 4,000 a second must be replaced, on one 32-core VM that runs both the
-cluster and the generator. A flow cost that machine 2.5 ms, so they connected at 11,700/s.
+cluster and the generator. A flow cost that machine 2.5 ms, and they connected at 11,700/s. The targets were 1.4 ms and
+18,000/s, and under 0.7 ms for the proxy's handshake.
 
     bench/handshake/measure_connect_rate.py scenarios/benchmarks/deployment.toml
 
-Microseconds of CPU per flow, on OpenSSL 3.5, with 1.5 million phones. Each column adds one change to the one before it,
-and is one 5 s sample. The first is from another VM than the rest.
+**Roofline.** Both sides together do four X25519 operations, two signatures and three or four verifications: 0.46 to
+0.54 ms at the unit costs of entry 0071.
+
+## What each change gained
+
+Microseconds of CPU per flow, on OpenSSL 3.5, with `phones.count` reduced to 1.5 million. Each column adds one change to
+the one before it, and is one 5 s sample. The first is from another VM, and lacks the faster hashes of entry 0064.
 
 | Threads | Start (3947c64) | Minimal TLS client | Fewer segments | Store batches | 8 ms proxy batches |
 |---|---|---|---|---|---|
-| Generator handshakes | 950 | 432 | 506 | 480 | 462 |
-| Proxy TLS | 680 | 586 | 649 | 579 | 563 |
-| Proxy handshake I/O | 274 | 220 | 254 | 203 | 161 |
+| Generator handshakes | 950 | **432** | 506 | 480 | 462 |
+| Proxy TLS | 680 | 586 | 649 | 579 | **563** |
+| Proxy handshake I/O | 274 | 220 | 254 | 203 | **161** |
 | Proxy workers and phones | 293 | 221 | 250 | 212 | 215 |
-| Stores | 305 | 207 | 254 | 128 | 124 |
+| Stores | 305 | 207 | 254 | **128** | 124 |
 | Whole machine | 2,533 | 1,686 | 1,938 | 1,622 | 1,542 |
 | Flows/s | 11,723 | 18,155 | 15,046 | 18,381 | 19,021 |
+
+Threads that a change does not touch vary by 15% between columns, so only larger differences mean anything.
+
+- **A minimal TLS client.** Of the generator's 950 us, public-key arithmetic was about 290 and the kernel 170. The rest
+  was libssl: parsing the proxy's certificate, allocations, algorithm lookups, and 16 threads changing the reference
+  count of one `EVP_MD`. Caching the chain's verification inside libssl would have saved about 80 us, and a library
+  context per thread at most 100 (estimates from the profile). `MinimalTlsClient` implements the one cipher suite on
+  the libraries' primitives. The price is 600 lines, and that scenarios no longer run libssl as a client; the
+  integration tests and `measure_handshakes.py` still do. No product code uses it.
+- **Fewer segments: no measurable gain.** `TCP_QUICKACK` off lets acknowledgements travel with the next flight, and
+  `MSG_MORE` puts the FIN on the response. That sample was slower in every thread, so any gain is below the noise. It
+  stays because it is three lines, and segments cost more on a radio link than on loopback.
+- **Store batches.** With 24 proxies each request carried one or two records and woke two or three threads. Workers now
+  run every 2 ms and hand over one batch, and syncs are 4 ms apart. Store wake-ups fell from 2.6 to 0.8 per flow.
+- **8 ms proxy batches,** from 2 ms. Wake-ups of the two handshake threads fell from 1.6 to 0.85 per flow.
+
+Both kinds of batching trade latency for CPU: on a busy proxy they add an estimated 30 ms to a handshake, whose three
+round trips take 150 ms at 50 ms RTT.
+
+## Libraries and allocators
+
+Server CPU in memory, in us, over 3 alternating runs on 2 busy cores (`alternatives/0073-tls-libraries.cc`):
+
+| OpenSSL 3.0 | OpenSSL 3.5 | BoringSSL (Debian's Android 13 copy) | wolfSSL 5.5.4 |
+|---|---|---|---|
+| 638 to 1,105 | 528 to 622 | 618 to 696 | 737 to 842 |
+
+Neither beats 3.5. Both usually beat 3.0, but neither would meet the goal once I/O is added.
+
+Allocators, preloaded into both programs, alternating on one VM with `connect_concurrency = 2048`:
+
+| | glibc | glibc, 200 cached chunks per size | jemalloc |
+|---|---|---|---|
+| Proxy handshake threads, us | 675, 703 | 670 | 616, 641 |
+| Whole machine, us | 1,394, 1,473 | 1,387 | 1,275, 1,346 |
+| Flows/s | 19,636, 17,897 | 18,992 | 21,253, 19,257 |
+
+mimalloc 2.0 gained nothing in the proxy (733 us against 724, on another VM): `mi_malloc` alone took 4.4% of the machine,
+probably in cache misses on free lists that the I/O thread had filled.
+
+## Wrong guesses
+
+- **That connecting was bound by locks or latency.** Entry 0014 saw 6,000/s with idle cores. Here the same commit kept
+  29.7 of 32 cores busy, and four times the concurrency changed nothing (11,863/s).
+- **That a short sample is enough.** These VMs run up to 1.8 times as fast in the first 5 s of full load as afterwards
+  (33,000 against 18,000 flows/s), with the same profile and almost no steal time. The script skips that period.
+- **That ephemeral ports caused the fall to 2,700/s** in entry 0014. Phones use 65,536 source addresses, and TIME_WAIT
+  stays with the proxy. The fall did not recur: that scenario ran at 13,400 to 15,100/s in each 5 s up to 640,000
+  flows, where we stopped it. Its cause remains unknown.
