@@ -16,6 +16,13 @@ std::size_t count_fragments(const Bytes& content) {
   return (content.size() + kFragmentSize - 1) / kFragmentSize;
 }
 
+// One timeout suggests a failed proxy. A second one more likely means that the next proxy has a
+// queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
+Duration compute_timeout(const RttEstimator& rtt, int timeout_count) {
+  constexpr Duration kMinRepeatedTimeout = 700ms;
+  return std::max(rtt.get_timeout(timeout_count), timeout_count == 0 ? 0ms : kMinRepeatedTimeout);
+}
+
 }  // namespace
 
 Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
@@ -116,7 +123,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     message.repair_state = RepairState::kSent;
     ++retransmission_count_;
     const RttEstimator rtt = link_.get_routes(now, message.peer).rtt;
-    set_timer(message, now + rtt.get_timeout(message.timeout_count));
+    set_timer(message, now + compute_timeout(rtt, message.timeout_count));
     return send_missing_fragments(message);
   }
 
@@ -160,7 +167,7 @@ bool MessageSender::try_next_route(MonotonicTime now, PendingMessage& message) {
   message.current_proxy = *proxy_id;
   message.tried_proxies.push_back(*proxy_id);
   message.repair_state = RepairState::kNone;
-  set_timer(message, now + routes.rtt.get_timeout(message.timeout_count));
+  set_timer(message, now + compute_timeout(routes.rtt, message.timeout_count));
   send_missing_fragments(message);
   return true;
 }

@@ -48,7 +48,7 @@ class SenderLink {
 
 // Fragments messages and retransmits them until they are acknowledged or kSendTimeout has passed.
 // Each retransmission uses the best route that the message has not tried, which is all there is to
-// a takeover. The timeout doubles whenever it expires. Not thread-safe.
+// a takeover. Only the first timeout is short. Not thread-safe.
 class MessageSender {
  public:
   // `instance` must be random. `link` must outlive the sender.

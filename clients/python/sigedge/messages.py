@@ -14,6 +14,7 @@ from sigedge.route import INITIAL_TIMEOUT_S, MAX_TIMEOUT_S, Route
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
+MIN_REPEATED_TIMEOUT_S = 0.7
 MAX_DEADLINE_DISTANCE_S = 30
 MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
 MAX_INCOMPLETE_MESSAGES = 64
@@ -102,6 +103,8 @@ class MessageSender:
             message.can_fast_retransmit = True
             message.send_fragments(route)
             timeout_s = min(routes[0].timeout_s * backoff_factor, MAX_TIMEOUT_S)
+            if backoff_factor > 1:
+                timeout_s = max(timeout_s, MIN_REPEATED_TIMEOUT_S)
             try:
                 async with asyncio.timeout(timeout_s):
                     await message.wakeup.wait()

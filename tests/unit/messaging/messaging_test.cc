@@ -58,8 +58,8 @@ TEST_F(MessageSenderTest, AlternatesRoutesWithBackoffAndStopsAtDeadline) {
   send_message(1);
   advance_time(3500ms);
   EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "250 ms, proxy 2, fragment 0",
-                                 "750 ms, proxy 1, fragment 0", "1750 ms, proxy 2, fragment 0",
-                                 "2750 ms, proxy 1, fragment 0"));
+                                 "950 ms, proxy 1, fragment 0", "1950 ms, proxy 2, fragment 0",
+                                 "2950 ms, proxy 1, fragment 0"));
   advance_time(kSendTimeout - 3500ms);
   EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kTimedOut));
   EXPECT_EQ(sender_.get_next_deadline(), kNoDeadline);
