@@ -7,6 +7,7 @@ namespace {
 
 // The frames are still encrypted, but only a datagram with a fragment is larger than this.
 constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + 29;
+constexpr std::size_t kKeepaliveDatagramSize = kDatagramOverhead + 11;
 constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
 // The approximate memory of a held datagram besides its bytes.
 constexpr std::size_t kHeldDatagramOverhead = 160;
@@ -18,6 +19,12 @@ bool LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source, By
   if (datagram.size() + kHeldDatagramOverhead > available_bytes_) return false;
   Load& load = loads_[flow_id];
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return false;
+  // The held datagram will get a challenge or a resync, which answers this keepalive too. A reply
+  // to each would multiply the work of exactly those loads that have waited longest.
+  if (datagram.size() == kKeepaliveDatagramSize && !load.datagrams.empty() &&
+      load.datagrams.back().source == source) {
+    return true;
+  }
 
   if (datagram.size() > kMaxControlDatagramSize && load.state == LoadState::kQueued) {
     load.state = LoadState::kQueuedWithPriority;

@@ -191,6 +191,15 @@ TEST_F(WorkerTest, RedirectsDownlinkUntilPhoneUsesNewEpoch) {
   EXPECT_TRUE(reports_[0].is_present);
 }
 
+TEST_F(WorkerTest, SendsOneChallengeForKeepalivesThatWaitedForOneRead) {
+  for (int count = 0; count < 3; ++count) {
+    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
+  }
+  finish_read();
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_TRUE(replies_[0].get_frame<PathChallengeFrame>());
+}
+
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
   Bytes datagram = seal_frame();
   datagram[kDatagramFlowIdOffset + 5] ^= 1;
