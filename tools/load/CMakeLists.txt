@@ -1,16 +1,10 @@
 find_package(CLI11 REQUIRED)
-find_package(mimalloc REQUIRED)
 
 add_sigedge_library(load
   PUBLIC sigedge_checker sigedge_client sigedge_cluster sigedge_net sigedge_sip OpenSSL::SSL
   PRIVATE sigedge_service sigedge_store)
 # Its many small files include the same large headers.
 set_target_properties(sigedge_load PROPERTIES UNITY_BUILD ON)
-# A sanitizer has its own allocator.
-if(NOT CMAKE_BUILD_TYPE STREQUAL Sanitizer)
-  target_link_libraries(sigedge_load PRIVATE mimalloc)
-  target_compile_definitions(sigedge_load PRIVATE SIGEDGE_USE_MIMALLOC)
-endif()
 
 add_executable(sigedge-load main.cc)
 target_link_libraries(sigedge-load PRIVATE sigedge_load CLI11::CLI11)

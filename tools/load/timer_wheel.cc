@@ -48,7 +48,7 @@ void TimerWheel::insert_changed_timers() {
     return slots_[expiry_ticks_[index] % kSlotCount];
   };
   for (const std::uint32_t index : changed_timers_)
-    prefetch_memory(&get_slot(index), sizeof(slots_[0]));
+    prefetch_memory(&get_slot(index), sizeof(std::vector<std::uint32_t>));
   for (const std::uint32_t index : changed_timers_)
     prefetch_memory(std::to_address(get_slot(index).end()), 1);
   for (const std::uint32_t index : changed_timers_) get_slot(index).push_back(index);
