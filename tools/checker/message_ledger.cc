@@ -31,7 +31,8 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
       end_flight(*entry);
       ++record_.counters[Counter::kMessagesDelivered];
     } else if (is_same_receiver) {
-      duplicates_.push_back({entry->message.scheduled_at, now});
+      duplicates_.push_back(
+          {{entry->message.scheduled_at, now}, get_direction_name(entry->message.direction)});
     }
   } else if (index >= first_index_) {
     record_.add_violation("P4: a message that nobody sent was delivered",
@@ -42,7 +43,7 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     --get_bin(late.mapped()).undelivered_count;
     ++record_.counters[Counter::kMessagesDelivered];
   } else {
-    duplicates_.push_back({now - 2 * kRetention, now});
+    duplicates_.push_back({{now - 2 * kRetention, now}, "retired"});
   }
 }
 
@@ -95,11 +96,13 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
     judge_message(entries_.front(), timeline);
     retire_first_message(timeline);
   }
-  for (; !duplicates_.empty() && duplicates_.front().end < time; duplicates_.pop_front()) {
+  for (; !duplicates_.empty() && duplicates_.front().interval.end < time; duplicates_.pop_front()) {
     ++record_.counters[Counter::kMessagesDuplicated];
-    if (timeline.can_duplicate_messages(duplicates_.front())) continue;
-    record_.add_violation("I8: a message was delivered twice although no gateway failed",
-                          fmt::format("at {:.3f} s", to_seconds(duplicates_.front().end)));
+    const auto& [interval, category] = duplicates_.front();
+    if (timeline.can_duplicate_messages(interval)) continue;
+    record_.add_violation(
+        fmt::format("I8: a message was delivered twice although no gateway failed ({})", category),
+        fmt::format("at {:.3f} s", to_seconds(interval.end)));
   }
 }
 

@@ -84,6 +84,11 @@ class MessageLedger {
     bool is_excluded : 1 = false;
   };
 
+  struct Duplicate {
+    Interval interval;          // From the earliest possible send to the repeated delivery.
+    std::string_view category;  // The message's direction, or "retired" once that is forgotten.
+  };
+
   struct PhoneState {
     std::uint32_t in_flight_count = 0;
     std::chrono::duration<std::int32_t, std::milli> last_loss_at{-1};
@@ -108,8 +113,7 @@ class MessageLedger {
   MessageIndex first_index_ = 0;
   std::size_t in_flight_count_ = 0;
   absl::flat_hash_map<MessageIndex, Entry> retired_undelivered_;
-  // From the earliest possible send to the repeated delivery. Judged once the faults are known.
-  std::deque<Interval> duplicates_;
+  std::deque<Duplicate> duplicates_;  // Judged once the faults are known.
 };
 
 }  // namespace sigedge::checker

@@ -2,11 +2,16 @@
 
 #include <list>
 
+#include "checker/message_ledger.h"
+#include "load/shard_link.h"
 #include "load/sip_connection.h"
 #include "net/loop_thread.h"
 
 namespace sigedge::load {
 namespace {
+
+// Beyond this, a request that a gateway delivered just before its deadline is judged as lost.
+constexpr Duration kMaxForwardingDelay = checker::MessageLedger::kRetention - kSendTimeout;
 
 // The phone wrote its certificate's identity in From, and the gateway must assert the same.
 bool has_sender_identity(const sip::Message& request) {
@@ -22,7 +27,7 @@ class CoreReceiver::Thread {
       : shard_(context.shard),
         on_receipts_(std::move(on_receipts)),
         receipts_by_thread_(context.scenario.generator.phone_thread_count),
-        shard_streams_(shard_.get_count()) {
+        shard_links_(shard_.get_count()) {
     loop_thread_.run_and_wait([&] {
       loop_.set_batch_interval(context.scenario.generator.batch_interval);
       flush_task_.emplace(loop_, [this] { flush_receipts(); });
@@ -30,6 +35,13 @@ class CoreReceiver::Thread {
   }
 
   net::LoopThread& get_loop_thread() { return loop_thread_; }
+
+  // The thread must have stopped.
+  [[nodiscard]] std::uint64_t count_forwarding_failures() const {
+    std::uint64_t count = 0;
+    for (const auto& link : shard_links_) count += link ? link->get_failed_request_count() : 0;
+    return count;
+  }
 
   // Thread-safe.
   void adopt_connection(net::FileDescriptor socket) {
@@ -62,17 +74,12 @@ class CoreReceiver::Thread {
   }
 
   void forward_request(std::size_t shard_index, std::string_view text) {
-    std::optional<net::TcpStream>& stream = shard_streams_[shard_index];
-    if (!stream) {
-      net::TcpStreamOptions options = make_core_stream_options(shard_.get_core_address().ip);
-      options.connect_timeout = kSendTimeout;
-      stream.emplace(
-          loop_, shard_.core_addresses[shard_index],
-          net::TcpStreamCallbacks{.on_data = [](ByteView data) { return data.size(); },
-                                  .on_close = [&stream](const Error&) { stream.reset(); }},
-          options);
+    std::optional<ShardLink>& link = shard_links_[shard_index];
+    if (!link) {
+      link.emplace(loop_, shard_.get_core_address().ip, shard_.core_addresses[shard_index],
+                   kMaxForwardingDelay);
     }
-    stream->write(to_byte_view(text));
+    link->forward_request(text);
   }
 
   void flush_receipts() {
@@ -89,11 +96,12 @@ class CoreReceiver::Thread {
   std::vector<std::vector<Receipt>> receipts_by_thread_;
   std::optional<net::DeferredTask> flush_task_;
   std::list<std::optional<net::TcpStream>> accepted_streams_;
-  std::vector<std::optional<net::TcpStream>> shard_streams_;
+  std::vector<std::optional<ShardLink>> shard_links_;
 };
 
 CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor listening_socket,
-                           const ReceiptCallback& on_receipts) {
+                           const ReceiptCallback& on_receipts)
+    : shard_index_(context.shard.index) {
   for (std::size_t index = 0; index < context.scenario.generator.core_thread_count; ++index) {
     threads_.push_back(std::make_unique<Thread>(context, on_receipts));
   }
@@ -107,8 +115,21 @@ CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor 
   });
 }
 
-CoreReceiver::~CoreReceiver() {
+CoreReceiver::~CoreReceiver() { stop_threads(); }
+
+void CoreReceiver::stop_threads() {
   for (const auto& thread : threads_) thread->get_loop_thread().stop();
+}
+
+Result<> CoreReceiver::finish_run() {
+  stop_threads();
+  std::uint64_t failure_count = 0;
+  for (const auto& thread : threads_) failure_count += thread->count_forwarding_failures();
+  if (failure_count == 0) return {};
+  return make_error(
+      "the links from shard {} to other shards lost {} delivered requests or delayed them by over "
+      "{} s, expected none",
+      shard_index_, failure_count, kMaxForwardingDelay / 1s);
 }
 
 }  // namespace sigedge::load

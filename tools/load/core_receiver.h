@@ -25,9 +25,15 @@ class CoreReceiver {
                const ReceiptCallback& on_receipts);
   ~CoreReceiver();
 
+  // Stops receiving. Returns an error if forwarding to other shards has invalidated the run.
+  Result<> finish_run();
+
  private:
   class Thread;
 
+  void stop_threads();
+
+  std::size_t shard_index_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<net::TcpListener> listener_;
   std::size_t accepted_count_ = 0;
