@@ -53,7 +53,7 @@ Our reading of these counters:
 
 The checker also reported 832 duplicates, 8,457 new handshakes, and P5 violations (1,719 acknowledged messages that it did not
 see delivered, and 50,296 with no failure report). By then trunks were timing out, so that copies could reach two gateways, and the
-generator's own links, which carry its receipts, were congested. We did not separate those causes from the product's.
+generator's own links, which carry its receipts, were congested. They are analysed [below](#the-first-attempts-p5-reports-and-duplicates).
 
 **Change.** A search after timeouts alone now has its own limit of 500 queries/s per gateway worker. A search after every
 candidate has reported the endpoint absent keeps the old limit, so I9's usual case no longer competes with congestion. With
@@ -74,13 +74,48 @@ busy store (entry 0053); stores on their own machines, which makes 18 and 153 ma
 Both sizes passed, and `docs/capacity.md` has the figures. The large one delivered all 7,140,259 messages with no new handshake.
 From 5 s after the zone's loss until its return, gateways retransmitted under 60 messages a second, and no packet loss showed in
 the totals. Congestion never began, so **this run does not show that the search limit stops a collapse**; only the unit test shows
-its effect. Recovery from a saturated network remains untested, and the first attempt's P5 reports remain unexplained.
+its effect. Recovery from a saturated network was not tested.
 
 The zone's return was the heavier event: every returning route needs a resync, so proxies received 881,000 datagrams/s, against
 560,000 after the loss. In that phase the large run's added delay reached 3.1 s, and the small run's 0.09 s. Every shard saw the
 same peak, and gateways dropped 4,000 duplicate uplink fragments a second, which suggests a queue between one gateway and its
 simulated core. Only one gateway had a rising packet rate, from 8,000 to 16,000 a second. Its VM was losing 1.2 of its 3 cores to
 other guests, and the VM of its core up to 1 of 5. So the probable cause is those two machines, not the cluster size.
+
+## Review of the scenario edits
+
+Made separately from the edits, from their diffs and the runs' records. **No limit was loosened and no failure was hidden, but both
+edits made the test easier.** `[expect]`, the seed, the flow count and the message rates never changed.
+
+| Commit | Edit | Verdict |
+|---|---|---|
+| 68239b0 | Keepalives 30 to 60 s, NAT timeouts to match; outage 65 to 80 s | Halves the keepalive load and the rate of new routes. It preceded the first attempt and is disclosed. No run on many machines covers the default interval |
+| 4e59f57 | Stores on 30 more machines; a third handshake thread in the generator | Removes the bottleneck of a test that had just failed. It is disclosed, but that pass does not supersede the failure. Reverted |
+
+## The first attempt's P5 reports and duplicates
+
+We checked each of the 40 shard records alone, and compared them with the nodes' logs. The shards gave up between 93 and 117 s.
+
+| Report | Evidence | Cause |
+|---|---|---|
+| 50,296 with no failure report | Every shard's first example was sent in its last 12 s, and a gateway reports a failure after 10 s. An abandoned shard judged its messages in flight as lost | Checker; fixed in 9aee6a4 |
+| 1,719 acknowledged, not delivered | Every example is uplink. 1,210 messages arrived after they had been judged lost at 12 s, the last after 26 s, although receivers reject a message after 10 s. In 34 shards, these late arrivals are at least as many as the reports, and usually close: 135 and 129, 122 and 110, 40 and 37 | Probably the generator |
+| 832 duplicates | The first trunk reset in the logs is at 66.2 s, and the earliest example at 69.0 s. Proxies then reset at least 65 trunks a second | Probably the product, as P5 allows |
+
+**Receipts.** A gateway acknowledges when its core's TCP has the request. That core forwards 39 of 40 requests to another shard,
+over the same saturated network, and nothing monitored that hop. Late arrivals can account for 967 of the reports. Of the other 752,
+289 are in three of the first five shards to stop, whose receipts had the least time to arrive, and 423 are in one other shard. The
+records hold no single messages, so **a product fault is not excluded for those**, though we found no path to one in the gateway.
+A run is now invalid, with the shard named, if that hop loses a request or delays it by over 2 s (`shard_link_test.cc`).
+
+**Duplicates.** A proxy that resets a silent trunk sends the phone's next copy to another gateway, which has not seen the first. The
+checker excuses that only for a declared fault, and stays that strict. It now names a duplicate's direction, which these records lack.
+
+## Third attempt: the first layout again
+
+**Question.** With congestion control (entry 0015) and a cheaper generator, does the first attempt's test pass: the same scenario file,
+123 machines of the same sizes, and stores on the proxies' machines? If a machine saturates, does the overload stay local and end?
+A smaller cluster cannot tell, because 15 machines passed even before.
 
 ## Why not 1,000 machines
 
