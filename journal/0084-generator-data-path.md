@@ -50,3 +50,24 @@ retransmitted. Uplink datagrams now have their own delay line, which every step 
 - **That an invalid run reported its earlier faults.** An interrupted run wrote no report. An
   abandoned one lacked its last 12 s of messages, showed zero memory, and had one lag figure for the
   whole run. `test_run_that_ends_early_reports_earlier_fault` covers both now.
+
+## At full size
+
+These runs include the congestion, gateway and handshake changes of the same period, so the separate
+uplink line has no figure of its own.
+
+| Scenario | Generator lag, p99 / max | Valid |
+|---|---|---|
+| `takeover-pause` | 1.1 / 12 ms | yes |
+| `takeover-isolate` | 1.0 / 13 ms | yes |
+| `burst-standby`, two runs | 75 / 194 and 45 / 188 ms | yes |
+| `burst-cold` | 50 / 181 ms | yes |
+| `deployment`, the 5 s after the kill and after the pause | 8 / 23 and 9 / 31 ms | |
+| `deployment`, abandoned 4 s into its surge | 1,499 / 2,069 ms | **no** |
+
+Before the faults, the deployment's generator used 7.4 cores, of which about 5.4 were phone threads,
+for 955,000 uplink datagrams/s. That is 5.7 us each with messages and churn included, against a goal
+of 4 us per keepalive; 57% of it is in the kernel. The machine had 7 idle cores. At the 10 us that a
+message costs in the generator, 10 in the proxies and 8 in the gateways, the surge needs 13. The
+processes reached 30 cores in its first second, so even free messages in the generator would not
+quite make it fit.

@@ -47,3 +47,11 @@ and the kernel's preparation of new pages was 31% of its phone threads' time, so
 
 Reserving heap would help only the generator. `generator.prefault_mb` instead writes to free memory
 before time 0 and returns it to the kernel, where every process and socket can reuse it.
+With 6,000 MB, `init_pages_in_batches` fell from 17% of the phone threads' time to under 1%.
+
+## Memory per phone
+
+With 12 million phones, the whole generator had 18.3 GB at time 0, which is 1.52 kB a phone against a
+goal of 1.5, and 19.2 GB after two faults. Of each phone, 112 bytes are rounding: its `Flow` of 272
+bytes takes 320, and its three routes of 192 take 640. A `Flow` of 256 and a `Route` of 168 would save
+192 bytes.
