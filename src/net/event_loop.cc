@@ -126,7 +126,9 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
   std::array<epoll_event, 256> events;
   const int event_count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   SIGEDGE_CHECK(event_count >= 0 || errno == EINTR);
-  const MonotonicTime start_time = batch_interval > 0us ? read_monotonic_time() : batch_time;
+  // It differs from `batch_time`, whose change tells run() that there was a descriptor event.
+  const MonotonicTime start_time =
+      batch_interval > 0us ? std::max(read_monotonic_time(), batch_time + 1us) : batch_time;
   bool has_timer_expired = false;
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
