@@ -25,7 +25,7 @@ constexpr Duration kDrainPropagationTime = 500ms;
 
 }  // namespace
 
-Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id)
+Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker)
     : output_(output),
       trunks_(output),
       locator_(trunks_),
@@ -33,7 +33,7 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint6
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,
-              .process_id = process_id.value_or(sender_.get_instance())} {}
+              .worker = worker.value_or(GatewayWorkerId{sender_.get_instance()})} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
                                                      Bytes&& message) {
@@ -172,7 +172,7 @@ GatewayStatus Relay::make_status() const {
   return {.sender_instance = status_.sender_instance,
           .min_deadline = kLatestDeadline,
           .max_deadline = {},
-          .process_id = status_.process_id};
+          .worker = status_.worker};
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

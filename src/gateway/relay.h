@@ -44,8 +44,8 @@ struct RelayStatistics {
 // proxies and the cluster time from its trunks. `now` must not decrease. Not thread-safe.
 class Relay final : private SenderLink {
  public:
-  // `random` and `output` must outlive the Relay. Relays of one process share `process_id`.
-  Relay(RandomSource& random, RelayOutput& output, std::optional<std::uint64_t> process_id = {});
+  // `random` and `output` must outlive the Relay. By default it is its process's only worker.
+  Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker = {});
 
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,

@@ -32,10 +32,12 @@ void drain_queue(std::vector<Entry>& queue, auto prefetch_entry, auto handle_ent
 
 }  // namespace
 
-RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node,
-                         net::FileDescriptor trunk_listener, RelayCallbacks callbacks)
+RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node, std::uint16_t worker_index,
+                         std::uint16_t worker_count, net::FileDescriptor trunk_listener,
+                         RelayCallbacks callbacks)
     : callbacks_(std::move(callbacks)),
-      relay_(get_system_random(), *this, get_process_id()),
+      relay_(get_system_random(), *this,
+             GatewayWorkerId{get_process_id(), worker_index, worker_count}),
       trunks_(loop, std::move(trunk_listener),
               {.tls_context = node.get_tls_context(),
                .peer_roles = {net::NodeRole::kProxy},

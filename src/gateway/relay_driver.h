@@ -23,7 +23,8 @@ struct RelayCallbacks {
 // Runs a Relay on an event loop, with TLS trunks, a timer and metrics.
 class RelayDriver final : private RelayOutput {
  public:
-  RelayDriver(net::EventLoop& loop, service::Node& node, net::FileDescriptor trunk_listener,
+  RelayDriver(net::EventLoop& loop, service::Node& node, std::uint16_t worker_index,
+              std::uint16_t worker_count, net::FileDescriptor trunk_listener,
               RelayCallbacks callbacks);
 
   // These three take effect at the end of the loop iteration, so RelayCallbacks may call them.

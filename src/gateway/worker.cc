@@ -23,7 +23,7 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
       metrics_(context.node.get_metrics()),
       core_connection_count_(context.node.get_metrics().add_gauge(
           "sigedge_gateway_core_connections", "Open TCP connections to core.address.")),
-      relay_(loop, context.node, std::move(trunk_listener),
+      relay_(loop, context.node, index, context.config.worker_count, std::move(trunk_listener),
              {.on_message = std::bind_front(&Worker::handle_uplink, this),
               .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
               .on_throttle_change =

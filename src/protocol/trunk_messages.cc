@@ -20,7 +20,9 @@ struct TrunkBodyWriter {
     writer.write_u64(status.sender_instance);
     writer.write_time(status.min_deadline);
     writer.write_time(status.max_deadline);
-    writer.write_u64(status.process_id);
+    writer.write_u64(status.worker.process_id);
+    writer.write_u16(status.worker.worker_index);
+    writer.write_u16(status.worker.worker_count);
   }
   void operator()(const RelayedFrame& relayed) const {
     writer.write_bytes(relayed.endpoint.bytes);
@@ -47,9 +49,14 @@ TrunkMessage read_trunk_message(ByteReader& reader) {
       if (status.worker_index >= status.worker_count) reader.set_failed();
       return status;
     }
-    case GatewayStatus::kType:
-      return GatewayStatus{reader.read_u64(), reader.read_time(), reader.read_time(),
-                           reader.read_u64()};
+    case GatewayStatus::kType: {
+      const GatewayStatus status{reader.read_u64(),
+                                 reader.read_time(),
+                                 reader.read_time(),
+                                 {reader.read_u64(), reader.read_u16(), reader.read_u16()}};
+      if (status.worker.worker_index >= status.worker.worker_count) reader.set_failed();
+      return status;
+    }
     case RelayedFrame::kType: {
       const RelayedFrame relayed{EndpointId::read_from(reader),
                                  to_string_view(reader.read_bytes(reader.read_u8())),

@@ -32,6 +32,12 @@ struct ProxyStatus {
   std::string_view zone;
 };
 
+struct GatewayWorkerId {
+  std::uint64_t process_id = 0;  // Random.
+  std::uint16_t worker_index = 0;
+  std::uint16_t worker_count = 1;
+};
+
 // Gateway to proxy: the answer to every ProxyStatus.
 struct GatewayStatus {
   static constexpr std::uint8_t kType = 0x12;
@@ -41,7 +47,7 @@ struct GatewayStatus {
   // every copy of a message, so all copies reach one gateway even while another joins or drains.
   ClusterTime min_deadline;
   ClusterTime max_deadline;
-  std::uint64_t process_id = 0;  // Shared by the workers of one gateway.
+  GatewayWorkerId worker;
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.

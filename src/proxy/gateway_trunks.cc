@@ -26,7 +26,6 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
     trunk.last_heard_at = now;
     trunk.status = status;
   }
-  update_deadline_range(status.process_id);
   update_serving(now);
 }
 
@@ -62,14 +61,18 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
 std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
                                                    ClusterTime deadline) const {
   if (!is_serving_) return std::nullopt;
-  std::tuple<bool, bool, std::uint64_t, TrunkId> best{};
+  std::optional<std::tuple<bool, bool, std::uint64_t, TrunkId>> best;
   for (const Trunk& trunk : trunks_) {
     if (!trunk.status) continue;
     const GatewayStatus& status = *trunk.status;
-    best = std::max(best, {deadline <= trunk.max_deadline, deadline >= trunk.min_deadline,
-                           compute_rendezvous_weight(endpoint, status.sender_instance), trunk.id});
+    const std::uint64_t weight = compute_rendezvous_weight(endpoint, status.worker.process_id);
+    // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
+    if (weight % status.worker.worker_count != status.worker.worker_index) continue;
+    const std::tuple rank(deadline <= status.max_deadline, deadline >= status.min_deadline, weight,
+                          trunk.id);
+    if (!best || rank > *best) best = rank;
   }
-  return std::get<3>(best);
+  return best ? std::optional(std::get<3>(*best)) : std::nullopt;
 }
 
 std::optional<TrunkId> GatewayTrunks::find_sender_trunk(std::uint64_t sender_instance) const {
@@ -87,26 +90,6 @@ bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
 std::size_t GatewayTrunks::count_live_trunks() const {
   return std::count_if(trunks_.begin(), trunks_.end(),
                        [](const Trunk& trunk) { return trunk.status.has_value(); });
-}
-
-// A gateway's workers are preferred or avoided together. They suppress duplicates separately, so a
-// message that moved between them would be delivered twice by one process (I8).
-void GatewayTrunks::update_deadline_range(std::uint64_t process_id) {
-  const auto is_sibling = [&](const Trunk& trunk) {
-    return trunk.status && trunk.status->process_id == process_id;
-  };
-  ClusterTime min_deadline = ClusterTime::min();
-  ClusterTime max_deadline = ClusterTime::max();
-  for (const Trunk& trunk : trunks_) {
-    if (!is_sibling(trunk)) continue;
-    min_deadline = std::max(min_deadline, trunk.status->min_deadline);
-    max_deadline = std::min(max_deadline, trunk.status->max_deadline);
-  }
-  for (Trunk& trunk : trunks_) {
-    if (!is_sibling(trunk)) continue;
-    trunk.min_deadline = min_deadline;
-    trunk.max_deadline = max_deadline;
-  }
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

@@ -30,7 +30,7 @@ class GatewayTrunks {
 
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
   [[nodiscard]] std::size_t count_live_trunks() const;
-  // Returns whether select_trunk() would succeed.
+  // Returns whether there are enough live trunks for select_trunk() to consider them.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
 
  private:
@@ -39,12 +39,8 @@ class GatewayTrunks {
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
     std::optional<GatewayStatus> status;  // A trunk is live once it has one.
-    // The intersection of the deadline ranges of all workers of its gateway.
-    ClusterTime min_deadline;
-    ClusterTime max_deadline;
   };
 
-  void update_deadline_range(std::uint64_t process_id);
   void update_serving(MonotonicTime now);
 
   TrunkOutput& output_;
