@@ -33,7 +33,7 @@ def run_scenario(
         proxies = 1
         overrides = ["proxy.handshake.max_data_path_load=1"]
         handshake_threads = {GENERATOR_THREAD_COUNT}
-        gateway_workers = {min(GENERATOR_THREAD_COUNT, 2)}
+        gateway_workers = {min(GENERATOR_THREAD_COUNT, 4)}
         [phones]
         count = {phone_count}
         keepalive_interval_s = {interval_s if is_keepalive else 300}
@@ -46,7 +46,7 @@ def run_scenario(
         [generator]
         phone_threads = {GENERATOR_THREAD_COUNT}
         handshake_threads = {GENERATOR_THREAD_COUNT}
-        core_threads = {min(GENERATOR_THREAD_COUNT, 2)}
+        core_threads = {min(GENERATOR_THREAD_COUNT, 4)}
         batch_interval_ms = {BATCH_INTERVAL_MS}
         [expect]
         max_undelivered = 0
