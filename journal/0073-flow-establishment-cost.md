@@ -63,6 +63,24 @@ Allocators, preloaded into both programs, alternating on one VM with `connect_co
 mimalloc 2.0 gained nothing in the proxy (733 us against 724, on another VM): `mi_malloc` alone took 4.4% of the machine,
 probably in cache misses on free lists that the I/O thread had filled.
 
+## The proxy's handshake
+
+Proxy CPU per flow in us, including the store write, against libssl clients. Ranges are over 3 alternating runs of
+8687672 and 6a2de8b (all of the above, with jemalloc) on a 32-core VM.
+
+    bench/handshake/measure_handshakes.py --duration-s 3 --generators 4 170 1000 2000
+
+| Offered/s | 3.5 before | 3.5 after | 3.0 before | 3.0 after |
+|---|---|---|---|---|
+| 170 | 1,114 to 1,243 | 864 to 1,093 | 1,489 to 1,658 | 1,055 to 1,313 |
+| 1,000 | 844 to 949 | 658 to 716 | 1,080 to 1,264 | 859 to 870 |
+| 2,000 | 716 to 777 | **564 to 641** | 1,032 to 1,049 | 767 to 873 |
+
+The 0.7 ms goal is met on 3.5 when the thread is busy, and in one of three runs at 1,000/s. It is **missed** at a
+production proxy's 170/s, where the TLS steps alone take 643 to 764 us, probably because each starts with cold caches.
+It is missed on 3.0 at every rate; one thread's capacity there rose from 1,300/s to between 1,470 and 1,600/s. At
+2,000/s, everything outside the TLS steps now costs 82 to 128 us on 3.5.
+
 ## Wrong guesses
 
 - **That connecting was bound by locks or latency.** Entry 0014 saw 6,000/s with idle cores. Here the same commit kept
