@@ -102,6 +102,7 @@ class Flow {
   std::uint32_t membership_digest_ = 0;
   Transport working_transport_ = Transport::kUdp;  // Of the latest keepalive reply on any route.
   bool has_connected_ = false;
+  std::uint8_t recovery_attempt_count_ = 0;
 
   std::uint16_t discovery_address_index_ = 0;
   std::uint8_t discovery_datagram_count_ = 0;

@@ -214,7 +214,7 @@ void Flow::probe_silent_routes(MonotonicTime now) {
   if (recovery_interval_ <= kMaxFullRecoveryInterval || routes.empty()) {
     if (is_cut_off(now)) discover_route(now);
     for (Route* route : routes) start_probe(now, *route);
-  } else if (is_cut_off(now) && random_.generate_u64() % 2 == 0) {
+  } else if (is_cut_off(now) && ++recovery_attempt_count_ % 2 == 1) {
     discover_route(now);
   } else {
     start_probe(now, *routes[random_.generate_u64() % routes.size()]);

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 from collections import deque
@@ -240,6 +241,8 @@ class Flow:
 
     async def _run_recovery(self) -> None:
         backoff_s = INITIAL_RECOVERY_BACKOFF_S
+        # Unlike a random choice, alternation bounds the time to try every configured address.
+        is_discovery_turn = itertools.cycle([True, False])
         while True:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(backoff_s * random.uniform(0.8, 1)):
@@ -253,11 +256,15 @@ class Flow:
             else:
                 max_backoff_s = self.grant.keepalive_interval_ms / 1000
                 probes = [route.start_probe for route in self.get_routes(RouteState.SILENT)]
-                if not self._active_routes:
-                    probes.append(self._send_discovery_probe)
-                    max_backoff_s /= 4
-                if probes and backoff_s > MAX_FULL_RECOVERY_BACKOFF_S:
+                is_limited = backoff_s > MAX_FULL_RECOVERY_BACKOFF_S
+                if probes and is_limited:
                     probes = [random.choice(probes)]
+                if not self._active_routes:
+                    max_backoff_s /= 4
+                    if not is_limited or not probes:
+                        probes.append(self._send_discovery_probe)
+                    elif next(is_discovery_turn):
+                        probes = [self._send_discovery_probe]
                 for send_probe in probes:
                     send_probe()
                 backoff_s = min(2 * backoff_s, max_backoff_s)
