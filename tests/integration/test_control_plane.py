@@ -156,6 +156,11 @@ def test_flows_and_revocations_survive_restoring_an_old_snapshot(start_cluster, 
         wait_until(lambda: read_epoch() != second_epoch, "the proxy has another epoch")
         assert read_epoch()[:4] == second_epoch[:4], "the restore did not repeat the generation"
         cluster.wait_until_healthy()
+        # P2 covers a downlink message only if another proxy knows the phone's address.
+        wait_until(
+            lambda: cluster.proxies[0].get_metric("sigedge_path_validations_total"),
+            "the restarted proxy has validated the phone's address",
+        )
         cluster.proxies[1].kill()
     assert count_handshakes(cluster) == 1
 

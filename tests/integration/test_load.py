@@ -38,6 +38,14 @@ def run_scenario(scenario, expected_status=0, command=(SIGEDGE_LOAD,)):
     return json.loads(report_path.read_text())
 
 
+def pause_process(process, duration_s):
+    process.send_signal(signal.SIGSTOP)
+    # Returns once every thread has stopped, which can take a while on a busy machine.
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    time.sleep(duration_s)
+    process.send_signal(signal.SIGCONT)
+
+
 def assert_lossless_takeover(report):
     assert report["passed"] and report["violations"] == []
     assert (report["flows"], report["rehandshakes"]) == (90, 0)
@@ -119,9 +127,7 @@ def test_run_with_stalled_generator_is_invalid(tmp_path):
     command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario]
     with ChildProcess(command, tmp_path / "load.log") as generator:
         generator.wait_for_log("in flight")
-        generator.send_signal(signal.SIGSTOP)
-        time.sleep(1)
-        generator.send_signal(signal.SIGCONT)
+        pause_process(generator, duration_s=1)
         assert generator.wait(timeout=60) == 2
         assert "the generator fell behind" in generator.read_log()
 
@@ -152,9 +158,7 @@ def test_run_that_ends_early_reports_earlier_fault(tmp_path, reason):
         if reason == "interrupted":
             generator.send_signal(signal.SIGINT)
         else:
-            generator.send_signal(signal.SIGSTOP)
-            time.sleep(4.2)
-            generator.send_signal(signal.SIGCONT)
+            pause_process(generator, duration_s=4.2)
         assert generator.wait(timeout=60) == 2
 
     report = json.loads(report_path.read_text())

@@ -168,7 +168,10 @@ def test_client_resyncs_with_a_restarted_proxy(start_cluster, connect_phone):
     phone.check_uplink(65536)
     phone.check_downlink()
 
-    assert serving_proxy.get_metric("sigedge_datagrams_dropped_total", reason="stale_epoch") > 0
+    wait_until(
+        lambda: serving_proxy.get_metric("sigedge_datagrams_dropped_total", reason="stale_epoch"),
+        f"{serving_proxy} has published a stale_epoch drop",
+    )
     assert count_handshakes([serving_proxy]) == 0
 
 

@@ -210,7 +210,10 @@ def test_full_disks_refuse_handshakes_and_serve_reads_until_freed(cluster, phone
     disks = [restart_on_small_disk(store) for store in cluster.stores[:2]]
     fill_disk(disks[0])
     phones.add_phones(2)
-    assert cluster.stores[0].get_metric("sigedge_store_writable") == 0
+    wait_until(
+        lambda: cluster.stores[0].get_metric("sigedge_store_writable") == 0,
+        "a write has failed on store:0",
+    )
 
     fill_disk(disks[1])
     cluster.stores[2].kill()

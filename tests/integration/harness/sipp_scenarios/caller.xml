@@ -1,6 +1,8 @@
 <?xml version="1.0"?>
 <scenario name="caller">
-  <send retrans="500">
+  <!-- A takeover can reorder messages. In a named transaction, SIPp ignores a 100 that follows
+       the 200, as RFC 3261 requires, instead of aborting the call. -->
+  <send retrans="500" start_txn="invite">
     <![CDATA[
       INVITE sip:callee@sigedge.test SIP/2.0
       Via: SIP/2.0/[transport] [local_ip]:[local_port];branch=[branch]
@@ -13,9 +15,9 @@
       Content-Length: 0
     ]]>
   </send>
-  <recv response="100" optional="true"/>
-  <recv response="200" rrs="true"/>
-  <send>
+  <recv response="100" optional="true" response_txn="invite"/>
+  <recv response="200" rrs="true" response_txn="invite"/>
+  <send ack_txn="invite">
     <![CDATA[
       ACK [next_url] SIP/2.0
       Via: SIP/2.0/[transport] [local_ip]:[local_port];branch=[branch]
