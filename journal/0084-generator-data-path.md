@@ -51,6 +51,20 @@ retransmitted. Uplink datagrams now have their own delay line, which every step 
   abandoned one lacked its last 12 s of messages, showed zero memory, and had one lag figure for the
   whole run. `test_run_that_ends_early_reports_earlier_fault` covers both now.
 
+## All changes together
+
+Three alternating runs of each generator against the nodes of `5857eae`: 50,000 phones, 24 proxies,
+5 phone threads, 4 ms batches, and `phone_sockets = 1` in the new one. The figures are the phone
+threads' CPU microseconds. Those for messages include the faster HMAC and message formatting.
+
+| | `3947c64` | `5857eae` |
+|---|---|---|
+| Per keepalive, at 370,000/s | 10.5 (invalid by lag), 9.8, 7.6 | 4.3, 4.3, 3.9 |
+| Per message, at 100,000/s | 29.5, 27.2, 24.8 | 14.2, 16.4, 15.6 |
+
+The same proxies used 2.6 to 2.9 cores for the keepalives instead of 2.8 to 3.9, so two builds of the
+proxy must be compared with one generator.
+
 ## At full size
 
 These runs include the congestion, gateway and handshake changes of the same period, so the separate
@@ -65,9 +79,9 @@ uplink line has no figure of its own.
 | `deployment`, the 5 s after the kill and after the pause | 8 / 23 and 9 / 31 ms | |
 | `deployment`, abandoned 4 s into its surge | 1,499 / 2,069 ms | **no** |
 
-Before the faults, the deployment's generator used 7.4 cores, of which about 5.4 were phone threads,
-for 955,000 uplink datagrams/s. That is 5.7 us each with messages and churn included, against a goal
-of 4 us per keepalive; 57% of it is in the kernel. The machine had 7 idle cores. At the 10 us that a
-message costs in the generator, 10 in the proxies and 8 in the gateways, the surge needs 13. The
-processes reached 30 cores in its first second, so even free messages in the generator would not
-quite make it fit.
+Before the surge, the deployment's generator used 7.4 to 8.8 cores, and a profile gave its phone
+threads 5.4. At 955,000 uplink datagrams/s that is about 5.7 us each, with messages and churn
+included, against a goal of 4 us per keepalive; 57% of it is in the kernel. The machine had 7 idle
+cores. A message costs at least 11 us in the generator, 10 in the proxies and 8 in the gateways
+(the 70,000/s runs of 0085), so the surge needs about 13 more. The processes reached 30 cores in its
+first second. By this estimate, the nodes' share alone exceeds the idle cores.
