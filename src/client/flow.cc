@@ -23,8 +23,8 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       expires_at_(grant.expires_at),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
       offset_sampled_at_(now),
-      silence_timeout_(
-          random.generate_duration(options.silence_timeout, options.silence_timeout * 3 / 2)) {
+      silence_timeout_(std::chrono::ceil<Milliseconds32>(
+          random.generate_duration(options.silence_timeout, options.silence_timeout * 3 / 2))) {
   // The minimum bounds the handshake rate as a certificate, which caps the lifetime, runs out.
   const Duration lifetime =
       std::clamp<Duration>(grant.expires_at - grant.issued_at, 1s, kMaxFlowLifetime);

@@ -53,6 +53,8 @@ class Flow {
   [[nodiscard]] ClientStatus get_status() const;
 
  private:
+  using Milliseconds32 = std::chrono::duration<std::int32_t, std::milli>;
+
   // flow.cc: epochs and datagrams.
   void apply_route_list(const RouteList& routes);
   void open_epoch(Route& route, const Epoch& epoch);
@@ -104,16 +106,16 @@ class Flow {
   bool has_connected_ = false;
   std::uint8_t recovery_attempt_count_ = 0;
 
-  std::uint16_t discovery_address_index_ = 0;
   std::uint8_t discovery_datagram_count_ = 0;
-  std::uint64_t discovery_sequence_number_ = 0;  // Of the latest keepalive to a configured address.
+  std::uint16_t discovery_address_index_ = 0;
+  std::uint32_t discovery_sequence_number_ = 0;  // Of the latest keepalive to a configured address.
   RateLimiter discovery_limiter_;
   RateLimiter stale_epoch_limiter_;
 
   MonotonicTime round_deadline_;
   MonotonicTime recovery_deadline_ = kNoDeadline;  // Set while too few routes are usable.
-  Duration recovery_interval_{};
-  Duration silence_timeout_;
+  Milliseconds32 recovery_interval_{};
+  Milliseconds32 silence_timeout_;
   MonotonicTime silence_deadline_ = kNoDeadline;  // Set from a timeout until the next reply.
 };
 

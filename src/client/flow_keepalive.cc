@@ -197,7 +197,8 @@ void Flow::activate_routes(MonotonicTime now) {
   const Duration max_interval = std::max(
       is_cut_off(now) ? keepalive_.interval / 4 : keepalive_.interval, kMinRecoveryInterval);
   if (recovery_deadline_ > now + max_interval) {
-    recovery_interval_ = std::clamp(2 * recovery_interval_, kMinRecoveryInterval, max_interval);
+    recovery_interval_ = std::chrono::floor<Milliseconds32>(
+        std::clamp<Duration>(2 * recovery_interval_, kMinRecoveryInterval, max_interval));
     recovery_deadline_ =
         now + random_.generate_duration(recovery_interval_ / 2, recovery_interval_);
   }
