@@ -71,7 +71,8 @@ gateway 0.1 cores.
 Commit 5efbf93, with the same load, faults and limits. Four things changed together: the search limit; less hedging of reads at a
 busy store (entry 0053); stores on their own machines, which makes 18 and 153 machines; and a fifth core on the phones' machines.
 
-Both sizes passed, and `docs/capacity.md` has the figures. The large one delivered all 7,140,259 messages with no new handshake.
+Both sizes passed, with takeover p99.9 of 200 / 506 ms and 277 / 533 ms (uplink / downlink).
+The large one delivered all 7,140,259 messages with no new handshake.
 From 5 s after the zone's loss until its return, gateways retransmitted under 60 messages a second, and no packet loss showed in
 the totals. Congestion never began, so **this run does not show that the search limit stops a collapse**; only the unit test shows
 its effect. Recovery from a saturated network was not tested.
@@ -117,6 +118,29 @@ checker excuses that only for a declared fault, and stays that strict. It now na
 123 machines of the same sizes, and stores on the proxies' machines? If a machine saturates, does the overload stay local and end?
 A smaller cluster cannot tell, because 15 machines passed even before.
 
+**It passed,** at commit 0c9221d, in the only run. One phones' machine had silent links and was replaced before any phone connected.
+
+| | First attempt | Third attempt |
+|---|---|---|
+| All phones connected | 323 s | 258 s |
+| Undelivered; duplicates; new handshakes | 522,696; 832; 8,457 | 0 of 7,138,455; 0; 0 |
+| Takeover p50, p99.9, maximum: uplink | 184, 872, 1,431 ms | 180, 371, 535 ms |
+| Downlink | 256, 545, 797 ms | 17, 299, 975 ms |
+| Packets/s from the phones' machines, 5 to 10 s after the loss | 1,278,000 | 1,002,000 |
+| Packets/s into the busiest machine, then | 51,000 | 39,000 |
+| Gateway retransmissions/s, then | 1,900 | 194 |
+| Packets/s from gateways, 20 to 30 s after the loss | 534,000 | 153,000 |
+| Packets/s lost between machines, then | 361,000 | under 1,000 |
+| Generator: cores per shard before the loss; lag p99 | 0.61; 1,737 ms | 0.42; 2 ms |
+
+**Half of the question stays open.** The surge after the loss is 22% smaller, so no machine reached the packet rate at which loss
+began before. This shows that the collapse is avoided, with about a sixth to spare, and not that a cluster of this size recovers from
+one. Many changes and other VMs separate the two runs, so we cannot give each change's share.
+
+The zone's return again had the highest rate, 886,000 datagrams/s and 42,000 packets/s on one machine. Its largest added delay was
+368 ms, which supports the reading that the second attempt's 3.1 s came from two slow machines. The generator counted 95,072 failed
+handshakes, close to the third of the churn that chose a dead proxy, and 3,788 spurious retransmissions, one in 1,900 messages.
+
 ## Why not 1,000 machines
 
 CPU time per proxy, gateway and store, and the takeover delay, barely moved over a factor of 10. What grows is linear in the number
@@ -124,6 +148,6 @@ of proxies, not of machines: connections, their memory, and etcd's load. The des
 about 2 cores per etcd member and 6,000 connections per store, which the store benchmark has held. So for 10 million flows, more
 machines would lower each one's load and answer nothing new.
 
-The trend does leave two questions open: whether a saturated cluster recovers, and how the delay after a zone's return grows.
-Both are better studied on a small cluster with a limited network rate. Keeping 17 proxies on each of 1,000 machines would exceed
+Whether a saturated cluster recovers is better studied on a small cluster with a limited network rate (entry 0015).
+Keeping 17 proxies on each of 1,000 machines would exceed
 both the design's proxy count and the limit of 192 stores.
