@@ -32,6 +32,8 @@ class Kamailio(ChildProcess):
         (directory / "kamailio-local.cfg").write_text(
             f'listen=udp:{address}\nlisten=tcp:{address}\nalias="{DOMAIN}"\n'
             "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\ntcp_script_mode=1\n"
+            # The default UDP receive buffer overflows when the worker waits for CPU time.
+            f"maxbuffer={4 << 20}\n"
         )
         config = Path("/etc/kamailio/kamailio.cfg").read_text()
         config = re.sub(r'(?m)^(loadmodule |modparam\()"(jsonrpcs|ctl)\b.*', "", config)

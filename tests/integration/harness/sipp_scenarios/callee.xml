@@ -16,6 +16,7 @@
   </send>
   <recv request="ACK"/>
   <recv request="BYE"/>
+  <label id="answer_bye"/>
   <send>
     <![CDATA[
       SIP/2.0 200 OK
@@ -27,5 +28,10 @@
       Content-Length: 0
     ]]>
   </send>
-  <timewait milliseconds="2000"/>
+  <!-- Unlike timewait, this also accepts the ACK of a 200 that SIPp retransmitted. -->
+  <label id="absorb_retransmissions"/>
+  <recv request="BYE" optional="true" next="answer_bye" timeout="2000" ontimeout="end"/>
+  <recv request="ACK" next="absorb_retransmissions" timeout="2000" ontimeout="end"/>
+  <label id="end"/>
+  <nop/>
 </scenario>
