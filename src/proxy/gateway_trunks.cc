@@ -61,15 +61,16 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
 std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
                                                    ClusterTime deadline) const {
   if (!is_serving_) return std::nullopt;
-  std::optional<std::tuple<bool, bool, std::uint64_t, TrunkId>> best;
+  std::optional<std::tuple<bool, Duration, std::uint64_t, TrunkId>> best;
   for (const Trunk& trunk : trunks_) {
     if (!trunk.status) continue;
     const GatewayStatus& status = *trunk.status;
     const std::uint64_t weight = compute_rendezvous_weight(endpoint, status.worker.process_id);
     // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
     if (weight % status.worker.worker_count != status.worker.worker_index) continue;
-    const std::tuple rank(deadline <= status.max_deadline, deadline >= status.min_deadline, weight,
-                          trunk.id);
+    // Among gateways that all joined too late for this message, the earliest is the best.
+    const std::tuple rank(deadline <= status.max_deadline,
+                          std::min(deadline - status.min_deadline, 0us), weight, trunk.id);
     if (!best || rank > *best) best = rank;
   }
   return best ? std::optional(std::get<3>(*best)) : std::nullopt;
