@@ -37,14 +37,14 @@ bool LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source, By
   return true;
 }
 
-std::optional<FlowId> LoadQueue::start_read() {
+std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
   for (std::deque<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
-    while (available_read_count_ != 0 && !queue->empty()) {
+    while (read_count_ < max_read_count && !queue->empty()) {
       const auto load = loads_.find(queue->front());
       queue->pop_front();
       if (load == loads_.end() || load->second.state == LoadState::kReading) continue;
       load->second.state = LoadState::kReading;
-      --available_read_count_;
+      ++read_count_;
       return load->first;
     }
   }
@@ -54,7 +54,7 @@ std::optional<FlowId> LoadQueue::start_read() {
 std::vector<HeldDatagram> LoadQueue::finish_read(const FlowId& flow_id) {
   auto load = loads_.extract(flow_id);
   SIGEDGE_CHECK(load && load.mapped().state == LoadState::kReading);
-  ++available_read_count_;
+  --read_count_;
   for (const HeldDatagram& datagram : load.mapped().datagrams) {
     available_bytes_ += datagram.bytes.size() + kHeldDatagramOverhead;
   }

@@ -21,14 +21,14 @@ struct HeldDatagram {
 // bounded number at a time, and serves flows with a message before flows with only a keepalive.
 class LoadQueue {
  public:
-  LoadQueue(std::size_t max_held_bytes, std::size_t max_concurrent_reads)
-      : available_bytes_(max_held_bytes), available_read_count_(max_concurrent_reads) {}
+  explicit LoadQueue(std::size_t max_held_bytes) : available_bytes_(max_held_bytes) {}
 
   // Returns false if the datagram exceeds the flow's or the queue's limit.
   [[nodiscard]] bool hold_datagram(const FlowId& flow_id, const PhonePath& source,
                                    ByteView datagram);
-  // Returns the flow to read next, if one is waiting and the concurrency limit allows it.
-  std::optional<FlowId> start_read();
+  // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
+  // read.
+  std::optional<FlowId> start_read(std::size_t max_read_count);
   // Returns the flow's datagrams in order of arrival.
   std::vector<HeldDatagram> finish_read(const FlowId& flow_id);
 
@@ -47,7 +47,7 @@ class LoadQueue {
   };
 
   std::size_t available_bytes_;
-  std::size_t available_read_count_;
+  std::size_t read_count_ = 0;
   absl::flat_hash_map<FlowId, Load> loads_;
   // A flow that gains priority is in both queues, and its second entry is skipped.
   std::deque<FlowId> message_queue_;

@@ -80,7 +80,7 @@ void PhoneSocket::receive_datagrams() {
     std::array<ByteView, kReceiveBatchSize> payloads;
     for (std::size_t index = 0; index < batch.size(); ++index)
       payloads[index] = batch[index].payload;
-    observer_(std::span(payloads).first(batch.size()));
+    observer_(std::span(payloads).first(batch.size()), batch.size() == kReceiveBatchSize);
 
     // Read after the batch, so that a pause during which it queued up is detected before it.
     const MonotonicTime now = net::read_monotonic_time();

@@ -17,8 +17,8 @@ Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& add
 using DatagramHandler =
     std::function<void(MonotonicTime now, const PhonePath& source, ByteView datagram)>;
 
-// Sees each batch before its datagrams are handled.
-using BatchObserver = std::function<void(std::span<const ByteView> datagrams)>;
+// Sees each batch before its datagrams are handled. After a full batch, more are probably waiting.
+using BatchObserver = std::function<void(std::span<const ByteView> datagrams, bool is_full)>;
 
 // A worker's UDP socket. It receives and sends in batches, and replies from the local address that
 // the phone contacted.

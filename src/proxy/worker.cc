@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
+constexpr std::size_t kMaxReadsDuringBacklog = 128;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;
@@ -29,7 +30,7 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       epoch_(epoch),
       sealer_(Direction::kDownlink, std::uint64_t{options_.worker_index} << kWorkerIndexShift | 1),
       flows_(options_.max_flow_count),
-      load_queue_(options_.max_pending_datagram_bytes, options_.max_concurrent_reads),
+      load_queue_(options_.max_pending_datagram_bytes),
       path_validator_(random),
       trunks_(output) {
   set_view(std::move(view));
@@ -87,6 +88,11 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
 
 void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
   trunks_.remove_trunk(trunk_id);
+}
+
+void Worker::set_datagram_backlog(bool has_backlog) {
+  has_datagram_backlog_ = has_backlog;
+  start_reads();
 }
 
 void Worker::handle_tick(MonotonicTime now) {
@@ -164,7 +170,9 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
 }
 
 void Worker::start_reads() {
-  while (const std::optional<FlowId> flow_id = load_queue_.start_read()) {
+  const std::size_t max_read_count = std::min(
+      options_.max_concurrent_reads, has_datagram_backlog_ ? kMaxReadsDuringBacklog : SIZE_MAX);
+  while (const std::optional<FlowId> flow_id = load_queue_.start_read(max_read_count)) {
     ++statistics_.record_read_count;
     output_.read_record(*flow_id);
   }

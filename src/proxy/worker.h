@@ -37,6 +37,10 @@ class Worker {
   void prefetch_for_datagrams(std::span<const ByteView> datagrams) const;
   void prefetch_for_trunk_messages(std::span<const ByteView> messages) const;
 
+  // Optional. While datagrams wait in the socket, the worker loads few flows at a time, so that it
+  // finishes the exchanges of resident flows before it starts more.
+  void set_datagram_backlog(bool has_backlog);
+
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
 
@@ -99,6 +103,7 @@ class Worker {
   WorkerStatistics statistics_;
 
   std::size_t eviction_segment_index_ = 0;
+  bool has_datagram_backlog_ = false;
   bool is_draining_ = false;
   std::size_t drain_segment_index_ = 0;
   MonotonicTime next_drain_notice_at_;

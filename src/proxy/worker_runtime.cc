@@ -78,8 +78,10 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
 void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
 
 BatchObserver WorkerRuntime::make_batch_observer() {
-  return [this](std::span<const ByteView> datagrams) {
-    if (worker_) worker_->prefetch_for_datagrams(datagrams);
+  return [this](std::span<const ByteView> datagrams, bool is_full) {
+    if (!worker_) return;
+    worker_->set_datagram_backlog(is_full);
+    worker_->prefetch_for_datagrams(datagrams);
   };
 }
 

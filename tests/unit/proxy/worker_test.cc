@@ -200,6 +200,17 @@ TEST_F(WorkerTest, SendsOneChallengeForKeepalivesThatWaitedForOneRead) {
   EXPECT_TRUE(replies_[0].get_frame<PathChallengeFrame>());
 }
 
+TEST_F(WorkerTest, PostponesMostReadsDuringDatagramBacklog) {
+  worker_->set_datagram_backlog(true);
+  for (int count = 0; count < 1000; ++count) {
+    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+    worker_->handle_datagram(now_, kFirstPath, seal_frame());
+  }
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
+  worker_->set_datagram_backlog(false);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 1000);
+}
+
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
   Bytes datagram = seal_frame();
   datagram[kDatagramFlowIdOffset + 5] ^= 1;
