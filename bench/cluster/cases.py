@@ -76,6 +76,10 @@ NETWORKS: dict[str, Settings] = {
     "slow": {"phones.rtt_ms": [100, 300], "phones.reorder_percent": 10},
 }
 ALTERNATIVES = ["", "short-margin", "short-initial", "long-timeouts", "both-routes"]
+RETRANSMISSION_CASES = [
+    Case(f"{alternative or 'default'}.{network}", "retransmission", 2, settings, alternative)
+    for alternative in ALTERNATIVES for network, settings in NETWORKS.items()
+]
 # With standby keepalives, each of the three proxies has a production proxy's rate.
 STANDBY_COST: Settings = {
     "cluster.proxies": 3,
@@ -113,10 +117,8 @@ GROUPS = {
              {**GATEWAY_OVERLOAD, "cluster.gateway_workers": 2, **make_traffic_settings(75_000)}),
     ],
     "gateway-rates": [make_gateway_case(rate, 10) for rate in (100_000, 130_000, 160_000)],
-    "retransmission": [
-        Case(f"{alternative or 'default'}.{network}", "retransmission", 2, settings, alternative)
-        for alternative in ALTERNATIVES for network, settings in NETWORKS.items()
-    ],
+    "retransmission": RETRANSMISSION_CASES,
+    "retransmission-default": [case for case in RETRANSMISSION_CASES if not case.alternative],
     "standby": [
         Case("standby-cost", "production-rate", 10, STANDBY_COST),
         Case("cold-cost", "production-rate", 10, STANDBY_COST | COLD),
