@@ -92,3 +92,70 @@ keeps its change from two proxies to three, which is lighter on each survivor.
 With the servers of c969ef5 on an idle machine, all 22 checks passed and rejected all 30 edited records: 29,771 messages, 85,922
 headers and 300 grants, with a recorder lag of 0.2 s. Seven messages were lost outside P2's conditions, and none was duplicated. A
 proxy fault alone delayed a message by at most 91 ms, and one during a gateway's pause by 3.7 s.
+
+## Repeat after the speed and congestion changes
+
+At f7d3dce, on the first run, all 22 checks passed and rejected all 30 edited records: 29,981 messages, 82,019 headers and 297 grants,
+with a recorder lag of 0.12 s. One message was lost outside P2's conditions, and none was duplicated. A proxy fault alone delayed a
+message by at most 91 ms, and one during a gateway's pause by 4.2 s, up from 3.7 s.
+
+Two new code paths had no test on a running cluster. Each now has one, which fails when its code is removed.
+
+| `test_gateway_delivers_each_message_once_` | Mutation | Result of the mutation |
+|---|---|---|
+| `when_one_worker_loses_its_trunks` | Proxies hash over workers instead of gateways | The request arrives twice |
+| `after_its_core_queue_overflows` | No `cancel_delivery` | 46 of 600 requests are lost |
+
+The second test's first version failed with 6,000 deliveries. It used a TCP phone and a core that never answers, so the agent ran
+SIP's timer E, as documented. It now uses a UDP phone.
+
+### Finding: the retransmission budget breaks P2 without congestion
+
+A proxy whose datagrams do not reach phones, but which still relays uplink, is never ranked as unresponsive. A third or a half of all
+downlink messages then need a retransmission, and at f7d3dce an acknowledgement adds only 0.3 tokens. Below half its capacity, the
+budget admits no second retransmission.
+
+The table shows one production `Relay` in virtual time, with such a fault for 30 s, a 50 ms RTT, uniformly chosen endpoints and a
+fixed share for the failed proxy. Cells are messages later than 5 s / timed out. It was not reproduced on a running cluster; the
+audit's 300 messages/s cannot reach the budget.
+
+| Proxies | Messages/s per worker | Loss | 0.3 tokens | 0.7 tokens | 1,000 tokens |
+|---|---|---|---|---|---|
+| 3 | 10,000 | 1% | 0 / 0 | | |
+| 3 | 25,000 | 1% | 0 / 49 | 0 / 0 | 0 / 0 |
+| 3 | 2,100, plus 150,000 in 3 s | 1% | 4 / 3 | 0 / 0 | 0 / 0 |
+| 2 | 5,000 | 1% | 21 / 462 | 0 / 0 | 0 / 0 |
+| 2 | 10,000 | 0 | 5,432 / 9,444 | 0 / 0 | 0 / 0 |
+
+### The other changes since 3947c64, by code review
+
+| Change | Verdict |
+|---|---|
+| Replay window kept across epochs | I3, I4 and I6 hold. Acceptance still compares the whole epoch, and the kept window only rejects more. An echo from an earlier epoch is below the phone's `min_echo` |
+| 1-byte epoch number | It can match falsely, which costs a floor or a timeout, but cannot differ falsely |
+| Flow arena | Flows never move, each leaves both indexes before it is destroyed, and its destructor runs |
+| Coalesced keepalives | Safe. A keepalive behind a close or an altered datagram from its own address gets no reply, costs one timeout, and is in no drop counter |
+| Gateway worker selection | I8 holds. With one gateway, a worker without trunks now stops its endpoints' uplink, and keepalive replies do not report that |
+| `cancel_delivery` | I8 and P5 hold: every `kQueueFull` precedes the message's first byte |
+| `MessageSender` | Timers point to `std::map` nodes, which survive a rehash. With 3 routes and a 50 ms RTT, 5 s now allow 7 transmissions instead of 11 |
+| Keepalive timeouts | After a reply that took 4 s, replacing a dead standby takes up to 15 s, in addition to the interval that P2 excludes |
+| Downlink throttle | It acts only during a trunk backlog, and the manual excludes saturation from P2 |
+| Store batching and smaller log | P1 holds: the delay precedes the synced write, and the reply follows it |
+
+### Changed tests
+
+The failures that prompted the first four edits were not reproduced. Both edited tests passed once.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| The snapshot test waits for the standby's path validation (05ab17a) | Yes. It failed both proxies within one keepalive interval, which P2 excludes for downlink | Yes. Traffic must still pass, without loss or a handshake, through the proxy whose generation repeats |
+| SIPp's named transaction (05ab17a) | Yes. Order is not promised | Yes |
+| Kamailio's buffer (4004134) | Yes. P5 ends when a datagram is sent | Yes for the promises. It no longer shows that the default buffer absorbs a takeover's burst |
+| SIPp accepts a repeated ACK or BYE (4004134) | Yes. Each retransmitted 200 gets an ACK | Almost. All 1,000 calls need every message, but a late ACK that the product duplicated would now pass. This audit checks duplicates |
+| Two metric waits and `pause_process` (05ab17a) | Yes, races | Yes, with the same conditions |
+| Benchmark scenarios (6a69fd0, 8e7366d) | No; the generator was tuned | Yes in traffic, events and limits. **Weaker in one check:** with `phone_sockets = 1`, a datagram for the wrong phone's address arrives more often. Batching adds to measured delays |
+| `handshake-overload.toml` connects with a concurrency of 128 instead of 16 | No | Yes. It affects only the initial connections, whose rate can only raise the peak that goodput is compared with |
+| Zone loss scenarios (0c9221d) | The layout was too easy | Stricter. The files equal those of the failed first attempt |
+| Three mutation patches | Outdated context | Yes: the same mutations and expected violations, and they apply |
+| `messaging_test.cc` | No; the timeouts changed | Yes. It asserts the new schedule exactly, and has four more cases |
+| `tools/checker` | An abandoned run lacked its last 12 s | Yes. Messages in flight are excused only in a run that is marked invalid |

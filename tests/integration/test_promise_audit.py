@@ -8,12 +8,14 @@ import json
 import re
 import signal
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
 
-from harness.network_namespace import run_in_network_namespace
+from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.node import Node
+from harness.ports import Address
 from harness.processes import BINARY_DIRECTORY, SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
@@ -39,6 +41,14 @@ REQUIRED_SERIES = {
     "gateway": [],
     "control": [],
 }
+
+
+def assert_delivered_once(core, requests):
+    call_ids = []
+    with contextlib.suppress(TimeoutError):
+        while True:
+            call_ids.append(core.receive_message(timeout_s=3).get_value("Call-ID"))
+    assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
 
 
 @run_in_network_namespace
@@ -76,11 +86,55 @@ def test_gateway_delivers_each_message_once_to_a_core_that_stalls(start_cluster,
         for request in requests:
             phone.send_message(request)
             time.sleep(0.1)
-        call_ids = []
-        with contextlib.suppress(TimeoutError):
-            while True:
-                call_ids.append(core.receive_message(timeout_s=3).get_value("Call-ID"))
-    assert (len(call_ids), len(set(call_ids))) == (len(requests), len(requests))
+        assert_delivered_once(core, requests)
+
+
+@run_in_network_namespace
+def test_gateway_delivers_each_message_once_when_one_worker_loses_its_trunks(start_cluster, ports):
+    cluster = start_cluster(proxies=2, gateway_workers=2)
+    (gateway,) = cluster.gateways
+    trunk_table = tomllib.loads(gateway.config_path.read_text())["trunk"]
+    first_port = Address.parse(trunk_table["listen_address"]).port
+    with (
+        SipSocket(cluster.core_address, Peer(gateway.address)) as core,
+        SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address)) as phone,
+    ):
+        def wait_for_trunk_count(count):
+            wait_until(
+                lambda: all(node.get_metric("sigedge_trunks") == count for node in cluster.proxies),
+                f"each proxy has {count} trunks",
+            )
+
+        register_phone(phone, core)
+        # Either worker may own the phone. It still delivers, but its acknowledgements are dropped.
+        for port in (first_port, first_port + 1):
+            wait_for_trunk_count(2)
+            drop_packets(f"tcp sport {port}")
+            request = phone.make_request()
+            phone.send_message(request)
+            wait_for_trunk_count(1)
+            time.sleep(1.5)  # Exceeds the maximum retransmission timeout.
+            drop_packets()
+            assert_delivered_once(core, [request])
+
+
+def test_gateway_delivers_each_message_once_after_its_core_queue_overflows(start_cluster, ports):
+    cluster = start_cluster(core_transport="tcp", gateway_workers=1)
+    (gateway,) = cluster.gateways
+    # Together, the requests exceed the gateway's 32 MiB queue, but no agent's 16 MiB queue.
+    # The phone uses UDP, because an agent repeats the unanswered requests of a TCP phone.
+    agents = [Peer(cluster.start_agent().address) for _ in range(4)]
+    with SipSocket(ports.allocate_address(), agents[0]) as phone:
+        requests = [phone.make_request(body=bytes(60_000)) for _ in range(600)]
+        for index, request in enumerate(requests):
+            phone.send_message(request, agents[index % len(agents)])
+            time.sleep(0.004)  # Keeps each flow below its datagram rate limit.
+        wait_until(
+            lambda: gateway.get_metric("sigedge_sip_deliveries_total", result="queue_full"),
+            "the gateway's queue has refused a message",
+        )
+        with SipSocket(cluster.core_address, Peer(gateway.address, "tcp")) as core:
+            assert_delivered_once(core, requests)
 
 
 @pytest.mark.parametrize("stop_signal, proxy_count", [(signal.SIGINT, 1), (signal.SIGTERM, 4)])
