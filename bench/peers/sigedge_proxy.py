@@ -7,10 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from harness.processes import BINARY_DIRECTORY, run_command
-from workloads import (
-    BATCH_INTERVAL_MS, GENERATOR_THREAD_COUNT, MESSAGE_SIZE, Measurement, Sample, Settings,
-    Workload,
-)
+from workloads import GENERATOR_THREAD_COUNT, MESSAGE_SIZE, Measurement, Sample, Settings, Workload
 
 Report = dict[str, Any]
 
@@ -27,6 +24,7 @@ def run_scenario(
     if is_keepalive:
         phone_count = max(phone_count, workload.rate_per_s // MAX_RATE_PER_PHONE)
     interval_s = phone_count / workload.rate_per_s / MEAN_INTERVAL_FRACTION
+    # generator.batch_interval_ms stays 0, so that a reply wakes its receiver, as in edge_load.
     (directory / "scenario.toml").write_text(f"""
         run.duration_s = {duration_s}
         [cluster]
@@ -47,7 +45,6 @@ def run_scenario(
         phone_threads = {GENERATOR_THREAD_COUNT}
         handshake_threads = {GENERATOR_THREAD_COUNT}
         core_threads = {min(GENERATOR_THREAD_COUNT, 4)}
-        batch_interval_ms = {BATCH_INTERVAL_MS}
         [expect]
         max_undelivered = 0
         max_p99_ms = 150
