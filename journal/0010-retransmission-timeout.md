@@ -44,3 +44,21 @@ A retransmission counts as spurious only outside the fault, and if its phone has
 network and 6% on the slow one. The longer timeouts leave 2.5% and 3%, so that part is not a timeout. The likely cause, not
 isolated, is the immediate repair after a partial acknowledgement, when a message's last fragment overtakes its first. The other
 3% fits the gateway's 250 ms initial timeout, which is below the RTT of a quarter of those phones.
+
+## With delayed repair and a longer second timeout
+
+`bench/cluster/measure_cluster.py OUTPUT retransmission-default`, three alternating runs of two commits, each with its own generator,
+which contains the client. All 18 runs passed and delivered every message. Another benchmark used other cores during `f7d3dce`'s runs.
+
+| Network | Commit | Uplink p50 | Uplink p99 | Uplink max | Downlink p50 | Downlink p99 | Downlink max | Spurious | Datagrams at proxies, thousands |
+|---|---|---|---|---|---|---|---|---|---|
+| 50 ms RTT | `3947c64` | 159, 159, 159 | 164, 162, 162 | 173, 162, 163 | 157, 157, 157 | 252, 251, 251 | 252, 251, 251 | 0, 0, 0 | 40.7, 40.9, 40.8 |
+| | `f7d3dce` | 159, 159, 159 | 163, 163, 163 | 173, 163, 168 | 1, 1, 1 | 158, 158, 158 | 251, 251, 251 | 0, 0, 0 | 40.4, 41.6, 41.0 |
+| 50 ms RTT, 2% loss, 10% reordering | `3947c64` | 159, 159, 159 | 193, 190, 194 | 205, 194, 210 | 35, 157, 157 | 272, 252, 274 | 283, 275, 282 | 128, 110, 133 | 45.0, 44.7, 45.2 |
+| | `f7d3dce` | 159, 159, 159 | 191, 193, 198 | 214, 263, 223 | 1, 1, 1 | 196, 171, 251 | 270, 251, 251 | 1, 0, 1 | 43.2, 43.7, 43.6 |
+| 100 to 300 ms RTT, 10% reordering | `3947c64` | 401, 397, 397 | 627, 565, 590 | 709, 710, 669 | 251, 237, 251 | 578, 573, 586 | 836, 676, 695 | 1324, 1337, 1309 | 44.3, 44.7, 44.7 |
+| | `f7d3dce` | 399, 393, 391 | 639, 594, 586 | 850, 653, 644 | 1, 1, 1 | 578, 481, 471 | 1293, 618, 507 | 903, 909, 870 | 42.9, 43.2, 43.0 |
+
+Relative to the eligible messages estimated above, spurious retransmissions fell from 2.7% to 0.02% on the lossy network, which meets
+the goal. **On the slow network they fell from 6.4% to 4.3%, which still misses it.** The gateway's initial timeout remains the likely
+cause. The commits differ by many changes, so neither these gains nor the lower downlink p50 is attributed to one.
