@@ -34,5 +34,10 @@ finds either log at least two thirds full. The later commit also has the batchin
 
 Batching doubles the delay of a read, which adds 3 to 4 ms to a cold takeover's budget of 500.
 
+**The hints caused a crash,** which only the 30-minute soak found: a store aborted in RocksDB's skip list while it caught up. Creating a
+segment deletes its range of digests, and RocksDB 7.8 keeps range deletions in a second skip list but uses one table of hints for both.
+The first digest of a segment has the key at which that range starts, so its insertion followed a hint into the wrong list. Only
+records have hints now. The figures above are from before that change.
+
 **A read is still about three times its roofline.** Only its wake-ups became cheaper. The largest item in the readers'
 profile remains RocksDB's index search.

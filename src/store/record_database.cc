@@ -86,12 +86,13 @@ rocksdb::ColumnFamilyOptions make_family_options(bool is_segment) {
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kWriteBufferSize;
   options.max_write_buffer_number = 4;
-  // An insertion searches the skip list from the previous key with its prefix, not from the top.
-  options.memtable_insert_with_hint_prefix_extractor.reset(
-      rocksdb::NewFixedPrefixTransform(is_segment ? kSlotAndShardSize : kDigestKeySize));
   // Only digests are compacted, and only the files with the latest slots are rewritten.
   options.target_file_size_base = std::size_t{1} << 20;
   if (is_segment) {
+    // An insertion searches the skip list from the previous key with its prefix. A family with
+    // range deletions must not do this, because RocksDB 7.8 shares the hints between their lists.
+    options.memtable_insert_with_hint_prefix_extractor.reset(
+        rocksdb::NewFixedPrefixTransform(kSlotAndShardSize));
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
     options.disable_auto_compactions = true;
     options.memtable_whole_key_filtering = true;

@@ -59,6 +59,17 @@ class RecordDatabaseTest : public testing::Test {
   std::unique_ptr<RecordDatabase> database;
 };
 
+// The key of its first digest is also the start of a deleted range.
+TEST_F(RecordDatabaseTest, KeepsDigestsOfFirstSlotOfSegment) {
+  constexpr Duration kSegmentDuration = kSlotsPerSegment * kCreationSlotDuration;
+  const Commit commit =
+      write_records(5000, kTestStartTime - kTestStartTime.time_since_epoch() % kSegmentDuration);
+  ASSERT_EQ(commit.digests.begin()->first % kBucketsPerSegment, 0);
+  const auto state = reopen_database();
+  ASSERT_TRUE(state) << state.error().message;
+  EXPECT_EQ(state->digests, commit.digests);
+}
+
 TEST_F(RecordDatabaseTest, RecordsDigestsAndMapSurviveReopening) {
   const Commit commit = write_records(100, kTestStartTime);
   const auto map = std::make_shared<const PartitionMap>(make_test_map(4));
