@@ -59,7 +59,8 @@ deadline. Doubling beyond 1 s would save an estimated 30% of that, but delay mes
 
 One gateway sends for all phones, so it can see what no phone can.
 
-- **A retransmission budget** of 30% of the acknowledged messages. Later retransmissions may use less of it, or messages for
+- **A retransmission budget** of 70% of the acknowledged messages. Our first value, 30%, lost messages without congestion (0110).
+  Later retransmissions may use less of it, or messages for
   vanished phones would starve a takeover. The runs above are too small to reach it.
 - **A trunk that is silent while a message times out ranks last** until its next message, so later messages skip a paused proxy.
 - **A resumed proxy redirects.** Its phones do not know its new epoch for up to an interval, so each downlink message used to cost a

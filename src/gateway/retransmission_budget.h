@@ -26,7 +26,8 @@ class RetransmissionBudget {
  private:
   // Exceeds what a saturated worker has in flight through one proxy when that proxy fails.
   static constexpr double kCapacity = 32'768;
-  static constexpr double kTokensPerAcknowledgement = 0.3;
+  // Half of all messages need one retransmission while one of two proxies cannot reach phones.
+  static constexpr double kTokensPerAcknowledgement = 0.7;
   static constexpr double kTokensPerSecond = 500;
 
   double token_count_ = kCapacity;

@@ -15,7 +15,7 @@ TEST(RetransmissionBudgetTest, RefillsWithAcknowledgementsAndTime) {
   RetransmissionBudget budget;
   acquire_all_tokens(budget, MonotonicTime(1h), 0);
   for (int count = 0; count < 1000; ++count) budget.count_acknowledgement();
-  EXPECT_NEAR(acquire_all_tokens(budget, MonotonicTime(1h), 0), 300, 1);
+  EXPECT_NEAR(acquire_all_tokens(budget, MonotonicTime(1h), 0), 700, 1);
   EXPECT_NEAR(acquire_all_tokens(budget, MonotonicTime(1h + 1s), 0), 500, 1);
 }
 
