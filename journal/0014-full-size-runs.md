@@ -27,8 +27,4 @@ probes the silent proxy from 1 s on.
 than the 155 ms timeout, and phones add up to four probes each. The gateway at 100,000 messages/s (0013) and the network of 123
 machines (0101) failed in the same way.
 
-**Open.** Nothing reduces load under congestion. The candidates, none built yet:
-
-- A retransmission budget at the gateway, as a fraction of first transmissions.
-- A longer timeout for routine keepalives than for messages, since no caller waits for them.
-- Shedding keepalives before fragments in a worker whose receive queue is old.
+Nothing reduced load under congestion. Entry 0015 fixes that, and entry 0019 has the later runs.

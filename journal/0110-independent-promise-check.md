@@ -127,6 +127,8 @@ audit's 300 messages/s cannot reach the budget.
 | 2 | 5,000 | 1% | 21 / 462 | 0 / 0 | 0 / 0 |
 | 2 | 10,000 | 0 | 5,432 / 9,444 | 0 / 0 | 0 / 0 |
 
+The budget now earns 0.7 tokens.
+
 ### The other changes since 3947c64, by code review
 
 | Change | Verdict |
