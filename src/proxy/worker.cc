@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
-constexpr std::size_t kMaxReadsDuringBacklog = 320;
+constexpr std::size_t kMaxReadsDuringBacklog = 128;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;

@@ -206,7 +206,7 @@ TEST_F(WorkerTest, PostponesMostReadsDuringDatagramBacklog) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
     worker_->handle_datagram(now_, kFirstPath, seal_frame());
   }
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 320);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
   worker_->set_datagram_backlog(false);
   EXPECT_EQ(worker_->get_statistics().record_read_count, 1000);
 }
