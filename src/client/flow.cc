@@ -67,7 +67,8 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   received.proxy_id = route->entry.proxy_id;
   route->is_epoch_confirmed = true;
   route->is_loaded = true;
-  silence_deadline_ = kNoDeadline;
+  // A fragment is unprompted, so it does not show that this phone's datagrams arrive.
+  if (find_frame<FragmentFrame>(received.frames) == nullptr) silence_deadline_ = kNoDeadline;
   update_route_health(now, *route, transport, received);
   if (const auto* frame = find_frame<RoutesFrame>(received.frames)) apply_route_list(frame->routes);
   activate_routes(now);

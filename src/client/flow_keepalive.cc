@@ -232,8 +232,14 @@ void Flow::handle_probe_timeout(MonotonicTime now, Route& route) {
 }
 
 void Flow::mark_suspect(MonotonicTime now, Route& route) {
+  const bool was_answering = route.health == RouteHealth::kAnswering;
   route.health = std::max(route.health, RouteHealth::kSuspect);
+  if (is_connected()) return;
   if (silence_deadline_ == kNoDeadline) silence_deadline_ = now + silence_timeout_;
+  if (!was_answering) return;
+  // The backoff may have grown while only the standby was missing.
+  recovery_deadline_ = kNoDeadline;
+  recovery_interval_ = {};
 }
 
 void Flow::start_probe(MonotonicTime now, Route& route) {
@@ -271,7 +277,7 @@ KeepaliveFrame Flow::make_keepalive(MonotonicTime now, const Route& route) const
 // then faster retries, discovery and TCP connections by every phone would only overload the
 // cluster.
 bool Flow::is_cut_off(MonotonicTime now) const {
-  return silence_deadline_ != kNoDeadline && !is_connected() &&
+  return silence_deadline_ != kNoDeadline &&
          now - (silence_deadline_ - silence_timeout_) >= kCutOffTimeout;
 }
 
