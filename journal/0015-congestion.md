@@ -40,6 +40,10 @@ The second row also took 4 s to replace a dead standby, where the checker allows
 counted as cut off, with faster retries and TCP attempts, even while another route answered. That is why two proxies were a heavier
 test than three (0014).
 
+**Two regressions came from trying less.** Choosing discovery at random made the time to find a proxy unbounded, so it now alternates
+with routes. And where only the uplink's UDP was blocked, the gateway's retransmissions kept resetting the silence timer until the
+full attempts were used up, and the fallback to TCP took 25 s. A fragment no longer counts as a reply.
+
 ## The real cluster
 
 1,500 phones, 3 proxies, a 1 s queue; one run each, before (3947c64) and after (0abea5f).

@@ -30,13 +30,13 @@ The burst itself was delivered within 2.74 s, but the run **failed P2**: the wor
 took up to 6.9 s. They received 4.5 million datagrams where 1.1 million would do. While a record was being read, its phone sent up to
 three keepalives. Each held datagram then got its own challenge, each challenge a response, and each response a reply.
 
-| Change, cumulative; one run each | Burst, max | Any message, max | Checker |
+| Change, cumulative | Burst, max | Any message, max | Checker |
 |---|---|---|---|
 | None | 2.74 s | 6.92 s | Failed |
 | Hold no keepalive behind another datagram from its address, since one challenge answers both | 2.48 s | 6.01 s | Failed |
-| While the socket has a backlog, read 128 records at a time instead of 4,096 | 4.64 s | 4.64 s | Passed |
-| **320 instead of 128** | 3.53 s | 4.87 s | Passed |
+| **While the socket has a backlog, read 128 records at a time instead of 4,096** | 4.64, 4.14, 4.33 s | The same | Passed 3 of 3 |
+| 320 instead of 128 | 3.53, 4.40 s | 4.87, 6.26 s | Failed 1 of 2; reverted |
 
 An iteration handled up to 4,096 records but only 768 datagrams, so the socket's queue grew to 3 s, and resident flows waited in it.
-The limit moves delay from them to the burst. Neither value leaves much margin. Half of the million loads are wasted, on the third
+The limit moves delay from them to the burst. Little margin is left. Half of the million loads are wasted, on the third
 route of a phone whose second was only slow; avoiding them needs a reply that a proxy cannot authenticate before it has the record.

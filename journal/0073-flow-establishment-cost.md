@@ -90,3 +90,8 @@ It is missed on 3.0 at every rate; one thread's capacity there rose from 1,300/s
 - **That ephemeral ports caused the fall to 2,700/s** in entry 0014. Phones use 65,536 source addresses, and TIME_WAIT
   stays with the proxy. The fall did not recur: that scenario ran at 13,400 to 15,100/s in each 5 s up to 640,000
   flows, where we stopped it. Its cause remains unknown.
+
+## Goodput under overload
+
+At 3c968d9, `benchmarks/handshake-overload.toml` **missed its 80% limit** on 32 cores: 2,428 flows/s under the flood against a peak of
+3,069, or 79%. Established flows lost nothing. The cause was not profiled. `overload/handshake-flood.toml` reached 92% on 2 cores.
