@@ -25,3 +25,11 @@ runs. A spare node's are locked from the start.
 
 **Wrong guess:** that the ephemeral range starts at 32768. On a machine where it was 16384 to 32767, at least 8 of 35 clusters started
 together lost a port. The range is now read from the kernel.
+
+**The gap was wider than we thought, and failed CI.** `cluster plan --base-port 0` also exits before anything binds its ports. A parallel
+test took one of its blocks, that test's node answered `/ready`, and `cluster up` then polled a proxy that had exited for 120 s. The CI
+log had only the final error; pointing a plan's proxy at another cluster's store reproduces that error. Two changes followed:
+
+- The test harness reserves 128 ports for each cluster for the whole test, and passes `--base-port`. That also covers added nodes and
+  a cluster that is started twice.
+- `cluster up` fails with a child's log as soon as that child has exited, even if its address answers.

@@ -254,6 +254,10 @@ void CommandLine::add_cluster_commands() {
               "Give each node its own loopback address")
       ->needs(core)
       ->excludes("--ipv6");
+  up.add_option("--base-port", plan_.options.base_port,
+                "Use consecutive ports from PORT (default: free ports)")
+      ->option_text("PORT")
+      ->needs(core);
   add_text_option(up, "--host", "NAME", supervisor_.host_name, "Run this host's share of the plan")
       ->excludes(core);
   add_text_option(up, "--data-dir", "DIR", supervisor_.data_directory,

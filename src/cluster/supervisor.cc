@@ -105,16 +105,12 @@ Result<> Supervisor::start_cluster() {
   Result<> result = prepare_directories();
   if (result) result = start_roles_and_wait({Role::kControl});
   if (result) {
-    result = poll_until_success(
-        [&] { return publish_initial_partition_map(plan_, nodes->front()->get_file_stem()); },
-        options_.ready_timeout, options_.is_cancelled);
+    result = poll_while_running(
+        [&] { return publish_initial_partition_map(plan_, nodes->front()->get_file_stem()); });
   }
   if (result) result = start_roles_and_wait({Role::kStore});
   if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
-  if (result) {
-    result = poll_until_success([&] { return check_proxy_views(*nodes); }, options_.ready_timeout,
-                                options_.is_cancelled);
-  }
+  if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
   const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;
   if (result && plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
     result = write_agent_config(plan_, agent_config_path);
@@ -217,6 +213,19 @@ Result<> Supervisor::start_roles_and_wait(std::initializer_list<Role> roles) {
     if (Result<> ready = wait_until_ready(*node); !ready) return ready;
   }
   return {};
+}
+
+// Readiness does not prove that a child runs: another process that has its ports can answer.
+Result<> Supervisor::poll_while_running(const std::function<Result<>()>& attempt) {
+  const auto has_exited = [&](const Node& node) {
+    return children_.contains(node.name) && !find_pid(node);
+  };
+  Result<> result = poll_until_success(attempt, options_.ready_timeout, [&] {
+    return options_.is_cancelled() || std::ranges::any_of(plan_.nodes, has_exited);
+  });
+  const auto exited = std::ranges::find_if(plan_.nodes, has_exited);
+  if (exited == plan_.nodes.end()) return result;
+  return make_error("{} exited; {}", exited->name, read_log_excerpt(get_log_path(*exited)));
 }
 
 Result<> Supervisor::prepare_directories() const {

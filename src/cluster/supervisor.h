@@ -73,6 +73,9 @@ class Supervisor {
   // Starts the host's nodes of `roles` that were never started, and returns them.
   Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
   Result<> start_roles_and_wait(std::initializer_list<Role> roles);
+  // Polls `attempt` until it succeeds. Fails with the end of a child's log if that child has
+  // exited.
+  Result<> poll_while_running(const std::function<Result<>()>& attempt);
   Result<> prepare_directories() const;
   Result<> write_process_list() const;
   [[nodiscard]] std::filesystem::path get_log_path(const Node& node) const;

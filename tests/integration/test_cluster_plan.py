@@ -16,10 +16,10 @@ from harness.traffic import RegisteredPhone
 
 def test_exported_hosts_form_a_cluster_that_survives_the_loss_of_one(tmp_path, ports):
     run_sigedge(
-        "cluster", "plan", "--dir", tmp_path / "original", "--base-port", 0,
+        "cluster", "plan", "--dir", tmp_path / "original",
         "--hosts", "a=127.0.0.2/control+store+proxy,b=127.0.0.3/control+store+proxy",
         "--hosts", "c=127.0.0.4/control+store+proxy,d=127.0.0.1/gateway",
-        "--core", ports.allocate_address(),
+        "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
     )
     plan_directory = (tmp_path / "original").rename(tmp_path / "moved plan")
     with contextlib.ExitStack() as cleanup:

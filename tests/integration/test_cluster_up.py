@@ -97,6 +97,21 @@ def test_error_names_the_cause(tmp_path, ports, flags, expected_status, expected
     assert not (tmp_path / "agent.toml").exists()
 
 
+def test_port_conflict_is_reported_although_another_proxy_answers(cluster, tmp_path, ports):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--etcd-members", 1,
+        "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
+    )
+    nodes = json.loads((tmp_path / "plan.json").read_text())["nodes"]
+    planned_address = next(node["admin_address"] for node in nodes if node["name"] == "proxy:0")
+    for path in (tmp_path / "plan.json", tmp_path / "config/proxy-0.toml"):
+        text = path.read_text()
+        path.write_text(text.replace(planned_address, str(cluster.proxies[0].admin_address)))
+
+    result = run_sigedge("cluster", "up", "--dir", tmp_path, expected_status=1, timeout_s=60)
+    assert "proxy:0 exited" in result.stderr and "Address already in use" in result.stderr
+
+
 def test_failed_plan_leaves_no_files(tmp_path, ports):
     result = run_sigedge(
         "cluster", "up", "--dir", tmp_path, "--core", ports.allocate_address(),

@@ -17,8 +17,8 @@ ROLES = ["proxy", "store", "gateway", "agent"]
 @pytest.fixture
 def config_paths(tmp_path, ports):
     run_sigedge(
-        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--base-port", 0,
-        "--core", ports.allocate_address(),
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1",
+        "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
         "--set", f'agent.admin_address="{ports.allocate_address()}"',
     )
     paths = {role: tmp_path / f"config/{role}-0.toml" for role in ROLES}

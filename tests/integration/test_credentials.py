@@ -135,8 +135,8 @@ def test_signed_request_has_only_the_identity_that_the_operator_gives(cluster, t
 @pytest.mark.parametrize("key_type", ["rsa", "ecdsa"])
 def test_operators_authority_with_intermediates(tmp_path, ports, key_type):
     run_sigedge(
-        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--base-port", 0,
-        "--etcd-members", 1, "--core", ports.allocate_address(),
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--etcd-members", 1,
+        "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
     )
     credentials = tmp_path / "credentials"
     issuers = {}

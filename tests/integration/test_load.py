@@ -177,7 +177,7 @@ def test_shards_and_observer_merge_into_one_report(tmp_path, ports):
     plan = tmp_path / "plan"
     cores = f"{ports.allocate_address()},{ports.allocate_address('127.0.0.2')}"
     run_command(SIGEDGE_LOAD, "plan", scenario, "--dir", plan, "--cores", cores,
-                "--hosts", "edge=127.0.0.1", "--base-port", 0)
+                "--hosts", "edge=127.0.0.1", "--base-port", ports.allocate_base_port())
     records = [tmp_path / f"{name}.record" for name in ("observer", "shard-0", "shard-1")]
     subcommands = [["observe"]]
     subcommands += [["shard", "--index", index, f"--cores={cores}"] for index in "01"]

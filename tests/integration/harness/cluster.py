@@ -44,6 +44,7 @@ class Cluster:
             core = json.loads((directory / "plan.json").read_text())["options"]["core_address"]
         else:
             core = flags.setdefault("core", ports.allocate_address(self._host))
+            flags["base_port"] = ports.allocate_base_port(self._host)
         self.core_address = Address.parse(str(core))
         command: list[object] = [executable, "cluster", "up", "--dir", directory]
         for name, value in flags.items():

@@ -3,12 +3,12 @@
 import contextlib
 import random
 import socket
+from pathlib import Path
 from typing import NamedTuple
 
-# These equal the constants of src/cluster/port_reservation.cc, which describes the scheme.
-FIRST_PORT = 16384
-PORT_LIMIT = 32768
+# src/cluster/port_reservation.cc describes the scheme, and has the same block size.
 BLOCK_SIZE = 16
+CLUSTER_PORT_COUNT = 8 * BLOCK_SIZE
 
 
 class Address(NamedTuple):
@@ -36,18 +36,30 @@ class PortAllocator:
     def __init__(self) -> None:
         self._reservations = contextlib.ExitStack()
 
-    def allocate_address(self, host: str = "127.0.0.1") -> Address:
-        """Return an address whose port, and the next 15, are free for both TCP and UDP."""
-        blocks = range(FIRST_PORT, PORT_LIMIT, BLOCK_SIZE)
-        for block_start in random.sample(blocks, len(blocks)):
+    def allocate_address(self, host: str = "127.0.0.1", port_count: int = BLOCK_SIZE) -> Address:
+        """Return the first of `port_count` consecutive ports that are free for TCP and UDP."""
+        port_limit = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+        first_ports = range(0, port_limit - port_count, BLOCK_SIZE)
+        first_ports = first_ports[len(first_ports) // 2:]
+        for first_port in random.sample(first_ports, len(first_ports)):
             with contextlib.suppress(OSError), contextlib.ExitStack() as reservation:
-                lock = reservation.enter_context(socket.socket(socket.AF_UNIX))
-                lock.bind(f"\0sigedge-ports-{block_start}")
-                for port in range(block_start, block_start + BLOCK_SIZE):
+                ports = range(first_port, first_port + port_count)
+                for block_start in ports[::BLOCK_SIZE]:
+                    lock = reservation.enter_context(socket.socket(socket.AF_UNIX))
+                    lock.bind(f"\0sigedge-ports-{block_start}")
+                for port in ports:
                     _check_bindable(Address(host, port))
                 self._reservations.push(reservation.pop_all())
-                return Address(host, block_start)
-        raise OSError(f"no free port on {host} in [{FIRST_PORT}, {PORT_LIMIT})")
+                return Address(host, first_port)
+        raise OSError(f"cannot find {port_count} free ports on {host} below {port_limit}")
+
+    def allocate_base_port(self, host: str = "127.0.0.1") -> int:
+        """Return a value for --base-port.
+
+        sigedge reserves the ports that it selects only until the selecting command exits. These
+        stay reserved between `cluster plan` and `cluster up`, and while an added node restarts.
+        """
+        return self.allocate_address(host, CLUSTER_PORT_COUNT).port
 
     def close(self) -> None:
         self._reservations.close()
