@@ -7,6 +7,10 @@
 namespace sigedge::proxy {
 namespace {
 
+// How long after its first store reply a proxy without a write quorum stays unready. It can serve
+// established flows without one, so the wait is bounded (journal/0025-proxy-readiness.md).
+constexpr Duration kWriteQuorumTimeout = 10s;
+
 // The main thread of a proxy: it follows the control plane, and publishes views to the others.
 class ProxyProcess {
  public:
@@ -92,9 +96,22 @@ class ProxyProcess {
       publish_view();
     }
     // A proxy enters phones' routes only once it can load their flows.
-    if (state != WorkerRuntime::State::kWaitingForStore && registered_self_ != self_) {
+    if (state == WorkerRuntime::State::kWaitingForStore) return;
+    if (registered_self_ != self_) {
       registered_self_ = self_;
       control_.register_member(self_);
+    }
+    if (is_waiting_for_write_quorum_) poll_write_quorum();
+  }
+
+  void poll_write_quorum() {
+    const MonotonicTime now = net::read_monotonic_time();
+    write_quorum_deadline_ = std::min(write_quorum_deadline_, now + kWriteQuorumTimeout);
+    if (threads_->has_reached_write_quorum()) {
+      is_waiting_for_write_quorum_ = false;
+    } else if (now >= write_quorum_deadline_) {
+      service::log_warning("no write quorum of stores; handshakes get retry hints");
+      is_waiting_for_write_quorum_ = false;
     }
   }
 
@@ -111,6 +128,7 @@ class ProxyProcess {
     if (state == WorkerRuntime::State::kWaitingForStore) return Error{"no store has answered"};
     if (state == WorkerRuntime::State::kWaitingForGateway) return Error{"no trunk is live"};
     if (!control_.has_registered()) return Error{"not yet registered in etcd"};
+    if (is_waiting_for_write_quorum_) return Error{"waiting for a write quorum of stores"};
     return {};
   }
 
@@ -120,6 +138,8 @@ class ProxyProcess {
   std::shared_ptr<net::TlsContext> phone_tls_context_;
   ProxyMember self_;
   std::optional<ProxyMember> registered_self_;
+  bool is_waiting_for_write_quorum_ = true;
+  MonotonicTime write_quorum_deadline_ = kNoDeadline;
   service::Gauge& known_proxies_;
   service::Counter& epoch_changes_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 
 #include "net/loop_thread.h"
@@ -31,6 +32,8 @@ class ProxyThreads {
 
   // Returns the state of the least advanced worker.
   [[nodiscard]] WorkerRuntime::State get_state() const;
+  // Returns whether the handshake thread has had cluster time and a write quorum at any time.
+  [[nodiscard]] bool has_reached_write_quorum() const { return has_reached_write_quorum_; }
 
  private:
   struct WorkerThread {
@@ -40,6 +43,7 @@ class ProxyThreads {
     std::optional<WorkerRuntime> runtime;
   };
 
+  void poll_write_quorum();
   HandshakeCallbacks make_handshake_callbacks();
   [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
 
@@ -48,6 +52,8 @@ class ProxyThreads {
   net::LoopThread handshake_thread_{"handshake-io"};
   std::optional<store::StoreClient> handshake_store_;
   std::optional<HandshakeService> handshake_service_;
+  std::optional<net::Timer> write_quorum_timer_;
+  std::atomic<bool> has_reached_write_quorum_ = false;
 };
 
 }  // namespace sigedge::proxy

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,8 @@ import pytest
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.waiting import wait_until
+
+WRITE_QUORUM_TIMEOUT_S = 10
 
 
 class Phones:
@@ -131,6 +134,17 @@ def test_one_store_down_changes_nothing_and_two_refuse_only_handshakes(cluster, 
     cluster.stores[1].resume()
     phones.register_agent(late_agent)
     assert cluster.sum_metric("agent", "sigedge_agent_handshakes_total", result="established") == 3
+
+
+def test_only_a_starting_proxy_waits_for_a_write_quorum_to_be_ready(cluster):
+    starting_proxy, running_proxy, _ = cluster.proxies
+    for store in cluster.stores[1:]:
+        store.kill()
+    started_at = time.monotonic()
+    starting_proxy.restart()
+    assert time.monotonic() - started_at >= WRITE_QUORUM_TIMEOUT_S
+    assert "no write quorum" in starting_proxy.read_log()
+    assert running_proxy.is_ready()
 
 
 def test_rolled_back_or_wiped_store_is_ready_only_after_catching_up(cluster, phones, tmp_path):
