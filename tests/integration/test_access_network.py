@@ -149,9 +149,10 @@ def test_idle_phone_without_a_standby_reconnects_when_its_tcp_connection_closes(
                 return True
             phone.call_function("notify_wake")
 
+        for proxy in cluster.proxies:
+            proxy.wait_for_worker_metrics()
         wait_until(release_other_routes, "only one proxy has the flow")
-        address = phone.get_status().proxy
-        next(proxy for proxy in cluster.proxies if str(proxy.address) == address).kill()
+        phone.find_serving_proxy(min_route_count=1).kill()
         check_transaction("cold downlink over tcp", core, phone, binding.make_request(core))
         assert phone.get_status().handshake_count == 1
 
@@ -163,7 +164,7 @@ def test_phone_resolves_its_proxy_name_again_after_a_failure(start_cluster, tmp_
     configure_network(f"mount --bind {hosts_path} /etc/hosts")
     cluster = start_cluster(proxies=1)
     with LibraryPhone(cluster, proxies=f"edge.test:{cluster.proxies[0].address.port}") as phone:
-        assert "handshake with 127.0.0.2:" in phone.errors.get(timeout=30)[1]
+        assert "handshake with 127.0.0.2:" in phone.receive_error()[1]
         hosts_path.write_text("127.0.0.1 localhost edge.test\n")
         wait_until(lambda: phone.get_status().state == "connected", "the phone is connected")
 

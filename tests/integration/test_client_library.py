@@ -129,7 +129,7 @@ def test_unreachable_cluster_reports_errors_and_bounds_the_send_queue(cluster, p
         results = [phone.send_message(SipMessage(bytes(65536))) for _ in range(300)]
         assert results[0] > 0 and results[-1] == ERROR_QUEUE_FULL
 
-        event_type, error = phone.errors.get(timeout=30)
+        event_type, error = phone.receive_error()
         assert event_type == EventType.HANDSHAKE_FAILED and "Connection refused" in error
         expected = {message_id: EventType.SEND_FAILED for message_id in results if message_id > 0}
         wait_until(lambda: phone.send_results == expected, "every send has failed")
@@ -152,6 +152,8 @@ def test_callback_may_close_its_client(cluster, core):
     with ClosingPhone(cluster) as phone:
         binding = register_phone(phone, core)
         with phone.suspend_processing():
+            for proxy in cluster.proxies:
+                proxy.wait_for_worker_metrics()
             expected_count = count_downlink_frames() + 6
             for _ in range(2):
                 core.send_message(binding.make_request(core, body=bytes(2000)))

@@ -111,7 +111,9 @@ def test_only_the_dead_proxy_leaves_when_all_leases_expire(start_cluster):
         lease_ids = run_etcdctl(cluster, "lease", "list").stdout.splitlines()[1:]
         assert len(lease_ids) == len(cluster.proxies + cluster.stores + cluster.gateways)
         for lease_id in lease_ids:
-            run_etcdctl(cluster, "lease", "revoke", lease_id)
+            result = run_etcdctl(cluster, "lease", "revoke", lease_id, expected_status=None)
+            # The dead proxy's lease may have expired since it was listed.
+            assert result.returncode == 0 or "lease not found" in result.stderr, result.stderr
         wait_until(has_view_converged, "the dead proxy has left every view")
         dead_proxy.restart()
         cluster.wait_until_healthy()
@@ -126,7 +128,8 @@ def test_flows_and_revocations_survive_restoring_an_old_snapshot(start_cluster, 
     _, _, name, peer_url, *_ = run_etcdctl(cluster, "member", "list").stdout.split(", ")
 
     def read_epoch():
-        record = run_etcdctl(cluster, "get", "/sigedge/proxy/proxy:0", "--print-value-only").stdout
+        command = ("get", "/sigedge/proxy/proxy:0", "--print-value-only")
+        record = wait_until(lambda: run_etcdctl(cluster, *command).stdout, "proxy:0 is registered")
         return bytes.fromhex(json.loads(record)["epoch"])
 
     with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
@@ -194,7 +197,7 @@ def test_phone_certificate_opens_no_internal_connection(shared_cluster, role):
     credentials = shared_cluster.credential_directory
     assert read_first_response(shared_cluster, role, credentials / "proxy-0")
     for credential_prefix in (credentials / "phone", None):
-        with pytest.raises((ssl.SSLError, ConnectionResetError)):
+        with pytest.raises((ssl.SSLError, ConnectionResetError, BrokenPipeError)):
             read_first_response(shared_cluster, role, credential_prefix)
 
 

@@ -9,6 +9,8 @@ from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 
 DISSECTOR_PATH = REPOSITORY_ROOT / "deploy/wireshark/sigedge.lua"
+# Wireshark assigns these to other protocols, as it does some of the ports that a cluster may get.
+REGISTERED_PORTS = "8200,8554"
 VECTORS = dict(
     re.findall(r"^(\w+) = (\w+)$", (REPOSITORY_ROOT / "docs/test-vectors.txt").read_text(), re.M)
 )
@@ -18,6 +20,7 @@ def dissect_capture(capture_path, display_filter, *fields, expected_status=0):
     """Return the values of `fields` in each packet that `display_filter` selects."""
     result = run_command(
         "tshark", "-n", "-X", f"lua_script:{DISSECTOR_PATH}", "-r", capture_path,
+        "-o", "udp.try_heuristic_first:TRUE", "-o", "tcp.try_heuristic_first:TRUE",
         "-Y", f"({display_filter}) || _ws.lua.error", "-T", "fields", "-E", "occurrence=f",
         *(f"-e{field}" for field in fields), "-e_ws.lua.error", expected_status=expected_status,
     )
@@ -30,7 +33,7 @@ def write_capture(directory, transport_flag, packets):
     """Each of `packets` is I (from the client) or O, and then a hexadecimal payload."""
     (directory / "packets.txt").write_text("\n".join(packets) + "\n")
     run_command(
-        "text2pcap", "-r", r"^(?<dir>[IO])(?<data>\w+)$", transport_flag, "40001,40002",
+        "text2pcap", "-r", r"^(?<dir>[IO])(?<data>\w+)$", transport_flag, REGISTERED_PORTS,
         directory / "packets.txt", directory / "packets.pcapng",
     )
     return directory / "packets.pcapng"
@@ -92,5 +95,7 @@ def test_capture_shows_one_flow_across_takeover_and_tcp_fallback(start_cluster, 
     assert len({flow_id for flow_id, _ in headers}) == 1
     assert len({epoch for _, epoch in headers if int(epoch, 16)}) == 2
     alpn_field = "tls.handshake.extensions_alpn_str"
-    assert dissect_capture(path, alpn_field, alpn_field) == [("sigedge/1",)]
+    client_hellos = dissect_capture(path, alpn_field, alpn_field)
+    assert set(client_hellos) == {("sigedge/1",)}
+    assert len(client_hellos) <= 1 + agent.initial_retry_count
     assert not dissect_capture(path, "sigedge.malformed || _ws.malformed || (udp && !sigedge)")

@@ -55,7 +55,9 @@ def test_message_is_acknowledged_only_after_the_cores_tcp_has(start_cluster, por
             connection.settimeout(30)
             stream = b""
             while not stream.endswith(b"xend"):
-                stream += connection.recv(65536)
+                chunk = connection.recv(65536)
+                assert chunk, "the gateway closed its connection"
+                stream += chunk
         wait_until(lambda: count_acknowledged(agent) == 2, "the read message is acknowledged")
         assert stream.count(b"MESSAGE sip:") == 2
 
@@ -82,6 +84,10 @@ def test_uplink_avoids_gateway_that_cannot_reach_the_core(start_cluster, ports):
         overrides={"gateway:1.core.address": str(ports.allocate_address())},
     )
     with open_core(cluster) as core:
+        wait_until(
+            lambda: cluster.gateways[0].get_metric("sigedge_gateway_core_connections"),
+            "gateway:0 has connected to the core",
+        )
         # Each endpoint prefers either gateway with equal probability.
         for _ in range(10):
             with open_phone(cluster.start_agent(), ports) as phone:
@@ -186,6 +192,7 @@ def test_sngrep_reads_hep_export_of_selected_identity(start_cluster, ports, tmp_
             request = register_phone(phone, core).make_request(core, body=b"text")
             complete_transaction(core, phone, request)
         sngrep.wait_for_log("Dialog count: 2")
+        wait_until(lambda: gateway.get_metric("sigedge_hep_packets_total") >= 4, "4 are exported")
         assert gateway.get_metric("sigedge_hep_packets_total") == 4
         sngrep.stop()
         assert request.data in capture_path.read_bytes()

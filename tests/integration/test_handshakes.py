@@ -9,13 +9,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.x509.oid import NameOID
 
+from harness.handshake import NEW_FLOW_PREAMBLE, REFUSAL_PREFIX
 from harness.library_phone import EventType, LibraryPhone, open_tcp_core
 from harness.sip_socket import complete_transaction
 from harness.takeover import count_store_writes
 from harness.waiting import wait_until
 
-NEW_FLOW_PREAMBLE = b"SGED\x01".ljust(46, b"\0")
-REFUSAL_PREFIX = b"SGED\x01\x00"
 MAX_CONNECTION_COUNT = 64
 MAX_IDENTITY_SIZE = 112
 
@@ -72,7 +71,7 @@ def test_unacceptable_certificate_gets_a_clear_error(
     failure_count = count_failures(cluster, reason)
     write_count = count_store_writes(cluster)
     with LibraryPhone(cluster, certificate=issue_certificate(**properties)) as phone:
-        event_type, error = phone.errors.get(timeout=30)
+        event_type, error = phone.receive_error()
     assert event_type == EventType.CREDENTIAL_ERROR and expected_error in error
     assert count_failures(cluster, reason) > failure_count
     assert count_store_writes(cluster) == write_count
@@ -80,7 +79,7 @@ def test_unacceptable_certificate_gets_a_clear_error(
 
 def test_phone_rejects_a_proxy_of_a_foreign_authority(cluster):
     with LibraryPhone(cluster, authority=cluster.credential_directory / "phone-ca.crt") as phone:
-        event_type, error = phone.errors.get(timeout=30)
+        event_type, error = phone.receive_error()
     assert event_type == EventType.CREDENTIAL_ERROR and "not issued by a trusted authority" in error
 
 
@@ -122,9 +121,11 @@ def test_stalled_clients_are_bounded_and_time_out_while_a_phone_connects(cluster
 
         refused_count = 0
         for client in clients:
+            reply = b""
             with contextlib.suppress(ConnectionResetError):
-                while reply := client.recv(100):
-                    refused_count += reply.startswith(REFUSAL_PREFIX)
+                while chunk := client.recv(100):
+                    reply += chunk
+            refused_count += reply.startswith(REFUSAL_PREFIX)
     failed_count = count_failures(cluster, "evicted") + count_failures(cluster, "timeout")
     assert failed_count + refused_count == stalled_count
     assert count_failures(cluster, "timeout") > 0

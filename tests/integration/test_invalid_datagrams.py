@@ -49,6 +49,8 @@ def make_invalid_variants(datagram):
 def check_drops(node, address, datagram, replay_reason):
     """Send `datagram` and its variants to `address`, and compare the drop counters of `node`."""
     cases = [(datagram, replay_reason), *make_invalid_variants(datagram), (datagram, replay_reason)]
+    if node.role == "proxy":
+        node.wait_for_worker_metrics()
     expected = read_drop_counts(node)
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         for start_index in range(0, len(cases), BATCH_SIZE):

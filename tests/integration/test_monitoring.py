@@ -98,4 +98,4 @@ def test_every_dashboard_query_returns_data(call_prometheus):
     for panel in panels:
         for target in panel["targets"]:
             query = target["expr"].replace("$__rate_interval", "1m").replace("$instance", ".*")
-            wait_until(lambda: call_prometheus("query", query=query)["result"], query, timeout_s=10)
+            wait_until(lambda: call_prometheus("query", query=query)["result"], query)

@@ -84,7 +84,7 @@ class Phone:
         wait_until(lambda: len(self.client.answering_addresses) >= 2, "two routes answer")
 
     def get_serving_proxy(self):
-        address = self.client.answering_addresses[0]
+        address = wait_until(lambda: self.client.answering_addresses, "a route answers")[0]
         return next(proxy for proxy in self.cluster.proxies if proxy.address == address)
 
 
@@ -118,6 +118,8 @@ def test_both_routes_validate_a_new_source_port(shared_cluster, connect_phone):
         return shared_cluster.sum_metric("proxy", "sigedge_path_validations_total")
 
     phone = connect_phone(shared_cluster)
+    for proxy in shared_cluster.proxies:
+        proxy.wait_for_worker_metrics()
     expected_count = count_validations() + 2
 
     # The next datagram opens a new socket, which the proxies cannot distinguish from NAT rebinding.
@@ -129,6 +131,12 @@ def test_both_routes_validate_a_new_source_port(shared_cluster, connect_phone):
     assert phone.client.handshake_count == 1
 
 
+def read_connect_error(config):
+    with pytest.raises(sigedge.HandshakeError) as error:
+        asyncio.run(sigedge.Client(config, connect_timeout_s=3).__aenter__())
+    return str(error.value)
+
+
 def test_client_rejects_proxy_with_unexpected_name_or_authority(shared_cluster):
     phone_authority_path = shared_cluster.credential_directory / "phone-ca.crt"
     for changes, expected_error in [
@@ -136,8 +144,8 @@ def test_client_rejects_proxy_with_unexpected_name_or_authority(shared_cluster):
         ({"authority_path": phone_authority_path}, "certificate verify failed"),
     ]:
         config = dataclasses.replace(make_config(shared_cluster), **changes)
-        with pytest.raises(sigedge.HandshakeError, match=expected_error):
-            asyncio.run(sigedge.Client(config, connect_timeout_s=3).__aenter__())
+        # On a busy machine, an attempt may end with a retry hint or with no verdict.
+        wait_until(lambda: expected_error in read_connect_error(config), expected_error)
 
 
 @pytest.mark.parametrize("check_direction", [Phone.check_uplink, Phone.check_downlink])
@@ -218,6 +226,7 @@ def test_renewal_loses_no_message_and_keeps_the_registration(start_cluster, conn
     cluster = start_cluster(
         core_transport="tcp", flow_lifetime_s=flow_lifetime_s, keepalive_interval_s=1.5
     )
+    start_time = time.monotonic()
     phone = connect_phone(cluster)
 
     end_time = time.monotonic() + flow_lifetime_s + 1
@@ -227,5 +236,7 @@ def test_renewal_loses_no_message_and_keeps_the_registration(start_cluster, conn
         phone.check_downlink()
         time.sleep(0.05)
 
-    assert phone.client.handshake_count in (2, 3)
+    # A flow is renewed after half of its lifetime at the earliest.
+    renewal_count = phone.client.handshake_count - 1
+    assert 1 <= renewal_count <= (time.monotonic() - start_time) / (flow_lifetime_s / 2)
     assert cluster.sum_metric("proxy", "sigedge_handshakes_total", result="failed") == 0

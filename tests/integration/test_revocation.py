@@ -9,6 +9,7 @@ from cryptography import x509
 from harness.processes import run_sigedge
 from harness.takeover import find_serving_proxy
 from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
 
 IDENTITY = "sip:alice@sigedge.test"
 REVOCATION_DELAY_S = 2
@@ -73,7 +74,10 @@ def test_restarted_proxies_reject_a_flow_whose_phone_missed_the_revocation(clust
         for proxy in cluster.proxies:
             proxy.restart()
         assert_no_delivery(phone)
-    assert cluster.sum_metric("proxy", "sigedge_datagrams_dropped_total", reason="revoked") > 0
+    wait_until(
+        lambda: cluster.sum_metric("proxy", "sigedge_datagrams_dropped_total", reason="revoked"),
+        "a proxy has published a revoked drop",
+    )
 
 
 def test_no_flow_outlives_its_certificate(cluster):

@@ -99,6 +99,8 @@ def assert_request_crosses_in_both_directions(peers, data):
         (peers.phone, peers.core, SipMessage(data)),
         (peers.core, peers.phone, SipMessage(routed_data)),
     ):
+        # A retransmission from an earlier transaction must not match this one.
+        request = request.make_call_id_unique()
         received = complete_transaction(client, server, request)
         assert received.start_line == request.start_line
         assert_content_is_intact(request, received)
@@ -107,6 +109,16 @@ def assert_request_crosses_in_both_directions(peers, data):
 def test_unusual_requests_cross_intact(peers):
     for data in UNUSUAL_REQUESTS.values():
         assert_request_crosses_in_both_directions(peers, data + b"bytes after the body")
+
+
+@only_udp
+def test_unusual_request_is_not_confused_with_an_earlier_copy(peers):
+    data = UNUSUAL_REQUESTS["folded"]
+    assert_send_increments(
+        peers.phone, SipMessage(data), peers.agent, "sigedge_flow_sends_total",
+        result="acknowledged",
+    )
+    assert_request_crosses_in_both_directions(peers, data)
 
 
 @pytest.mark.skipif(not SAMPLE_DIRECTORY, reason="SIGEDGE_SIP_SAMPLES is not set")

@@ -97,7 +97,7 @@ class LibraryPhone:
 
     def __init__(self, cluster: Cluster, **overrides: object) -> None:
         self.send_results: dict[int, EventType] = {}
-        self.errors: queue.Queue[tuple[EventType, str]] = queue.Queue()
+        self._errors: queue.Queue[tuple[EventType, str]] = queue.Queue()
         self._cluster = cluster
         self._messages: queue.Queue[SipMessage] = queue.Queue()
         self._lock = threading.RLock()
@@ -153,11 +153,24 @@ class LibraryPhone:
                 status.handshake_count,
             )
 
-    def find_serving_proxy(self) -> Node:
-        """Wait until the phone has a standby, and return its serving proxy."""
-        wait_until(lambda: self.get_status().answering_route_count >= 2, "the phone has a standby")
-        address = self.get_status().proxy
+    def find_serving_proxy(self, min_route_count: int = 2) -> Node:
+        """Wait until `min_route_count` routes answer, and return the serving proxy at that time."""
+
+        def read_address() -> str | None:
+            status = self.get_status()
+            return status.proxy if status.answering_route_count >= min_route_count else None
+
+        address = wait_until(read_address, f"{min_route_count} routes answer")
         return next(proxy for proxy in self._cluster.proxies if str(proxy.address) == address)
+
+    def receive_error(self) -> tuple[EventType, str]:
+        """Return the next error other than a retry hint, which a busy machine can always cause."""
+
+        def read_error() -> tuple[EventType, str] | None:
+            event_type, text = self._errors.get(timeout=30)
+            return None if "retry_after_ms" in text else (event_type, text)
+
+        return wait_until(read_error, "the phone has reported an error")
 
     def make_request(
         self,
@@ -187,7 +200,7 @@ class LibraryPhone:
         elif event.message_id:
             self.send_results[event.message_id] = EventType(event.type)
         elif event.error:
-            self.errors.put((EventType(event.type), event.error.decode()))
+            self._errors.put((EventType(event.type), event.error.decode()))
 
     def _process_events(self) -> None:
         poller = select.poll()

@@ -25,6 +25,8 @@ class Node:
         self.command: list[str] = entry["command"]
         self.data_directory = Path(entry["data_directory"]) if entry["data_directory"] else None
         self.log_path = log_directory / f"{self.name.replace(':', '-')}.log"
+        # An agent's unsuccessful handshakes before it was first ready.
+        self.initial_retry_count: int | None = None
         self._pidfd: int = -1
         self._resources = contextlib.ExitStack()
         if entry["pid"] is None:
@@ -51,7 +53,9 @@ class Node:
         self.wait_for_exit()
 
     def pause(self) -> None:
+        """Return once every thread has stopped, which can take a while on a busy machine."""
         self.send_signal(signal.SIGSTOP)
+        wait_until(self._has_stopped, f"{self} has stopped", interval_s=0.001)
 
     def resume(self) -> None:
         self.send_signal(signal.SIGCONT)
@@ -82,6 +86,11 @@ class Node:
     def wait_until_ready(self, timeout_s: float = 60) -> None:
         wait_until(lambda: self.is_ready() or not self.is_running(), f"{self} is ready", timeout_s)
         assert self.is_running(), f"{self.name} exited:\n{self.read_log()[-4000:]}"
+        if self.role == "agent" and self.initial_retry_count is None:
+            self.initial_retry_count = sum(
+                int(self.get_metric("sigedge_agent_handshakes_total", result=result))
+                for result in ("refused", "failed")
+            )
 
     def fetch_page(self, path: str) -> tuple[int, str]:
         """Return the HTTP status and body of `path` on the admin endpoint."""
@@ -100,10 +109,28 @@ class Node:
             if labels.items() <= set(re.findall(r'(\w+)="([^"]*)"', label_text))
         )
 
+    def wait_for_worker_metrics(self) -> None:
+        """Return once a proxy's only worker has published what it counted before this call."""
+        # A worker publishes every 50 ms. The first change may be from a publication in progress.
+        for _ in range(2):
+            cpu_time_s = self.get_metric("sigedge_worker_cpu_seconds_total")
+            wait_until(
+                lambda: self.get_metric("sigedge_worker_cpu_seconds_total") > cpu_time_s,
+                f"{self} has published its metrics",
+            )
+
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 
+    def _has_stopped(self) -> bool:
+        try:
+            paths = Path(f"/proc/{self.pid}/task").glob("*/status")
+            return all("State:\tT" in path.read_text() for path in paths)
+        except OSError:  # A thread has exited.
+            return False
+
     def _start_process(self) -> None:
+        self.initial_retry_count = None
         child = ChildProcess(self.command, self.log_path)
         self._resources.callback(child.stop)
         self._attach_process(child.pid)

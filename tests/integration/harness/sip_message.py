@@ -69,6 +69,11 @@ class SipMessage:
         assert old_text.encode() in self.data
         return SipMessage(self.data.replace(old_text.encode(), new_text.encode()))
 
+    def make_call_id_unique(self) -> "SipMessage":
+        """Append a random suffix to the Call-ID, and keep the form of its header."""
+        line = dict(self.get_header_lines())["call-id"]
+        return self.replace_text(f"\n{line}\r", f"\n{line}-{uuid.uuid4().hex}\r")
+
     def pad_to_size(self, size: int) -> "SipMessage":
         """Give a message without a body one that makes it exactly `size` bytes long."""
         body_size = size - len(self.data) - 6

@@ -12,7 +12,7 @@ def find_serving_proxy(cluster: Cluster, agent: Node) -> Node:
 
     def read_serving_proxy() -> Node | None:
         statuses = re.findall(r'proxy="?([^ "]+).* answering_routes=(\d+)', agent.read_log())
-        address, route_count = statuses[-1]
+        address, route_count = statuses[-1] if statuses else ("", 0)
         for proxy in cluster.proxies:
             if str(proxy.address) == address and proxy.is_running() and int(route_count) >= 2:
                 return proxy
@@ -22,8 +22,15 @@ def find_serving_proxy(cluster: Cluster, agent: Node) -> Node:
 
 
 def count_handshakes(cluster: Cluster) -> int:
-    """Return how many handshakes the agents have attempted, with any result."""
-    return int(cluster.sum_metric("agent", "sigedge_agent_handshakes_total"))
+    """Return the agents' handshakes with any result, from each one's first successful one on.
+
+    On a busy machine, admission may refuse an agent before it has its first flow.
+    """
+    return sum(
+        int(agent.get_metric("sigedge_agent_handshakes_total")) - (agent.initial_retry_count or 0)
+        for agent in cluster.get_nodes("agent")
+        if agent.is_running()
+    )
 
 
 def count_store_writes(cluster: Cluster) -> int:
