@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <bit>
@@ -120,6 +121,9 @@ Result<FileDescriptor> bind_udp_socket(const SocketAddress& address, const Socke
     }
   }
   if (!socket || !bind_address(socket, address)) return make_socket_error("bind UDP", address);
+  if (options.has_segmentation_offload && !set_socket_option(socket, SOL_UDP, UDP_GRO, 1)) {
+    return make_socket_error("enable UDP_GRO on", address);
+  }
   return socket;
 }
 

@@ -35,6 +35,9 @@ struct SocketOptions {
   // 0 keeps the kernel's default. Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max cap these.
   int receive_buffer_size = 0;
   int send_buffer_size = 0;
+  // For UDP. Consecutive datagrams of one peer cross the kernel as one packet, both when sent by a
+  // UdpSender (UDP_SEGMENT) and when received (UDP_GRO). Its UdpReceiver needs kMaxUdpPayloadSize.
+  bool has_segmentation_offload = false;
 };
 
 Result<FileDescriptor> bind_udp_socket(const SocketAddress& address,

@@ -1,6 +1,7 @@
 #include "net/udp.h"
 
 #include <linux/sock_diag.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 #include <bit>
@@ -10,11 +11,11 @@
 namespace sigedge::net {
 namespace {
 
-// The storage to which one datagram's msghdr points.
+// The storage to which one packet's msghdr points.
 struct DatagramSlot {
   SystemAddress address;
   iovec payload;
-  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in6_pktinfo))> control;
+  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(int))> control;
 
   msghdr make_header() {
     return {.msg_name = &address,
@@ -25,9 +26,10 @@ struct DatagramSlot {
   }
 };
 
-void write_control_message(msghdr& header, int level, int type, const auto& value) {
-  header.msg_controllen = CMSG_SPACE(sizeof value);
-  auto* const message = static_cast<cmsghdr*>(header.msg_control);
+void append_control_message(msghdr& header, int level, int type, const auto& value) {
+  auto* const message =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
   message->cmsg_len = CMSG_LEN(sizeof value);
   message->cmsg_level = level;
   message->cmsg_type = type;
@@ -41,15 +43,26 @@ T read_control_message(const cmsghdr* message) {
   return value;
 }
 
-// The packet information is the only control message that is enabled.
-IpAddress read_destination_ip(const msghdr& header, const IpAddress& bound_ip) {
-  const cmsghdr* const message = CMSG_FIRSTHDR(&header);
-  if (message == nullptr) return bound_ip;
-  if (message->cmsg_level == IPPROTO_IP) {
-    return IpAddress::from_ipv4(
-        std::bit_cast<ByteArray<4>>(read_control_message<in_pktinfo>(message).ipi_spec_dst));
+struct PacketInfo {
+  IpAddress local_ip;
+  std::size_t segment_size = 0;  // Of each datagram in the packet; the last can be smaller.
+};
+
+// Returns `info` with the values that the control messages of `header` supply.
+PacketInfo read_packet_info(msghdr& header, PacketInfo info) {
+  for (cmsghdr* message = CMSG_FIRSTHDR(&header); message != nullptr;
+       message = CMSG_NXTHDR(&header, message)) {
+    if (message->cmsg_level == SOL_UDP) {
+      info.segment_size = read_control_message<int>(message);
+    } else if (message->cmsg_level == IPPROTO_IP) {
+      info.local_ip = IpAddress::from_ipv4(
+          std::bit_cast<ByteArray<4>>(read_control_message<in_pktinfo>(message).ipi_spec_dst));
+    } else {
+      info.local_ip =
+          std::bit_cast<IpAddress>(read_control_message<in6_pktinfo>(message).ipi6_addr);
+    }
   }
-  return std::bit_cast<IpAddress>(read_control_message<in6_pktinfo>(message).ipi6_addr);
+  return info;
 }
 
 // Builds the headers of the datagrams that one socket sends.
@@ -67,11 +80,11 @@ class SendHeaderBuilder {
 
     const SystemAddress source = to_system_address({source_ip}, family_);
     if (family_ == AF_INET) {
-      write_control_message(header, IPPROTO_IP, IP_PKTINFO,
-                            in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
+      append_control_message(header, IPPROTO_IP, IP_PKTINFO,
+                             in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
     } else {
-      write_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
-                            in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
+      append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                             in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
     }
     return header;
   }
@@ -83,14 +96,20 @@ class SendHeaderBuilder {
 
 }  // namespace
 
+void append_segment_size(msghdr& header, std::uint16_t segment_size) {
+  append_control_message(header, SOL_UDP, UDP_SEGMENT, segment_size);
+}
+
 Result<UdpSocket> UdpSocket::bind(const SocketAddress& address, const SocketOptions& options) {
   Result<FileDescriptor> socket = bind_udp_socket(address, options);
   if (!socket) return socket.error();
-  return UdpSocket(*std::move(socket));
+  return UdpSocket(*std::move(socket), options.has_segmentation_offload);
 }
 
-UdpSocket::UdpSocket(FileDescriptor socket)
-    : socket_(std::move(socket)), local_address_(net::get_local_address(socket_)) {}
+UdpSocket::UdpSocket(FileDescriptor socket, bool has_segmentation_offload)
+    : socket_(std::move(socket)),
+      local_address_(net::get_local_address(socket_)),
+      has_segmentation_offload_(has_segmentation_offload) {}
 
 std::uint32_t UdpSocket::read_kernel_drop_count() const {
   std::array<std::uint32_t, SK_MEMINFO_VARS> statistics{};
@@ -123,7 +142,7 @@ UdpReceiver::UdpReceiver(std::size_t max_datagram_size, std::size_t batch_size)
     : state_(std::make_unique<State>(State{UninitializedBuffer(max_datagram_size * batch_size)})) {
   state_->slots.resize(batch_size);
   state_->headers.resize(batch_size);
-  state_->datagrams.resize(batch_size);
+  state_->datagrams.reserve(batch_size);
   for (std::size_t index = 0; index < batch_size; ++index) {
     state_->slots[index].payload = {&state_->buffer.get_bytes()[index * max_datagram_size],
                                     max_datagram_size};
@@ -135,28 +154,63 @@ UdpReceiver::~UdpReceiver() = default;
 
 std::span<const ReceivedDatagram> UdpReceiver::receive_batch(const UdpSocket& socket) {
   State& state = *state_;
-  const int datagram_count =
+  const int packet_count =
       recvmmsg(socket.get_descriptor(), state.headers.data(), state.headers.size(), 0, nullptr);
-  if (datagram_count <= 0) return {};
-  for (int index = 0; index < datagram_count; ++index) {
-    const mmsghdr& header = state.headers[index];
+  state.datagrams.clear();
+  for (int index = 0; index < packet_count; ++index) {
+    auto& [header, packet_size] = state.headers[index];
     const DatagramSlot& slot = state.slots[index];
-    state.datagrams[index] = {
-        .source = from_system_address(slot.address),
-        .local_ip = read_destination_ip(header.msg_hdr, socket.get_local_address().ip),
-        .payload = {static_cast<std::uint8_t*>(slot.payload.iov_base), header.msg_len},
-        .is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0};
+    const PacketInfo info = read_packet_info(header, {socket.get_local_address().ip, packet_size});
+    ReceivedDatagram datagram{.source = from_system_address(slot.address),
+                              .local_ip = info.local_ip,
+                              .is_truncated = (header.msg_flags & MSG_TRUNC) != 0};
+    MutableByteView remaining(static_cast<std::uint8_t*>(slot.payload.iov_base), packet_size);
+    do {
+      datagram.payload = remaining.first(std::min(remaining.size(), info.segment_size));
+      state.datagrams.push_back(datagram);
+      remaining = remaining.subspan(datagram.payload.size());
+    } while (!remaining.empty());
     state.reset_header(index);
   }
-  return std::span(state.datagrams).first(datagram_count);
+  return state.datagrams;
 }
 
 struct UdpSender::State {
+  struct Packet {
+    SocketAddress destination;
+    IpAddress source_ip;
+    std::size_t segment_size = 0;
+    std::size_t segment_count = 1;
+  };
+
+  // Makes `datagram` a segment of the last packet, whose payload it must follow in `buffer`.
+  bool try_append_segment(const Packet& datagram) {
+    if (!has_segmentation_offload || packets.empty()) return false;
+    Packet& packet = packets.back();
+    msghdr& header = headers.back().msg_hdr;
+    std::size_t& payload_size = header.msg_iov->iov_len;
+    const bool has_same_path =
+        datagram.destination == packet.destination && datagram.source_ip == packet.source_ip;
+    // Only the last segment may be smaller than the first.
+    const bool has_valid_size = datagram.segment_size != 0 &&
+                                datagram.segment_size <= packet.segment_size &&
+                                payload_size == packet.segment_count * packet.segment_size;
+    if (!has_same_path || !has_valid_size || packet.segment_count == kMaxUdpSegmentCount ||
+        payload_size + datagram.segment_size > kMaxSegmentedPayloadSize) {
+      return false;
+    }
+    if (++packet.segment_count == 2) append_segment_size(header, packet.segment_size);
+    payload_size += datagram.segment_size;
+    return true;
+  }
+
   int descriptor;
+  bool has_segmentation_offload;
   SendHeaderBuilder header_builder;
   UninitializedBuffer buffer;
   std::vector<DatagramSlot> slots;
-  std::vector<mmsghdr> headers;  // Of the queued datagrams.
+  std::vector<Packet> packets;
+  std::vector<mmsghdr> headers;  // One for each of `packets`.
   std::size_t queued_byte_count = 0;
   std::uint64_t drop_count = 0;
 };
@@ -164,9 +218,11 @@ struct UdpSender::State {
 UdpSender::UdpSender(const UdpSocket& socket, std::size_t batch_size) {
   constexpr std::size_t kEthernetMtu = 1500;
   state_ = std::make_unique<State>(
-      State{socket.get_descriptor(), SendHeaderBuilder(socket.get_local_address().ip),
+      State{socket.get_descriptor(), socket.has_segmentation_offload(),
+            SendHeaderBuilder(socket.get_local_address().ip),
             UninitializedBuffer(std::max(batch_size * kEthernetMtu, kMaxUdpPayloadSize)),
             std::vector<DatagramSlot>(batch_size)});
+  state_->packets.reserve(batch_size);
   state_->headers.reserve(batch_size);
 }
 
@@ -184,6 +240,10 @@ void UdpSender::queue_datagram(const SocketAddress& destination, ByteView payloa
   const MutableByteView copy = buffer.subspan(state.queued_byte_count, payload.size());
   std::copy(payload.begin(), payload.end(), copy.begin());
   state.queued_byte_count += payload.size();
+  const State::Packet packet{destination, source_ip, payload.size()};
+  if (state.try_append_segment(packet)) return;
+
+  state.packets.push_back(packet);
   DatagramSlot& slot = state.slots[state.headers.size()];
   state.headers.push_back({state.header_builder.build_header(slot, destination, copy, source_ip)});
   if (state.headers.size() == state.slots.size()) flush();
@@ -193,11 +253,13 @@ void UdpSender::flush() {
   State& state = *state_;
   std::span<mmsghdr> unsent = state.headers;
   while (!unsent.empty()) {
-    // An error belongs to the first datagram, for example an unroutable destination.
+    // An error belongs to the first packet, for example an unroutable destination.
     const int sent_count = sendmmsg(state.descriptor, unsent.data(), unsent.size(), 0);
-    if (sent_count <= 0) ++state.drop_count;
+    if (sent_count <= 0)
+      state.drop_count += std::span(state.packets).last(unsent.size()).front().segment_count;
     unsent = unsent.subspan(std::max(sent_count, 1));
   }
+  state.packets.clear();
   state.headers.clear();
   state.queued_byte_count = 0;
 }

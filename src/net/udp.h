@@ -10,6 +10,13 @@
 namespace sigedge::net {
 
 inline constexpr std::size_t kMaxUdpPayloadSize = 65'527;
+// The limits of one packet with UDP_SEGMENT. The count is the kernel's before Linux 6.9.
+inline constexpr std::size_t kMaxUdpSegmentCount = 64;
+inline constexpr std::size_t kMaxSegmentedPayloadSize = 60'000;
+
+// Makes the kernel split the payload of `header` into datagrams of `segment_size` bytes. Requires
+// CMSG_SPACE(2) free bytes after the first `msg_controllen` bytes of `msg_control`.
+void append_segment_size(msghdr& header, std::uint16_t segment_size);
 
 class UdpSocket {
  public:
@@ -18,7 +25,8 @@ class UdpSocket {
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] const SocketAddress& get_local_address() const { return local_address_; }
-  // Returns how many datagrams the kernel has dropped, mostly because the receive buffer was full.
+  [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
+  // Returns how many packets the kernel has dropped, mostly because the receive buffer was full.
   [[nodiscard]] std::uint32_t read_kernel_drop_count() const;
 
   // Sends one datagram immediately. Returns 0 or an errno value. For `source_ip`, see UdpSender.
@@ -26,10 +34,11 @@ class UdpSocket {
                     const IpAddress& source_ip = {}) const;
 
  private:
-  explicit UdpSocket(FileDescriptor socket);
+  UdpSocket(FileDescriptor socket, bool has_segmentation_offload);
 
   FileDescriptor socket_;
   SocketAddress local_address_;
+  bool has_segmentation_offload_;
 };
 
 struct ReceivedDatagram {
@@ -46,7 +55,7 @@ class UdpReceiver {
   ~UdpReceiver();
 
   // Makes one system call. The result is valid until the next call, and is empty if `socket` has no
-  // datagram.
+  // datagram. With segmentation offload, it can be longer than `batch_size`.
   std::span<const ReceivedDatagram> receive_batch(const UdpSocket& socket);
 
  private:

@@ -61,6 +61,8 @@ void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
       table["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
   config.socket_buffer_size =
       table["socket_buffer_bytes"].read_integer(1 << 16, 1 << 29, config.socket_buffer_size);
+  config.has_segmentation_offload =
+      table["segmentation_offload"].read_boolean(config.has_segmentation_offload);
 }
 
 }  // namespace

@@ -18,6 +18,10 @@ struct ProxyConfig {
   // How long a busy worker lets datagrams accumulate, so that they share a wake-up.
   Duration batch_interval = 400us;
   int socket_buffer_size = 64 << 20;
+  // Saves kernel time for messages of many fragments, and for phones that share one address, as
+  // simulated ones do. Off because most SIP messages are one datagram, and an interface without
+  // checksum offload can reject such packets (journal/0020-segmentation-offload.md).
+  bool has_segmentation_offload = false;
   std::size_t max_stream_count = 100'000;  // Per worker.
   WorkerOptions worker;
   HandshakeOptions handshake;

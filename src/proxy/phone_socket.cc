@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kReceiveBatchSize = 64;
 // Bounds how long a flood on the socket can delay trunks and timers.
-constexpr int kMaxBatchesPerIteration = 12;
+constexpr std::size_t kMaxDatagramsPerIteration = 12 * kReceiveBatchSize;
 
 // The program is select_worker(get_shard(flow_id), worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
@@ -35,10 +35,9 @@ Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t wor
 }  // namespace
 
 Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
-                                                        std::size_t worker_count, int buffer_size) {
-  const net::SocketOptions options{.reuse_port = worker_count > 1,
-                                   .receive_buffer_size = buffer_size,
-                                   .send_buffer_size = buffer_size};
+                                                        std::size_t worker_count,
+                                                        net::SocketOptions options) {
+  options.reuse_port = worker_count > 1;
   std::vector<net::UdpSocket> sockets;
   while (sockets.size() < worker_count) {
     Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
@@ -62,7 +61,8 @@ PhoneSocket::PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, BatchObser
       observer_(std::move(observer)),
       handler_(std::move(handler)),
       // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
-      receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
+      receiver_(socket_.has_segmentation_offload() ? net::kMaxUdpPayloadSize : kMaxDatagramSize + 1,
+                kReceiveBatchSize),
       sender_(socket_),
       flush_task_(loop, [this] { sender_.flush(); }),
       watcher_(loop, socket_.get_descriptor(), {.readable = true},
@@ -74,22 +74,30 @@ void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
 }
 
 void PhoneSocket::receive_datagrams() {
-  const bool is_wildcard = socket_.get_local_address().ip.is_wildcard();
-  for (int batch_count = 0; batch_count < kMaxBatchesPerIteration; ++batch_count) {
-    const std::span<const net::ReceivedDatagram> batch = receiver_.receive_batch(socket_);
-    std::array<ByteView, kReceiveBatchSize> payloads;
-    for (std::size_t index = 0; index < batch.size(); ++index)
-      payloads[index] = batch[index].payload;
-    observer_(std::span(payloads).first(batch.size()), batch.size() == kReceiveBatchSize);
-
-    // Read after the batch, so that a pause during which it queued up is detected before it.
-    const MonotonicTime now = net::read_monotonic_time();
-    for (const net::ReceivedDatagram& datagram : batch) {
-      PhonePath source{.address = datagram.source};
-      if (is_wildcard) source.local_address_index = find_local_address_index(datagram.local_ip);
-      handler_(now, source, datagram.payload);
+  for (std::size_t datagram_count = 0; datagram_count < kMaxDatagramsPerIteration;) {
+    std::span<const net::ReceivedDatagram> datagrams = receiver_.receive_batch(socket_);
+    datagram_count += datagrams.size();
+    const bool is_full = datagrams.size() >= kReceiveBatchSize;
+    for (; datagrams.size() > kReceiveBatchSize; datagrams = datagrams.subspan(kReceiveBatchSize)) {
+      handle_batch(datagrams.first(kReceiveBatchSize), is_full);
     }
-    if (batch.size() < kReceiveBatchSize) return;
+    handle_batch(datagrams, is_full);
+    if (!is_full) return;
+  }
+}
+
+void PhoneSocket::handle_batch(std::span<const net::ReceivedDatagram> batch, bool is_full) {
+  std::array<ByteView, kReceiveBatchSize> payloads;
+  std::ranges::transform(batch, payloads.begin(), &net::ReceivedDatagram::payload);
+  observer_(std::span(payloads).first(batch.size()), is_full);
+
+  // Read after the batch, so that a pause during which it queued up is detected before it.
+  const MonotonicTime now = net::read_monotonic_time();
+  const bool is_wildcard = socket_.get_local_address().ip.is_wildcard();
+  for (const net::ReceivedDatagram& datagram : batch) {
+    PhonePath source{.address = datagram.source};
+    if (is_wildcard) source.local_address_index = find_local_address_index(datagram.local_ip);
+    handler_(now, source, datagram.payload);
   }
 }
 

@@ -12,7 +12,8 @@ namespace sigedge::proxy {
 // Returns one socket per worker, all bound to `address`. The kernel gives each datagram to the
 // socket of the worker that owns its flow ID, whatever its source address (I5).
 Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
-                                                        std::size_t worker_count, int buffer_size);
+                                                        std::size_t worker_count,
+                                                        net::SocketOptions options);
 
 using DatagramHandler =
     std::function<void(MonotonicTime now, const PhonePath& source, ByteView datagram)>;
@@ -36,6 +37,7 @@ class PhoneSocket {
 
  private:
   void receive_datagrams();
+  void handle_batch(std::span<const net::ReceivedDatagram> batch, bool is_full);
   std::uint8_t find_local_address_index(const IpAddress& local_ip);
 
   net::UdpSocket socket_;

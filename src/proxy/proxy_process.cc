@@ -166,8 +166,11 @@ Result<> run_proxy(const ProxyConfig& config) {
   // process join that proxy's UDP sockets.
   auto listener = net::listen_tcp_socket(config.listen_address);
   if (!listener) return listener.error();
-  auto worker_sockets = bind_worker_sockets(config.listen_address, config.worker.worker_count,
-                                            config.socket_buffer_size);
+  auto worker_sockets =
+      bind_worker_sockets(config.listen_address, config.worker.worker_count,
+                          {.receive_buffer_size = config.socket_buffer_size,
+                           .send_buffer_size = config.socket_buffer_size,
+                           .has_segmentation_offload = config.has_segmentation_offload});
   if (!worker_sockets) return worker_sockets.error();
 
   ProxyProcess process(config, **node, {*std::move(listener), *std::move(worker_sockets)},

@@ -6,7 +6,7 @@ namespace sigedge::load {
 namespace {
 
 constexpr int kSocketBufferSize = 64 << 20;
-constexpr int kMaxBatchesPerWakeup = 64;
+constexpr std::size_t kMaxDatagramsPerWakeup = 4096;
 constexpr std::size_t kFullBatchSize = 64;
 
 bool is_batching(const GeneratorContext& context) {
@@ -20,9 +20,11 @@ Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const AddressPoo
   constexpr std::size_t kCount = kFloodSocketIndex + 1;
   std::vector<net::UdpSocket> sockets;
   for (std::size_t index = 0; index < kCount; ++index) {
-    Result<net::UdpSocket> socket = net::UdpSocket::bind(
-        {addresses.get_address(thread_index * kCount + index)},
-        {.receive_buffer_size = kSocketBufferSize, .send_buffer_size = kSocketBufferSize});
+    Result<net::UdpSocket> socket =
+        net::UdpSocket::bind({addresses.get_address(thread_index * kCount + index)},
+                             {.receive_buffer_size = kSocketBufferSize,
+                              .send_buffer_size = kSocketBufferSize,
+                              .has_segmentation_offload = true});
     if (!socket) return socket.error();
     sockets.push_back(*std::move(socket));
   }
@@ -34,7 +36,7 @@ AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
     : socket(std::move(udp_socket)),
       sender(socket, network.context_.proxy_addresses,
              network.context_.scenario.cluster.proxy_worker_count,
-             is_batching(network.context_) ? SegmentingSender::kMaxSegmentCount : 1),
+             is_batching(network.context_) ? net::kMaxUdpSegmentCount : 1),
       // A socket in an epoll set costs its senders a contended lock for each datagram.
       watcher(loop, socket.get_descriptor(), {.readable = !is_batching(network.context_)},
               [&network, index = network.sockets_.size()](net::IoEvents) {
@@ -101,9 +103,13 @@ std::uint64_t AccessNetwork::read_overflow_count() const {
 }
 
 bool AccessNetwork::receive_datagrams(std::size_t socket_index) {
-  for (int batch_index = 0; batch_index < kMaxBatchesPerWakeup; ++batch_index) {
+  for (std::size_t datagram_count = 0; datagram_count < kMaxDatagramsPerWakeup;) {
     const auto batch = receiver_.receive_batch(sockets_[socket_index]->socket);
-    on_receive_(socket_index, batch);
+    datagram_count += batch.size();
+    for (std::size_t offset = 0; offset < batch.size(); offset += kFullBatchSize) {
+      on_receive_(socket_index,
+                  batch.subspan(offset, std::min(kFullBatchSize, batch.size() - offset)));
+    }
     if (batch.size() < kFullBatchSize) return true;
   }
   return false;

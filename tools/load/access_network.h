@@ -60,7 +60,7 @@ class AccessNetwork {
   const GeneratorContext& context_;
   SeededRandom& random_;
   ReceiveCallback on_receive_;
-  net::UdpReceiver receiver_{kMaxDatagramSize};
+  net::UdpReceiver receiver_{net::kMaxUdpPayloadSize};
   std::vector<std::unique_ptr<Socket>> sockets_;
   DelayLine uplink_{net::read_monotonic_time()};
   DelayLine downlink_{net::read_monotonic_time()};

@@ -1,7 +1,5 @@
 #include "load/segmenting_sender.h"
 
-#include <netinet/udp.h>
-
 #include "protocol/datagram.h"
 #include "protocol/flow_id.h"
 
@@ -9,7 +7,6 @@ namespace sigedge::load {
 namespace {
 
 constexpr std::size_t kMaxGroupCount = 256;
-constexpr std::size_t kMaxGroupSize = 60'000;  // With its headers, a group must fit an IP packet.
 constexpr int kMaxSearchedGroupCount = 8;
 
 }  // namespace
@@ -63,7 +60,7 @@ SegmentingSender::Group* SegmentingSender::find_group(std::size_t destination_in
   for (int count = 0; group != nullptr && count < kMaxSearchedGroupCount; ++count) {
     if (group->segment_size == datagram_size) {
       const bool is_full = group->segment_count == max_segment_count_ ||
-                           group->payload.size() + datagram_size > kMaxGroupSize;
+                           group->payload.size() + datagram_size > net::kMaxSegmentedPayloadSize;
       return is_full ? nullptr : group;
     }
     if (group->flow_filter.test(flow_hash)) break;
@@ -92,17 +89,10 @@ msghdr SegmentingSender::make_header(Group& group) const {
   msghdr header{.msg_name = &group.address,
                 .msg_namelen = sizeof group.address,
                 .msg_iov = &group.payload_vector,
-                .msg_iovlen = 1};
-  if (group.payload.size() == group.segment_size) return header;
-
-  header.msg_control = group.control.data();
-  header.msg_controllen = group.control.size();
-  const auto segment_size = static_cast<std::uint16_t>(group.segment_size);
-  auto* const message = static_cast<cmsghdr*>(header.msg_control);
-  message->cmsg_len = CMSG_LEN(sizeof segment_size);
-  message->cmsg_level = SOL_UDP;
-  message->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(message), &segment_size, sizeof segment_size);
+                .msg_iovlen = 1,
+                .msg_control = group.control.data()};
+  if (group.payload.size() > group.segment_size)
+    net::append_segment_size(header, group.segment_size);
   return header;
 }
 

@@ -11,8 +11,6 @@ namespace sigedge::load {
 // datagrams. Each flow's datagrams to one proxy keep their order. Not thread-safe.
 class SegmentingSender {
  public:
-  static constexpr std::size_t kMaxSegmentCount = 64;  // The kernel's limit before Linux 6.9.
-
   // `socket` and `proxy_addresses` must outlive the sender. Every proxy must have `worker_count`
   // workers: within one machine, the kernel steers a whole group by its first datagram.
   SegmentingSender(const net::UdpSocket& socket, std::span<const SocketAddress> proxy_addresses,

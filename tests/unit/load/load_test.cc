@@ -173,10 +173,10 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
   const SocketAddress loopback{IpAddress::from_ipv4({127, 0, 0, 1})};
   const auto socket = net::UdpSocket::bind(loopback);
   const std::array proxy_addresses = {net::UdpSocket::bind(loopback)->get_local_address()};
-  const auto workers = proxy::bind_worker_sockets(proxy_addresses[0], kWorkerCount, 1 << 20);
+  const auto workers = proxy::bind_worker_sockets(proxy_addresses[0], kWorkerCount,
+                                                  {.receive_buffer_size = 1 << 20});
   ASSERT_TRUE(workers) << workers.error().message;
-  SegmentingSender sender(*socket, proxy_addresses, kWorkerCount,
-                          SegmentingSender::kMaxSegmentCount);
+  SegmentingSender sender(*socket, proxy_addresses, kWorkerCount, net::kMaxUdpSegmentCount);
   net::UdpReceiver receiver(net::kMaxUdpPayloadSize);
   SeededRandom random(1, 0);
 

@@ -176,6 +176,37 @@ TEST_P(UdpReplyTest, RepliesFromTheContactedAddress) {
   EXPECT_EQ(to_string_view(reply.payload), "request");
 }
 
+TEST_P(UdpReplyTest, SegmentationOffloadKeepsDatagramBoundariesAndSourceAddress) {
+  const SocketOptions options{.has_segmentation_offload = true};
+  const UdpSocket server = *UdpSocket::bind(make_address(GetParam().bound_ip), options);
+  const UdpSocket client = *UdpSocket::bind(make_address(GetParam().client_ip), options);
+  const auto source = make_address(GetParam().contacted_ip, server.get_local_address().port);
+  UdpSender sender(server);
+  UdpReceiver receiver(kMaxUdpPayloadSize, 1);
+
+  using Sizes = std::vector<std::size_t>;
+  for (const auto& [sizes, expected_segment_counts] :
+       {std::pair(Sizes{9, 9, 4, 4, 9, 0, 0, 1}, Sizes{3, 1, 1, 1, 1, 1}),
+        std::pair(Sizes(65, 10), Sizes{64, 1}), std::pair(Sizes(60, 1200), Sizes{50, 10})}) {
+    for (std::size_t index = 0; index < sizes.size(); ++index) {
+      sender.queue_datagram(client.get_local_address(), Bytes(sizes[index], index), source.ip);
+    }
+    sender.flush();
+
+    std::size_t index = 0;
+    for (const std::size_t expected_segment_count : expected_segment_counts) {
+      ASSERT_TRUE(wait_until_readable(client.get_descriptor()));
+      const auto datagrams = receiver.receive_batch(client);
+      ASSERT_EQ(datagrams.size(), expected_segment_count);
+      for (const ReceivedDatagram& datagram : datagrams) {
+        EXPECT_EQ(datagram.source, source);
+        EXPECT_EQ(copy_bytes(datagram.payload), Bytes(sizes[index], index));
+        ++index;
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(AddressFamilies, UdpReplyTest,
                          testing::Values(UdpAddresses{"127.0.0.1", "127.0.0.1", "127.0.0.1"},
                                          UdpAddresses{"0.0.0.0", "127.0.0.9", "127.0.0.1"},
@@ -196,6 +227,26 @@ TEST(UdpTest, BatchContinuesAfterRejectedDatagramAndReportsTruncation) {
     EXPECT_EQ(receiver.receive_batch(socket).front().is_truncated, is_truncated);
   }
   EXPECT_TRUE(receiver.receive_batch(socket).empty());
+}
+
+TEST(UdpTest, SegmentationOffloadSeparatesDestinationsAndCountsEachRejectedDatagram) {
+  const UdpSocket socket =
+      *UdpSocket::bind(make_address("127.0.0.1"), {.has_segmentation_offload = true});
+  const UdpSocket peer = *UdpSocket::bind(make_address("127.0.0.1"));
+  UdpSender sender(socket);
+  for (const SocketAddress& destination : {peer.get_local_address(), make_address("::1", 9)}) {
+    sender.queue_datagram(destination, to_byte_view("12"));
+    sender.queue_datagram(destination, to_byte_view("34"));
+  }
+  sender.flush();
+  EXPECT_EQ(sender.get_drop_count(), 2);
+
+  UdpReceiver receiver(100, 1);
+  for (const std::string_view expected_payload : {"12", "34"}) {
+    ASSERT_TRUE(wait_until_readable(peer.get_descriptor()));
+    EXPECT_EQ(to_string_view(receiver.receive_batch(peer).front().payload), expected_payload);
+  }
+  EXPECT_TRUE(receiver.receive_batch(peer).empty());
 }
 
 class TcpTest : public testing::Test {
