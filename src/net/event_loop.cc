@@ -41,6 +41,7 @@ struct EventLoop::State {
 
   Duration batch_interval{};
   MonotonicTime batch_time;  // When the latest iteration with a descriptor event began.
+  bool has_backlog = false;  // After the latest iteration.
 
   TimerQueue timers;
   MonotonicTime armed_deadline = kNoDeadline;  // Of `timer_descriptor`.
@@ -129,6 +130,7 @@ bool EventLoop::State::dispatch_descriptors(int timeout_ms) {
   // It differs from `batch_time`, whose change tells run() that there was a descriptor event.
   const MonotonicTime start_time =
       batch_interval > 0us ? std::max(read_monotonic_time(), batch_time + 1us) : batch_time;
+  has_backlog = event_count == std::ssize(events);
   bool has_timer_expired = false;
   for (int index = 0; index < event_count; ++index) {
     void* const tag = events[index].data.ptr;
@@ -195,7 +197,7 @@ void EventLoop::State::arm_timer_descriptor() {
 
 void EventLoop::State::sleep_until_next_batch(MonotonicTime previous_batch_time) const {
   const Duration gap = batch_time - previous_batch_time;
-  if (gap > 0us && gap < 2 * batch_interval) {
+  if (gap > 0us && gap < 2 * batch_interval && !has_backlog) {
     std::this_thread::sleep_for(batch_time + batch_interval - read_monotonic_time());
   }
 }
@@ -302,6 +304,8 @@ DescriptorWatcher::~DescriptorWatcher() {
   set_interest({});
   if (state_->loop.is_iterating) state_->loop.destroyed_watchers.push_back(state_);
 }
+
+void DescriptorWatcher::report_backlog() { state_->loop.has_backlog = true; }
 
 // A descriptor with no interest leaves the epoll set, which would otherwise report its hangup in
 // every iteration.

@@ -33,8 +33,8 @@ class EventLoop {
 
   // Trades latency for fewer wakeups, as interrupt coalescing does. When descriptor events arrive
   // less than two intervals apart, run() sleeps until `interval` after the start of an iteration,
-  // so callbacks should drain their descriptors. An idle or saturated loop never sleeps. Default:
-  // 0.
+  // unless a callback has called DescriptorWatcher::report_backlog(). An idle or saturated loop
+  // never sleeps. The default is 0.
   void set_batch_interval(Duration interval);
 
   // Makes the current or next run() return after its iteration. Thread-safe.
@@ -112,6 +112,8 @@ class DescriptorWatcher {
   ~DescriptorWatcher();
 
   void set_interest(IoEvents interest);
+  // The callback stopped at its limit and may have left input, so the next batch starts at once.
+  void report_backlog();
 
  private:
   friend class EventLoop;

@@ -146,6 +146,7 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
                               ? Error{"connection closed by peer"}
                               : make_error("connection failed: {}", describe_errno(error_number)));
     }
+    if (size == std::ssize(buffer.get_bytes())) watcher->report_backlog();
     if (!is_closing && callbacks.on_data) deliver_input(buffer.get_bytes().first(size));
   }
 

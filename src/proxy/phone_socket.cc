@@ -84,6 +84,7 @@ void PhoneSocket::receive_datagrams() {
     handle_batch(datagrams, is_full);
     if (!is_full) return;
   }
+  watcher_.report_backlog();
 }
 
 void PhoneSocket::handle_batch(std::span<const net::ReceivedDatagram> batch, bool is_full) {

@@ -109,8 +109,9 @@ void TransportLayer::receive_datagrams() {
     for (const net::ReceivedDatagram& datagram : datagrams) {
       handle_datagram({datagram.source, Transport::kUdp}, datagram.payload);
     }
-    if (datagrams.size() < kReceiveBatchSize) break;
+    if (datagrams.size() < kReceiveBatchSize) return;
   }
+  socket_watcher_.report_backlog();
 }
 
 void TransportLayer::handle_datagram(const sip::Peer& source, ByteView datagram) {

@@ -118,6 +118,20 @@ TEST(EventLoopTest, BatchIntervalSpacesIterationsWithFrequentEvents) {
   EXPECT_EQ((read_monotonic_time() - start_time) / 200ms, 1);
 }
 
+TEST(EventLoopTest, BatchIntervalDoesNotDelayBacklog) {
+  EventLoop loop;
+  loop.set_batch_interval(kIoTimeout);
+  const FileDescriptor descriptor(eventfd(1, 0));
+  int event_count = 0;
+  DescriptorWatcher watcher(loop, descriptor.get(), {.readable = true}, [&](IoEvents) {
+    watcher.report_backlog();
+    if (++event_count == 2) loop.stop();
+  });
+  const MonotonicTime start_time = read_monotonic_time();
+  loop.run();
+  EXPECT_LT(read_monotonic_time() - start_time, kIoTimeout);
+}
+
 TEST(EventLoopTest, DeliversSignal) {
   EventLoop loop;
   bool is_delivered = false;
