@@ -9,6 +9,9 @@ namespace {
 constexpr RateLimit kRenewalsPerFlow{.rate_per_s = 1, .burst = 2};
 // A phone that cannot renew loses service, so a renewal may wait longer than a new flow.
 constexpr Duration kMaxRenewalQueueDelay = 1s;
+// The capacity that hints assume while the data path is overloaded, when even refusals take CPU
+// time from established flows.
+constexpr Duration kOverloadedHandshakeInterval = 40ms;
 
 // An IPv6 subscriber controls a whole /64.
 ByteView get_source_key(const IpAddress& source) {
@@ -54,7 +57,10 @@ Refusal AdmissionController::make_refusal(MonotonicTime now, const ProxyLoad& lo
   using Seconds = std::chrono::duration<double>;
   refusals_per_s_ = refusals_per_s_ * std::exp(-Seconds(now - last_refused_at_).count()) + 1;
   last_refused_at_ = now;
-  const double excess_ratio = refusals_per_s_ * Seconds(load.handshake_interval).count();
+  const Duration handshake_interval = reason == RefusalReason::kDataPathLoad
+                                          ? kOverloadedHandshakeInterval
+                                          : load.handshake_interval;
+  const double excess_ratio = refusals_per_s_ * Seconds(handshake_interval).count();
   const auto delay = std::chrono::duration_cast<Duration>(kMinRetryDelay * (1 + excess_ratio));
   return {reason, std::min(delay, kMaxRetryDelay)};
 }

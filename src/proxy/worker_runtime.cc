@@ -1,21 +1,8 @@
 #include "proxy/worker_runtime.h"
 
-#include <ctime>
-
 #include "net/clock.h"
 
 namespace sigedge::proxy {
-namespace {
-
-constexpr double kUtilizationSmoothing = 0.2;
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
-}
-
-}  // namespace
 
 WorkerRuntime::WorkerRuntime(net::EventLoop& loop, const ProxyConfig& config,
                              std::size_t worker_index, net::UdpSocket socket, service::Node& node,
@@ -124,10 +111,7 @@ void WorkerRuntime::handle_tick() {
 }
 
 void WorkerRuntime::publish_state() {
-  const Duration previous_cpu_time = std::exchange(cpu_time_, read_thread_cpu_time());
-  const double busy_fraction =
-      std::min(1.0, 1.0 * (cpu_time_ - previous_cpu_time) / Worker::kTickInterval);
-  utilization_ = utilization_ + kUtilizationSmoothing * (busy_fraction - utilization_);
+  utilization_ = load_meter_.sample_load(net::read_monotonic_time());
 
   const WorkerStatistics statistics = worker_->get_statistics();
   if (worker_->is_drained()) {
@@ -139,7 +123,7 @@ void WorkerRuntime::publish_state() {
                                            .send_drop_count = socket_.get_send_drop_count() +
                                                               streams_.get_send_drop_count(),
                                            .stream_count = streams_.get_stream_count(),
-                                           .cpu_time = cpu_time_});
+                                           .cpu_time = load_meter_.get_cpu_time()});
 }
 
 }  // namespace sigedge::proxy

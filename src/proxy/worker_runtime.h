@@ -7,6 +7,7 @@
 #include "proxy/phone_socket.h"
 #include "proxy/phone_streams.h"
 #include "proxy/process_epoch.h"
+#include "proxy/thread_load_meter.h"
 #include "proxy/trunk_connector.h"
 #include "proxy/worker.h"
 #include "proxy/worker_metrics.h"
@@ -63,7 +64,7 @@ class WorkerRuntime final : private WorkerOutput {
   TrunkConnector trunks_;
   net::Timer tick_timer_;
 
-  Duration cpu_time_{};
+  ThreadLoadMeter load_meter_;
   std::atomic<State> state_ = State::kWaitingForStore;
   std::atomic<double> utilization_ = 0;
 };

@@ -103,6 +103,8 @@ TEST_F(AdmissionTest, RetryHintFollowsTheExcessLoad) {
   EXPECT_EQ(measure_hint_ms(100'000), 30'000);
   now_ += 10s;
   EXPECT_NEAR(measure_hint_ms(10), 500, 10);
+  load_.data_path_load = 1;
+  EXPECT_NEAR(measure_hint_ms(250), 5500, 100);
 }
 
 }  // namespace
