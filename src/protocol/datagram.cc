@@ -3,14 +3,18 @@
 namespace sigedge {
 
 std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
-  if (datagram.size() < kDatagramOverhead || datagram.size() > kMaxDatagramSize) {
-    return std::nullopt;
-  }
-  ByteReader reader(datagram);
+  // The fields are copied straight into the result. They are unaligned, so a copy of a temporary
+  // header would stall store forwarding.
+  std::optional<DatagramHeader> header;
+  if (datagram.size() < kDatagramOverhead || datagram.size() > kMaxDatagramSize) return header;
+  ByteReader reader(datagram.first(kDatagramHeaderSize));
   const Direction direction{reader.read_u8()};
-  if (direction != Direction::kUplink && direction != Direction::kDownlink) return std::nullopt;
-  return DatagramHeader{direction, FlowId::read_from(reader), Epoch::read_from(reader),
-                        reader.read_u64()};
+  if (direction != Direction::kUplink && direction != Direction::kDownlink) return header;
+  header.emplace().direction = direction;
+  std::memcpy(header->flow_id.bytes.data(), reader.read_bytes(FlowId::kSize).data(), FlowId::kSize);
+  std::memcpy(header->epoch.bytes.data(), reader.read_bytes(Epoch::kSize).data(), Epoch::kSize);
+  header->sequence_number = reader.read_u64();
+  return header;
 }
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
