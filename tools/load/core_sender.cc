@@ -8,6 +8,7 @@ namespace {
 
 // Across all lanes. Several connections for each worker even out the workers' load.
 constexpr std::size_t kConnectionsPerGatewayWorker = 8;
+constexpr std::size_t kMaxMessagesPerWrite = 256;
 constexpr Duration kReconnectInterval = 200ms;
 
 }  // namespace
@@ -15,6 +16,7 @@ constexpr Duration kReconnectInterval = 200ms;
 CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
     : state_(state),
       make_message_(std::move(make_message)),
+      flush_task_(state.loop, [this] { flush_messages(); }),
       reconnect_timer_(state.loop, [this] { open_missing_connections(); }) {
   const std::size_t worker_count = state.scenario.cluster.gateway_worker_count;
   const std::size_t count =
@@ -27,14 +29,27 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
 }
 
 void CoreSender::send_message(checker::MessageIndex index) {
-  if (established_.empty()) {
-    append_index(unsent_indexes_, index);
-    return;
+  append_index(unsent_indexes_, index);
+  if (unsent_indexes_.size() >= kMaxMessagesPerWrite) flush_messages();
+  flush_task_.schedule();
+}
+
+// Messages of equal size stay adjacent up to the proxies, which can then send them as one packet.
+void CoreSender::flush_messages() {
+  if (established_.empty()) return;
+  std::vector<std::pair<std::uint32_t, checker::MessageIndex>> messages;
+  for (const checker::MessageIndex index : std::exchange(unsent_indexes_, {})) {
+    if (!state_.messages.is_in_flight(index)) continue;
+    messages.emplace_back(state_.messages.find_message(index)->size, index);
   }
+  std::ranges::sort(messages);
+
   Connection& connection = *state_.random.select_element(established_);
-  state_.messages.record_gateway(index, connection.gateway_index);
-  append_index(connection.sent_indexes, index);
-  connection.stream->write(make_message_(index, connection.gateway_index));
+  for (const auto& [size, index] : messages) {
+    state_.messages.record_gateway(index, connection.gateway_index);
+    append_index(connection.sent_indexes, index);
+    connection.stream->write(make_message_(index, connection.gateway_index));
+  }
 }
 
 void CoreSender::open_missing_connections() {
@@ -46,7 +61,7 @@ void CoreSender::open_missing_connections() {
 void CoreSender::open_connection(Connection& connection) {
   const auto handle_connect = [this, &connection] {
     established_.push_back(&connection);
-    resend_messages(unsent_indexes_);
+    flush_messages();
   };
   const auto handle_response = [this](const sip::Message& response) {
     const std::optional<MessageTag> tag = find_message_tag(response.text);

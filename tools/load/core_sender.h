@@ -26,6 +26,7 @@ class CoreSender {
     std::deque<checker::MessageIndex> sent_indexes;  // From the oldest that is still in flight.
   };
 
+  void flush_messages();
   void open_missing_connections();
   void open_connection(Connection& connection);
   void close_connection(Connection& connection);
@@ -37,6 +38,7 @@ class CoreSender {
   std::deque<Connection> connections_;
   std::vector<Connection*> established_;
   std::deque<checker::MessageIndex> unsent_indexes_;
+  net::DeferredTask flush_task_;
   net::Timer reconnect_timer_;
 };
 

@@ -13,7 +13,8 @@ HandshakePool::HandshakePool(std::size_t thread_count, Duration batch_interval)
 }
 
 void HandshakePool::start_handshake(HandshakeJob job) {
-  Thread& thread = threads_[job_count_++ % threads_.size()];
+  constexpr std::size_t kJobsPerWakeup = 16;
+  Thread& thread = threads_[job_count_++ / kJobsPerWakeup % threads_.size()];
   net::EventLoop& loop = thread.loop_thread.get_loop();
   loop.post([&thread, &loop, job = std::move(job)]() mutable {
     job.options.create_tls_engine = [&thread](const net::TlsContext& context,

@@ -42,6 +42,10 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   timers_.set_deadline(phone_index, client.get_next_deadline());
 
   const client::ClientStatus status = client.get_status();
+  if (is_ready(phone_index) &&
+      status.serving_address == state_.context.proxy_addresses[serving_proxies_[phone_index]]) {
+    return;
+  }
   const std::optional<std::uint16_t> proxy_index =
       state_.context.find_proxy_index(status.serving_address);
   if (!proxy_index || phones_[phone_index].is_withdrawn) return;
