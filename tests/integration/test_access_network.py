@@ -64,6 +64,16 @@ def test_flow_survives_takeovers_over_udp(start_cluster):
         check_takeovers(phone, core, register_phone(phone, core), "udp")
 
 
+def test_segmentation_offload_carries_large_messages(start_cluster):
+    overrides = {"proxy.worker.segmentation_offload": True}
+    cluster = start_cluster(core_transport="tcp", proxy_workers=2, overrides=overrides)
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster, disable_tcp_fallback=True) as phone:
+        binding = register_phone(phone, core)
+        for size in (1000, 3000, 65536):
+            check_transaction("uplink", phone, core, phone.make_request().pad_to_size(size))
+            check_transaction("downlink", core, phone, binding.make_request(core).pad_to_size(size))
+
+
 @run_in_network_namespace
 def test_flow_falls_back_to_tcp_survives_takeovers_and_returns_to_udp(start_cluster):
     cluster = start_cluster(core_transport="tcp", keepalive_interval_s=2, proxy_workers=2)
