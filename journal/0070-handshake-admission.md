@@ -38,3 +38,19 @@ socket thread was also saturated (2,237 x 464 us is a full core). That thread is
 **Stalled clients.** A limit on connections per source would have to be as large as a carrier NAT needs, and so would
 protect nothing. A full table instead evicts the connection closest to its timeout. To evict a real phone, an attacker
 must open 8,192 connections within that phone's round trip.
+
+## A machine that is short of cores
+
+In the deployment's 10x burst, messages waited for seconds while handshakes kept 7.4 of the 32 cores, generator and stores included
+(0019). That breaks P6. The data-path load was a worker's CPU time, which falls when the worker has to wait for a core.
+
+| Option | Verdict |
+|---|---|
+| `SCHED_IDLE` for the TLS threads | They would get only idle time, but so would renewals, which have starved even at nice 10. They also share locks with the workers. Not tried |
+| Refuse when a worker's waiting time alone passes about 10% | An almost idle worker on a busy host passes that, and would refuse everything. Not tried |
+| **Count a worker's time in the run queue as load** | Chosen. The default of 0.85 means the same as before on a machine with enough cores |
+
+With that, handshakes stopped within two seconds, but the refusals then took 1.9 cores at both ends. The hint was 500 ms for each
+multiple of the TLS threads' capacity, although none of that capacity was available, so each waiting phone retried about twice a second.
+While the data path is the reason, the hint now assumes a capacity of 25 a second. One refused phone still gets 500 ms, and 250 refusals
+a second give 5.5 s. The refusals of one test run fell from 193,098 to 38,343; the later run also had a shorter overload.
