@@ -28,3 +28,31 @@ generator does not help here: machines of a cluster have at most 8 cores, and th
 
 After the paused proxy resumed in the first run, some messages took up to 1.1 s for 25 s. The probable cause is its one worker,
 which had every returning phone's resync on top of its load.
+
+## Making it fit
+
+The estimate of 60 cores was wrong in two ways: it took the loopback path's cost as fixed, and it blamed saturation for delays that
+a defect caused. Short runs found both. They have all 24 proxies and the full rates, but 1.2 to 2.4 million phones with a keepalive
+interval shortened in proportion, so they connect in 2 minutes. Each row adds to the one before it, and is one run. All but the first
+allow 10 times the generator's lag, so that they are not abandoned.
+
+| Change | Added delay p99 | Undelivered | Generator lag, maximum |
+|---|---|---|---|
+| Segmentation offload (0020) | abandoned | | 2.2 s |
+| The same, not abandoned | 8.2 s | 330 | 6.1 s |
+| 16 phone threads, and 10 ms batches | 13.3 s | 555,181 | 4.7 s |
+| Admission counts waiting for a core (0070), with a limit of 0.45; core requests sorted by size; 14 threads | 12.6 s | 586,753 | 3.8 s |
+| Transparent huge pages set to `always` | 12.6 s | 561,143 | 2.8 s |
+| No sleep while input remains; longer hints; a limit of 0.35; 12 threads | 255 ms | 0 | 361 ms |
+
+**Longer batches made it worse, which was the clue.** A third of the uplink was stuck for 13 s while the simulated core's threads used
+0.2 cores. A batching event loop read one buffer from each connection and then slept, so the interval capped each connection's
+throughput. Gateways queued the rest, phones retransmitted, and the retransmissions and the queues' page faults then did saturate the
+machine. The same cap applied to trunks and to a proxy's socket, at 768 datagrams an interval; with the default intervals it is far above
+what a worker can handle. A callback that stops at its limit now tells the loop, which starts the next batch at once.
+
+**Smaller steps.** Huge pages saved 7% of the proxies' CPU time in steady state. Decoding a header straight into its result, instead of
+copying an unaligned temporary, took that function from 0.57 to 0.14 cores. AES-GCM with AVX2 instead of AVX-512 precomputes fewer hash
+keys, but saves only 33 ns of 192 for a keepalive and is slower from 256 bytes, so we left it.
+
+## The full runs
