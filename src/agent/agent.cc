@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include "service/descriptor_guard.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::agent {
@@ -57,7 +58,8 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
            .on_connection_close =
                std::bind_front(&sip::AgentRules::handle_connection_close, &rules_)}),
       listener_(loop, std::move(tcp_socket),
-                std::bind_front(&sip_transport::TransportLayer::accept_connection, &transport_)),
+                service::guard_descriptor_reserve(std::bind_front(
+                    &sip_transport::TransportLayer::accept_connection, &transport_))),
       retransmitter_(loop, metrics, std::bind_front(&Agent::send_uplink, this)) {}
 
 client::ConnectionCallbacks Agent::make_connection_callbacks() {

@@ -5,6 +5,7 @@
 #include "agent/agent.h"
 #include "net/signal_watcher.h"
 #include "service/admin_server.h"
+#include "service/descriptor_guard.h"
 
 namespace sigedge::agent {
 namespace {
@@ -66,6 +67,7 @@ Result<> run_agent(const AgentConfig& config) {
   if (!tls_context) return tls_context.error();
 
   net::EventLoop loop;
+  const service::DescriptorMonitor descriptor_monitor(loop);
   const net::SignalWatcher interrupt_watcher(loop, SIGINT, [&] { loop.stop(); });
   const net::SignalWatcher termination_watcher(loop, SIGTERM, [&] { loop.stop(); });
   const net::SignalWatcher reload_watcher(loop, SIGHUP, [&] {

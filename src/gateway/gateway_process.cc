@@ -6,6 +6,7 @@
 #include "control/control_client.h"
 #include "gateway/worker.h"
 #include "net/loop_thread.h"
+#include "service/descriptor_guard.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -36,9 +37,9 @@ class GatewayProcess {
   }
 
   Result<> start_services() {
-    auto listener =
-        net::TcpListener::listen(node_.get_loop(), config_.sip_listen_address,
-                                 std::bind_front(&GatewayProcess::assign_connection, this));
+    auto listener = net::TcpListener::listen(node_.get_loop(), config_.sip_listen_address,
+                                             service::guard_descriptor_reserve(std::bind_front(
+                                                 &GatewayProcess::assign_connection, this)));
     if (!listener) return listener.error();
     sip_listener_ = *std::move(listener);
     if (config_.hep) {
@@ -75,10 +76,13 @@ class GatewayProcess {
       if (!sip_socket) return sip_socket.error();
       sockets.emplace_back(*std::move(trunk_listener), *std::move(sip_socket));
     }
+    // Creating a thread can throw, and the others would then wait on `workers_created_` for ever.
+    for (std::size_t index = 0; index < config_.worker_count; ++index) {
+      threads_.push_back(std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
+    }
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
-      net::LoopThread& thread = *threads_.emplace_back(
-          std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
+      net::LoopThread& thread = *threads_[index];
       thread.get_loop().post([&, &loop = thread.get_loop(), index] {
         loop.set_batch_interval(config_.batch_interval);
         context_.workers[index] =

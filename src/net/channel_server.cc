@@ -1,5 +1,6 @@
 #include <unordered_map>
 
+#include "net/descriptor_reserve.h"
 #include "net/message_channel.h"
 #include "net/tcp.h"
 
@@ -15,6 +16,9 @@ struct ChannelServer::State : std::enable_shared_from_this<State> {
     if (opening_peers.size() >= kMaxOpeningCount) {
       return report_reject(
           peer, make_error("{} handshakes are in progress, which is the limit", kMaxOpeningCount));
+    }
+    if (const Result<> result = check_descriptor_reserve(socket); !result) {
+      return report_reject(peer, result.error());
     }
     const ChannelId id = next_channel_id++;
     const std::shared_ptr<State> self = shared_from_this();

@@ -11,6 +11,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -110,7 +111,9 @@ struct DescriptorWatcher::State {
 };
 
 EventLoop::State::State() {
-  SIGEDGE_CHECK(epoll && wakeup && timer_descriptor);
+  if (!epoll || !wakeup || !timer_descriptor) {
+    throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
+  }
   control_epoll(EPOLL_CTL_ADD, wakeup.get(), EPOLLIN, &wakeup);
   control_epoll(EPOLL_CTL_ADD, timer_descriptor.get(), EPOLLIN, &timer_descriptor);
 }

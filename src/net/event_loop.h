@@ -18,7 +18,7 @@ using Task = std::function<void()>;
 
 class EventLoop {
  public:
-  EventLoop();
+  EventLoop();  // Throws std::system_error if no file descriptor is free.
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();

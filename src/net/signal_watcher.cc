@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <system_error>
 
 #include "base/check.h"
 
@@ -18,7 +19,10 @@ std::array<std::atomic<int>, NSIG> signal_descriptors;
 
 int get_signal_descriptor(int signal_number) {
   std::atomic<int>& descriptor = signal_descriptors[signal_number];
-  if (descriptor == 0) descriptor = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
+  if (descriptor != 0) return descriptor;
+  const int created = eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC);
+  if (created < 0) throw std::system_error(errno, std::generic_category(), "cannot watch a signal");
+  descriptor = created;
   return descriptor;
 }
 

@@ -93,8 +93,12 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_p
   }
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
+  errno = 0;
   if (const int status = getaddrinfo(host.c_str(), nullptr, &hints, &entries); status != 0) {
-    return make_error("cannot resolve host \"{}\": {}", host, gai_strerror(status));
+    // glibc can report a name as unknown when it could not open a file or socket to look it up.
+    const bool is_system_error = status == EAI_SYSTEM || errno == EMFILE || errno == ENFILE;
+    return make_error("cannot resolve host \"{}\": {}", host,
+                      is_system_error ? describe_errno(errno) : gai_strerror(status));
   }
   std::vector<SocketAddress> addresses;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {

@@ -38,11 +38,13 @@ enum class RefusalReason : std::uint8_t {
   kQueueDelay,
   kSourceLimit,
   kIdentityLimit,  // Known only after the TLS handshake; see FlowIssuer.
+  kFileDescriptors,
 };
 
 // The values of the `reason` metric label, indexed by RefusalReason.
-inline constexpr auto kRefusalReasonNames = std::to_array<std::string_view>(
-    {"draining", "store", "data_path_load", "queue_delay", "source_limit", "identity_limit"});
+inline constexpr auto kRefusalReasonNames =
+    std::to_array<std::string_view>({"draining", "store", "data_path_load", "queue_delay",
+                                     "source_limit", "identity_limit", "file_descriptors"});
 
 struct Refusal {
   RefusalReason reason{};

@@ -8,6 +8,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/system_random.h"
+#include "net/descriptor_reserve.h"
 #include "net/tcp.h"
 #include "net/tls_session.h"
 #include "protocol/flow_id.h"
@@ -25,6 +26,7 @@ constexpr std::size_t kMaxHandshakeInputSize = 16'384;
 // finished connection therefore waits this long for the peer to close.
 constexpr Duration kHandshakeLingerTimeout = 1s;
 constexpr Duration kHandshakeSweepInterval = 100ms;
+constexpr Duration kDescriptorRetryDelay = 1s;
 
 // The part of a connection that belongs to a pool thread while a step is queued or running.
 struct TlsStep {
@@ -118,7 +120,23 @@ class HandshakeService::State {
     connection.peer = peer;
     connection.accepted_at = now;
     connection.socket = std::move(socket);
+    if (const Result<> result = net::check_descriptor_reserve(connection.socket); !result) {
+      return refuse_without_descriptors(connection, result.error());
+    }
     read_preamble(connection);
+  }
+
+  // Waiting for input would occupy the reserve. A datagram stream has no verdict, and is only
+  // closed.
+  void refuse_without_descriptors(Connection& connection, const Error& error) {
+    service::log_warning("refusing a connection", {{"peer", connection.peer}, {"error", error}});
+    receive_up_to(connection.socket, Preamble::kSize, connection.input);
+    const std::optional<Preamble> preamble = decode_preamble(connection.input);
+    if (!preamble || preamble->purpose == ConnectionPurpose::kDatagramStream) {
+      return remove_connection(connection);
+    }
+    receive_up_to(connection.socket, kMaxHandshakeInputSize, connection.input);
+    send_refusal(connection, {RefusalReason::kFileDescriptors, kDescriptorRetryDelay});
   }
 
   void read_preamble(Connection& connection) {

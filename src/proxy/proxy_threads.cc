@@ -16,8 +16,12 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
                            const std::shared_ptr<const net::TlsContext>& phone_tls_context,
                            const ClusterView& view)
     : epoch_(epoch) {
+  // Creating a thread can throw, which must not destroy the runtime of a running one.
   for (std::size_t index = 0; index < sockets.worker_sockets.size(); ++index) {
-    WorkerThread& worker = workers_.emplace_back(fmt::format("worker-{}", index));
+    workers_.emplace_back(fmt::format("worker-{}", index));
+  }
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    WorkerThread& worker = workers_[index];
     worker.thread.run_and_wait([&] {
       worker.runtime.emplace(worker.thread.get_loop(), config, index,
                              std::move(sockets.worker_sockets[index]), node, epoch);

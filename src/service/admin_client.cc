@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include <system_error>
 #include "net/tcp.h"
 #include "service/http_parser.h"
 
@@ -47,7 +48,7 @@ std::optional<MetricSample> parse_sample(std::string_view line) {
 }  // namespace
 
 Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view path,
-                                Duration timeout) {
+                                Duration timeout) try {
   net::EventLoop loop;
   HttpParser parser(/*max_body_size=*/std::size_t{64} << 20);
   ParsedHttpMessage& response = parser.get_message();
@@ -70,6 +71,8 @@ Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view p
                       result.error().message);
   }
   return HttpResponse{response.status, std::move(response.body)};
+} catch (const std::system_error& exception) {
+  return make_error("cannot get http://{}{}: {}", to_string(address), path, exception.what());
 }
 
 double MetricSamples::sum_values(std::string_view name, const MetricLabels& labels) const {

@@ -7,6 +7,7 @@
 
 #include "net/signal_watcher.h"
 #include "net/socket.h"
+#include "service/descriptor_guard.h"
 #include "service/key_ring_file.h"
 #include "service/node_credentials.h"
 #include "service/process_metrics.h"
@@ -125,6 +126,7 @@ struct Node::State {
 
   net::EventLoop loop;
   AdminServer admin_server;
+  DescriptorMonitor descriptor_monitor{loop};
   net::SignalWatcher hangup_watcher{loop, SIGHUP, [this] { reload_files(); }};
   net::SignalWatcher interrupt_watcher{loop, SIGINT, [this] { handle_termination_signal(); }};
   net::SignalWatcher termination_watcher{loop, SIGTERM, [this] { handle_termination_signal(); }};

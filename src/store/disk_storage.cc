@@ -83,6 +83,7 @@ void DiskStorage::scrub_records() {
 }
 
 Error DiskStorage::report_read_error(const DatabaseError& error) const {
+  if (error.kind == DatabaseError::Kind::kNoDescriptors) return {error.message};
   // A file that cannot be read is as damaged as one with a wrong checksum.
   fault_.set_value(DatabaseError{DatabaseError::Kind::kCorrupt, error.message});
   return {error.message};

@@ -35,12 +35,21 @@ SealedRecord decode_stored_record(const FlowId& flow_id, const rocksdb::Slice& v
   return {flow_id, reader.read_time(), copy_bytes(reader.read_remaining())};
 }
 
-DatabaseError make_database_error(std::string_view operation, const rocksdb::Status& status) {
+// RocksDB has no status code for this, and can wrap it in a corruption, but keeps the text of
+// errno.
+bool is_descriptor_exhaustion(const rocksdb::Status& status) {
+  return status.ToString().find(std::generic_category().message(EMFILE)) != std::string::npos;
+}
+
+DatabaseError::Kind classify_status(const rocksdb::Status& status) {
   using enum DatabaseError::Kind;
-  const bool is_corrupt = status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound();
-  const DatabaseError::Kind other_kind = status.IsNoSpace() ? kDiskFull : kOther;
-  return {is_corrupt ? kCorrupt : other_kind,
-          fmt::format("cannot {}: {}", operation, status.ToString())};
+  if (is_descriptor_exhaustion(status)) return kNoDescriptors;
+  if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound()) return kCorrupt;
+  return status.IsNoSpace() ? kDiskFull : kOther;
+}
+
+DatabaseError make_database_error(std::string_view operation, const rocksdb::Status& status) {
+  return {classify_status(status), fmt::format("cannot {}: {}", operation, status.ToString())};
 }
 
 // RocksDB's own logger writes into the data directory, and aborts the process when that is full.
@@ -124,7 +133,8 @@ DatabaseResult<std::unique_ptr<RecordDatabase>> RecordDatabase::open(
   const rocksdb::DBOptions options = make_database_options();
   std::vector<std::string> names;
   // Open() reports the same error, after it has checked that no other process holds the lock.
-  if (!rocksdb::DB::ListColumnFamilies(options, path, &names).ok()) {
+  if (const auto listed = rocksdb::DB::ListColumnFamilies(options, path, &names); !listed.ok()) {
+    if (is_descriptor_exhaustion(listed)) return make_database_error("open " + path, listed);
     names = {rocksdb::kDefaultColumnFamilyName};
   }
   std::vector<rocksdb::ColumnFamilyDescriptor> families;

@@ -1,6 +1,9 @@
 #include "store/store_process.h"
 
+#include <system_error>
+#include "net/descriptor_reserve.h"
 #include "net/tcp.h"
+#include "service/descriptor_guard.h"
 #include "store/store_server.h"
 
 namespace sigedge::store {
@@ -17,9 +20,10 @@ class StoreProcess {
         metrics_(node.get_metrics()),
         control_(node.get_loop(), config.node, node.get_tls_context()),
         listener_(node.get_loop(), std::move(listen_socket),
-                  [this](net::FileDescriptor socket, const SocketAddress&) {
-                    if (server_) server_->add_connection(std::move(socket));
-                  }),
+                  service::guard_descriptor_reserve(
+                      [this](net::FileDescriptor socket, const SocketAddress&) {
+                        if (server_) server_->add_connection(std::move(socket));
+                      })),
         supervision_timer_(node.get_loop(), [this] { supervise_server(); }) {
     node.set_readiness_check([this] { return server_ ? server_->check_readiness() : open_error_; });
     node.get_metrics().add_scrape_hook([this] {
@@ -48,7 +52,7 @@ class StoreProcess {
       server_->handle_control_map(*control_map_);
   }
 
-  DatabaseResult<> open_server() {
+  DatabaseResult<> open_server() try {
     auto database =
         RecordDatabase::open(config_.disk.data_directory, RecordDatabase::Access::kReadWrite);
     if (!database) return database.error();
@@ -56,13 +60,18 @@ class StoreProcess {
     if (!state) return state.error();
     server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
     return {};
+  } catch (const std::system_error& exception) {
+    using enum DatabaseError::Kind;
+    const int error_number = exception.code().value();
+    return DatabaseError{error_number == EMFILE || error_number == ENFILE ? kNoDescriptors : kOther,
+                         exception.what()};
   }
 
   void close_server(const DatabaseError& fault) {
     const bool is_corrupt = fault.kind == DatabaseError::Kind::kCorrupt;
-    // On a full disk the database could not be opened again, and until it is closed it serves
-    // reads.
-    if (!is_corrupt && !check_free_space(config_.disk)) return;
+    // Without disk space or descriptors the database could not be opened again, and until it is
+    // closed it serves reads.
+    if (!is_corrupt && (!check_free_space(config_.disk) || !net::check_free_descriptors())) return;
     server_->update_metrics();
     server_.reset();
     if (is_corrupt) handle_corruption(fault);
@@ -75,6 +84,8 @@ class StoreProcess {
         return handle_corruption(error);
       case DatabaseError::Kind::kDiskFull:
         return service::log_error("waiting for free disk space", {{"error", error.message}});
+      case DatabaseError::Kind::kNoDescriptors:
+        return service::log_error("waiting for free file descriptors", {{"error", error.message}});
       case DatabaseError::Kind::kOther:
         return node_.stop(open_error_);
     }

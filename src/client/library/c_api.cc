@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <numeric>
+#include <system_error>
 
 #include "client/connection.h"
 #include "protocol/limits.h"
@@ -84,7 +85,8 @@ ConnectionCallbacks adapt_callback(sigedge_client* client, sigedge_callback call
 }
 
 Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config& config,
-                                                      sigedge_callback callback, void* user_data) {
+                                                      sigedge_callback callback,
+                                                      void* user_data) try {
   if (callback == nullptr) return Error{"callback is NULL, expected a function"};
   Result<ConnectionOptions> options = convert_config(config);
   if (!options) return options.error();
@@ -94,6 +96,8 @@ Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config& conf
   if (!connection) return connection.error();
   client->connection = *std::move(connection);
   return client;
+} catch (const std::system_error& exception) {
+  return Error{exception.what()};
 }
 
 }  // namespace
