@@ -59,5 +59,5 @@ In the first, p99 was back at 3 ms from 5 s after the surge.
   read a copy to recognize it, so only the proxy or the phone can avoid that cost.
 - A trunk that closed for any other reason also moved its messages in flight to a sibling worker, which broke I8. An endpoint now has
   one fixed worker in each gateway. Without that worker's trunk, a proxy uses another gateway, which can still repeat a message, or
-  else drops the fragment, and the phone tries its standby.
+  else drops the fragment, and the phone tries its standby (entry 0028).
 - A core on UDP cannot be throttled.

@@ -11,9 +11,12 @@
 
 namespace sigedge {
 
+inline constexpr std::size_t kFrameHeaderSize = 3;
+
 // Both directions; relayed between phone and gateway.
 struct FragmentFrame {
   static constexpr std::uint8_t kType = 0x01;
+  static constexpr std::size_t kEncodedOverhead = kFrameHeaderSize + 26;  // All but `content`.
 
   MessageId message_id;
   ClusterTime deadline;
@@ -33,6 +36,7 @@ struct AckFrame {
 // Uplink.
 struct KeepaliveFrame {
   static constexpr std::uint8_t kType = 0x03;
+  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 8;
 
   std::uint32_t timestamp = 0;          // Opaque to the proxy.
   std::uint32_t membership_digest = 0;  // Of the phone's route list; 0 requests no route list.
@@ -54,7 +58,7 @@ struct RoutesFrame {
   RouteList routes;
 };
 
-// Downlink: the proxy has no live trunk, or is draining.
+// Downlink: the proxy has no live trunk for this endpoint, or is draining.
 struct UnavailableFrame {
   static constexpr std::uint8_t kType = 0x06;
 };

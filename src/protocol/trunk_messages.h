@@ -36,6 +36,8 @@ struct GatewayWorkerId {
   std::uint64_t process_id = 0;  // Random.
   std::uint16_t worker_index = 0;
   std::uint16_t worker_count = 1;
+
+  friend bool operator==(const GatewayWorkerId&, const GatewayWorkerId&) = default;
 };
 
 // Gateway to proxy: the answer to every ProxyStatus.

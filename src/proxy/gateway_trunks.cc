@@ -1,7 +1,10 @@
 #include "proxy/gateway_trunks.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <tuple>
+#include <utility>
 
 #include "protocol/placement.h"
 
@@ -24,13 +27,15 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   for (Trunk& trunk : trunks_) {
     if (trunk.id != trunk_id) continue;
     trunk.last_heard_at = now;
-    trunk.status = status;
+    const std::optional<GatewayStatus> previous = std::exchange(trunk.status, status);
+    if (!previous || previous->worker != status.worker) update_complete_gateway();
   }
   update_serving(now);
 }
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+  update_complete_gateway();
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
   serving_deadline_ = kNoDeadline;
@@ -98,6 +103,18 @@ void GatewayTrunks::update_serving(MonotonicTime now) {
   if (is_serving_ || live_count == 0) return;
   serving_deadline_ = std::min(serving_deadline_, now + kTrunkSettlingTime);
   is_serving_ = live_count >= expected_count_ || now >= serving_deadline_;
+}
+
+void GatewayTrunks::update_complete_gateway() {
+  std::map<std::uint64_t, std::set<std::uint16_t>> worker_indexes_by_process;
+  has_complete_gateway_ = false;
+  for (const Trunk& trunk : trunks_) {
+    if (!trunk.status) continue;
+    const auto& [process_id, worker_index, worker_count] = trunk.status->worker;
+    std::set<std::uint16_t>& worker_indexes = worker_indexes_by_process[process_id];
+    worker_indexes.insert(worker_index);
+    has_complete_gateway_ |= worker_indexes.size() == worker_count;
+  }
 }
 
 }  // namespace sigedge::proxy

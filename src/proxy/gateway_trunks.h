@@ -32,6 +32,10 @@ class GatewayTrunks {
   [[nodiscard]] std::size_t count_live_trunks() const;
   // Returns whether there are enough live trunks for select_trunk() to consider them.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
+  // Returns whether select_trunk() finds a trunk for `endpoint`.
+  [[nodiscard]] bool is_serving_endpoint(const EndpointId& endpoint) const {
+    return is_serving_ && (has_complete_gateway_ || select_trunk(endpoint, {}));
+  }
 
  private:
   struct Trunk {
@@ -42,12 +46,14 @@ class GatewayTrunks {
   };
 
   void update_serving(MonotonicTime now);
+  void update_complete_gateway();
 
   TrunkOutput& output_;
   std::vector<Trunk> trunks_;
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
   bool is_serving_ = false;
+  bool has_complete_gateway_ = false;  // Every worker of some gateway has a live trunk.
 };
 
 }  // namespace sigedge::proxy

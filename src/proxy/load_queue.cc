@@ -1,13 +1,14 @@
 #include "proxy/load_queue.h"
 
+#include "protocol/frames.h"
 #include "protocol/limits.h"
 
 namespace sigedge::proxy {
 namespace {
 
 // The frames are still encrypted, but only a datagram with a fragment is larger than this.
-constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + 29;
-constexpr std::size_t kKeepaliveDatagramSize = kDatagramOverhead + 11;
+constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + FragmentFrame::kEncodedOverhead;
+constexpr std::size_t kKeepaliveDatagramSize = kDatagramOverhead + KeepaliveFrame::kEncodedSize;
 constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
 // The approximate memory of a held datagram besides its bytes.
 constexpr std::size_t kHeldDatagramOverhead = 160;
@@ -15,15 +16,16 @@ constexpr Duration kCleanupInterval = 5s;
 
 }  // namespace
 
-bool LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
-  if (datagram.size() + kHeldDatagramOverhead > available_bytes_) return false;
+std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source,
+                                                   ByteView datagram) {
+  if (datagram.size() + kHeldDatagramOverhead > available_bytes_) return DropReason::kOverload;
   Load& load = loads_[flow_id];
-  if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return false;
+  if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
   // The held datagram will get a challenge or a resync, which answers this keepalive too. A reply
   // to each would multiply the work of exactly those loads that have waited longest.
   if (datagram.size() == kKeepaliveDatagramSize && !load.datagrams.empty() &&
       load.datagrams.back().source == source) {
-    return true;
+    return DropReason::kCoalesced;
   }
 
   if (datagram.size() > kMaxControlDatagramSize && load.state == LoadState::kQueued) {
@@ -34,7 +36,7 @@ bool LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source, By
   }
   load.datagrams.push_back({source, copy_bytes(datagram)});
   available_bytes_ -= datagram.size() + kHeldDatagramOverhead;
-  return true;
+  return std::nullopt;
 }
 
 std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/drop_reason.h"
 #include "protocol/identifiers.h"
 #include "proxy/phone_path.h"
 
@@ -23,9 +24,9 @@ class LoadQueue {
  public:
   explicit LoadQueue(std::size_t max_held_bytes) : available_bytes_(max_held_bytes) {}
 
-  // Returns false if the datagram exceeds the flow's or the queue's limit.
-  [[nodiscard]] bool hold_datagram(const FlowId& flow_id, const PhonePath& source,
-                                   ByteView datagram);
+  // Returns why the datagram is dropped, or nothing if it is held.
+  [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
+                                                        const PhonePath& source, ByteView datagram);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
   // read.
   std::optional<FlowId> start_read(std::size_t max_read_count);

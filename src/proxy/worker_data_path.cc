@@ -49,8 +49,9 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
     return count_drop(DropReason::kInvalidFlowId);
   }
   if (load_queue_.is_unusable(flow_id)) return count_drop(DropReason::kUnknownFlow);
-  if (flows_.is_full() || !load_queue_.hold_datagram(flow_id, source, datagram)) {
-    return count_drop(DropReason::kOverload);
+  if (flows_.is_full()) return count_drop(DropReason::kOverload);
+  if (const auto reason = load_queue_.hold_datagram(flow_id, source, datagram)) {
+    return count_drop(*reason);
   }
   start_reads();
 }
@@ -113,7 +114,8 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   if (keepalive != nullptr) answer_keepalive(flow, source, *keepalive, reply);
   // A draining worker still relays, so it need not make the phone resend a fragment.
   const bool needs_trunk = keepalive != nullptr || find_frame<FragmentFrame>(frames) != nullptr;
-  if ((needs_trunk && !trunks_.is_serving()) || (keepalive != nullptr && is_draining_)) {
+  if ((needs_trunk && !trunks_.is_serving_endpoint(flow.endpoint)) ||
+      (keepalive != nullptr && is_draining_)) {
     reply.emplace_back(UnavailableFrame{});
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);

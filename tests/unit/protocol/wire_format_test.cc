@@ -57,6 +57,12 @@ void expect_datagram_vector(const std::string& name, Direction direction,
   EXPECT_EQ(copy_bytes(open_datagram(key, datagram, opened).value()), plaintext);
 }
 
+TEST(FrameSizeTest, ConstantsMatchEncoding) {
+  EXPECT_EQ(encode_frames({CloseFrame{}}).size(), kFrameHeaderSize);
+  EXPECT_EQ(encode_frames({KeepaliveFrame{}}).size(), KeepaliveFrame::kEncodedSize);
+  EXPECT_EQ(encode_frames({FragmentFrame{}}).size(), FragmentFrame::kEncodedOverhead);
+}
+
 TEST(TestVectorTest, DatagramsMatch) {
   expect_datagram_vector("keepalive", Direction::kUplink, 1,
                          encode_frames({KeepaliveFrame{1000, 0x0a0b0c0d}}));

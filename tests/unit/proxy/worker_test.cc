@@ -198,6 +198,23 @@ TEST_F(WorkerTest, SendsOneChallengeForKeepalivesThatWaitedForOneRead) {
   finish_read();
   ASSERT_EQ(replies_.size(), 1);
   EXPECT_TRUE(replies_[0].get_frame<PathChallengeFrame>());
+  EXPECT_EQ(get_drop_count(DropReason::kCoalesced), 2);
+}
+
+TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
+  validate_first_path();
+  for (const std::uint16_t live_worker_index : {0, 1}) {
+    send_from_gateway(GatewayStatus{.worker = {1, live_worker_index, 2}});
+    const std::uint64_t relayed_count = get_relayed_count();
+    replies_.clear();
+    send_from_phone(seal_frame(KeepaliveFrame{}));
+    send_from_phone(seal_frame());
+    const auto unavailable_count = std::ranges::count_if(replies_, [](const Reply& reply) {
+      return reply.get_frame<UnavailableFrame>().has_value();
+    });
+    EXPECT_EQ(unavailable_count, get_relayed_count() == relayed_count ? 2 : 0);
+  }
+  EXPECT_EQ(get_relayed_count(), 1);
 }
 
 TEST_F(WorkerTest, PostponesMostReadsDuringDatagramBacklog) {

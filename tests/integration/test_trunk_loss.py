@@ -1,0 +1,50 @@
+"""A proxy that reaches only some workers of the only gateway."""
+
+import re
+
+from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.processes import run_command
+from harness.sip_socket import complete_transaction
+from harness.waiting import wait_until
+
+REQUEST_SIZE = 60_000
+
+
+def find_busiest_connection(node):
+    """Return the local and the remote port of the connection on which `node` has sent most."""
+    connections = re.findall(
+        rf":(\d+) +\S+:(\d+) .*pid={node.pid},.* bytes_sent:(\d+)",
+        run_command("ss", "-HOtnpi", "state", "established").stdout,
+    )
+    return max(connections, key=lambda connection: int(connection[2]))[:2]
+
+
+@run_in_network_namespace
+def test_idle_phone_leaves_a_proxy_that_lacks_the_trunk_to_its_gateway_worker(start_cluster):
+    cluster = start_cluster(core_transport="tcp", gateway_workers=2, keepalive_interval_s=2)
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+
+        def count_uplink_frames(proxy):
+            return proxy.get_metric("sigedge_relayed_frames_total", direction="uplink")
+
+        # Three requests make the phone's trunk the busiest connection of some proxy.
+        for _ in range(3):
+            complete_transaction(phone, core, phone.make_request().pad_to_size(REQUEST_SIZE))
+        wait_until(lambda: max(map(count_uplink_frames, cluster.proxies)) > 50, "they are counted")
+        proxy = max(cluster.proxies, key=count_uplink_frames)
+        wait_until(lambda: cluster.sum_metric("proxy", "sigedge_trunks") == 6, "6 trunks are live")
+        local_port, trunk_port = find_busiest_connection(proxy)
+        drop_packets(
+            f"tcp sport {local_port} tcp dport {trunk_port}",
+            f"tcp dport {trunk_port} tcp flags syn",
+        )
+        wait_until(lambda: proxy.get_metric("sigedge_trunks") == 1, f"{proxy} has lost one trunk")
+
+        wait_until(lambda: phone.find_serving_proxy() is not proxy, f"the phone has left {proxy}")
+        complete_transaction(phone, core, phone.make_request())
+
+        drop_packets()
+        wait_until(lambda: proxy.get_metric("sigedge_trunks") == 2, f"{proxy} has both trunks")
+        complete_transaction(phone, core, phone.make_request())
+        assert phone.get_status().handshake_count == 1
