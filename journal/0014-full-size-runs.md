@@ -28,3 +28,7 @@ than the 155 ms timeout, and phones add up to four probes each. The gateway at 1
 machines (0101) failed in the same way.
 
 Nothing reduced load under congestion. Entry 0015 fixes that, and entry 0019 has the later runs.
+
+`takeover-all` then passed unchanged, in one run of b58f2f5 on OpenSSL 3.5, with all 1,448,881 messages delivered once. The p99.9 takeover
+delays, uplink / downlink, were 172 / 255 ms for the pause, 166 / 254 ms for the isolation and 166 / 254 ms for the kill. The longest added
+delay of any message was 846 ms.

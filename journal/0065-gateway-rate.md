@@ -68,3 +68,13 @@ not read the drop counters.
 
 `scenarios/benchmarks/gateway-burst.toml` is that run with prefaulted generator memory. Three attempts on OpenSSL 3.0 had not
 connected their phones when our 110 s timeout ended them.
+
+With more time it passed in four runs of four, with every message delivered once.
+
+| Commit | OpenSSL | Connecting, s | Added delay p50, s | Maximum, s |
+|---|---|---|---|---|
+| `b58f2f5` | 3.0 | 127 | 0.59 | 1.73 |
+| `e6f46df`, on another VM | 3.5 | 54, 51, 54 | 0.50, 0.48, 0.50 | **2.04**, 1.93, **2.07** |
+
+Two of them still miss 2 s, which is a goal and not one of the scenario's limits. Each had 478,000 to 523,000 spurious retransmissions,
+about one per message: the median delay is over three times a phone's first timeout.

@@ -24,3 +24,7 @@ does not have for 1 to 6 MB of points. Placement therefore stays O(n), at 1 ns p
 
 Rejected without building: rendezvous among the next 64 nodes of a ring. Removing a proxy shifts the window, which moves flows
 between healthy proxies at the moment of a takeover.
+
+Two more were rejected without building. A tree of weighted rendezvous choices is O(log n) and even, but removing a proxy changes its
+ancestors' weights, which also moves flows between healthy proxies. Probing a table of slots until one is occupied is O(1), even and
+minimal, but only if the slots are dense: every node would need one agreed numbering of the proxies, where now a name is enough.

@@ -93,5 +93,27 @@ It is missed on 3.0 at every rate; one thread's capacity there rose from 1,300/s
 
 ## Goodput under overload
 
-At 3c968d9, `benchmarks/handshake-overload.toml` **missed its 80% limit** on 32 cores: 2,428 flows/s under the flood against a peak of
-3,069, or 79%. Established flows lost nothing. The cause was not profiled. `overload/handshake-flood.toml` reached 92% on 2 cores.
+At 3c968d9, `benchmarks/handshake-overload.toml` **missed its 80% limit** once on 32 cores: 2,428 flows/s under the flood against a peak of
+3,069, or 79%. Established flows lost nothing. `overload/handshake-flood.toml` reached 92% on 2 cores.
+
+**It did not recur in 16 runs** of `sigedge-load run` on three other 32-core VMs. Cells are flows/s under the flood and at the peak.
+
+| Commit and variant | OpenSSL | Runs | Goodput, % |
+|---|---|---|---|
+| b58f2f5 | 3.0 | 1,478 / 1,597; 1,425 / 1,606 | 93, 89 |
+| With 2 ms batches | 3.0 | 1,304 / 1,471 | 89 |
+| Reserving 3/4 of the thread time for each admission without a ClientHello | 3.0 | 1,258 / 1,379; 1,297 / 1,503 | 91, 86 |
+| b58f2f5 | 3.5 | 1,647 / 1,868; 2,097 / 2,224; 1,741 / 1,989 | 88, 94, 88 |
+| With 2 ms batches | 3.5 | 1,780 / 2,147 | 83 |
+| With 2 ms batches and `connect_concurrency = 16`, as at 3947c64 | 3.5 | 1,910 / 2,088 | 91 |
+| ceb9015, alternating with the next | 3.5 | 1,911 / 2,092; 1,925 / 2,055; 1,961 / 2,105 | 91, 94, 93 |
+| e6f46df | 3.5 | 1,958 / 2,069; 1,961 / 2,138; 2,110 / 2,172 | 95, 92, 97 |
+
+**Wrong guesses:** that the 8 ms batches, or reservations at exactly the capacity, leave the TLS thread idle. In the first ten runs its
+`schedstat` showed it at least 98% busy throughout the flood, with the I/O thread at 61 to 90%. Neither variant gained anything, so the
+product is unchanged.
+
+The ratio therefore compares the CPU time of a handshake in two periods, and moves by 6 points between identical runs. With a concurrency
+of 16, the thread was only 54% busy while phones connected, so the peak was the flood's own best 5 s: the 94% at 3947c64 compared the
+flood with itself. The peak can now come from the connect phase, when the machine is less busy. We infer that the 79% was such a change in
+CPU speed; none of these VMs was as fast as that one, so we could not confirm it.
