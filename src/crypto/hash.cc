@@ -4,31 +4,23 @@
 #include "crypto/hash.h"
 
 #include <nettle/hkdf.h>
-#include <nettle/hmac.h>
 #include <nettle/sha2.h>
 #include <openssl/crypto.h>
 
 #include "base/byte_io.h"
+#include "crypto/keyed_hmac.h"
 
 namespace sigedge {
 namespace {
 
 constexpr std::string_view kLabelPrefix = "sigedge ";
 
-// Zeroed on destruction, because it is equivalent to the key.
-struct HmacContext : hmac_sha256_ctx {
-  explicit HmacContext(const SecretKey& key) {
-    hmac_sha256_set_key(this, key.get_bytes().size(), key.get_bytes().data());
-  }
-  ~HmacContext() { explicit_bzero(static_cast<hmac_sha256_ctx*>(this), sizeof(hmac_sha256_ctx)); }
-};
-
 void update_hmac(void* context, std::size_t size, const std::uint8_t* data) {
-  hmac_sha256_update(static_cast<HmacContext*>(context), size, data);
+  hmac_sha256_update(static_cast<hmac_sha256_ctx*>(context), size, data);
 }
 
 void finish_hmac(void* context, std::size_t size, std::uint8_t* digest) {
-  hmac_sha256_digest(static_cast<HmacContext*>(context), size, digest);
+  hmac_sha256_digest(static_cast<hmac_sha256_ctx*>(context), size, digest);
 }
 
 }  // namespace
@@ -45,12 +37,19 @@ Digest compute_sha256(std::initializer_list<ByteView> parts) {
 }
 
 Digest compute_hmac(const SecretKey& key, std::initializer_list<ByteView> parts) {
-  HmacContext context(key);
+  return KeyedHmac(key).compute_hmac(parts);
+}
+
+KeyedHmac::KeyedHmac(const SecretKey& key) {
+  hmac_sha256_set_key(&context_, key.get_bytes().size(), key.get_bytes().data());
+}
+
+Digest KeyedHmac::compute_hmac(std::initializer_list<ByteView> parts) {
   for (const ByteView part : parts) {
-    if (!part.empty()) update_hmac(&context, part.size(), part.data());
+    if (!part.empty()) update_hmac(&context_, part.size(), part.data());
   }
   Digest digest;
-  finish_hmac(&context, digest.size(), digest.data());
+  finish_hmac(&context_, digest.size(), digest.data());
   return digest;
 }
 
@@ -60,6 +59,10 @@ bool is_equal_in_constant_time(ByteView left, ByteView right) {
 
 void expand_label(const SecretKey& secret, std::string_view label, ByteView context,
                   MutableByteView output) {
+  KeyedHmac(secret).expand_label(label, context, output);
+}
+
+void KeyedHmac::expand_label(std::string_view label, ByteView context, MutableByteView output) {
   ByteArray<128> info_buffer;
   ByteWriter info(info_buffer);
   info.write_u16(output.size());
@@ -69,8 +72,7 @@ void expand_label(const SecretKey& secret, std::string_view label, ByteView cont
   info.write_u8(context.size());
   info.write_bytes(context);
 
-  HmacContext hmac(secret);
-  hkdf_expand(&hmac, update_hmac, finish_hmac, sizeof(Digest), info.get_written().size(),
+  hkdf_expand(&context_, update_hmac, finish_hmac, sizeof(Digest), info.get_written().size(),
               info.get_written().data(), output.size(), output.data());
 }
 

@@ -1,5 +1,7 @@
 #include "protocol/datagram.h"
 
+#include "protocol/traffic_key_deriver.h"
+
 namespace sigedge {
 
 std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
@@ -19,12 +21,7 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
                            const Epoch& epoch) {
-  ByteArray<FlowId::kSize + Epoch::kSize> context;
-  ByteWriter writer(context);
-  writer.write_bytes(flow_id.bytes);
-  writer.write_bytes(epoch.bytes);
-  return derive_key<AeadKey>(flow_secret, direction == Direction::kUplink ? "uplink" : "downlink",
-                             context);
+  return TrafficKeyDeriver().derive_key(flow_secret, direction, flow_id, epoch);
 }
 
 std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,

@@ -3,6 +3,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/datagram.h"
 #include "protocol/flow_record.h"
+#include "protocol/traffic_key_deriver.h"
 #include "proxy/flow_table.h"
 #include "proxy/gateway_trunks.h"
 #include "proxy/load_queue.h"
@@ -94,6 +95,7 @@ class Worker {
   Epoch epoch_;
   std::uint8_t epoch_number_ = 0;  // May wrap: a false match costs a needless floor or timeout.
   DatagramSealer sealer_;
+  TrafficKeyDeriver key_deriver_;
 
   FlowTable flows_;
   ReplayFloorTable replay_floors_;

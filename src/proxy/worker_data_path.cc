@@ -61,8 +61,9 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (const std::optional<DropReason> reason = check_validity(flow)) return count_drop(*reason);
 
   PlaintextBuffer buffer;
-  const std::optional<ByteView> plaintext = open_datagram(
-      derive_traffic_key(flow.secret, Direction::kUplink, flow.id, header.epoch), datagram, buffer);
+  const std::optional<ByteView> plaintext =
+      open_datagram(key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, header.epoch),
+                    datagram, buffer);
   if (!plaintext) return count_drop(DropReason::kAuthentication);
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
@@ -211,7 +212,7 @@ void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
 
 void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {
   DatagramBuffer buffer;
-  const AeadKey key = derive_traffic_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
+  const AeadKey key = key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
   output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
 }
 
