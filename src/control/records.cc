@@ -1,5 +1,7 @@
 #include "control/records.h"
 
+#include <absl/strings/numbers.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/overloaded.h"
@@ -26,6 +28,17 @@ std::vector<SocketAddress> decode_addresses(const json& texts) {
   std::vector<SocketAddress> addresses;
   for (const json& text : texts) addresses.push_back(decode_address(text));
   return addresses;
+}
+
+// The library's own conversion casts any number, which is undefined for a large floating-point one.
+template <typename Integer>
+Integer decode_integer(const json& object, const std::string& key) {
+  const std::string text = object.at(key).is_number() ? object.at(key).dump() : "not a number";
+  Integer value = 0;
+  if (absl::SimpleAtoi(text, &value)) return value;
+  throw std::invalid_argument(fmt::format("{} is {}, expected an integer from {} to {}", key, text,
+                                          std::numeric_limits<Integer>::min(),
+                                          std::numeric_limits<Integer>::max()));
 }
 
 Epoch decode_epoch(const json& text) {
@@ -112,8 +125,8 @@ Result<RevocationRecord> decode_revocation_record(std::string_view text) {
   try {
     const json object = json::parse(text);
     return RevocationRecord{
-        object.at("version"),
-        ClusterTime(Duration(object.at("revoked_until_us").get<std::int64_t>()))};
+        decode_integer<std::uint64_t>(object, "version"),
+        ClusterTime(Duration(decode_integer<std::int64_t>(object, "revoked_until_us")))};
   } catch (const std::exception& exception) {
     return make_error("malformed revocation record: {}", exception.what());
   }
