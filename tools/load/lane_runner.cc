@@ -132,6 +132,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   fleet_.run_due_work(now);
   if (has_started) {
     const RunTime time = now - state_.origin;
+    fleet_.set_fault_active(timeline_->has_any_fault({time, time}));
     schedule_.run_due_arrivals(time);
     traffic_.send_queued_messages();
     std::erase_if(deferred_reconnections_, std::bind_front(&LaneRunner::try_reconnect, this));

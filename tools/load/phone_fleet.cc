@@ -25,6 +25,7 @@ PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
     : state_(state),
       handshakes_(handshakes),
       keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood)),
+      is_batching_(state.scenario.generator.batch_interval > 0s),
       network_(state.loop, state.context, std::move(sockets), state.random,
                std::bind_front(&PhoneFleet::receive_batch, this)),
       timers_(state.phone_count, created_at_),
@@ -115,6 +116,14 @@ void PhoneFleet::run_due_work(MonotonicTime now) {
 
 MonotonicTime PhoneFleet::get_next_deadline() const {
   return std::min(network_.get_next_release_time(), timers_.get_next_tick_time());
+}
+
+// Tracing decrypts each message once more, to count spurious retransmissions and to exclude the
+// messages that the access network loses. During a fault, no retransmission counts as spurious.
+void PhoneFleet::set_fault_active(bool is_active) {
+  const PhoneSettings& settings = state_.scenario.phones;
+  is_tracing_ = !is_batching_ || !is_active || settings.loss_probability > 0 ||
+                settings.rebind_per_s > 0 || state_.scenario.has_action(Action::kRebind);
 }
 
 std::vector<std::uint32_t> PhoneFleet::find_served_phones(
@@ -211,7 +220,8 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
       {.proxy_address = request.proxy_address,
        .options = {.tls_context = state_.context.get_certificate(current_index_).tls_context,
                    .service_name = state_.context.service_name,
-                   .instance = get_instance(current_index_)},
+                   .instance = get_instance(current_index_),
+                   .waits_for_verdict = is_batching_ && has_latest_handshake_failed_},
        .preamble = request.preamble,
        .on_result = [this, index = current_index_,
                      generation = phone.client_generation](const client::HandshakeResult& result) {
@@ -253,6 +263,7 @@ void PhoneFleet::start_client(std::uint32_t phone_index) {
 
 void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
                                          const client::HandshakeResult& result) {
+  has_latest_handshake_failed_ = !result;
   if (!result) {
     call_client(phone_index, [&](client::Client& client) {
       client.handle_handshake_failure(now_, result.error().retry_after);
@@ -280,7 +291,9 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
     const std::uint64_t flow_key = get_random_bits(header->flow_id);
     owners_by_flow_.prefetch(flow_key);
     state_.inspector.prefetch_downlink(*header);
-    if (datagram.payload.size() >= kMinFirstFragmentSize) traced_flow_keys.push_back(flow_key);
+    if (is_tracing_ && datagram.payload.size() >= kMinFirstFragmentSize) {
+      traced_flow_keys.push_back(flow_key);
+    }
   }
   for (const std::uint64_t flow_key : traced_flow_keys) {
     if (const auto entry = owners_by_flow_.find(flow_key); entry != owners_by_flow_.end()) {
@@ -317,7 +330,7 @@ void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
 }
 
 void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit& transit) {
-  if (transit.datagram.size() >= kMinFirstFragmentSize) {
+  if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
     const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
     state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
                                         transit.datagram);

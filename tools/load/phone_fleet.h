@@ -20,6 +20,7 @@ class PhoneFleet final : private client::ClientOutput {
   // and delayed datagrams that are due at `now`.
   void run_due_work(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
+  void set_fault_active(bool is_active);
 
   // A phone is ready once its flow's routes have answered. Only ready phones carry traffic.
   [[nodiscard]] bool is_ready(std::uint32_t phone_index) const {
@@ -111,6 +112,10 @@ class PhoneFleet final : private client::ClientOutput {
   HandshakeQueue& handshakes_;
   const MonotonicTime created_at_ = net::read_monotonic_time();
   const bool keeps_latest_uplink_;
+  const bool is_batching_;
+  bool is_tracing_ = true;
+  // The next handshake probably fails too, so it computes no key share before its verdict.
+  bool has_latest_handshake_failed_ = false;
   AccessNetwork network_;
   TimerWheel timers_;
 
