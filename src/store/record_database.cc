@@ -89,6 +89,7 @@ rocksdb::ColumnFamilyOptions make_family_options(bool is_segment) {
   rocksdb::BlockBasedTableOptions table;
   // A proxy reads a record once, so a cache above the kernel's would rarely hit.
   table.no_block_cache = true;
+  table.block_align = true;  // A read then needs one page instead of two.
   table.index_block_restart_interval = 8;
   table.checksum = rocksdb::kXXH3;
   rocksdb::ColumnFamilyOptions options;
