@@ -83,6 +83,17 @@ def test_large_plan_is_even_and_keeps_each_host_in_one_zone(tmp_path):
     assert all(7400 <= port < 7500 for _, port in used_addresses)
 
 
+def test_base_port_zero_selects_distinct_ports_for_hosts_with_one_address(tmp_path):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1,b=127.0.0.1,c=127.0.0.1",
+        "--base-port", 0, "--core", "127.0.0.2:5060",
+    )
+    nodes = json.loads((tmp_path / "plan.json").read_text())["nodes"]
+    addresses = [Address.parse(node[key]) for node in nodes for key in ("address", "admin_address")]
+    assert len(set(addresses)) == len(addresses)
+    assert min(address.port for address in addresses) > 1023
+
+
 @pytest.mark.parametrize(
     "flags, expected_message",
     [

@@ -107,13 +107,17 @@ def test_only_the_dead_proxy_leaves_when_all_leases_expire(start_cluster):
         return proxy_counts == {len(live_proxies)}
 
     with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
-        dead_proxy.kill()
+        response = run_etcdctl(cluster, "get", f"/sigedge/proxy/{dead_proxy}", "--write-out=json")
+        dead_lease_id = format(json.loads(response.stdout)["kvs"][0]["lease"], "016x")
         lease_ids = run_etcdctl(cluster, "lease", "list").stdout.splitlines()[1:]
         assert len(lease_ids) == len(cluster.proxies + cluster.stores + cluster.gateways)
+        assert dead_lease_id in lease_ids
+        dead_proxy.kill()
         for lease_id in lease_ids:
             result = run_etcdctl(cluster, "lease", "revoke", lease_id, expected_status=None)
             # The dead proxy's lease may have expired since it was listed.
-            assert result.returncode == 0 or "lease not found" in result.stderr, result.stderr
+            has_expired = lease_id == dead_lease_id and "lease not found" in result.stderr
+            assert result.returncode == 0 or has_expired, result.stderr
         wait_until(has_view_converged, "the dead proxy has left every view")
         dead_proxy.restart()
         cluster.wait_until_healthy()

@@ -25,7 +25,7 @@ class Node:
         self.command: list[str] = entry["command"]
         self.data_directory = Path(entry["data_directory"]) if entry["data_directory"] else None
         self.log_path = log_directory / f"{self.name.replace(':', '-')}.log"
-        # An agent's unsuccessful handshakes before it was first ready.
+        # An agent's refused handshakes before it was first ready.
         self.initial_retry_count: int | None = None
         self._pidfd: int = -1
         self._resources = contextlib.ExitStack()
@@ -87,9 +87,8 @@ class Node:
         wait_until(lambda: self.is_ready() or not self.is_running(), f"{self} is ready", timeout_s)
         assert self.is_running(), f"{self.name} exited:\n{self.read_log()[-4000:]}"
         if self.role == "agent" and self.initial_retry_count is None:
-            self.initial_retry_count = sum(
-                int(self.get_metric("sigedge_agent_handshakes_total", result=result))
-                for result in ("refused", "failed")
+            self.initial_retry_count = int(
+                self.get_metric("sigedge_agent_handshakes_total", result="refused")
             )
 
     def fetch_page(self, path: str) -> tuple[int, str]:

@@ -22,7 +22,7 @@ def find_serving_proxy(cluster: Cluster, agent: Node) -> Node:
 
 
 def count_handshakes(cluster: Cluster) -> int:
-    """Return the agents' handshakes with any result, from each one's first successful one on.
+    """Return the agents' handshakes with any result, except refusals before an agent was ready.
 
     On a busy machine, admission may refuse an agent before it has its first flow.
     """
