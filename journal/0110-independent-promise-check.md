@@ -161,3 +161,32 @@ The failures that prompted the first four edits were not reproduced. Both edited
 | Three mutation patches | Outdated context | Yes: the same mutations and expected violations, and they apply |
 | `messaging_test.cc` | No; the timeouts changed | Yes. It asserts the new schedule exactly, and has four more cases |
 | `tools/checker` | An abandoned run lacked its last 12 s | Yes. Messages in flight are excused only in a run that is marked invalid |
+
+## Repeat after segmentation offload and the descriptor reserve
+
+At d53b48b, each configuration passed all 22 checks on its first run, and they rejected all 30 edited records. Other work shared the cores.
+
+| `worker.segmentation_offload` | Messages | Headers | Lost outside P2's conditions | Duplicates | Longest delay: proxy fault / with a gateway's pause | Recorder lag |
+|---|---|---|---|---|---|---|
+| Off | 29,921 | 80,326 | 3 | 0 | 92 ms / 4.2 s | 0.27 s |
+| On | 31,088 | 84,249 | 6 | 0 | 1.0 s / 4.3 s | 0.74 s |
+
+The 1.0 s is probably the recorder's lag, but was not traced. That run set `gso_max_segs 1` on the loopback interface, because the capture
+would otherwise see only a packet's first header. `test_segmentation_offload.py` sends unsplit packets in both directions. It finds
+the same deliveries and drop counts with and without the option.
+
+### Edits since b58f2f5 that weakened a check
+
+| Edit | Verdict |
+|---|---|
+| `count_handshakes` ignored refused and failed attempts before the first flow | A busy machine explains only refusals. Failures count again |
+| Any lease could be missing at its revocation | Now only the dead proxy's can, and the leases are listed before it is killed |
+| Tests pass their own `--base-port` | No test was left for `cluster plan --base-port 0`. One is added |
+| The generator's sockets use `UDP_GRO` | **Still weaker** where proxies use offload. The kernel counts dropped packets, so the limit of 0.1% overflowed datagrams is up to 64 times looser. A plain socket reported 900 drops for 18,000 datagrams. A proxy's `receive_buffer` counter has the same unit |
+| `deployment.toml`: offload | Offered load, events and limits are unchanged, but **socket overflow is less likely than with real phones.** The same buffer held 2,000 datagrams of 64 bytes in packets of 20, and 246 as separate datagrams. Sorting the core's requests by size lengthens downlink packets too |
+| `deployment.toml`: `max_data_path_load = 0.5` | **The carried load can be lower.** Proxies refuse churn earlier, as P6 allows, and no limit requires any churn to complete. Read `handshakes_refused` and `disconnected_phones` with the result |
+| The gateway avoidance test waits for the core connection | Justified, because P2 needs a working gateway. Its 5 s no longer include the reconnection to the core |
+| The Python client's certificate error may take several attempts; a dashboard query may take 60 s instead of 10 | Justified. Every attempt must still fail, and neither time is promised |
+
+The other edits are as strict as before. With 4 pytest workers on one core, 13 new or edited tests passed five times, and all of CI's
+integration tests passed once, except that the load and package tests ran alone.
