@@ -184,7 +184,8 @@ the same deliveries and drop counts with and without the option.
 | Tests pass their own `--base-port` | No test was left for `cluster plan --base-port 0`. One is added |
 | The generator's sockets use `UDP_GRO` | **Still weaker** where proxies use offload. The kernel counts dropped packets, so the limit of 0.1% overflowed datagrams is up to 64 times looser. A plain socket reported 900 drops for 18,000 datagrams. A proxy's `receive_buffer` counter has the same unit |
 | `deployment.toml`: offload | Offered load, events and limits are unchanged, but **socket overflow is less likely than with real phones.** The same buffer held 2,000 datagrams of 64 bytes in packets of 20, and 246 as separate datagrams. Sorting the core's requests by size lengthens downlink packets too |
-| `deployment.toml`: `max_data_path_load = 0.5` | **The carried load can be lower.** Proxies refuse churn earlier, as P6 allows, and no limit requires any churn to complete. Read `handshakes_refused` and `disconnected_phones` with the result |
+| `deployment.toml`: `max_data_path_load` below its default of 0.85 | **The carried load can be lower.** Proxies refuse churn earlier, as P6 allows, and no limit requires any churn to complete. Read `handshakes_refused` and `disconnected_phones` with the result |
+| After a failed handshake, a batching generator awaits the next verdict before its ClientHello (c40afe2) | **A lighter load.** Most refusals then cost no key share and no read of a ClientHello |
 | The gateway avoidance test waits for the core connection | Justified, because P2 needs a working gateway. Its 5 s no longer include the reconnection to the core |
 | The Python client's certificate error may take several attempts; a dashboard query may take 60 s instead of 10 | Justified. Every attempt must still fail, and neither time is promised |
 
