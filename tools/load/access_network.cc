@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <algorithm>
+
 namespace sigedge::load {
 namespace {
 
@@ -13,18 +15,24 @@ bool is_batching(const GeneratorContext& context) {
   return context.scenario.generator.batch_interval > 0s;
 }
 
+bool has_segmenting_proxies(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.cluster.overrides, [](const std::string& text) {
+    return text.find(".segmentation_offload") != std::string::npos;
+  });
+}
+
 }  // namespace
 
-Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const AddressPool& addresses,
+Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const GeneratorContext& context,
                                                                 std::size_t thread_index) {
   constexpr std::size_t kCount = kFloodSocketIndex + 1;
   std::vector<net::UdpSocket> sockets;
   for (std::size_t index = 0; index < kCount; ++index) {
-    Result<net::UdpSocket> socket =
-        net::UdpSocket::bind({addresses.get_address(thread_index * kCount + index)},
-                             {.receive_buffer_size = kSocketBufferSize,
-                              .send_buffer_size = kSocketBufferSize,
-                              .has_segmentation_offload = true});
+    Result<net::UdpSocket> socket = net::UdpSocket::bind(
+        {context.shard.phone_addresses.get_address(thread_index * kCount + index)},
+        {.receive_buffer_size = kSocketBufferSize,
+         .send_buffer_size = kSocketBufferSize,
+         .has_segmentation_offload = has_segmenting_proxies(context.scenario)});
     if (!socket) return socket.error();
     sockets.push_back(*std::move(socket));
   }
@@ -98,7 +106,11 @@ bool AccessNetwork::poll_sockets() {
 
 std::uint64_t AccessNetwork::read_overflow_count() const {
   std::uint64_t count = 0;
-  for (const auto& socket : sockets_) count += socket->socket.read_kernel_drop_count();
+  for (const auto& entry : sockets_) {
+    const net::UdpSocket& socket = entry->socket;
+    count += socket.read_kernel_drop_count() *
+             (socket.has_segmentation_offload() ? net::kMaxUdpSegmentCount : 1);
+  }
   return count;
 }
 

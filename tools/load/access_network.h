@@ -19,7 +19,7 @@ class AccessNetwork {
   using ReceiveCallback =
       std::function<void(std::size_t socket_index, std::span<const net::ReceivedDatagram>)>;
 
-  static Result<std::vector<net::UdpSocket>> bind_sockets(const AddressPool& addresses,
+  static Result<std::vector<net::UdpSocket>> bind_sockets(const GeneratorContext& context,
                                                           std::size_t thread_index);
 
   // `on_receive` gets datagrams as they arrive, before any simulated delay. With a batch interval,
@@ -43,6 +43,7 @@ class AccessNetwork {
   // Receives a bounded number of datagrams, and returns whether that emptied every socket.
   bool poll_sockets();
 
+  // With segmentation offload this is an upper bound, because the kernel counts packets.
   [[nodiscard]] std::uint64_t read_overflow_count() const;
 
  private:

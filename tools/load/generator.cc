@@ -18,7 +18,7 @@ Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
   std::unique_ptr<Generator> generator(new Generator(std::move(context)));
   std::vector<PhoneThread>& threads = generator->phone_threads_;
   for (std::size_t index = 0; index < threads.size(); ++index) {
-    auto sockets = AccessNetwork::bind_sockets(generator->context_.shard.phone_addresses, index);
+    auto sockets = AccessNetwork::bind_sockets(generator->context_, index);
     if (!sockets) return sockets.error();
     generator->start_lane(index, *std::move(sockets));
   }
