@@ -35,3 +35,10 @@ The proxy is 7 to 18% slower, outside the old range in every case. A production 
 
 A keepalive needs two keys, and costs 0.57 us more. That is most of the 0.6 to 0.8 us in the `workers` cases, but only a third of the
 1.8 us in `production`. The remainder was not profiled.
+
+## Keying HMAC once
+
+A keepalive and its reply derive two keys from one secret. A worker now keeps the keyed HMAC of its latest flow, which saves 2 of their 8
+SHA-256 blocks. Five alternating runs of `receive_frame/keepalive` on the 2-core machine gave 1273, 1313, 1336, 1300 and 1278 ns before,
+and 1198, 1136, 1194, 1306 and 1279 ns after. The median gains 0.1 us, and two of the five pairs show no gain. Storing that state in every
+flow would save 2 more blocks, but add 64 bytes a phone.

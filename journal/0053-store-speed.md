@@ -40,6 +40,10 @@ and a shared 2-core machine, in CPU microseconds per read:
 | Index restart interval 8 | 8.5 to 9.1 | **Chosen.** |
 | `mmap` | 6.7 to 7.2 | Rejected: an I/O error becomes SIGBUS instead of a quarantine, and the goal is met without it. |
 
+Aligning blocks to pages came later. In four alternating runs with 12 million records and 150,000 reads/s a store, it took 1.92 to 1.98
+cores instead of 1.95 to 2.04, for 2.5% more disk. The medians differ by 3.5%, and the ranges overlap. We keep it because an uncached
+read then also needs one page instead of two, which we did not measure.
+
 **Catch-up** took 4.95 s with 4,096 records in flight. With 8,192, and fetches on the reader pool, it took 3.0 and 3.3 s,
 of which about 1 s opens the database. Two further runs, in which the VM waited 37 and 157 CPU-seconds for its host
 (otherwise 1 to 3), took 6.0 and 5.4 s: a miss. A smaller log would shorten the opening, but would double the file count

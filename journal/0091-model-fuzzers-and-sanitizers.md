@@ -25,8 +25,12 @@ dropped route return through a route list, which sets a minimum echo. The code h
 One bug: a trunk that named another proxy ID in a later heartbeat left its first ID in the gateway's placement forever, pointing to
 a closed trunk. A seed input found it before any mutation. The gateway now closes such a trunk.
 
-Each target has had only 5 to 14 s under libFuzzer, on a busy machine: 8,000 to 180,000 inputs for a parser, and 700 to 1,800 for a
-state machine. That found nothing more, and is too short to mean much.
+At first each target had only 5 to 14 s under libFuzzer, on a busy machine: 8,000 to 180,000 inputs for a parser, and 700 to 1,800 for a
+state machine. That found nothing more, and was too short to mean much.
+
+Three minutes a target gave 0.8 to 16 million inputs for a parser, and 165,000 to 370,000 for a state machine. That found one more bug
+after 40,000 inputs: a revocation time of 1.86e22 in etcd reached the JSON library's cast to an integer, which is undefined. The record is
+now rejected, and the target then passed 976,000 inputs.
 
 ## Sanitizers
 
