@@ -56,3 +56,35 @@ copying an unaligned temporary, took that function from 0.57 to 0.14 cores. AES-
 keys, but saves only 33 ns of 192 for a keepalive and is slower from 256 bytes, so we left it.
 
 ## The full runs
+
+These are all six, in order. Load, faults, timing and limits were the same as in the first table; only the settings of nodes and generator
+changed. Every run delivered its 11 million messages once, with no repeated handshake, no second write and no drop at the generator's
+sockets. "Cores" is the whole steady state, and so shows the VM's speed. Delays are p99.9, uplink / downlink.
+
+| Run | Commit | Load limit, store readers | Cores | Connect | Kill | Pause | Zone | New flows/s from the burst on | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `e6f46df` | 0.35, 32 | 9.0 | 656 s | 253 / 270 | 261 / 287 | 258 / 279 | 3,999 | Passed |
+| 2 | `e6f46df` | 0.35, 32 | 15.0 | 649 s | 264 / 218 | 266 / 293 | 627 / 356 | 48 | Passed, with a lag p99 of 79 ms |
+| 3 | `d53b48b` | 0.5, 32 | 13.2 | 625 s | 255 / 277 | 261 / 284 | **1,188** / 762 | 3,799 | **Failed** the zone's goal |
+| 4 | `4aa33ac` | 0.35, 32 | 15.6 | 677 s | 254 / 279 | 270 / 287 | **1,491 / 1,253** | 244 | **Invalid:** lag p99 182 ms |
+| 5 | `4aa33ac`, run 4's VM | 0.35, 2 | 15.6 | 676 s | 262 / 281 | 268 / 291 | 301 / 291 | 293 | Passed, with a lag p99 of 10 ms |
+| 6 | `0dd98eb` | 0.35, 2 | 19.9 | 700 s | 259 / 281 | 266 / 283 | 709 / 504 | 47 | **Invalid:** lag p99 108 ms, against 100 |
+
+**Run 1 misled us.** It peaked at 19 cores, because its VM was 1.5 to 2.2 times as fast as the others. Those are at or near saturation
+for the 5 s in which the burst overlaps the loading of new standby routes.
+
+**A higher load limit** was meant to stop the refusals after the burst, when 10 cores are idle. It did, but handshakes then continued into
+the burst and the zone's loss. One number cannot tell a worker that has taken over half as much again from one that waits for a core.
+
+**Trimming was not enough.** Before run 4, the generator stopped decrypting messages a second time during faults, and stopped computing key
+shares for handshakes that would probably be refused. It took about a core less, and the stores' 64 reader threads took that core.
+
+**Limiting the readers** defers the one kind of work that no message waits for. It has a price, which run 6 shows. There the stores served
+fewer reads than the phones asked for, the phones kept probing their new standby, and the proxies' datagram rate climbed to 3.2 million a
+second instead of 1.25. From a second after the burst, every message took under 0.5 s, but 2.3 million routes
+were still missing at the end. A proxy could tell a phone that its load is queued, so that it stops probing; we have not built that.
+
+**What these runs understate.** Offload makes datagrams cheaper than real phones' (0020), and lets a socket buffer hold about 8 times as
+many. From run 4 on, most refused handshakes send no ClientHello. No limit of the scenario requires a new flow to be admitted.
+
+On the slower VMs, some messages still took 1.1 s after the paused proxy had resumed.
