@@ -72,6 +72,10 @@ void ChannelClient::reconnect() {
 
 bool ChannelClient::is_open() const { return state_->channel && state_->channel->is_open(); }
 
+std::string_view ChannelClient::get_alpn() const {
+  return state_->channel ? state_->channel->get_alpn() : std::string_view();
+}
+
 std::size_t ChannelClient::get_queued_byte_count() const {
   return state_->channel ? state_->channel->get_queued_byte_count() : 0;
 }

@@ -96,6 +96,11 @@ std::size_t ChannelServer::get_queued_byte_count(ChannelId channel_id) const {
   return entry != state_->channels.end() ? entry->second.get_queued_byte_count() : 0;
 }
 
+std::string_view ChannelServer::get_alpn(ChannelId channel_id) const {
+  const auto entry = state_->channels.find(channel_id);
+  return entry != state_->channels.end() ? entry->second.get_alpn() : std::string_view();
+}
+
 void ChannelServer::close_channel(ChannelId channel_id) {
   state_->channels.erase(channel_id);
   state_->opening_peers.erase(channel_id);

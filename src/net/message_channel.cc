@@ -51,7 +51,10 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
 
   void start_session(const ChannelOptions& options) {
     session.emplace(*options.tls_context, side,
-                    TlsSessionOptions{.peer_roles = options.peer_roles, .alpn = options.alpn});
+                    TlsSessionOptions{.peer_roles = options.peer_roles,
+                                      .peer_name = options.peer_name,
+                                      .alpn = options.alpn,
+                                      .fallback_alpns = options.fallback_alpns});
     write_session_output();
   }
 
@@ -188,6 +191,10 @@ bool MessageChannel::send_message(ByteView message) {
 
 bool MessageChannel::is_open() const {
   return state_->phase == State::Phase::kOpen && !state_->failure;
+}
+
+std::string_view MessageChannel::get_alpn() const {
+  return state_->phase == State::Phase::kOpen ? state_->session->get_alpn() : std::string_view();
 }
 
 std::size_t MessageChannel::get_queued_byte_count() const {

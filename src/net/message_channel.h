@@ -15,7 +15,10 @@ namespace sigedge::net {
 struct ChannelOptions {
   std::shared_ptr<const TlsContext> tls_context;
   std::vector<NodeRole> peer_roles;  // The roles that the peer may have. Must not be empty.
+  std::string peer_name;             // If not empty, the name in the peer's certificate.
   std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/1".
+  // Older versions, in order of preference. The server's order decides; see get_alpn().
+  std::vector<std::string> fallback_alpns;
   std::size_t max_message_size = std::size_t{4} << 20;
   std::size_t max_queued_bytes = std::size_t{16} << 20;
   Duration connect_timeout = 1s;    // For TCP.
@@ -52,6 +55,8 @@ class MessageChannel {
   bool send_message(ByteView message);
 
   [[nodiscard]] bool is_open() const;
+  // Returns the negotiated protocol in and after on_open, and an empty string before.
+  [[nodiscard]] std::string_view get_alpn() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
 
  private:
@@ -86,9 +91,10 @@ class ChannelServer {
   ChannelServer& operator=(const ChannelServer&) = delete;
   ~ChannelServer();
 
-  // As in MessageChannel. An unknown `channel_id` yields false and 0.
+  // As in MessageChannel. An unknown `channel_id` yields false, 0 and an empty string.
   bool send_message(ChannelId channel_id, ByteView message);
   [[nodiscard]] std::size_t get_queued_byte_count(ChannelId channel_id) const;
+  [[nodiscard]] std::string_view get_alpn(ChannelId channel_id) const;
   // Does not invoke on_close.
   void close_channel(ChannelId channel_id);
 
@@ -116,6 +122,8 @@ class ChannelClient {
   void reconnect();
 
   [[nodiscard]] bool is_open() const;
+  // As in MessageChannel. Each connection negotiates again.
+  [[nodiscard]] std::string_view get_alpn() const;
   [[nodiscard]] std::size_t get_queued_byte_count() const;
 
  private:

@@ -96,25 +96,47 @@ int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   return 0;
 }
 
+// Returns the protocols in order of preference, in the format of RFC 7301 section 3.1.
+std::string encode_alpn_list(const TlsSessionOptions& options) {
+  std::string list = static_cast<char>(options.alpn.size()) + options.alpn;
+  for (const std::string& alpn : options.fallback_alpns) {
+    list += static_cast<char>(alpn.size()) + alpn;
+  }
+  return list;
+}
+
+std::string_view get_selected_alpn(const SSL* ssl) {
+  const unsigned char* alpn = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl, &alpn, &size);
+  return to_string_view({alpn, size});
+}
+
 int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
                 const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  const std::string& alpn = get_session_data(SSL_get_rbio(ssl)).options.alpn;
-  if (alpn.empty()) return SSL_TLSEXT_ERR_NOACK;
-  for (ByteReader reader({offered, offered_size}); reader.has_remaining();) {
-    const ByteView protocol = reader.read_bytes(reader.read_u8());
-    if (to_string_view(protocol) == alpn) {
-      *selected = protocol.data();
-      *selected_size = protocol.size();
-      return SSL_TLSEXT_ERR_OK;
+  const TlsSessionOptions& options = get_session_data(SSL_get_rbio(ssl)).options;
+  if (options.alpn.empty()) return SSL_TLSEXT_ERR_NOACK;
+  const auto select_if_offered = [&](std::string_view alpn) {
+    for (ByteReader reader({offered, offered_size}); reader.has_remaining();) {
+      const ByteView protocol = reader.read_bytes(reader.read_u8());
+      if (to_string_view(protocol) == alpn) {
+        *selected = protocol.data();
+        *selected_size = protocol.size();
+        return true;
+      }
     }
-  }
-  return SSL_TLSEXT_ERR_ALERT_FATAL;
+    return false;
+  };
+  return select_if_offered(options.alpn) ||
+                 std::ranges::any_of(options.fallback_alpns, select_if_offered)
+             ? SSL_TLSEXT_ERR_OK
+             : SSL_TLSEXT_ERR_ALERT_FATAL;
 }
 
 void configure_client(SSL* ssl, const TlsSessionOptions& options) {
   SSL_set_connect_state(ssl);
   if (!options.alpn.empty()) {
-    const std::string protocols = static_cast<char>(options.alpn.size()) + options.alpn;
+    const std::string protocols = encode_alpn_list(options);
     SIGEDGE_CHECK(SSL_set_alpn_protos(ssl, to_byte_view(protocols).data(), protocols.size()) == 0);
   }
   if (!options.server_name.empty()) {
@@ -136,6 +158,9 @@ Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptio
   if (!peer) return peer;
   if (const Result<> result = check_peer_role(*peer, options.peer_roles); !result) {
     return result.error();
+  }
+  if (!options.peer_name.empty() && peer->identity != options.peer_name) {
+    return make_error("node name is \"{}\", expected \"{}\"", peer->identity, options.peer_name);
   }
   const STACK_OF(X509)* const chain = X509_STORE_CTX_get0_chain(store);
   for (int index = 1; index < sk_X509_num(chain); ++index) {
@@ -172,10 +197,8 @@ void install_session_callbacks(SSL_CTX& native_context) {
 struct TlsSession::State {
   Result<> advance_handshake() {
     if (const int status = SSL_do_handshake(ssl.get()); status != 1) return check_status(status);
-    const unsigned char* alpn = nullptr;
-    unsigned alpn_size = 0;
-    SSL_get0_alpn_selected(ssl.get(), &alpn, &alpn_size);
-    if (to_string_view({alpn, alpn_size}) != data.options.alpn) {
+    const std::string_view alpn = get_selected_alpn(ssl.get());
+    if (alpn != data.options.alpn && std::ranges::count(data.options.fallback_alpns, alpn) == 0) {
       return make_error("peer negotiated no ALPN protocol, expected \"{}\"", data.options.alpn);
     }
     is_established = true;
@@ -285,6 +308,8 @@ const CertificateInfo& TlsSession::get_peer() const {
   SIGEDGE_CHECK(state_->is_established);
   return state_->data.peer;
 }
+
+std::string_view TlsSession::get_alpn() const { return get_selected_alpn(state_->ssl.get()); }
 
 void TlsSession::export_keying_material(std::string_view label, ByteView context,
                                         MutableByteView output) const {

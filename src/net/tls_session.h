@@ -17,8 +17,12 @@ enum class TlsSide : std::uint8_t { kClient, kServer };
 struct TlsSessionOptions {
   // The roles that the peer may have. If empty, the peer must be a phone.
   std::vector<NodeRole> peer_roles;
-  // If not empty, the ALPN protocol that both sides must use.
+  // If not empty, the name that the peer's node certificate must have.
+  std::string peer_name;
+  // If not empty, both sides must use this ALPN protocol or one of `fallback_alpns`. The server
+  // selects the first of its protocols that the client offers.
   std::string alpn;
+  std::vector<std::string> fallback_alpns;
   // Clients only. If not empty, a DNS name or IP address that the server's certificate must have.
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.
@@ -47,6 +51,8 @@ class TlsSession final : public TlsEngine {
 
   // Requires is_established(). `not_after` is the earliest in the verified chain.
   [[nodiscard]] const CertificateInfo& get_peer() const;
+  // Returns the negotiated ALPN protocol, or an empty string. Valid while the session exists.
+  [[nodiscard]] std::string_view get_alpn() const;
   void export_keying_material(std::string_view label, ByteView context,
                               MutableByteView output) const override;
 

@@ -32,7 +32,8 @@ class TlsTest : public testing::Test {
 
   test::CertificateDirectory directory_;
   std::shared_ptr<TlsContext> server_context_ = directory_.create_node_context(NodeRole::kProxy);
-  TlsSessionOptions client_options_{{NodeRole::kProxy}, "test/1", "edge.example.org"};
+  TlsSessionOptions client_options_{
+      .peer_roles = {NodeRole::kProxy}, .alpn = "test/1", .server_name = "edge.example.org"};
   TlsSessionOptions server_options_{.alpn = "test/1"};
   std::optional<TlsSession> client_;
   std::optional<TlsSession> server_;
@@ -177,10 +178,13 @@ class MessageChannelTest : public testing::Test {
 
   test::CertificateDirectory directory_;
   EventLoop loop_;
-  ChannelOptions server_options_{
-      directory_.create_node_context(NodeRole::kStore), {NodeRole::kProxy}, "test/1", 500'000};
-  ChannelOptions client_options_{
-      directory_.create_node_context(NodeRole::kProxy), {NodeRole::kStore}, "test/1"};
+  ChannelOptions server_options_{.tls_context = directory_.create_node_context(NodeRole::kStore),
+                                 .peer_roles = {NodeRole::kProxy},
+                                 .alpn = "test/1",
+                                 .max_message_size = 500'000};
+  ChannelOptions client_options_{.tls_context = directory_.create_node_context(NodeRole::kProxy),
+                                 .peer_roles = {NodeRole::kStore},
+                                 .alpn = "test/1"};
   SocketAddress address_ = *parse_socket_address("127.0.0.1:0");
   std::unique_ptr<ChannelServer> server_;
   std::string server_error_;
@@ -226,6 +230,30 @@ TEST_F(MessageChannelTest, RejectsPhoneCertificateFromTheNodeAuthority) {
 TEST_F(MessageChannelTest, RejectsServerWithAnotherRole) {
   client_options_.peer_roles = {NodeRole::kGateway};
   EXPECT_THAT(wait_for_connect_failure(), HasSubstr("is store, expected gateway"));
+}
+
+TEST_F(MessageChannelTest, RejectsServerWithAnotherName) {
+  client_options_.peer_name = "store:1";
+  EXPECT_THAT(wait_for_connect_failure(), HasSubstr(R"(name is "store:0", expected "store:1")"));
+}
+
+TEST_F(MessageChannelTest, NegotiatesTheFirstServerProtocolThatTheClientOffers) {
+  server_.reset();
+  server_options_.alpn = "test/3";
+  server_options_.fallback_alpns = {"test/2", "test/1"};
+  start_server();
+  ChannelId channel_id = 0;
+  const auto expect_protocol = [&](std::string_view expected_alpn) {
+    const ChannelClient client(loop_, address_, client_options_, {});
+    ASSERT_TRUE(wait_until([&] { return client.is_open(); }));
+    EXPECT_EQ(client.get_alpn(), expected_alpn);
+    EXPECT_EQ(server_->get_alpn(++channel_id), expected_alpn);
+  };
+  expect_protocol("test/1");
+  client_options_.fallback_alpns = {"test/4", "test/2"};
+  expect_protocol("test/2");
+  client_options_.alpn = "test/3";
+  expect_protocol("test/3");
 }
 
 TEST_F(MessageChannelTest, TimesOutWhenServerIsSilent) {
