@@ -44,6 +44,17 @@ struct FrameBodyWriter {
   }
   void operator()(const PathResponseFrame& frame) const { writer.write_u64(frame.token); }
   void operator()(const CloseFrame& /*frame*/) const {}
+  void operator()(const RouteAlertFrame& frame) const {
+    writer.write_u64(static_cast<std::uint64_t>(frame.proxy_id));
+  }
+  void operator()(const KeepalivePolicyFrame& frame) const {
+    write_milliseconds(writer, frame.min_interval);
+  }
+  void operator()(const MtuProbeFrame& frame) const { writer.write_bytes(frame.padding); }
+  void operator()(const AlternateRoutesFrame& frame) const {
+    write_route_list(writer, frame.routes);
+  }
+  void operator()(const LossNoticeFrame& /*frame*/) const {}
 };
 
 FragmentFrame read_fragment(ByteReader& body) {
@@ -57,6 +68,12 @@ FragmentFrame read_fragment(ByteReader& body) {
       frame.content.size() < min_size || frame.content.size() > kFragmentSize) {
     body.set_failed();
   }
+  return frame;
+}
+
+KeepalivePolicyFrame read_keepalive_policy(ByteReader& body) {
+  const KeepalivePolicyFrame frame{read_milliseconds(body)};
+  if (frame.min_interval == Duration::zero()) body.set_failed();
   return frame;
 }
 
@@ -92,12 +109,38 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
     case CloseFrame::kType:
       frames.emplace_back(CloseFrame{});
       break;
+    case RouteAlertFrame::kType:
+      frames.emplace_back(RouteAlertFrame{ProxyId{body.read_u64()}});
+      break;
+    case KeepalivePolicyFrame::kType:
+      frames.emplace_back(read_keepalive_policy(body));
+      break;
+    case MtuProbeFrame::kType:
+      frames.emplace_back(MtuProbeFrame{body.read_remaining()});
+      break;
+    case AlternateRoutesFrame::kType:
+      frames.emplace_back(AlternateRoutesFrame{read_route_list(body)});
+      break;
+    case LossNoticeFrame::kType:
+      frames.emplace_back(LossNoticeFrame{});
+      break;
     default:
       body.read_remaining();
   }
 }
 
 }  // namespace
+
+MtuProbeFrame make_mtu_probe(Direction direction) {
+  static constexpr PlaintextBuffer kPadding{};
+  const std::size_t frame_size =
+      direction == Direction::kUplink ? kMaxPlaintextSize : kMaxDownlinkFramesSize;
+  return {ByteView(kPadding).first(frame_size - kFrameHeaderSize)};
+}
+
+bool is_full_size(const MtuProbeFrame& uplink_probe) {
+  return kFrameHeaderSize + uplink_probe.padding.size() == kMaxPlaintextSize;
+}
 
 void write_frame(ByteWriter& writer, const Frame& frame) {
   std::visit(

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/byte_io.h"
+#include "protocol/datagram.h"
 #include "protocol/message_id.h"
 #include "protocol/route_list.h"
 
@@ -90,9 +91,48 @@ struct CloseFrame {
   static constexpr std::uint8_t kType = 0x0a;
 };
 
-using Frame =
-    std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
-                 UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame>;
+// Downlink: `proxy_id` has probably failed or restarted, so the phone checks its route.
+struct RouteAlertFrame {
+  static constexpr std::uint8_t kType = 0x0b;
+
+  ProxyId proxy_id{};
+};
+
+// Downlink. It also shows that the proxy answers MtuProbeFrame.
+struct KeepalivePolicyFrame {
+  static constexpr std::uint8_t kType = 0x0c;
+
+  Duration min_interval{};  // For a phone whose NAT mappings expire. Sent in milliseconds; not 0.
+};
+
+// Both directions, as the only frame: tests whether a path carries kMaxDatagramSize bytes.
+struct MtuProbeFrame {
+  static constexpr std::uint8_t kType = 0x0d;
+
+  ByteView padding;
+};
+
+// Downlink: the addresses that the listed proxies have in the other IP version.
+struct AlternateRoutesFrame {
+  static constexpr std::uint8_t kType = 0x0e;
+
+  RouteList routes;
+};
+
+// Downlink; relayed from a gateway, whose large message for this phone has timed out.
+struct LossNoticeFrame {
+  static constexpr std::uint8_t kType = 0x0f;
+};
+
+using Frame = std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame,
+                           RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame,
+                           PathResponseFrame, CloseFrame, RouteAlertFrame, KeepalivePolicyFrame,
+                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame>;
+
+// Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
+MtuProbeFrame make_mtu_probe(Direction direction);
+// Returns whether the reply to `uplink_probe` is no larger than the probe's own datagram.
+bool is_full_size(const MtuProbeFrame& uplink_probe);
 
 inline constexpr std::size_t kMaxFrameCount = 4;
 using FrameList = absl::InlinedVector<Frame, kMaxFrameCount>;

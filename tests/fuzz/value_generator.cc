@@ -103,7 +103,7 @@ Bytes ValueGenerator::generate_trunk_message() {
 }
 
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(12)) {
+  switch (generate_index(17)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -123,6 +123,16 @@ Frame ValueGenerator::generate_frame() {
       return PathResponseFrame{generate_number()};
     case CloseFrame::kType:
       return CloseFrame{};
+    case RouteAlertFrame::kType:
+      return RouteAlertFrame{ProxyId{generate_index(8)}};
+    case KeepalivePolicyFrame::kType:
+      return KeepalivePolicyFrame{1ms * (1 << generate_index(20))};
+    case MtuProbeFrame::kType:
+      return make_mtu_probe(generate_bool() ? Direction::kUplink : Direction::kDownlink);
+    case AlternateRoutesFrame::kType:
+      return AlternateRoutesFrame{generate_routes()};
+    case LossNoticeFrame::kType:
+      return LossNoticeFrame{};
     default:
       return generate_fragment();
   }

@@ -27,6 +27,11 @@ struct FrameDescriber {
   std::string operator()(const PathChallengeFrame& /*frame*/) const { return "path_challenge"; }
   std::string operator()(const PathResponseFrame& /*frame*/) const { return "path_response"; }
   std::string operator()(const CloseFrame& /*frame*/) const { return "close"; }
+  std::string operator()(const RouteAlertFrame& /*frame*/) const { return "route_alert"; }
+  std::string operator()(const KeepalivePolicyFrame& /*frame*/) const { return "keepalive_policy"; }
+  std::string operator()(const MtuProbeFrame& /*frame*/) const { return "mtu_probe"; }
+  std::string operator()(const AlternateRoutesFrame& /*frame*/) const { return "alternate_routes"; }
+  std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
 };
 
 }  // namespace
