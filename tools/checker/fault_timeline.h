@@ -33,7 +33,8 @@ enum class FaultKind : std::uint8_t {
   kDiskLoss,  // From a wipe or rollback until the node is ready again.
   kPause,
   kIsolation,
-  kAbsence,  // The node is drained or not yet added. This is not a failure.
+  kOverload,  // The node's link has a packet rate limit. `lost_peers` is empty.
+  kAbsence,   // The node is drained or not yet added. This is not a failure.
 };
 
 struct Fault {
@@ -56,6 +57,7 @@ struct Fault {
 struct Topology {
   EnumArray<std::size_t, Role::kControl> node_counts;  // Including the nodes that are added later.
   std::size_t zone_count = 3;
+  bool has_gateways_in_zones = false;
   bool has_standby = true;
   Duration keepalive_interval = 30s;
 };

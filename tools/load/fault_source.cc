@@ -39,6 +39,7 @@ Result<> DeclaredFaults::apply_event(const Event& event) {
   for (const NodeId& node : event.nodes) {
     if (event.action == Action::kPause) add_fault({node, kPause, bounded});
     if (event.action == Action::kIsolate) add_fault({node, kIsolation, bounded, event.peers});
+    if (event.action == Action::kLimitPacketRate) add_fault({node, kOverload, bounded, 0});
     if (event.action == Action::kDrain) add_fault({node, kAbsence, {event.time}});
     if ((event.action == Action::kKill || event.is_restart()) &&
         find_open_faults(node, {kCrash, kAbsence}).empty()) {

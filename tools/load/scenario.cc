@@ -44,6 +44,7 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   checker::Topology& topology = scenario.topology;
   auto& counts = topology.node_counts;
   topology.zone_count = table["zones"].read_integer<std::size_t>(1, 9, topology.zone_count);
+  topology.has_gateways_in_zones = table["gateways_in_zones"].read_boolean(false);
   topology.has_standby = table["standby_keepalive"].read_boolean(topology.has_standby);
   counts[Role::kProxy] = table["proxies"].read_integer<std::size_t>(1, kMaxNodeCount);
   counts[Role::kStore] = table["stores"].read_integer<std::size_t>(3, kMaxNodeCount, 3);
@@ -183,6 +184,7 @@ checker::RunDescription describe_scenario(const Scenario& scenario) {
          event.action == Action::kHandshakeFlood || event.action == Action::kReconnect});
     description.may_repeat_writes |=
         event.action == Action::kPause || event.action == Action::kIsolate ||
+        event.action == Action::kLimitPacketRate ||
         absl::c_any_of(event.nodes, [](const NodeId& node) { return node.role == Role::kStore; });
   }
   return description;

@@ -21,6 +21,7 @@ enum class Action : std::uint8_t {
   kRollbackRestart,
   kPause,
   kIsolate,
+  kLimitPacketRate,
   kDropPageCache,
   kDrain,
   kAdd,
@@ -41,6 +42,7 @@ struct Event {
   std::vector<NodeId> nodes;  // The nodes that `target` selects.
   Duration duration{};
   checker::PeerMask peers = checker::kAllPeers;
+  std::vector<NodeId> peer_nodes;  // The nodes that `from` names, in addition to `peers`.
   std::size_t count = 0;
   Direction direction = Direction::kUplink;
   double rate_per_s = 0;

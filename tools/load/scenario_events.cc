@@ -22,6 +22,7 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"rollback_restart", Action::kRollbackRestart},
     {"pause", Action::kPause},
     {"isolate", Action::kIsolate},
+    {"limit_packet_rate", Action::kLimitPacketRate},
     {"drop_page_cache", Action::kDropPageCache},
     {"drain", Action::kDrain},
     {"add", Action::kAdd},
@@ -69,11 +70,19 @@ void add_new_node(std::string_view target, checker::Topology& topology) {
   }
 }
 
-checker::PeerMask read_peers(const ConfigValue& value) {
-  if (!value.is_array()) return value.read_enum(kPeerNames, checker::kAllPeers);
-  checker::PeerMask peers = 0;
-  for (const ConfigValue& name : value.read_array(1)) peers |= name.read_enum(kPeerNames);
-  return peers;
+void read_peers(const ConfigValue& value, const checker::Topology& topology, Event& event) {
+  if (!value.is_present()) return;
+  event.peers = 0;
+  for (const ConfigValue& element : value.is_array() ? value.read_array(1) : std::vector{value}) {
+    const std::string name = element.read_string();
+    if (name.find(':') == std::string::npos) {
+      event.peers |= element.read_enum(kPeerNames);
+      continue;
+    }
+    const std::vector<NodeId> nodes = resolve_target(name, topology);
+    if (nodes.empty()) element.reject("ROLE:INDEX, ROLE:all or zone:INDEX within the cluster");
+    event.peer_nodes.insert(event.peer_nodes.end(), nodes.begin(), nodes.end());
+  }
 }
 
 Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
@@ -87,7 +96,7 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
   if (event.action == Action::kAdd) add_new_node(table["target"].read_string(), topology);
   switch (event.action) {
     case Action::kIsolate:
-      event.peers = read_peers(table["from"]);
+      read_peers(table["from"], topology, event);
       [[fallthrough]];
     case Action::kPause:
       read_duration();
@@ -98,6 +107,11 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
     case Action::kRollbackRestart:
     case Action::kDrain:
     case Action::kAdd:
+      read_target(table["target"], topology, event);
+      break;
+    case Action::kLimitPacketRate:
+      event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+      read_duration();
       read_target(table["target"], topology, event);
       break;
     case Action::kDropPageCache:
@@ -175,7 +189,7 @@ std::vector<NodeId> resolve_target(std::string_view target, const checker::Topol
     const bool is_whole_role = target == fmt::format("{}:all", to_string(role));
     for (std::size_t index = 0; index < topology.node_counts[role]; ++index) {
       if (is_whole_role || target == cluster::make_node_name(role, index) ||
-          (role != Role::kGateway &&
+          ((role != Role::kGateway || topology.has_gateways_in_zones) &&
            target == fmt::format("zone:{}", index % topology.zone_count))) {
         nodes.push_back({role, index});
       }
@@ -200,6 +214,10 @@ std::string describe_event(const Event& event) {
   for (const auto& [name, peers] : kPeerNames) {
     if (event.peers == checker::kAllPeers || (event.peers & peers) == 0) continue;
     text += fmt::format("{}{}", std::exchange(separator, ", "), name);
+  }
+  for (const NodeId& peer : event.peer_nodes) {
+    text += fmt::format("{}{}", std::exchange(separator, ", "),
+                        cluster::make_node_name(peer.role, peer.index));
   }
   if (event.duration > 0s) text += fmt::format(" for {:g} s", to_seconds(event.duration));
   return text;
