@@ -1,1 +1,1 @@
-add_sigedge_library(base PUBLIC fmt::fmt PRIVATE absl::strings)
+add_sigedge_library(base PUBLIC fmt::fmt absl::flat_hash_map absl::hash PRIVATE absl::strings)
