@@ -56,7 +56,9 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
                [this](const sip::Peer& source) { return rules_.is_phone_ip(source.address.ip); },
            .on_frame = std::bind_front(&Agent::handle_uplink, this),
            .on_connection_close =
-               std::bind_front(&sip::AgentRules::handle_connection_close, &rules_)}),
+               [this](const SocketAddress& address) {
+                 rules_.forget_socket({address, Transport::kTcp});
+               }}),
       listener_(loop, std::move(tcp_socket),
                 service::guard_descriptor_reserve(std::bind_front(
                     &sip_transport::TransportLayer::accept_connection, &transport_))),
@@ -69,7 +71,10 @@ client::ConnectionCallbacks Agent::make_connection_callbacks() {
     metrics_.count_send(outcome);
     retransmitter_.handle_send_complete(message_number);
   };
-  callbacks.on_status_change = log_status;
+  callbacks.on_status_change = [this](const client::ClientStatus& status) {
+    rules_.set_connected(status.connectivity == client::Connectivity::kConnected);
+    log_status(status);
+  };
   callbacks.on_handshake_failure = [](const client::HandshakeFailure& failure) {
     service::log_warning("handshake failed", {{"error", failure.message}});
   };
@@ -77,11 +82,11 @@ client::ConnectionCallbacks Agent::make_connection_callbacks() {
 }
 
 void Agent::handle_uplink(const sip::Peer& source, const sip::Frame& frame) {
-  sip::Decision decision = rules_.route_uplink(source, frame);
+  sip::PhoneDecision decision = rules_.route_uplink(source, frame);
   metrics_.count_uplink(decision.outcome);
   if (decision.message.empty()) return;
   if (!decision.is_forwarded()) {
-    transport_.send_message(source, std::move(decision.message));
+    transport_.send_message(decision.phone, std::move(decision.message));
   } else if (source.transport == Transport::kTcp) {
     retransmitter_.send_message(std::move(decision.message));
   } else {

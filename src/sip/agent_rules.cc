@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "sip/contact_alias.h"
+#include "sip/privacy.h"
 
 namespace sigedge::sip {
 namespace {
 
 constexpr std::size_t kMaxPhoneSocketCount = 1024;
+constexpr std::size_t kMaxPrivateCallCount = 4096;
 
 bool is_loopback(const IpAddress& ip) {
   return ip.is_ipv4() ? ip.bytes[12] == 127
@@ -41,22 +43,17 @@ bool AgentRules::is_phone_ip(const IpAddress& ip) const {
          std::ranges::count(options_.phone_ips, ip) > 0;
 }
 
-Decision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
+PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   ProxiedMessage proxied(frame);
-  if (auto rejection = proxied.validate_message()) return std::move(*rejection);
   const Message& message = proxied.get_message();
-
-  if (message.is_request()) {
-    proxied.record_source(source.address);
-    remove_own_route(proxied);
-    if (proxied.can_create_dialog()) proxied.add_record_route({}, sent_by_, source.transport);
-  } else if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
-    return {Outcome::kInvalidRoute};
+  const Peer phone =
+      message.is_request() ? get_response_destination(source, message.top_via) : source;
+  if (auto rejection = proxied.validate_message()) return {std::move(*rejection), phone};
+  if (message.is_request()) return {route_uplink_request(phone, proxied), phone};
+  if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
+    return {{Outcome::kInvalidRoute}, phone};
   }
-  remember_socket(source);
-  // The Contacts of a redirection or failure name other targets, not this phone.
-  if (message.status_code < 300) replace_contact_hosts(proxied);
-  return proxied.forward_message();
+  return {forward_uplink(phone, proxied), phone};
 }
 
 PhoneDecision AgentRules::route_downlink(std::string_view text) const {
@@ -66,10 +63,43 @@ PhoneDecision AgentRules::route_downlink(std::string_view text) const {
                                             : route_downlink_response(message);
 }
 
-void AgentRules::handle_connection_close(const SocketAddress& address) {
-  std::erase_if(phone_sockets_, [&](const PhoneSocket& socket) {
-    return socket.peer == Peer{address, Transport::kTcp};
-  });
+void AgentRules::forget_socket(const Peer& phone) {
+  std::erase_if(phone_sockets_, [&](const PhoneSocket& socket) { return socket.peer == phone; });
+}
+
+Decision AgentRules::route_uplink_request(const Peer& phone, ProxiedMessage& request) {
+  RouteSet& routes = request.get_routes();
+  remove_own_routes(routes);
+  const std::string_view method = request.get_message().method;
+  if ((method == "OPTIONS" || method == "NOTIFY") && is_own_uri(routes.get_target())) {
+    return request.answer_message(
+        Outcome::kLocal, is_connected_ ? Status{200, "OK"} : Status{503, "Service Unavailable"});
+  }
+  request.record_source(phone.address);
+  if (request.can_create_dialog()) request.add_record_route({}, sent_by_, phone.transport);
+  return forward_uplink(phone, request);
+}
+
+Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) {
+  const Message& message = proxied.get_message();
+  // Only a request's Via shows whether a phone listens on the UDP port from which it sends.
+  const bool is_listening =
+      message.is_request() || phone.transport == Transport::kTcp || has_socket(phone);
+  if (is_listening) remember_socket(phone);
+  // The Contacts of a redirection or failure name other targets, not this phone.
+  if (message.status_code < 300) {
+    for (const HostPort& contact : get_contact_hosts(message)) {
+      if (is_listening) {
+        phone_sockets_.front().contact_host = contact.host;
+        phone_sockets_.front().contact_port = contact.port;
+      }
+      if (const auto alias = make_host_alias(options_.device_key, contact)) {
+        proxied.get_editor().replace_text(contact.host, {*alias});
+      }
+    }
+  }
+  apply_call_privacy(proxied);
+  return proxied.forward_message();
 }
 
 void AgentRules::remember_socket(const Peer& peer) {
@@ -82,21 +112,39 @@ void AgentRules::remember_socket(const Peer& peer) {
   phone_sockets_.push_front({peer});
 }
 
-void AgentRules::replace_contact_hosts(ProxiedMessage& message) {
-  for (const HostPort& contact : get_contact_hosts(message.get_message())) {
-    phone_sockets_.front().contact_host = contact.host;
-    phone_sockets_.front().contact_port = contact.port;
-    if (const auto alias = make_host_alias(options_.device_key, contact)) {
-      message.get_editor().replace_text(contact.host, {*alias});
-    }
+// The gateway finds a dialog's privacy in its Route. CANCEL has none, and a callee can remove it.
+void AgentRules::apply_call_privacy(ProxiedMessage& proxied) {
+  const Message& message = proxied.get_message();
+  const std::size_t hash = std::hash<std::string_view>()(message.get_value(HeaderType::kCallId));
+  if (std::ranges::find(private_call_id_hashes_, hash) == private_call_id_hashes_.end()) {
+    if (!is_privacy_requested(message)) return;
+    if (private_call_id_hashes_.size() == kMaxPrivateCallCount) private_call_id_hashes_.pop_back();
+    private_call_id_hashes_.push_front(hash);
   }
+  add_identity_privacy(proxied.get_editor());
 }
 
-void AgentRules::remove_own_route(ProxiedMessage& request) const {
-  const auto route = request.get_first_route();
-  if (route && is_listen_address(route->host_port)) {
-    request.get_editor().remove_first_element(HeaderType::kRoute);
+void AgentRules::remove_own_routes(RouteSet& routes) const {
+  if (is_own_uri(routes.get_target())) routes.restore_target();
+  // Some phones put their outbound proxy before a route set that already starts with it.
+  std::size_t own_entry_count = 0;
+  while (const auto route = routes.get_entry(own_entry_count)) {
+    const auto maddr = find_uri_parameter(*route, "maddr");
+    if (!is_listen_address({maddr ? maddr->value : route->host_port.host, route->host_port.port})) {
+      break;
+    }
+    ++own_entry_count;
   }
+  routes.remove_first_entries(own_entry_count);
+}
+
+bool AgentRules::has_socket(const Peer& peer) const {
+  return std::ranges::find(phone_sockets_, peer, &PhoneSocket::peer) != phone_sockets_.end();
+}
+
+bool AgentRules::is_own_uri(std::string_view text) const {
+  const auto uri = parse_uri(text);
+  return uri && uri->user.empty() && is_listen_address(uri->host_port);
 }
 
 bool AgentRules::is_listen_address(const HostPort& host_port) const {
@@ -107,11 +155,17 @@ bool AgentRules::is_listen_address(const HostPort& host_port) const {
 }
 
 PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const {
-  Uri target = parse_uri(request.get_message().request_uri).value_or(Uri{});
+  RouteSet& routes = request.get_routes();
+  remove_own_routes(routes);
+  const std::string received_target(routes.get_target());
+  Uri target = parse_uri(received_target).value_or(Uri{});
   const auto original_host = restore_host_alias(options_.device_key, target.host_port);
   std::optional<Peer> contact_peer;
   if (original_host) {
-    request.get_editor().replace_text(target.host_port.host, {*original_host});
+    const std::string_view alias = target.host_port.host;
+    routes.set_target(
+        std::string(received_target)
+            .replace(alias.data() - received_target.data(), alias.size(), *original_host));
     target.host_port.host = *original_host;
     contact_peer =
         parse_peer(target.host_port, get_parameter_value(target.parameters, "transport"));
@@ -124,7 +178,6 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
       socket != phone_sockets_.end() ? socket->peer : select_default_destination(contact_peer);
   if (!phone) return {request.answer_message(Outcome::kUnreachable, kUnavailable)};
 
-  remove_own_route(request);
   if (request.can_create_dialog()) request.add_record_route({}, sent_by_, phone->transport);
   request.add_via(phone->transport, sent_by_);
   return {request.forward_message(), *phone};
@@ -153,12 +206,11 @@ std::optional<Peer> AgentRules::find_response_destination(const Via& via) const 
   // The transport in a Via is only the phone's claim.
   for (const Transport transport : {source->transport, Transport::kTcp, Transport::kUdp}) {
     const Peer peer{source->address, transport};
-    if (std::ranges::find(phone_sockets_, peer, &PhoneSocket::peer) != phone_sockets_.end()) {
-      return peer;
-    }
+    if (has_socket(peer)) return peer;
   }
-  // The source port of a closed connection accepts no new one.
-  return select_default_destination(source->transport == Transport::kUdp ? source : std::nullopt);
+  if (source->transport == Transport::kUdp) return select_default_destination(source);
+  // The source port of a closed connection accepts no new one (RFC 3261 section 18.2.2).
+  return select_default_destination(Peer{{source->address.ip, via.sent_by.port}, Transport::kTcp});
 }
 
 std::optional<Peer> AgentRules::select_default_destination(

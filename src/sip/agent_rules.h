@@ -18,11 +18,11 @@ struct AgentOptions {
 };
 
 struct PhoneDecision : Decision {
-  Peer phone;  // The destination of a forwarded message.
+  Peer phone;  // Where the phone receives: this message, or else the responses to it.
 };
 
-// The phone-facing half of the stateless proxy; docs/sip.md lists its rules. Its only state is a
-// cache of the addresses from which the phone has sent.
+// The phone-facing half of the stateless proxy; docs/sip.md lists its rules. It remembers only the
+// phone's addresses and its latest anonymous calls, and routes correctly without either.
 class AgentRules {
  public:
   explicit AgentRules(AgentOptions options);
@@ -30,10 +30,13 @@ class AgentRules {
   [[nodiscard]] bool is_phone_ip(const IpAddress& ip) const;
 
   // Requires is_phone_ip(source.address.ip).
-  Decision route_uplink(const Peer& source, const Frame& frame);
+  PhoneDecision route_uplink(const Peer& source, const Frame& frame);
   [[nodiscard]] PhoneDecision route_downlink(std::string_view text) const;
 
-  void handle_connection_close(const SocketAddress& address);
+  // Call it when the connection of `phone` has closed, or its UDP port has.
+  void forget_socket(const Peer& phone);
+  // Selects the response to a keepalive request that is addressed to the agent.
+  void set_connected(bool is_connected) { is_connected_ = is_connected; }
 
  private:
   struct PhoneSocket {
@@ -42,10 +45,15 @@ class AgentRules {
     std::uint16_t contact_port = 0;
   };
 
+  Decision route_uplink_request(const Peer& phone, ProxiedMessage& request);
+  Decision forward_uplink(const Peer& phone, ProxiedMessage& proxied);
   // Moves or adds `peer` to the front of phone_sockets_.
   void remember_socket(const Peer& peer);
-  void replace_contact_hosts(ProxiedMessage& message);
-  void remove_own_route(ProxiedMessage& request) const;
+  // Extends a privacy request to all later messages with its Call-ID.
+  void apply_call_privacy(ProxiedMessage& proxied);
+  void remove_own_routes(RouteSet& routes) const;
+  [[nodiscard]] bool has_socket(const Peer& peer) const;
+  [[nodiscard]] bool is_own_uri(std::string_view text) const;
   [[nodiscard]] bool is_listen_address(const HostPort& host_port) const;
 
   PhoneDecision route_downlink_request(ProxiedMessage& request) const;
@@ -57,7 +65,9 @@ class AgentRules {
 
   AgentOptions options_;
   std::string sent_by_;
-  std::deque<PhoneSocket> phone_sockets_;  // The most recently used is first.
+  std::deque<PhoneSocket> phone_sockets_;           // The most recently used is first.
+  std::deque<std::size_t> private_call_id_hashes_;  // The newest is first.
+  bool is_connected_ = false;
 };
 
 }  // namespace sigedge::sip

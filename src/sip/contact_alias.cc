@@ -1,5 +1,7 @@
 #include "sip/contact_alias.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "base/socket_address.h"
@@ -29,13 +31,17 @@ std::optional<std::string> restore_host_alias(const SecretKey& device_key, const
   constexpr std::size_t kSuffixSize = 1 + 2 * kDeviceLabelSize + kAliasDomain.size();
   if (alias.host.size() <= kSuffixSize) return std::nullopt;
   std::string host(alias.host.substr(0, alias.host.size() - kSuffixSize));
-  if (host.starts_with('x')) {
+  if (host.starts_with('x') || host.starts_with('X')) {
     std::ranges::replace(host, '-', ':');
     host.front() = '[';
     host.back() = ']';
   }
-  if (make_host_alias(device_key, {host, alias.port}) != alias.host) return std::nullopt;
-  return host;
+  // Another hop may have changed the letter case, on which the label depends.
+  for (const std::string& candidate : {host, absl::AsciiStrToLower(host)}) {
+    const auto expected_alias = make_host_alias(device_key, {candidate, alias.port});
+    if (expected_alias && is_equal_ignoring_case(*expected_alias, alias.host)) return candidate;
+  }
+  return std::nullopt;
 }
 
 }  // namespace sigedge::sip

@@ -1,39 +1,60 @@
 #include "sip/gateway_rules.h"
 
-#include <absl/strings/ascii.h>
+#include <algorithm>
 
 #include "base/phone_uri.h"
-#include "sip/tokens.h"
+#include "sip/dialog_contact.h"
+#include "sip/phone_syntax.h"
+#include "sip/privacy.h"
 
 namespace sigedge::sip {
 namespace {
 
 constexpr Status kForbidden = {403, "Invalid Route Token"};
+constexpr std::string_view kOwnHeaderPrefix = "Sigedge-";
+// Parameters of the gateway's Via toward the phone, which return in the phone's responses.
+constexpr std::string_view kListTagParameter = "list";
+constexpr std::string_view kPrivateParameter = "private";
+// How many Route entries may precede the gateway's own, and so the decryptions for one request.
+constexpr std::size_t kMaxSkippedRouteCount = 3;
+// Over three times SIP's timer C, for which a call may ring without another response.
+constexpr Duration kLegacyTransactionLifetime = 10min;
 
 std::string_view get_via_token(const Message& message) {
   return get_parameter_value(message.top_via.parameters, kViaTokenParameter);
 }
 
-// Returns whether a header of `type` lists `token`, with any separator.
-bool has_header_token(const Message& message, HeaderType type, std::string_view token) {
-  for (const Header& header : message.headers) {
-    if (header.type != type) continue;
-    for (std::string_view list = header.value; !list.empty();) {
-      if (is_equal_ignoring_case(consume_token(list), token)) return true;
-      if (!list.empty()) list.remove_prefix(1);
-    }
-  }
-  return false;
+// Phones and cores may escape any character of a URI (RFC 3261 section 19.1.4).
+std::string get_uri_token(const std::optional<Uri>& uri) {
+  return uri ? unescape_uri_text(uri->user) : std::string();
 }
 
-void append_escaped(std::string& output, std::string_view text, std::string_view safe_punctuation) {
-  for (const char character : text) {
-    if (absl::ascii_isalnum(character) ||
-        safe_punctuation.find(character) != std::string_view::npos) {
-      output += character;
-    } else {
-      output += fmt::format("%{:02X}", static_cast<std::uint8_t>(character));
+bool contains_ignoring_case(const auto& candidates, std::string_view text) {
+  return std::ranges::any_of(candidates, [text](std::string_view candidate) {
+    return is_equal_ignoring_case(candidate, text);
+  });
+}
+
+// Removes the headers that the core believes because they come from a gateway.
+void remove_trusted_headers(MessageEditor& editor) {
+  using enum HeaderType;
+  for (const Header& header : editor.get_message().headers) {
+    if (header.type == kAssertedIdentity || header.type == kPreferredIdentity ||
+        header.type == kRemotePartyId || header.type == kPath ||
+        is_equal_ignoring_case(header.name.substr(0, kOwnHeaderPrefix.size()), kOwnHeaderPrefix)) {
+      editor.remove_text(header.line);
     }
+  }
+}
+
+// A core takes 503 to mean that the gateway is unavailable to all (RFC 3261 section 16.7, step 6).
+void replace_service_unavailable(MessageEditor& editor) {
+  const Message& response = editor.get_message();
+  if (response.status_code != 503) return;
+  editor.replace_text(response.text.substr(0, response.text.find(kCrlf)),
+                      {"SIP/2.0 500 Server Internal Error"});
+  for (const Header& header : response.headers) {
+    if (is_equal_ignoring_case(header.name, "Retry-After")) editor.remove_text(header.line);
   }
 }
 
@@ -41,114 +62,283 @@ void append_escaped(std::string& output, std::string_view text, std::string_view
 
 GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing> key_ring,
                            std::uint8_t worker_index)
-    : options_(std::move(options)), key_ring_(std::move(key_ring)), worker_index_(worker_index) {}
+    : options_(std::move(options)),
+      key_ring_(std::move(key_ring)),
+      worker_index_(worker_index),
+      own_location_(options_.advertised_address +
+                    std::string(get_transport_parameter(options_.core_transport))) {}
+
+void GatewayRules::advance_time(MonotonicTime now) {
+  // At the first call, this process may have just replaced such a gateway.
+  if (!legacy_deadline_ || is_legacy_gateway_present_) {
+    legacy_deadline_ = now + kLegacyTransactionLifetime;
+  }
+  accepts_legacy_return_tokens_ = now < *legacy_deadline_;
+}
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
                                           std::string_view text) const {
-  ProxiedMessage message({FrameType::kMessage, text}, endpoint.bytes);
-  if (auto rejection = message.validate_message()) return {std::move(*rejection)};
+  ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
+  const Message& message = proxied.get_message();
+  if (message.is_request() && !is_legacy_gateway_present_ && has_anonymous_sender(message)) {
+    // A callee who knows the endpoint from another call could otherwise recompute the branch.
+    proxied.set_sender_id(derive_endpoint_secret(*key_ring_, endpoint));
+  }
+  if (auto rejection = proxied.validate_message()) return {std::move(*rejection)};
+  if (const std::string_view error = find_phone_syntax_error(message); !error.empty()) {
+    return {proxied.answer_message(Outcome::kMalformed, {400, error})};
+  }
 
-  MessageEditor& editor = message.get_editor();
-  editor.remove_headers(HeaderType::kAssertedIdentity);
-  editor.remove_headers(HeaderType::kPreferredIdentity);
-  editor.remove_headers(HeaderType::kRemotePartyId);
-  editor.prepend_header(HeaderType::kAssertedIdentity,
-                        {"<", make_identity_uri(identity, options_.identity_domain), ">"});
-  if (message.get_message().is_request()) return {route_uplink_request(endpoint, message)};
-  return route_uplink_response(endpoint, message);
+  remove_trusted_headers(proxied.get_editor());
+  proxied.get_editor().add_header(
+      HeaderType::kAssertedIdentity,
+      {"<", make_identity_uri(identity, options_.identity_domain), ">"});
+  return message.is_request() ? route_uplink_request(endpoint, proxied)
+                              : route_uplink_response(endpoint, proxied);
 }
 
 DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& frame) const {
-  ProxiedMessage message(frame);
-  if (auto rejection = message.validate_message()) return {std::move(*rejection)};
-
-  // A phone is outside the trust domain (RFC 3325 section 7).
-  if (has_header_token(message.get_message(), HeaderType::kPrivacy, "id")) {
-    message.get_editor().remove_headers(HeaderType::kAssertedIdentity);
+  ProxiedMessage proxied(frame);
+  const Message& message = proxied.get_message();
+  const ReturnPath return_path{get_response_destination(source, message.top_via),
+                               message.top_via.sent_by.port, worker_index_};
+  DownlinkDecision decision;
+  if (auto rejection = proxied.validate_message()) {
+    decision = {std::move(*rejection)};
+  } else {
+    // A phone is outside the trust domain (RFC 3325 section 7).
+    MessageEditor& editor = proxied.get_editor();
+    editor.remove_headers(HeaderType::kPhoneAddress);
+    if (is_privacy_requested(message)) {
+      editor.remove_headers(HeaderType::kAssertedIdentity);
+      editor.remove_headers(HeaderType::kPreferredIdentity);
+      editor.remove_headers(HeaderType::kRemotePartyId);
+    }
+    decision = message.is_request() ? route_downlink_request(return_path, proxied)
+                                    : route_downlink_response(proxied);
   }
-  return message.get_message().is_request() ? route_downlink_request(source, message)
-                                            : route_downlink_response(message);
+  decision.return_path = return_path;
+  return decision;
 }
 
 std::optional<UplinkDecision> GatewayRules::answer_undelivered_downlink(
-    ByteView forwarded_message) {
+    ByteView forwarded_message, Status status, std::string_view header_lines) {
   const Message request = parse_message(to_string_view(forwarded_message));
-  Bytes response = answer_undelivered_request(request, kUnavailable);
+  Bytes response = answer_undelivered_request(request, status, header_lines);
   if (response.empty()) return std::nullopt;
   return UplinkDecision{{Outcome::kForwarded, std::move(response)},
                         decode_return_token(get_via_token(request))};
 }
 
-Decision GatewayRules::route_uplink_request(const EndpointId& endpoint,
-                                            ProxiedMessage& request) const {
-  MessageEditor& editor = request.get_editor();
-  if (const auto route = request.get_first_route()) {
-    // The sender is authenticated, so a token that names it needs no verification.
-    const bool has_own_token = decode_endpoint_token(route->user) == endpoint;
-    if (has_own_token || is_advertised_address(route->host_port)) {
-      if (!has_own_token && !route->user.empty()) {
-        return request.answer_message(Outcome::kInvalidRoute, kForbidden);
-      }
-      editor.remove_first_element(HeaderType::kRoute);
+// RFC 3261 section 16.3, step 5.
+std::optional<Decision> GatewayRules::check_proxy_require(const ProxiedMessage& request) const {
+  const Message& message = request.get_message();
+  if (message.method == "ACK" || message.method == "CANCEL") return std::nullopt;
+  std::string unsupported_options;
+  for (const std::string_view option : message.get_tokens(HeaderType::kProxyRequire)) {
+    if (!is_equal_ignoring_case(option, "privacy") &&
+        !contains_ignoring_case(options_.proxy_require_options, option)) {
+      append_parts(unsupported_options, {unsupported_options.empty() ? "" : ",", option});
     }
   }
+  if (unsupported_options.empty()) return std::nullopt;
+  return request.answer_message(Outcome::kUnsupported, {420, "Bad Extension"},
+                                fmt::format("Unsupported: {}\r\n", unsupported_options));
+}
 
-  const std::string token = make_endpoint_token(*key_ring_, endpoint);
-  if (request.get_message().method == "REGISTER") {
-    // This is the first hop, so a Path from the phone could only name another endpoint's token.
-    editor.remove_headers(HeaderType::kPath);
-    editor.prepend_header(HeaderType::kPath,
-                          {"<sip:", token, "@", options_.advertised_address,
-                           get_transport_parameter(options_.core_transport), ";lr;ob>"});
-    if (!has_header_token(request.get_message(), HeaderType::kSupported, "path")) {
+UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
+                                                  ProxiedMessage& request) const {
+  if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
+  RouteSet& routes = request.get_routes();
+  const auto dialog = consume_dialog_route(endpoint, routes);
+  if (!dialog) {
+    const auto route = routes.get_entry(0);
+    if (route && is_advertised_address(route->host_port)) {
+      if (!route->user.empty()) return {request.answer_message(Outcome::kInvalidRoute, kForbidden)};
+      routes.remove_first_entries(1);
+    }
+    direct_target_to_gateway(routes, own_location_);
+  }
+  std::string next_hop;
+  if (const auto route = routes.get_entry(0)) {
+    append_parts(next_hop, {route->host_port.host, ":", std::to_string(route->host_port.port)});
+  }
+
+  const Message& message = request.get_message();
+  MessageEditor& editor = request.get_editor();
+  const bool is_private = (dialog && dialog->is_private) || is_privacy_requested(message);
+  edit_sender_headers(endpoint, editor, is_private);
+  const bool is_register = message.method == "REGISTER";
+  const std::string token = make_token(endpoint, message, is_private && !is_register);
+  if (is_register) {
+    editor.add_header(HeaderType::kPath, {"<sip:", token, "@", own_location_, ";lr;ob>"});
+    if (!contains_ignoring_case(message.get_tokens(HeaderType::kSupported), "path")) {
       editor.prepend_header(HeaderType::kSupported, {"path"});
     }
   } else if (request.can_create_dialog()) {
     request.add_record_route(token, options_.advertised_address, options_.core_transport);
   }
-  request.add_via(options_.core_transport, options_.advertised_address, token);
-  return request.forward_message();
+  // Gateways share the advertised address, so only the source port identifies this one.
+  const bool needs_rport = options_.core_transport == Transport::kUdp;
+  request.add_via(options_.core_transport, options_.advertised_address,
+                  {needs_rport ? ";rport;" : ";", kViaTokenParameter, "=", token});
+  return {request.forward_message(options_.max_core_message_size), std::nullopt,
+          std::move(next_hop)};
 }
 
 UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
                                                    ProxiedMessage& response) const {
-  const auto core_via = response.remove_top_via();
-  if (!core_via) return {{Outcome::kInvalidRoute}};
-  const auto return_path = verify_return_token(*key_ring_, endpoint, core_via->branch,
-                                               get_via_token(response.get_message()));
+  const Message& message = response.get_message();
+  const auto return_path =
+      response.remove_top_via() ? authenticate_response(endpoint, message) : std::nullopt;
   if (!return_path) return {{Outcome::kInvalidRoute}};
-  return {response.forward_message(), return_path};
+
+  MessageEditor& editor = response.get_editor();
+  replace_service_unavailable(editor);
+  const bool is_private = find_parameter(message.top_via.parameters, kPrivateParameter) ||
+                          is_privacy_requested(message);
+  edit_sender_headers(endpoint, editor, is_private);
+  if (is_private) {
+    // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
+    const std::string token = make_token(endpoint, message, is_private);
+    for (const std::string_view entry : message.get_elements(HeaderType::kRecordRoute)) {
+      const auto uri = parse_uri(parse_name_address(entry).uri);
+      if (decode_endpoint_token(get_uri_token(uri)) == endpoint) {
+        editor.replace_text(uri->user, {token});
+      }
+    }
+  }
+  return {response.forward_message(options_.max_core_message_size), return_path};
 }
 
-DownlinkDecision GatewayRules::route_downlink_request(const Peer& source,
+std::optional<TokenContent> GatewayRules::consume_dialog_route(const EndpointId& endpoint,
+                                                               RouteSet& routes) const {
+  auto content = find_own_token(endpoint, parse_uri(routes.get_target()));
+  if (content && routes.restore_target()) return content;
+  // Earlier entries are on the phone's side, such as a host name for the agent.
+  for (std::size_t index = 0; index <= kMaxSkippedRouteCount; ++index) {
+    content = find_own_token(endpoint, routes.get_entry(index));
+    if (!content) continue;
+    routes.remove_first_entries(index + 1);
+    break;
+  }
+  return content;
+}
+
+std::optional<TokenContent> GatewayRules::find_own_token(const EndpointId& endpoint,
+                                                         const std::optional<Uri>& uri) const {
+  const std::string token = get_uri_token(uri);
+  if (token.empty()) return std::nullopt;
+  // The sender is authenticated, so a token that names it in the clear needs no verification.
+  const auto named_endpoint = decode_endpoint_token(token);
+  auto content = named_endpoint ? TokenContent{*named_endpoint} : verify_token(*key_ring_, token);
+  if (content && content->endpoint != endpoint) content.reset();
+  return content;
+}
+
+std::optional<ReturnPath> GatewayRules::authenticate_response(const EndpointId& endpoint,
+                                                              const Message& response) const {
+  const auto vias = response.get_elements(HeaderType::kVia);
+  const RequestBinding request{endpoint, std::span(vias).subspan(1),
+                               response.get_value(HeaderType::kCallId), response.cseq_number};
+  const std::string_view token = get_via_token(response);
+  if (const auto list_tag = find_parameter(response.top_via.parameters, kListTagParameter)) {
+    return verify_return_token(*key_ring_, request, token, list_tag->value);
+  }
+  if (!accepts_legacy_return_tokens_ || !find_via_syntax_error(response).empty()) {
+    return std::nullopt;
+  }
+  return verify_legacy_return_token(*key_ring_, request, token);
+}
+
+std::string GatewayRules::make_token(const EndpointId& endpoint, const Message& message,
+                                     bool is_private) const {
+  return is_private && !is_legacy_gateway_present_
+             ? make_private_token(*key_ring_, endpoint, message.get_value(HeaderType::kCallId))
+             : make_endpoint_token(*key_ring_, endpoint);
+}
+
+void GatewayRules::edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
+                                       bool is_private) const {
+  if (is_private) add_identity_privacy(editor);
+  const std::string_view contact = find_dialog_contact(editor.get_message());
+  if (contact.empty()) return;
+  if (is_private && !is_legacy_gateway_present_) {
+    conceal_contact(editor, contact, *key_ring_, endpoint);
+  } else {
+    add_contact_token(editor, contact, make_endpoint_token(*key_ring_, endpoint));
+  }
+}
+
+DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_path,
                                                       ProxiedMessage& request) const {
+  if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   const Message& message = request.get_message();
-  const std::string_view token = request.get_first_route().value_or(Uri{}).user;
-  const auto endpoint = verify_endpoint_token(*key_ring_, token);
-  if (!endpoint) {
-    const bool is_probe = message.method == "OPTIONS" && token.empty() &&
-                          parse_uri(message.request_uri).value_or(Uri{}).user.empty();
+  const auto recipient = consume_recipient(request.get_routes());
+  if (!recipient) {
+    const bool is_probe = message.method == "OPTIONS" &&
+                          get_uri_token(request.get_routes().get_entry(0)).empty() &&
+                          get_uri_token(parse_uri(message.request_uri)).empty();
     return {is_probe ? request.answer_message(Outcome::kLocal, probe_status_)
                      : request.answer_message(Outcome::kInvalidRoute, kForbidden)};
   }
 
-  request.get_editor().remove_first_element(HeaderType::kRoute);
   if (request.can_create_dialog()) {
-    request.add_record_route(token, options_.advertised_address, options_.core_transport);
+    request.add_record_route(recipient->token, options_.advertised_address,
+                             options_.core_transport);
   }
-  if (find_parameter(message.top_via.parameters, "rport")) request.record_source(source.address);
-  const ReturnPath return_path{source, message.top_via.sent_by.port, worker_index_};
+  if (find_parameter(message.top_via.parameters, "rport")) {
+    request.record_source(return_path.source.address);
+  }
+  const EndpointId& endpoint = recipient->content.endpoint;
+  const bool is_private = recipient->content.is_private;
+  const auto vias = request.get_vias();
+  const ReturnToken token = make_return_token(
+      *key_ring_, {endpoint, vias, message.get_value(HeaderType::kCallId), message.cseq_number},
+      return_path);
   request.add_via(Transport::kUdp, options_.advertised_address,
-                  make_return_token(*key_ring_, *endpoint, message.top_via.branch, return_path));
-  return {request.forward_message(), *endpoint};
+                  {";", kViaTokenParameter, "=", token.token, ";", kListTagParameter, "=",
+                   token.list_tag, is_private ? ";" : "", is_private ? kPrivateParameter : ""});
+  return {request.forward_message(), endpoint};
 }
 
 DownlinkDecision GatewayRules::route_downlink_response(ProxiedMessage& response) const {
   const Message& message = response.get_message();
-  const auto endpoint = verify_endpoint_token(*key_ring_, get_via_token(message));
-  if (!endpoint || !response.remove_top_via()) return {{Outcome::kInvalidRoute}};
-  if (message.cseq_method != "INVITE") return {response.forward_message(), *endpoint};
-  return {response.forward_message(), *endpoint, message.top_via.branch, message.status_code};
+  const auto content = verify_token(*key_ring_, get_via_token(message));
+  if (!content || !response.remove_top_via()) return {{Outcome::kInvalidRoute}};
+  if (message.cseq_method != "INVITE") return {response.forward_message(), content->endpoint};
+  return {response.forward_message(), content->endpoint, std::string(message.top_via.branch),
+          message.status_code};
+}
+
+std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet& routes) const {
+  const auto verify_recipient = [this](std::string token) -> std::optional<Recipient> {
+    auto content = verify_token(*key_ring_, token);
+    if (!content) return std::nullopt;
+    return Recipient{std::move(token), *std::move(content)};
+  };
+  auto route = routes.get_entry(0);
+  if (route && route->user.empty() && is_advertised_address(route->host_port)) {
+    routes.remove_first_entries(1);
+    route = routes.get_entry(0);
+  }
+  auto recipient = verify_recipient(get_uri_token(route));
+  if (recipient) {
+    routes.remove_first_entries(1);
+  } else {
+    // A strict router puts the gateway's Record-Route URI in the request line.
+    recipient = verify_recipient(get_uri_token(parse_uri(routes.get_target())));
+    const bool has_forged_route = !recipient && route && !route->user.empty();
+    if (has_forged_route || (recipient && !routes.restore_target())) return std::nullopt;
+  }
+
+  std::string contact_token = get_target_token(parse_uri(routes.get_target()).value_or(Uri{}));
+  if (contact_token.empty()) return recipient;
+  auto contact_owner = verify_recipient(std::move(contact_token));
+  // Whatever the Route names, only its owner may receive a concealed Contact.
+  if (contact_owner && routes.set_target(contact_owner->content.contact_uri)) return contact_owner;
+  remove_target_token(routes);
+  return recipient ? recipient : contact_owner;
 }
 
 bool GatewayRules::is_advertised_address(const HostPort& host_port) const {
@@ -156,21 +346,15 @@ bool GatewayRules::is_advertised_address(const HostPort& host_port) const {
 }
 
 std::string make_identity_uri(std::string_view identity, std::string_view default_domain) {
-  std::string uri;
-  uri.reserve(identity.size() + default_domain.size() + sizeof("sip:@"));
-  if (has_phone_uri_scheme(identity)) {
-    append_escaped(uri, identity, "-_.!~*'()+%:@;=[]");
-    return uri;
-  }
+  if (has_phone_uri_scheme(identity)) return escape_uri_text(identity, "-_.!~*'()+%:@;=[]");
   const std::size_t at_index = identity.rfind('@');
   const std::string_view suffix = identity.substr(at_index + 1);
   const bool has_host = at_index != std::string_view::npos && at_index > 0 && !suffix.empty() &&
                         parse_host_port(suffix).value_or(HostPort{}).host == suffix;
-  uri += "sip:";
-  append_escaped(uri, has_host ? identity.substr(0, at_index) : identity, "-_.!~*'()+");
-  uri += '@';
-  uri += has_host ? suffix : default_domain;
-  return uri;
+  return fmt::format(
+      "sip:{}@{}",
+      escape_uri_text(has_host ? identity.substr(0, at_index) : identity, "-_.!~*'()+"),
+      has_host ? suffix : default_domain);
 }
 
 }  // namespace sigedge::sip

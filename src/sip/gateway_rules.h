@@ -2,10 +2,13 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
+#include "base/time.h"
 #include "crypto/key_ring.h"
 #include "protocol/identifiers.h"
 #include "sip/proxied_message.h"
+#include "sip/tokens.h"
 
 namespace sigedge::sip {
 
@@ -15,18 +18,24 @@ struct GatewayOptions {
   Transport core_transport = Transport::kTcp;
   // The host of the asserted URI when a certificate's identity has none.
   std::string identity_domain = "sigedge.invalid";
+  // Of a message as the core receives it. A core closes the connection at its own limit.
+  std::size_t max_core_message_size = kMaxMessageSize;
+  // The option tags that Proxy-Require may list in addition to "privacy".
+  std::vector<std::string> proxy_require_options;
 };
 
 // A forwarded request goes to the configured core, and a forwarded response along `return_path`.
 struct UplinkDecision : Decision {
   std::optional<ReturnPath> return_path;
+  std::string next_hop;  // HOST:PORT of a forwarded request's first Route; empty if it has none.
 };
 
 struct DownlinkDecision : Decision {
   EndpointId endpoint;  // The destination of a forwarded message.
-  // Set for a forwarded response to an INVITE. The branch is a view into the input.
-  std::string_view invite_branch;
+  // Set for a forwarded response to an INVITE.
+  std::string invite_branch;
   std::uint32_t status_code = 0;
+  ReturnPath return_path;  // Of a request, whether or not it is forwarded.
 };
 
 // The core-facing half of the stateless proxy; docs/sip.md lists its rules.
@@ -38,6 +47,13 @@ class GatewayRules {
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring) { key_ring_ = std::move(key_ring); }
   // Makes OPTIONS probes fail, so that the core selects another gateway.
   void start_drain() { probe_status_ = {503, "Service Unavailable"}; }
+  void set_probe_status(Status status) { probe_status_ = status; }
+
+  // While a gateway of token version 1 runs, this one issues only tokens that both can read.
+  void set_legacy_gateway_present(bool is_present) { is_legacy_gateway_present_ = is_present; }
+  // Call it periodically. Return tokens of version 1 are accepted only for as long as a transaction
+  // of such a gateway can be in progress.
+  void advance_time(MonotonicTime now);
 
   // `endpoint` and `identity` are authenticated. `text` is untrusted.
   [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
@@ -45,19 +61,47 @@ class GatewayRules {
   // The caller has checked that `source` belongs to the core.
   [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame) const;
 
-  // Returns the 480 response, if any, to a message that route_downlink() forwarded.
-  static std::optional<UplinkDecision> answer_undelivered_downlink(ByteView forwarded_message);
+  // Returns the response, if any, to a message that route_downlink() forwarded.
+  static std::optional<UplinkDecision> answer_undelivered_downlink(
+      ByteView forwarded_message, Status status = kUnavailable, std::string_view header_lines = {});
 
  private:
-  Decision route_uplink_request(const EndpointId& endpoint, ProxiedMessage& request) const;
+  struct Recipient {
+    std::string token;
+    TokenContent content;
+  };
+
+  [[nodiscard]] std::optional<Decision> check_proxy_require(const ProxiedMessage& request) const;
+
+  UplinkDecision route_uplink_request(const EndpointId& endpoint, ProxiedMessage& request) const;
   UplinkDecision route_uplink_response(const EndpointId& endpoint, ProxiedMessage& response) const;
-  DownlinkDecision route_downlink_request(const Peer& source, ProxiedMessage& request) const;
+  // Removes the entries up to the one with a token of `endpoint`, and returns its content.
+  std::optional<TokenContent> consume_dialog_route(const EndpointId& endpoint,
+                                                   RouteSet& routes) const;
+  [[nodiscard]] std::optional<TokenContent> find_own_token(const EndpointId& endpoint,
+                                                           const std::optional<Uri>& uri) const;
+  [[nodiscard]] std::optional<ReturnPath> authenticate_response(const EndpointId& endpoint,
+                                                                const Message& response) const;
+  [[nodiscard]] std::string make_token(const EndpointId& endpoint, const Message& message,
+                                       bool is_private) const;
+  // Edits Privacy and Contact, which describe the sender.
+  void edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
+                           bool is_private) const;
+
+  DownlinkDecision route_downlink_request(const ReturnPath& return_path,
+                                          ProxiedMessage& request) const;
   DownlinkDecision route_downlink_response(ProxiedMessage& response) const;
+  // Removes the tokens that select the phone from `routes`.
+  std::optional<Recipient> consume_recipient(RouteSet& routes) const;
   [[nodiscard]] bool is_advertised_address(const HostPort& host_port) const;
 
   GatewayOptions options_;
   std::shared_ptr<const KeyRing> key_ring_;
   std::uint8_t worker_index_;
+  std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
+  bool is_legacy_gateway_present_ = false;
+  bool accepts_legacy_return_tokens_ = true;
+  std::optional<MonotonicTime> legacy_deadline_;
   Status probe_status_ = {200, "OK"};
 };
 

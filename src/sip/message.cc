@@ -25,7 +25,7 @@ constexpr auto kHeaderDefinitions = std::to_array<HeaderDefinition>({
     {"Call-ID", "i", "Missing Call-ID", "Repeated Call-ID"},
     {"CSeq", "", "Missing CSeq", "Repeated CSeq"},
     {"Max-Forwards", "", "", "Repeated Max-Forwards"},
-    {"Content-Length", "l", "", "Repeated Content-Length"},
+    {"Content-Length", "l"},
     {"Route"},
     {"Record-Route"},
     {"Path"},
@@ -35,8 +35,10 @@ constexpr auto kHeaderDefinitions = std::to_array<HeaderDefinition>({
     {"P-Asserted-Identity"},
     {"P-Preferred-Identity"},
     {"Remote-Party-ID"},
+    {"Proxy-Require"},
+    {"Sigedge-Phone-Address"},
 });
-static_assert(kHeaderDefinitions.size() == static_cast<int>(HeaderType::kRemotePartyId) + 1);
+static_assert(kHeaderDefinitions.size() == static_cast<int>(HeaderType::kPhoneAddress) + 1);
 
 class MessageParser {
  public:
@@ -109,7 +111,8 @@ class MessageParser {
     const HeaderType type = get_header_type(name);
     ++header_counts_[static_cast<std::size_t>(type)];
     message_.headers.push_back({type, name, trim_whitespace(remainder.substr(1)), line});
-    if (type == HeaderType::kVia && message_.headers.back().value.empty()) set_error("Empty Via");
+    const std::string_view value = message_.headers.back().value;
+    if (type == HeaderType::kVia && (value.empty() || value.ends_with(','))) set_error("Empty Via");
   }
 
   void check_header_counts() {
@@ -146,8 +149,13 @@ class MessageParser {
     const Header* header = message_.find_header(HeaderType::kContentLength);
     if (header == nullptr) return;
     const auto body_size = parse_decimal(header->value);
+    const auto has_other_size = [&](const Header& other) {
+      return other.type == HeaderType::kContentLength && parse_decimal(other.value) != body_size;
+    };
     if (!body_size) {
       set_error("Malformed Content-Length");
+    } else if (std::any_of(header + 1, message_.headers.cend(), has_other_size)) {
+      set_error("Conflicting Content-Length");
     } else if (*body_size > remainder_.size()) {
       set_error("Body Is Shorter Than Content-Length");
     } else {
@@ -165,7 +173,7 @@ class MessageParser {
 
 HeaderType get_header_type(std::string_view name) {
   // Unrolled, the comparisons are against constant sizes and strings.
-#pragma GCC unroll 16
+#pragma GCC unroll 18
   for (std::size_t index = 1; index < kHeaderDefinitions.size(); ++index) {
     const HeaderDefinition& definition = kHeaderDefinitions[index];
     if (is_equal_ignoring_case(name,
@@ -207,6 +215,22 @@ absl::InlinedVector<std::string_view, 8> Message::get_elements(
     }
   }
   return elements;
+}
+
+absl::InlinedVector<std::string_view, 8> Message::get_tokens(HeaderType type) const {
+  absl::InlinedVector<std::string_view, 8> tokens;
+  for (const Header& header : headers) {
+    if (header.type != type) continue;
+    for (std::string_view list = header.value; !list.empty();) {
+      const std::string_view token = consume_token(list);
+      if (token.empty()) {
+        list.remove_prefix(1);
+      } else {
+        tokens.push_back(token);
+      }
+    }
+  }
+  return tokens;
 }
 
 Message parse_message(std::string_view input) {

@@ -29,6 +29,8 @@ enum class HeaderType : std::uint8_t {
   kAssertedIdentity,
   kPreferredIdentity,
   kRemotePartyId,
+  kProxyRequire,
+  kPhoneAddress,
 };
 
 // Ignores letter case and accepts compact forms.
@@ -71,6 +73,8 @@ struct Message {
   // Returns the comma-separated elements of all headers of `type`, in order.
   [[nodiscard]] absl::InlinedVector<std::string_view, 8> get_elements(
       HeaderType type, std::size_t max_element_count = SIZE_MAX) const;
+  // Returns the tokens of all headers of `type`, whatever separates them.
+  [[nodiscard]] absl::InlinedVector<std::string_view, 8> get_tokens(HeaderType type) const;
 };
 
 // Parses one datagram or one frame of a stream, in linear time. Ignores leading empty lines and

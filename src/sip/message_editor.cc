@@ -19,8 +19,16 @@ void MessageEditor::insert_after(std::string_view range, TextParts text) {
   replace_text(range.substr(range.size()), text);
 }
 
+void MessageEditor::add_header(HeaderType type, TextParts value) {
+  insert_header(HeaderType::kOther, type, value);
+}
+
 void MessageEditor::prepend_header(HeaderType type, TextParts value) {
-  const Header* first_header = message_.find_header(type);
+  insert_header(message_.find_header(type) != nullptr ? type : HeaderType::kOther, type, value);
+}
+
+void MessageEditor::insert_header(HeaderType next_type, HeaderType type, TextParts value) {
+  const Header* first_header = message_.find_header(next_type);
   insert_after(
       first_header != nullptr ? first_header->line.substr(0, 0) : message_.headers.back().line,
       {get_header_name(type), ": "});

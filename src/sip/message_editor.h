@@ -2,14 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <initializer_list>
-
 #include "base/bytes.h"
 #include "sip/message.h"
 
 namespace sigedge::sip {
-
-using TextParts = std::initializer_list<std::string_view>;
 
 // Collects edits to a message and applies them in one pass. Every byte that no edit covers is
 // copied unchanged. Edited ranges are views into the message's text, and must not overlap.
@@ -22,7 +18,9 @@ class MessageEditor {
   void remove_text(std::string_view range) { replace_text(range, {}); }
   void insert_after(std::string_view range, TextParts text);
 
-  // Adds a header before the first one of `type`, or else after the last header.
+  // Adds a header before all extension headers, so that none of them can hide it from a parser.
+  void add_header(HeaderType type, TextParts value);
+  // Adds a header before the first one of `type`, or else as add_header() does.
   void prepend_header(HeaderType type, TextParts value);
   void remove_headers(HeaderType type);
   // Requires a header of `type`. Removes its whole line if it has only one element.
@@ -44,6 +42,8 @@ class MessageEditor {
     friend auto operator<=>(const Edit&, const Edit&) = default;
   };
 
+  // Adds a header before the first one of `next_type`, or else after the last header.
+  void insert_header(HeaderType next_type, HeaderType type, TextParts value);
   // Extends the replacement of the latest edit.
   void extend_replacement(TextParts parts);
 

@@ -2,6 +2,7 @@
 
 #include "base/byte_io.h"
 #include "crypto/hash.h"
+#include "sip/canonical_form.h"
 #include "sip/tokens.h"
 
 namespace sigedge::sip {
@@ -35,10 +36,24 @@ bool is_answerable(const Message& message) {
          message.find_header(HeaderType::kVia) != nullptr;
 }
 
+// The result may refer to `canonical_text`.
+Message parse_canonical_message(std::string_view text, std::optional<std::string>& canonical_text) {
+  Message message = parse_message(text);
+  if (message.is_valid()) canonical_text = make_canonical_text(message);
+  if (canonical_text) message = parse_message(*canonical_text);
+  return message;
+}
+
 }  // namespace
 
 ProxiedMessage::ProxiedMessage(const Frame& frame, ByteView sender_id)
-    : frame_type_(frame.type), message_(parse_message(frame.text)), editor_(message_) {
+    : frame_type_(frame.type),
+      message_(parse_canonical_message(frame.text, canonical_text_)),
+      editor_(message_) {
+  set_sender_id(sender_id);
+}
+
+void ProxiedMessage::set_sender_id(ByteView sender_id) {
   if (message_.is_request()) transaction_hash_ = hash_transaction(message_, sender_id);
 }
 
@@ -56,6 +71,7 @@ std::optional<Decision> ProxiedMessage::validate_message() {
     return Decision{Outcome::kLocal};
   }
   if (message_.is_request()) {
+    routes_.emplace(message_);
     if (!message_.max_forwards) {
       editor_.prepend_header(HeaderType::kMaxForwards, {kDefaultMaxForwards});
     } else if (*message_.max_forwards == 0) {
@@ -69,9 +85,10 @@ std::optional<Decision> ProxiedMessage::validate_message() {
   return std::nullopt;
 }
 
-std::optional<Uri> ProxiedMessage::get_first_route() const {
-  std::string_view routes = message_.get_value(HeaderType::kRoute);
-  return parse_uri(parse_name_address(consume_element(routes)).uri);
+absl::InlinedVector<std::string_view, 8> ProxiedMessage::get_vias() const {
+  auto vias = message_.get_elements(HeaderType::kVia);
+  if (!changed_top_via_.empty()) vias.front() = changed_top_via_;
+  return vias;
 }
 
 bool ProxiedMessage::can_create_dialog() const {
@@ -83,14 +100,15 @@ bool ProxiedMessage::can_create_dialog() const {
 
 void ProxiedMessage::record_source(const SocketAddress& source) {
   std::string_view parameters = message_.top_via.parameters;
+  changed_top_via_.assign(message_.top_via.text.data(), parameters.data());
   while (const auto parameter = consume_parameter(parameters)) {
-    if (is_equal_ignoring_case(parameter->name, "received") ||
-        is_equal_ignoring_case(parameter->name, "rport")) {
-      editor_.remove_text(parameter->text);
+    if (!is_any_ignoring_case(parameter->name, {"received", "rport", "rport="})) {
+      changed_top_via_ += parameter->text;
     }
   }
-  editor_.insert_after(message_.top_via.text, {";received=", to_string(source.ip),
-                                               ";rport=", std::to_string(source.port)});
+  append_parts(changed_top_via_,
+               {";received=", to_string(source.ip), ";rport=", std::to_string(source.port)});
+  editor_.replace_text(message_.top_via.text, {changed_top_via_});
 }
 
 void ProxiedMessage::add_record_route(std::string_view user, std::string_view host_port,
@@ -100,20 +118,20 @@ void ProxiedMessage::add_record_route(std::string_view user, std::string_view ho
                           get_transport_parameter(transport), ";lr>"});
 }
 
-void ProxiedMessage::add_via(Transport transport, std::string_view sent_by,
-                             std::string_view token) {
-  fmt::basic_memory_buffer<char, 128> parameters;
-  const auto append_parameter = [&parameters](TextParts parts) {
-    for (const std::string_view part : parts) parameters.append(part);
+void ProxiedMessage::add_via(Transport transport, std::string_view sent_by, TextParts parameters) {
+  apply_route_changes();
+  fmt::basic_memory_buffer<char, 192> suffix;
+  const auto extend_suffix = [&suffix](TextParts parts) {
+    for (const std::string_view part : parts) suffix.append(part);
   };
-  append_parameter({";branch=", kBranchPrefix, transaction_hash_});
-  if (!token.empty()) append_parameter({";", kViaTokenParameter, "=", token});
+  extend_suffix({";branch=", kBranchPrefix, transaction_hash_});
+  extend_suffix(parameters);
   const std::size_t via_size =
-      std::string_view("Via: SIP/2.0/UDP \r\n").size() + sent_by.size() + parameters.size();
+      std::string_view("Via: SIP/2.0/UDP \r\n").size() + sent_by.size() + suffix.size();
   const bool is_tcp = select_transport(transport, editor_.get_size() + via_size) == Transport::kTcp;
   editor_.prepend_header(
       HeaderType::kVia,
-      {is_tcp ? "SIP/2.0/TCP " : "SIP/2.0/UDP ", sent_by, {parameters.data(), parameters.size()}});
+      {is_tcp ? "SIP/2.0/TCP " : "SIP/2.0/UDP ", sent_by, {suffix.data(), suffix.size()}});
 }
 
 std::optional<Via> ProxiedMessage::remove_top_via() {
@@ -122,36 +140,56 @@ std::optional<Via> ProxiedMessage::remove_top_via() {
   return vias.size() == 2 ? parse_via(vias[1]) : std::nullopt;
 }
 
-Decision ProxiedMessage::forward_message() {
-  if (editor_.get_size() > kMaxMessageSize) {
+Decision ProxiedMessage::forward_message(std::size_t max_message_size) {
+  apply_route_changes();
+  if (editor_.get_size() > max_message_size) {
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);
   }
   return {Outcome::kForwarded, editor_.apply_edits()};
 }
 
-Decision ProxiedMessage::answer_message(Outcome outcome, Status status) const {
+Decision ProxiedMessage::answer_message(Outcome outcome, Status status,
+                                        std::string_view header_lines) const {
   if (!is_answerable(message_)) return {outcome};
-  return {outcome, make_response(message_, status, transaction_hash_)};
+  return {outcome, make_response(message_, status, transaction_hash_, header_lines)};
 }
 
-// The next hop may be a TCP stream that many phones share. Kamailio cannot frame a message whose
-// Content-Length is folded, and closes the connection.
+// The next hop may be a TCP stream that many phones share. Framers use the first header that they
+// take for Content-Length, so it precedes all headers whose names the sender has chosen.
 void ProxiedMessage::normalize_content_length() {
-  const Header* header = message_.find_header(HeaderType::kContentLength);
-  if (header != nullptr && header->line.find('\n') == header->line.size() - 1) return;
   editor_.remove_headers(HeaderType::kContentLength);
-  editor_.prepend_header(HeaderType::kContentLength, {std::to_string(message_.body.size())});
+  editor_.add_header(HeaderType::kContentLength, {std::to_string(message_.body.size())});
+}
+
+void ProxiedMessage::apply_route_changes() {
+  if (routes_) routes_->apply_changes(editor_);
+  routes_.reset();
+}
+
+Peer get_response_destination(const Peer& source, const Via& top_via) {
+  const HostPort& sent_by = top_via.sent_by;
+  if (source.transport == Transport::kTcp || sent_by.port == source.address.port ||
+      sent_by.host.empty() || sent_by.port == 0 || is_invalid_domain(sent_by.host) ||
+      find_parameter(top_via.parameters, "rport")) {
+    return source;
+  }
+  // Another IP address indicates a NAT, which forwards only the source port.
+  const auto ip = parse_ip_address(sent_by.host);
+  if (ip && *ip != source.address.ip) return source;
+  return {{source.address.ip, sent_by.port}, Transport::kUdp};
 }
 
 std::string_view get_transport_parameter(Transport transport) {
   return transport == Transport::kTcp ? ";transport=tcp" : "";
 }
 
-Bytes answer_undelivered_request(const Message& forwarded_request, Status status) {
+Bytes answer_undelivered_request(const Message& forwarded_request, Status status,
+                                 std::string_view header_lines) {
   if (!is_answerable(forwarded_request)) return {};
   Message request = forwarded_request;
   request.headers.erase(request.find_header(HeaderType::kVia));
-  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()));
+  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()),
+                       header_lines);
 }
 
 }  // namespace sigedge::sip

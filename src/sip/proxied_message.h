@@ -7,6 +7,7 @@
 #include "sip/message_editor.h"
 #include "sip/peer.h"
 #include "sip/response.h"
+#include "sip/route_set.h"
 #include "sip/stream_framer.h"
 
 namespace sigedge::sip {
@@ -24,13 +25,14 @@ enum class Outcome : std::uint8_t {
   kUnreachable,   // 480
   kTooManyHops,   // 483
   kTooLarge,      // 513
+  kUnsupported,   // 420
   kLocal,         // Addressed to this proxy: the ACK of its own response, or an OPTIONS probe.
 };
 
 // The values of the `outcome` metric label, indexed by Outcome.
 inline constexpr auto kOutcomeNames =
     std::to_array<std::string_view>({"forwarded", "malformed", "invalid_route", "unreachable",
-                                     "too_many_hops", "too_large", "local"});
+                                     "too_many_hops", "too_large", "unsupported", "local"});
 static_assert(kOutcomeNames.size() == static_cast<int>(Outcome::kLocal) + 1);
 
 struct Decision {
@@ -41,8 +43,8 @@ struct Decision {
   [[nodiscard]] bool is_forwarded() const { return outcome == Outcome::kForwarded; }
 };
 
-// One received message and the edits made to it. Every result depends only on the message, so a
-// retransmission is treated identically by any process.
+// One received message in canonical form, and the edits made to it. Every result depends only on
+// the message, so a retransmission is treated identically by any process.
 class ProxiedMessage {
  public:
   // Senders that must not be able to match each other's transactions have different `sender_id`s.
@@ -50,13 +52,19 @@ class ProxiedMessage {
   ProxiedMessage(const ProxiedMessage&) = delete;
   ProxiedMessage& operator=(const ProxiedMessage&) = delete;
 
+  // Replaces the constructor's `sender_id`. Call it before validate_message().
+  void set_sender_id(ByteView sender_id);
+
   // Returns a decision if the message must not be forwarded. Otherwise updates Max-Forwards and
   // Content-Length. Call it before any other edit.
   std::optional<Decision> validate_message();
 
   [[nodiscard]] const Message& get_message() const { return message_; }
   [[nodiscard]] MessageEditor& get_editor() { return editor_; }
-  [[nodiscard]] std::optional<Uri> get_first_route() const;
+  // Requires a valid request, and is unavailable after add_via().
+  [[nodiscard]] RouteSet& get_routes() { return *routes_; }
+  // Returns the received Vias, with the change of record_source().
+  [[nodiscard]] absl::InlinedVector<std::string_view, 8> get_vias() const;
   [[nodiscard]] bool can_create_dialog() const;
 
   // Sets the top Via's received and rport parameters (RFC 3581), replacing the sender's values.
@@ -64,30 +72,40 @@ class ProxiedMessage {
   // Adds <sip:`user`@`host_port`;lr>. `user` may be empty.
   void add_record_route(std::string_view user, std::string_view host_port, Transport transport);
   // Call it last: the Via names TCP instead of `transport` if the message is too large for UDP.
-  void add_via(Transport transport, std::string_view sent_by, std::string_view token = {});
+  void add_via(Transport transport, std::string_view sent_by, TextParts parameters = {});
   // Returns the next Via, or nothing if it is missing or malformed.
   std::optional<Via> remove_top_via();
 
-  Decision forward_message();
+  Decision forward_message(std::size_t max_message_size = kMaxMessageSize);
   // The decision has no response if the message is a response or an ACK, or has no Via.
-  [[nodiscard]] Decision answer_message(Outcome outcome, Status status) const;
+  [[nodiscard]] Decision answer_message(Outcome outcome, Status status,
+                                        std::string_view header_lines = {}) const;
 
  private:
   void normalize_content_length();
+  void apply_route_changes();
 
   FrameType frame_type_;
+  std::optional<std::string> canonical_text_;  // Set if the received text had another form.
   Message message_;
   MessageEditor editor_;
+  std::optional<RouteSet> routes_;
+  std::string changed_top_via_;
   // The branch of this proxy's Via, and the To tag of its responses. A request shares it with its
   // retransmissions, its CANCEL and the ACK of a non-2xx response.
   std::string transaction_hash_;
 };
+
+// Returns where the sender of a request with `top_via` receives (RFC 3261 section 18.2.2). That is
+// `source`, unless a Via without rport names another UDP port of the same host.
+Peer get_response_destination(const Peer& source, const Via& top_via);
 
 // Returns ";transport=tcp", or an empty view for UDP.
 std::string_view get_transport_parameter(Transport transport);
 
 // Answers a request that got a Via from add_via() but could not be delivered, exactly as
 // answer_message() would have. Returns no bytes for a response or an ACK.
-Bytes answer_undelivered_request(const Message& forwarded_request, Status status);
+Bytes answer_undelivered_request(const Message& forwarded_request, Status status,
+                                 std::string_view header_lines = {});
 
 }  // namespace sigedge::sip

@@ -1,10 +1,24 @@
 #include "sip/stream_framer.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 #include "sip/message.h"
 
 namespace sigedge::sip {
+namespace {
+
+// Removes the first line and its continuation lines from `lines`, and returns them.
+std::string_view consume_folded_line(std::string_view& lines) {
+  const char* start = lines.data();
+  do {
+    lines.remove_prefix(std::min(lines.find('\n'), lines.size() - 1) + 1);
+  } while (lines.starts_with(' ') || lines.starts_with('\t'));
+  return {start, lines.data()};
+}
+
+}  // namespace
 
 void StreamFramer::append_bytes(std::string_view bytes) {
   if (has_failed_) return;
@@ -47,7 +61,8 @@ bool StreamFramer::skip_to_message() {
   discard_size_ -= discarded_size;
   read_offset_ += discarded_size;
   for (const char character : get_unread_bytes()) {
-    if (character != '\r' && character != '\n') break;
+    // Phones also send spaces and zero bytes as keepalives.
+    if (character != '\0' && !absl::ascii_isspace(character)) break;
     ++read_offset_;
     if (character == '\n' && ++empty_line_count_ % 2 == 0) return true;
   }
@@ -57,30 +72,40 @@ bool StreamFramer::skip_to_message() {
 bool StreamFramer::scan_header_section() {
   const std::string_view unread = get_unread_bytes();
   while (true) {
+    const std::string_view prefix = unread.substr(scan_.line_offset, kCrlf.size());
+    if (prefix.size() == kCrlf.size() && prefix.starts_with('\r') && prefix != kCrlf) {
+      scan_.scanned_size = scan_.line_offset + 1;
+      return true;
+    }
     const std::size_t line_feed_offset = unread.find('\n', scan_.scanned_size);
     if (line_feed_offset == std::string_view::npos) {
       scan_.scanned_size = unread.size();
       return false;
     }
-    std::string_view line = unread.substr(scan_.line_offset, line_feed_offset - scan_.line_offset);
+    const std::size_t line_offset = scan_.line_offset;
+    std::string_view line = unread.substr(line_offset, line_feed_offset - line_offset);
     scan_.line_offset = scan_.scanned_size = line_feed_offset + 1;
     if (line.empty() || line == "\r") return true;
-    const char initial = line.front();
-    if ((initial == 'C' || initial == 'c' || initial == 'L' || initial == 'l') &&
+    const char initial = absl::ascii_tolower(line.front());
+    if (scan_.content_length_offset == 0 && (initial == 'c' || initial == 'l') &&
         get_header_type(consume_token(line)) == HeaderType::kContentLength) {
-      line = trim_whitespace(line);
-      if (!line.starts_with(':')) continue;
-      scan_.content_length_offset = line.data() + 1 - unread.data();
-      ++scan_.content_length_count;
+      scan_.content_length_offset = line_offset;
     }
   }
 }
 
 std::optional<std::uint32_t> StreamFramer::parse_content_length() const {
-  if (scan_.content_length_count != 1) return std::nullopt;
-  std::string_view value = trim_whitespace(
-      get_unread_bytes().substr(0, scan_.scanned_size).substr(scan_.content_length_offset));
-  return parse_decimal(consume_token(value));
+  if (scan_.content_length_offset == 0) return std::nullopt;
+  std::string_view lines =
+      get_unread_bytes().substr(0, scan_.scanned_size).substr(scan_.content_length_offset);
+  while (!lines.empty()) {
+    std::string_view header = consume_folded_line(lines);
+    if (get_header_type(consume_token(header)) != HeaderType::kContentLength) continue;
+    header = trim_whitespace(header);
+    if (!header.starts_with(':')) continue;
+    if (const auto body_size = parse_decimal(trim_whitespace(header.substr(1)))) return body_size;
+  }
+  return std::nullopt;
 }
 
 Frame StreamFramer::consume_frame(FrameType type, std::size_t size) {

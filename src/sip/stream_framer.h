@@ -12,7 +12,7 @@ enum class FrameType : std::uint8_t {
   kMessage,    // The text is one whole message, which may still be malformed.
   kPing,       // A double CRLF, to be answered with one CRLF (RFC 5626 section 4.4.1).
   kOversized,  // The text is the header section of a message over the limit. Its body is skipped.
-  kUnframed,   // The text is a header section without exactly one valid Content-Length.
+  kUnframed,   // The text is a header section without a valid Content-Length.
 };
 
 struct Frame {
@@ -22,6 +22,10 @@ struct Frame {
 
 // Splits a TCP byte stream into SIP messages (RFC 3261 section 18.3), in time linear in the
 // stream's size however it is segmented.
+//
+// A core relays malformed messages of outside parties on a connection that many calls share. The
+// framer therefore ends a message where Kamailio does, even one that the parser then rejects: the
+// first valid Content-Length applies, and a line that starts with CR ends the header section.
 class StreamFramer {
  public:
   static constexpr std::size_t kMaxHeaderSectionSize = 1 << 20;
@@ -42,9 +46,8 @@ class StreamFramer {
   struct ScanState {
     std::size_t scanned_size = 0;
     std::size_t line_offset = 0;
-    std::size_t content_length_offset = 0;  // Of the value.
-    std::size_t content_length_count = 0;
-    std::size_t message_size = 0;  // Zero until the header section is complete.
+    std::size_t content_length_offset = 0;  // Of the first line with that name, or 0.
+    std::size_t message_size = 0;           // Zero until the header section is complete.
   };
 
   [[nodiscard]] std::string_view get_unread_bytes() const;

@@ -1,8 +1,12 @@
 #include "sip/syntax.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
+
+#include "base/socket_address.h"
 
 namespace sigedge::sip {
 namespace {
@@ -27,6 +31,8 @@ constexpr std::string_view kAlphanumerics =
 constexpr CharacterSet kWhitespace = {" \t\r\n"};
 constexpr CharacterSet kTokenCharacters = {kAlphanumerics, "-.!%*_+`'~"};
 constexpr CharacterSet kHostNameCharacters = {kAlphanumerics, "-._"};
+constexpr CharacterSet kAlphanumericCharacters = {kAlphanumerics};
+constexpr CharacterSet kUriDelimiters = {"\"<>\\\x7f"};
 constexpr CharacterSet kIpv6Characters = {"0123456789abcdefABCDEF:."};
 
 // Most calls consume zero or one character, so the call itself would dominate.
@@ -72,6 +78,22 @@ std::string_view trim_whitespace(std::string_view text) {
   return text;
 }
 
+std::string unfold_lines(std::string_view text) {
+  std::string output;
+  while (!text.empty()) {
+    const char* line_end = std::find_if(text.begin(), text.end(), [](char character) {
+      return character == '\r' || character == '\n';
+    });
+    output += trim_whitespace({text.begin(), line_end});
+    text = {line_end, text.end()};
+    consume_characters(text, kWhitespace);
+    if (!text.empty()) output += ' ';
+  }
+  return output;
+}
+
+bool is_token(std::string_view text) { return !consume_token(text).empty() && text.empty(); }
+
 std::string_view consume_token(std::string_view& text) {
   return consume_characters(text, kTokenCharacters);
 }
@@ -98,9 +120,14 @@ std::optional<Parameter> consume_parameter(std::string_view& parameters) {
   if (!parameters.starts_with(';')) return std::nullopt;
   Parameter parameter{.text = parameters.substr(0, 1 + find_delimiter<';'>(parameters.substr(1)))};
   parameters.remove_prefix(parameter.text.size());
-  std::string_view remainder = trim_whitespace(parameter.text.substr(1));
+  const std::string_view content = trim_whitespace(parameter.text.substr(1));
+  std::string_view remainder = content;
   parameter.name = consume_token(remainder);
-  if (consume_separator(remainder, '=')) parameter.value = remainder;
+  if (consume_separator(remainder, '=') && !remainder.empty()) {
+    parameter.value = remainder;
+  } else {
+    parameter.name = content;
+  }
   return parameter;
 }
 
@@ -113,6 +140,19 @@ std::optional<Parameter> find_parameter(std::string_view parameters, std::string
 
 std::string_view get_parameter_value(std::string_view parameters, std::string_view name) {
   return find_parameter(parameters, name).value_or(Parameter{}).value;
+}
+
+bool HostPort::operator==(const HostPort& other) const {
+  if (port != other.port) return false;
+  if (is_equal_ignoring_case(host, other.host)) return true;
+  if (!host.starts_with('[')) return false;
+  const auto ip = parse_ip_address(host);
+  const auto other_ip = parse_ip_address(other.host);
+  return ip && other_ip && *ip == *other_ip;
+}
+
+bool is_invalid_domain(std::string_view host) {
+  return is_equal_ignoring_case(host.substr(host.rfind('.') + 1), "invalid");
 }
 
 std::optional<HostPort> parse_host_port(std::string_view text) {
@@ -145,7 +185,7 @@ std::optional<Via> parse_via(std::string_view element) {
     return std::nullopt;
   }
   const std::string_view transport = consume_token(remainder);
-  consume_characters(remainder, kWhitespace);
+  if (consume_characters(remainder, kWhitespace).empty()) return std::nullopt;
   const std::size_t sent_by_size = std::min(remainder.find(';'), remainder.size());
   const auto sent_by = parse_host_port(remainder.substr(0, sent_by_size));
   if (transport.empty() || !sent_by) return std::nullopt;
@@ -169,6 +209,53 @@ std::optional<Uri> parse_uri(std::string_view text) {
   const auto host_port = parse_host_port(text.substr(0, host_port_size));
   if (!host_port) return std::nullopt;
   return Uri{user, *host_port, text.substr(host_port_size)};
+}
+
+std::optional<Parameter> find_uri_parameter(const Uri& uri, std::string_view name) {
+  std::string_view parameters = uri.parameters;
+  while (const auto parameter = consume_parameter(parameters)) {
+    if (is_equal_ignoring_case(unescape_uri_text(parameter->name), name)) return parameter;
+  }
+  return std::nullopt;
+}
+
+bool has_only_uri_characters(std::string_view text) {
+  return std::ranges::all_of(text, [](char character) {
+    return static_cast<std::uint8_t>(character) > ' ' && !kUriDelimiters.contains(character);
+  });
+}
+
+bool is_absolute_uri(std::string_view text) {
+  return !consume_token(text).empty() && text.starts_with(':') && has_only_uri_characters(text);
+}
+
+std::string escape_uri_text(std::string_view text, std::string_view safe_punctuation) {
+  std::string output;
+  for (const char character : text) {
+    if (kAlphanumericCharacters.contains(character) ||
+        safe_punctuation.find(character) != std::string_view::npos) {
+      output += character;
+    } else {
+      output += fmt::format("%{:02X}", static_cast<std::uint8_t>(character));
+    }
+  }
+  return output;
+}
+
+std::string unescape_uri_text(std::string_view text) {
+  std::string output;
+  for (std::size_t index = text.find('%'); index != text.npos; index = text.find('%')) {
+    output += text.substr(0, index);
+    const std::string_view digits = text.substr(index + 1, 2);
+    std::uint8_t byte = 0;
+    const bool is_escape =
+        digits.size() == 2 &&
+        std::from_chars(digits.begin(), digits.end(), byte, 16).ptr == digits.end();
+    output += is_escape ? static_cast<char>(byte) : '%';
+    text.remove_prefix(index + (is_escape ? 3 : 1));
+  }
+  output += text;
+  return output;
 }
 
 NameAddress parse_name_address(std::string_view element) {

@@ -4,7 +4,9 @@
 #include <strings.h>
 
 #include <cstdint>
+#include <initializer_list>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace sigedge::sip {
@@ -12,13 +14,29 @@ namespace sigedge::sip {
 inline constexpr std::string_view kCrlf = "\r\n";
 inline constexpr std::uint16_t kDefaultPort = 5060;
 
+using TextParts = std::initializer_list<std::string_view>;
+
+inline void append_parts(std::string& output, TextParts parts) {
+  for (const std::string_view part : parts) output += part;
+}
+
 inline bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
   return left.size() == right.size() &&
          (left == right || strncasecmp(left.data(), right.data(), left.size()) == 0);
 }
 
+inline bool is_any_ignoring_case(std::string_view text, TextParts candidates) {
+  for (const std::string_view candidate : candidates) {
+    if (is_equal_ignoring_case(text, candidate)) return true;
+  }
+  return false;
+}
+
 // Whitespace includes the line terminators of folded lines.
 std::string_view trim_whitespace(std::string_view text);
+// Replaces each run of whitespace that contains a CR or LF with one space.
+std::string unfold_lines(std::string_view text);
+bool is_token(std::string_view text);
 // Removes the leading token characters from `text` and returns them.
 std::string_view consume_token(std::string_view& text);
 // Removes the first comma-separated element from `list`, with its comma and whitespace, and
@@ -28,7 +46,7 @@ std::string_view consume_element(std::string_view& list);
 std::optional<std::uint32_t> parse_decimal(std::string_view text);
 
 struct Parameter {
-  std::string_view name;
+  std::string_view name;   // The whole parameter if it is malformed.
   std::string_view value;  // Empty if the parameter has none.
   std::string_view text;   // Starts with the semicolon.
 };
@@ -43,12 +61,13 @@ struct HostPort {
   std::string_view host;  // An IPv6 literal keeps its brackets.
   std::uint16_t port = kDefaultPort;
 
-  friend bool operator==(const HostPort& left, const HostPort& right) {
-    return left.port == right.port && is_equal_ignoring_case(left.host, right.host);
-  }
+  // Ignores the letter case of a name, and the notation of an IPv6 address (RFC 5954).
+  bool operator==(const HostPort& other) const;
 };
 
 std::optional<HostPort> parse_host_port(std::string_view text);
+// Returns whether `host` is under the top-level domain .invalid, which never resolves.
+bool is_invalid_domain(std::string_view host);
 
 struct Via {
   std::string_view text;
@@ -68,6 +87,19 @@ struct Uri {
 
 // Accepts the schemes sip and sips.
 std::optional<Uri> parse_uri(std::string_view text);
+// Unlike find_parameter(), also finds a name with escapes (RFC 3261 section 19.1.4).
+std::optional<Parameter> find_uri_parameter(const Uri& uri, std::string_view name);
+
+// Returns false for a character that could end a URI or a line: whitespace, a control character,
+// a quotation mark, a backslash or an angle bracket.
+bool has_only_uri_characters(std::string_view text);
+// Accepts any scheme.
+bool is_absolute_uri(std::string_view text);
+
+// Percent-encodes every character other than letters, digits and `safe_punctuation`.
+std::string escape_uri_text(std::string_view text, std::string_view safe_punctuation);
+// Keeps a percent sign that is not followed by two hexadecimal digits.
+std::string unescape_uri_text(std::string_view text);
 
 // An element of From, To, Contact, Route, Record-Route or Path.
 struct NameAddress {

@@ -1,8 +1,14 @@
 #include "sip/tokens.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
+
 #include "base/byte_io.h"
+#include "crypto/aead.h"
+#include "sip/syntax.h"
 
 namespace sigedge::sip {
 namespace {
@@ -10,10 +16,33 @@ namespace {
 // Makes both token sizes multiples of 3 bytes, so that each token has exactly one encoding.
 constexpr std::size_t kTokenTagSize = 11;
 constexpr std::size_t kReturnPathSize = 22;
+constexpr std::size_t kListTagSize = 12;
+// Set in the worker index of a return token that has a list tag, so that a phone cannot pass it off
+// as one of version 1. A gateway of that version reduces the index modulo its worker count.
+constexpr std::uint8_t kHasListTagFlag = 0x80;
 
-// The first byte of the authenticated data, which separates the two kinds of token.
+// A private token is a salt, and the sealed endpoint and Contact URI. Zero bytes pad the URI to a
+// multiple of the block size, because its length could identify the phone.
+constexpr std::size_t kSaltSize = 16;
+constexpr std::size_t kMinPrivateTokenSize = kSaltSize + EndpointId::kSize + kAeadTagSize;
+constexpr std::size_t kContactBlockSize = 96;
+
+// The first byte of the authenticated data, which separates the uses of the key.
 constexpr ByteArray<1> kEndpointDomain = {1};
 constexpr ByteArray<1> kReturnDomain = {2};
+constexpr ByteArray<1> kListDomain = {3};
+constexpr ByteArray<1> kSaltDomain = {4};
+constexpr ByteArray<1> kEndpointSecretDomain = {5};
+
+// Accepts only whole groups of 4 characters, so that the bytes have exactly one encoding.
+std::optional<std::string> decode_base64url(std::string_view text) {
+  std::string bytes;
+  if (!absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes) ||
+      bytes.size() * 4 != text.size() * 3) {
+    return std::nullopt;
+  }
+  return bytes;
+}
 
 template <std::size_t PayloadSize>
 struct Token {
@@ -35,13 +64,9 @@ std::string encode_token(const ByteArray<PayloadSize>& payload, const Digest& ta
 
 template <std::size_t PayloadSize>
 std::optional<Token<PayloadSize>> decode_token(std::string_view text) {
-  constexpr std::size_t kSize = Token<PayloadSize>::kSize;
-  std::string bytes;
-  if (text.size() != kSize / 3 * 4 ||
-      !absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes) || bytes.size() != kSize) {
-    return std::nullopt;
-  }
-  ByteReader reader(to_byte_view(bytes));
+  const auto bytes = decode_base64url(text);
+  if (!bytes || bytes->size() != Token<PayloadSize>::kSize) return std::nullopt;
+  ByteReader reader(to_byte_view(*bytes));
   return Token<PayloadSize>{reader.read_array<PayloadSize>(), reader.read_array<kTokenTagSize>()};
 }
 
@@ -52,7 +77,7 @@ ByteArray<kReturnPathSize> encode_return_path(const ReturnPath& path) {
   writer.write_u16(path.source.address.port);
   writer.write_u8(path.source.transport == Transport::kTcp ? 1 : 0);
   writer.write_u16(path.listening_port);
-  writer.write_u8(path.worker_index);
+  writer.write_u8(path.worker_index | kHasListTagFlag);
   return bytes;
 }
 
@@ -63,8 +88,89 @@ ReturnPath decode_return_path(const ByteArray<kReturnPathSize>& bytes) {
   path.source.address.port = reader.read_u16();
   path.source.transport = reader.read_u8() == 1 ? Transport::kTcp : Transport::kUdp;
   path.listening_port = reader.read_u16();
-  path.worker_index = reader.read_u8();
+  path.worker_index = reader.read_u8() & ~kHasListTagFlag;
   return path;
+}
+
+AeadKey derive_private_token_key(const KeyRing& key_ring, KeyId key_id, ByteView salt) {
+  return derive_key<AeadKey>(*key_ring.find_key(key_id, KeyPurpose::kSipToken), "private token",
+                             salt);
+}
+
+std::optional<TokenContent> open_private_token(const KeyRing& key_ring, std::string_view token) {
+  const auto decoded = decode_base64url(token);
+  if (!decoded || decoded->size() < kMinPrivateTokenSize) return std::nullopt;
+  const ByteView salt = to_byte_view(*decoded).first(kSaltSize);
+  const ByteView sealed = to_byte_view(*decoded).subspan(kSaltSize);
+  Bytes plaintext(sealed.size() - kAeadTagSize);
+  for (const KeyId key_id : key_ring.get_key_ids()) {
+    if (!open_aead(derive_private_token_key(key_ring, key_id, salt), 0, {}, sealed, plaintext)) {
+      continue;
+    }
+    const std::string_view uri = to_string_view(plaintext).substr(EndpointId::kSize);
+    return TokenContent{EndpointId{copy_prefix<EndpointId::kSize>(plaintext)}, true,
+                        std::string(uri.substr(0, uri.find('\0')))};
+  }
+  return std::nullopt;
+}
+
+void append_lowercase(std::string& output, std::string_view text) {
+  const std::size_t offset = output.size();
+  output += text;
+  std::ranges::transform(text, output.begin() + offset, absl::ascii_tolower);
+}
+
+// Parameters with equal names keep their order, which decides the one that a parser uses.
+bool is_ordered_before(const Parameter& left, const Parameter& right) {
+  if (is_equal_ignoring_case(left.name, right.name)) return left.text.data() < right.text.data();
+  return std::ranges::lexicographical_compare(left.name, right.name, {}, absl::ascii_tolower,
+                                              absl::ascii_tolower);
+}
+
+// SIP stacks parse a Via and print it again. This form is independent of what they change: letter
+// case, the order of parameters, a default port and the notation of an IPv6 address. CR
+// separates its fields, because no unfolded header contains one.
+void append_comparable_via(std::string& output, std::string_view element) {
+  const auto via = parse_via(element);
+  if (!via) return append_parts(output, {element});
+  const auto append_host = [&output](std::string_view host) {
+    if (host.find(':') == host.npos) return append_lowercase(output, host);
+    const auto ip = parse_ip_address(host);
+    append_lowercase(output, ip ? to_string(*ip) : host);
+  };
+  append_lowercase(output, via->transport);
+  append_parts(output, {"\r", std::to_string(via->sent_by.port), "\r"});
+  append_host(via->sent_by.host);
+
+  absl::InlinedVector<Parameter, 8> parameters;
+  std::string_view remainder = via->parameters;
+  while (const auto parameter = consume_parameter(remainder)) parameters.push_back(*parameter);
+  std::ranges::sort(parameters, is_ordered_before);
+  for (const Parameter& parameter : parameters) {
+    output += '\r';
+    append_lowercase(output, parameter.name);
+    output += '\r';
+    if (is_equal_ignoring_case(parameter.name, "received")) {
+      append_host(parameter.value);
+    } else {
+      output += parameter.value;
+    }
+  }
+}
+
+std::string encode_binding(const RequestBinding& request, std::string_view token) {
+  std::string text;
+  text.reserve(512);
+  append_parts(text, {token, "\n", std::to_string(request.cseq_number), "\n", request.call_id});
+  for (const std::string_view via : request.vias) {
+    text += '\n';
+    append_comparable_via(text, via);
+  }
+  return text;
+}
+
+ByteView get_core_branch(const RequestBinding& request) {
+  return to_byte_view(parse_via(request.vias.front()).value_or(Via{}).branch);
 }
 
 }  // namespace
@@ -78,13 +184,31 @@ std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpo
                                                            {kEndpointDomain, endpoint.bytes}));
 }
 
-std::optional<EndpointId> verify_endpoint_token(const KeyRing& key_ring, std::string_view token) {
+std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
+                               std::string_view call_id, std::string_view contact_uri) {
+  const std::size_t block_count = (contact_uri.size() + kContactBlockSize - 1) / kContactBlockSize;
+  Bytes plaintext(EndpointId::kSize + block_count * kContactBlockSize);
+  std::ranges::copy(contact_uri, std::ranges::copy(endpoint.bytes, plaintext.begin()).out);
+  // The salt is a MAC of the plaintext: a retransmission gets the same token, and no derived key
+  // seals two different plaintexts.
+  const auto salt = copy_prefix<kSaltSize>(key_ring.compute_tag(
+      KeyPurpose::kSipToken, {kSaltDomain, compute_sha256({to_byte_view(call_id)}), plaintext}));
+  Bytes token(kSaltSize + plaintext.size() + kAeadTagSize);
+  std::ranges::copy(salt, token.begin());
+  seal_aead(derive_private_token_key(key_ring, key_ring.get_active_key_id(), salt), 0, {},
+            plaintext, MutableByteView(token).subspan(kSaltSize));
+  return encode_base64url(token);
+}
+
+std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token) {
+  if (token.empty()) return std::nullopt;
   const auto decoded = decode_token<EndpointId::kSize>(token);
-  if (!decoded || !key_ring.verify_tag(KeyPurpose::kSipToken, {kEndpointDomain, decoded->payload},
-                                       decoded->tag)) {
+  if (!decoded) return open_private_token(key_ring, token);
+  if (!key_ring.verify_tag(KeyPurpose::kSipToken, {kEndpointDomain, decoded->payload},
+                           decoded->tag)) {
     return std::nullopt;
   }
-  return EndpointId{decoded->payload};
+  return TokenContent{EndpointId{decoded->payload}};
 }
 
 std::optional<EndpointId> decode_endpoint_token(std::string_view token) {
@@ -93,22 +217,47 @@ std::optional<EndpointId> decode_endpoint_token(std::string_view token) {
   return EndpointId{decoded->payload};
 }
 
-std::string make_return_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                              std::string_view core_branch, const ReturnPath& path) {
-  const auto payload = encode_return_path(path);
-  return encode_token(
-      payload, key_ring.compute_tag(KeyPurpose::kSipToken, {kReturnDomain, endpoint.bytes, payload,
-                                                            to_byte_view(core_branch)}));
+Digest derive_endpoint_secret(const KeyRing& key_ring, const EndpointId& endpoint) {
+  const KeyId key_id = std::ranges::min(key_ring.get_key_ids());
+  return compute_hmac(*key_ring.find_key(key_id, KeyPurpose::kSipToken),
+                      {kEndpointSecretDomain, endpoint.bytes});
 }
 
-std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                                              std::string_view core_branch,
-                                              std::string_view token) {
+ReturnToken make_return_token(const KeyRing& key_ring, const RequestBinding& request,
+                              const ReturnPath& path) {
+  const auto payload = encode_return_path(path);
+  std::string token = encode_token(
+      payload, key_ring.compute_tag(KeyPurpose::kSipToken, {kReturnDomain, request.endpoint.bytes,
+                                                            payload, get_core_branch(request)}));
+  const Digest list_tag = key_ring.compute_tag(
+      KeyPurpose::kSipToken,
+      {kListDomain, request.endpoint.bytes, to_byte_view(encode_binding(request, token))});
+  return {std::move(token), encode_base64url(ByteView(list_tag).first(kListTagSize))};
+}
+
+std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring,
+                                              const RequestBinding& request, std::string_view token,
+                                              std::string_view list_tag) {
+  const auto tag = decode_base64url(list_tag);
+  if (!tag || tag->size() != kListTagSize ||
+      !key_ring.verify_tag(
+          KeyPurpose::kSipToken,
+          {kListDomain, request.endpoint.bytes, to_byte_view(encode_binding(request, token))},
+          to_byte_view(*tag))) {
+    return std::nullopt;
+  }
+  return decode_return_token(token);
+}
+
+std::optional<ReturnPath> verify_legacy_return_token(const KeyRing& key_ring,
+                                                     const RequestBinding& request,
+                                                     std::string_view token) {
   const auto decoded = decode_token<kReturnPathSize>(token);
-  if (!decoded || !key_ring.verify_tag(
-                      KeyPurpose::kSipToken,
-                      {kReturnDomain, endpoint.bytes, decoded->payload, to_byte_view(core_branch)},
-                      decoded->tag)) {
+  if (!decoded || (decoded->payload.back() & kHasListTagFlag) != 0 ||
+      !key_ring.verify_tag(
+          KeyPurpose::kSipToken,
+          {kReturnDomain, request.endpoint.bytes, decoded->payload, get_core_branch(request)},
+          decoded->tag)) {
     return std::nullopt;
   }
   return decode_return_path(decoded->payload);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -13,20 +14,58 @@
 
 namespace sigedge::sip {
 
+// A gateway of version 1 cannot read private tokens, and neither writes nor verifies list tags.
+inline constexpr std::uint8_t kTokenVersion = 2;
+
 std::string encode_base64url(ByteView bytes);
 
-// An endpoint token selects the phone for a message from the core.
+// An endpoint token selects the phone for a message from the core. It is the same in all calls.
 std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint);
-std::optional<EndpointId> verify_endpoint_token(const KeyRing& key_ring, std::string_view token);
+// A private token does the same for an anonymous call. It is encrypted, and the tokens of two
+// Call-IDs cannot be linked without the key.
+std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
+                               std::string_view call_id, std::string_view contact_uri = {});
+
+struct TokenContent {
+  EndpointId endpoint;
+  bool is_private = false;
+  std::string contact_uri;
+};
+
+// Accepts endpoint tokens and private tokens.
+std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token);
 // Does not authenticate `token`.
 std::optional<EndpointId> decode_endpoint_token(std::string_view token);
 
-// A return token lets `endpoint`, and no other, send responses along `path`, and only for the
-// transaction whose Via has `core_branch`.
-std::string make_return_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                              std::string_view core_branch, const ReturnPath& path);
-std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                                              std::string_view core_branch, std::string_view token);
+// Returns a secret that is unique to `endpoint`. It changes only if the key with the lowest ID
+// does.
+Digest derive_endpoint_secret(const KeyRing& key_ring, const EndpointId& endpoint);
+
+// What every response must copy from a request of the core.
+struct RequestBinding {
+  EndpointId endpoint;                     // The request's recipient.
+  std::span<const std::string_view> vias;  // From the core's downward. Not empty.
+  std::string_view call_id;
+  std::uint32_t cseq_number = 0;
+};
+
+// Lets the recipient of one request, and no other endpoint, send responses to it along one path.
+struct ReturnToken {
+  // Contains the path. Its own tag covers only the endpoint and the core's branch.
+  std::string token;
+  // Covers `token` and the whole RequestBinding.
+  std::string list_tag;
+};
+
+ReturnToken make_return_token(const KeyRing& key_ring, const RequestBinding& request,
+                              const ReturnPath& path);
+std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring,
+                                              const RequestBinding& request, std::string_view token,
+                                              std::string_view list_tag);
+// Accepts only a token that a gateway of version 1 has issued.
+std::optional<ReturnPath> verify_legacy_return_token(const KeyRing& key_ring,
+                                                     const RequestBinding& request,
+                                                     std::string_view token);
 // Does not authenticate `token`.
 std::optional<ReturnPath> decode_return_token(std::string_view token);
 

@@ -1,6 +1,7 @@
 """What agent and gateway do to individual messages, seen by a scripted phone and core."""
 
 import os
+import re
 import signal
 import socket
 import struct
@@ -17,6 +18,7 @@ from harness.waiting import wait_until
 MAX_MESSAGE_SIZE = 65536
 ROUTING_HEADERS = {
     "via", "route", "record-route", "path", "contact", "max-forwards", "p-asserted-identity",
+    "content-length",
 }
 
 UNUSUAL_REQUESTS = {
@@ -87,7 +89,14 @@ def assert_content_is_intact(sent, received):
             if name not in ROUTING_HEADERS and line != "Supported: path"
         ]
 
-    assert get_content_lines(received) == get_content_lines(sent)
+    def make_canonical(line):
+        name, _, value = line.partition(":")
+        if "\n" not in line and name == name.rstrip():
+            return line
+        return f"{name.rstrip()}: " + re.sub(r"\s*\n\s*", " ", value.strip())
+
+    assert get_content_lines(received) == list(map(make_canonical, get_content_lines(sent)))
+    assert received.get_value("Content-Length") == str(len(received.body))
     assert received.body == SipMessage(sent.data[:sent.declared_size]).body
 
 
@@ -185,10 +194,11 @@ def test_phone_cannot_select_a_destination(peers, ports):
         request = peers.binding.make_request(peers.core)
         peers.core.send_message(request)
         response = peers.phone.receive_message(like=request).make_response()
-        peers.phone.send_message(
-            response.replace_text(str(peers.core.address), str(other_server.address))
+        assert_send_increments(
+            peers.phone, response.replace_text(str(peers.core.address), str(other_server.address)),
+            peers.gateway, "sigedge_sip_messages_total", outcome="invalid_route",
         )
-        assert peers.core.receive_message(like=request).status_code == 200
+        complete_transaction(peers.core, peers.phone, peers.binding.make_request(peers.core))
         with pytest.raises(TimeoutError):
             other_server.receive_message(timeout_s=0.1)
 

@@ -1,6 +1,7 @@
 """A scripted phone and a scripted core, which send and receive exactly what a test specifies."""
 
 import collections
+import contextlib
 import select
 import socket
 import time
@@ -23,6 +24,8 @@ class SipSocket:
         self.address = address
         self.default_peer = default_peer
         self.last_source = default_peer  # Of the message that was returned last.
+        # The response to a gateway's probes, which are never returned. None ignores them.
+        self.probe_status: int | None = 200
         self._messages: collections.deque[tuple[SipMessage, Peer]] = collections.deque()
         self._connections: dict[Address, socket.socket] = {}
         self._stream_buffers: dict[Address, bytes] = collections.defaultdict(bytes)
@@ -89,13 +92,20 @@ class SipSocket:
         for readable in select.select([*self._server_sockets, *addresses], [], [], timeout_s)[0]:
             if readable is self.udp_socket:
                 data, source = readable.recvfrom(65536)
-                self._messages.append((SipMessage(data), Peer(Address(*source[:2]))))
+                self._handle_message(SipMessage(data), Peer(Address(*source[:2])))
             elif readable in addresses:
                 self._read_stream(addresses[readable])
             else:
                 connection, source = readable.accept()
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self._connections[Address(*source[:2])] = connection
+
+    def _handle_message(self, message: SipMessage, source: Peer) -> None:
+        if not (message.data.startswith(b"OPTIONS ") and b"<sip:sigedge-probe@" in message.data):
+            self._messages.append((message, source))
+        elif self.probe_status is not None:
+            with contextlib.suppress(ConnectionError):
+                self.send_message(message.make_response(self.probe_status), source)
 
     def _read_stream(self, address: Address) -> None:
         try:
@@ -106,7 +116,7 @@ class SipSocket:
             self._connections.pop(address).close()
         buffer = self._stream_buffers[address] + data
         while b"\r\n\r\n" in buffer and (size := SipMessage(buffer).declared_size) <= len(buffer):
-            self._messages.append((SipMessage(buffer[:size]), Peer(address, "tcp")))
+            self._handle_message(SipMessage(buffer[:size]), Peer(address, "tcp"))
             buffer = buffer[size:]
         self._stream_buffers[address] = buffer
 

@@ -44,7 +44,7 @@ TEST(MessageTest, NamesTheCauseOfEachSyntaxError) {
       {"7 INVITE", "7 BYE", "CSeq Method Differs From Request Method"},
       {"Call-ID", "Max-Forwards: 256\r\nCall-ID", "Malformed Max-Forwards"},
       {"Length: 0", "Length: -1", "Malformed Content-Length"},
-      {"Length: 0", "Length: 0\r\nl: 0", "Repeated Content-Length"},
+      {"Length: 0", "Length: 0\r\nl: 1", "Conflicting Content-Length"},
       {"Length: 0", "Length: 1", "Body Is Shorter Than Content-Length"},
       {"\r\n\r\n", "\r\n", "Missing Empty Line After Headers"},
   };
@@ -110,13 +110,27 @@ TEST(StreamFramerTest, AcceptsExactlyTheSizeLimit) {
   EXPECT_EQ(read_frames(smaller_framer, message, 1).at(0).first, FrameType::kOversized);
 }
 
-TEST(StreamFramerTest, FailsWithoutExactlyOneValidContentLength) {
-  for (const char* header : {"X: 0", "l: x", "l: 99999999999", "l: 0\r\nl: 0"}) {
+TEST(StreamFramerTest, FailsWithoutValidContentLength) {
+  for (const char* header : {"X: 0", "l: x", "l: 99999999999", "l: 0 0"}) {
     const std::string message = replace_once(make_request(), "Content-Length: 0", header);
     StreamFramer framer;
     EXPECT_THAT(read_frames(framer, message + make_request(), 50),
                 ElementsAre(Pair(FrameType::kUnframed, message)));
     EXPECT_TRUE(framer.has_failed());
+  }
+}
+
+TEST(StreamFramerTest, ContinuesAfterMalformedMessagesThatKamailioRelays) {
+  for (const char* ending : {"l: 2\r\nl: 2\r\n\r\nab", "l: 2\r\nl: 900\r\nl: x\r\n\r\nab",
+                             "l: 2\r\n\rab", "t: \"\\\nl: 900\" <sip:b>\r\nl: 2\n\nab"}) {
+    const std::string message = replace_once(make_request(), "Content-Length: 0\r\n\r\n", ending);
+    for (const std::size_t segment_size : {1, 1000}) {
+      StreamFramer framer;
+      EXPECT_THAT(
+          read_frames(framer, message + std::string(" \0", 2) + make_request(), segment_size),
+          ElementsAre(Pair(FrameType::kMessage, message),
+                      Pair(FrameType::kMessage, make_request())));
+    }
   }
 }
 

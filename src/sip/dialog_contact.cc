@@ -1,0 +1,86 @@
+#include "sip/dialog_contact.h"
+
+#include "sip/tokens.h"
+
+namespace sigedge::sip {
+namespace {
+
+constexpr std::string_view kTokenUriParameter = "edge";
+constexpr std::string_view kTargetUriParameter = "edge-target";
+
+struct TokenTarget {
+  std::string_view scheme_and_user;
+  std::string_view token_parameter;
+  std::string location;  // From the host to the end, without the token.
+  Uri uri;
+};
+
+std::optional<TokenTarget> parse_token_target(std::string_view text) {
+  const auto uri = parse_uri(text);
+  const auto token = uri ? find_uri_parameter(*uri, kTokenUriParameter) : std::nullopt;
+  if (!token) return std::nullopt;
+  const char* host = uri->host_port.host.data();
+  std::string location(host, token->text.data());
+  location.append(token->text.end(), text.end());
+  return TokenTarget{{text.data(), host}, token->text, std::move(location), *uri};
+}
+
+}  // namespace
+
+std::string_view find_dialog_contact(const Message& message) {
+  // The Contacts of a redirection or failure name other targets.
+  if (message.cseq_method == "REGISTER" || message.status_code >= 300) return {};
+  std::string_view contacts = message.get_value(HeaderType::kContact);
+  return consume_element(contacts);
+}
+
+void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token) {
+  const std::string_view text = parse_name_address(contact).uri;
+  const auto uri = parse_uri(text);
+  if (!uri || !is_invalid_domain(uri->host_port.host) ||
+      find_uri_parameter(*uri, kTokenUriParameter)) {
+    return;
+  }
+  const bool has_brackets = text.data() != contact.data();
+  const std::string_view address(text.begin(), uri->parameters.end());
+  editor.replace_text(text, {has_brackets ? "" : "<", address, ";", kTokenUriParameter, "=", token,
+                             text.substr(address.size()), has_brackets ? "" : ">"});
+}
+
+void conceal_contact(MessageEditor& editor, std::string_view contact, const KeyRing& key_ring,
+                     const EndpointId& endpoint) {
+  NameAddress address = parse_name_address(contact);
+  const std::string token = make_private_token(
+      key_ring, endpoint, editor.get_message().get_value(HeaderType::kCallId), address.uri);
+  std::string parameters;
+  while (const auto parameter = consume_parameter(address.parameters)) {
+    if (!is_any_ignoring_case(parameter->name, {"+sip.instance", "pub-gruu", "temp-gruu"})) {
+      parameters += parameter->text;
+    }
+  }
+  editor.replace_text(contact, {"<sip:anonymous@anonymous.invalid;", kTokenUriParameter, "=", token,
+                                ">", parameters});
+}
+
+std::string get_target_token(const Uri& target) {
+  return unescape_uri_text(
+      find_uri_parameter(target, kTokenUriParameter).value_or(Parameter{}).value);
+}
+
+void direct_target_to_gateway(RouteSet& routes, std::string_view gateway) {
+  const auto target = parse_token_target(routes.get_target());
+  if (!target || !is_invalid_domain(target->uri.host_port.host)) return;
+  routes.set_target(fmt::format("{}{}{};{}={}", target->scheme_and_user, gateway,
+                                target->token_parameter, kTargetUriParameter,
+                                escape_uri_text(target->location, "-_.:")));
+}
+
+void remove_target_token(RouteSet& routes) {
+  const auto target = parse_token_target(routes.get_target());
+  if (!target) return;
+  const auto original = find_uri_parameter(target->uri, kTargetUriParameter);
+  routes.set_target(std::string(target->scheme_and_user) +
+                    (original ? unescape_uri_text(original->value) : target->location));
+}
+
+}  // namespace sigedge::sip
