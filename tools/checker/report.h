@@ -1,7 +1,7 @@
-// The three presentations of a verdict.
+// The three presentations of a result.
 #pragma once
 
-#include "checker/verdict.h"
+#include "checker/run_result.h"
 
 namespace sigedge::checker {
 
@@ -11,19 +11,19 @@ struct SummaryRow {
 };
 
 // Returns "PASSED", "FAILED" or "INVALID".
-std::string_view get_outcome_name(const Verdict& verdict);
+std::string_view get_outcome_name(const RunResult& result);
 // Returns one line for each violated rule.
 std::vector<std::string> describe_violations(const RunRecord& record);
 // CPU time and datagrams are totals; memory and flows are those of the last sampled bin.
 ResourceBin summarize_resources(const std::vector<ResourceBin>& bins);
 // Returns the generator's lag in the bins that overlap the 5 s after the start of `event`.
 Histogram get_event_lag(const RunRecord& record, const EventSummary& event);
-std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
-                                          const Verdict& verdict);
+std::vector<SummaryRow> summarize_result(const RunDescription& description,
+                                         const RunResult& result);
 
-std::string format_summary_table(const RunDescription& description, const Verdict& verdict);
-std::string format_json_report(const RunDescription& description, const Verdict& verdict);
+std::string format_summary_table(const RunDescription& description, const RunResult& result);
+std::string format_json_report(const RunDescription& description, const RunResult& result);
 // The page has no scripts and no external resources.
-std::string format_html_report(const RunDescription& description, const Verdict& verdict);
+std::string format_html_report(const RunDescription& description, const RunResult& result);
 
 }  // namespace sigedge::checker

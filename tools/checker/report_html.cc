@@ -81,7 +81,7 @@ std::string render_table(std::string_view heading, const std::vector<SummaryRow>
 
 }  // namespace
 
-std::string format_html_report(const RunDescription& description, const Verdict& verdict) {
+std::string format_html_report(const RunDescription& description, const RunResult& result) {
   std::string html =
       fmt::format(R"(<!DOCTYPE html>
 <html lang="en">
@@ -91,15 +91,15 @@ std::string format_html_report(const RunDescription& description, const Verdict&
 <style>{2}</style>
 <h1>{0} <span class="{1}">{1}</span></h1>
 <ul>)",
-                  escape_html(description.name), get_outcome_name(verdict), kStyleSheet);
-  for (const auto& lines : {verdict.record.invalid_reasons, describe_violations(verdict.record)}) {
+                  escape_html(description.name), get_outcome_name(result), kStyleSheet);
+  for (const auto& lines : {result.record.invalid_reasons, describe_violations(result.record)}) {
     for (const std::string& line : lines) html += fmt::format("<li>{}</li>\n", escape_html(line));
   }
-  html += "</ul>\n" + render_table("Summary", summarize_verdict(description, verdict));
+  html += "</ul>\n" + render_table("Summary", summarize_result(description, result));
 
   html += "<h2>Over time</h2>\n";
-  for (const Chart& chart : make_charts(verdict.record)) {
-    html += render_svg_chart(chart, verdict.record, description.events);
+  for (const Chart& chart : make_charts(result.record)) {
+    html += render_svg_chart(chart, result.record, description.events);
   }
 
   std::vector<SummaryRow> event_rows;

@@ -68,13 +68,13 @@ Json make_time_series(const RunRecord& record) {
 
 }  // namespace
 
-std::string format_json_report(const RunDescription& description, const Verdict& verdict) {
+std::string format_json_report(const RunDescription& description, const RunResult& result) {
   using enum Counter;
-  const RunRecord& record = verdict.record;
+  const RunRecord& record = result.record;
   const Counters& counters = record.counters;
   Json report = {
       {"scenario", description.name},
-      {"passed", verdict.has_passed()},
+      {"passed", result.has_passed()},
       {"violations", describe_violations(record)},
       {"invalid_reasons", record.invalid_reasons},
       {"flows", counters[kInitialFlows]},
@@ -85,9 +85,9 @@ std::string format_json_report(const RunDescription& description, const Verdict&
       {"handshakes_refused", counters[kHandshakesRefused]},
       {"handshakes_failed", counters[kHandshakesFailed]},
       {"handshake_goodput_per_s",
-       {{"peak", verdict.goodput.peak}, {"overload", verdict.goodput.overload}}},
-      {"store_writes_per_flow", verdict.stores.writes_per_flow},
-      {"record_bytes_max", verdict.stores.max_record_size},
+       {{"peak", result.goodput.peak}, {"overload", result.goodput.overload}}},
+      {"store_writes_per_flow", result.stores.writes_per_flow},
+      {"record_bytes_max", result.stores.max_record_size},
       {"messages",
        {{"sent", counters[kMessagesSent]},
         {"delivered", counters[kMessagesDelivered]},
@@ -100,10 +100,12 @@ std::string format_json_report(const RunDescription& description, const Verdict&
       {"floods",
        {{"replays", counters[kReplaysSent]},
         {"forgeries", counters[kForgeriesSent]},
+        {"fragments", counters[kFloodFragmentsSent]},
+        {"messages", counters[kFloodMessagesSent]},
         {"stalled_connections", counters[kConnectionsStalled]}}},
       {"latency_ms", make_delay_object(record.latency)},
       {"added_delay_ms", make_delay_object(record.added_delay)},
-      {"takeover_ms", make_takeover_object(verdict.takeover)},
+      {"takeover_ms", make_takeover_object(result.takeover)},
       {"generator_lag_ms", make_delay_object(record.generator_lag)},
       {"proxy", make_resource_object("proxy", {})},
   };

@@ -37,9 +37,9 @@ void append_takeover_rows(const RunDescription& description, const RunRecord& re
 
 }  // namespace
 
-std::string_view get_outcome_name(const Verdict& verdict) {
-  if (!verdict.is_valid()) return "INVALID";
-  return verdict.has_passed() ? "PASSED" : "FAILED";
+std::string_view get_outcome_name(const RunResult& result) {
+  if (!result.is_valid()) return "INVALID";
+  return result.has_passed() ? "PASSED" : "FAILED";
 }
 
 std::vector<std::string> describe_violations(const RunRecord& record) {
@@ -71,10 +71,10 @@ Histogram get_event_lag(const RunRecord& record, const EventSummary& event) {
   return lag;
 }
 
-std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
-                                          const Verdict& verdict) {
+std::vector<SummaryRow> summarize_result(const RunDescription& description,
+                                         const RunResult& result) {
   using enum Counter;
-  const RunRecord& record = verdict.record;
+  const RunRecord& record = result.record;
   const Counters& counters = record.counters;
   std::vector<SummaryRow> rows = {
       {"flows", fmt::format("{} connected in {:.1f} s", counters[kInitialFlows],
@@ -83,7 +83,7 @@ std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
                                  counters[kHandshakesEstablished], counters[kHandshakesRefused],
                                  counters[kHandshakesFailed], counters[kRehandshakes])},
       {"store", fmt::format("{:.3f} writes per flow, records up to {} bytes",
-                            verdict.stores.writes_per_flow, verdict.stores.max_record_size)},
+                            result.stores.writes_per_flow, result.stores.max_record_size)},
       {"messages",
        fmt::format("{} sent, {} undelivered, {} duplicated, {} excluded, {} exempt",
                    counters[kMessagesSent], counters[kMessagesSent] - counters[kMessagesDelivered],
@@ -94,10 +94,10 @@ std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
       {"added delay", describe_delays(record.added_delay)},
   };
   append_takeover_rows(description, record, rows);
-  if (verdict.goodput.overload > 0) {
+  if (result.goodput.overload > 0) {
     rows.push_back(
         {"handshake goodput", fmt::format("{:.0f}/s under overload, {:.0f}/s at peak",
-                                          verdict.goodput.overload, verdict.goodput.peak)});
+                                          result.goodput.overload, result.goodput.peak)});
   }
   for (const auto& [role, bins] : record.resources_by_role) {
     const ResourceBin total = summarize_resources(bins);
@@ -111,14 +111,14 @@ std::vector<SummaryRow> summarize_verdict(const RunDescription& description,
   return rows;
 }
 
-std::string format_summary_table(const RunDescription& description, const Verdict& verdict) {
+std::string format_summary_table(const RunDescription& description, const RunResult& result) {
   std::string table;
-  for (const SummaryRow& row : summarize_verdict(description, verdict)) {
+  for (const SummaryRow& row : summarize_result(description, result)) {
     table += fmt::format("{:<19}{}\n", row.label, row.value);
   }
-  table += fmt::format("\n{}: {}\n", description.name, get_outcome_name(verdict));
-  for (const std::string& reason : verdict.record.invalid_reasons) table += "  " + reason + "\n";
-  for (const std::string& line : describe_violations(verdict.record)) table += "  " + line + "\n";
+  table += fmt::format("\n{}: {}\n", description.name, get_outcome_name(result));
+  for (const std::string& reason : result.record.invalid_reasons) table += "  " + reason + "\n";
+  for (const std::string& line : describe_violations(result.record)) table += "  " + line + "\n";
   return table;
 }
 

@@ -1,4 +1,4 @@
-// What a thread or a machine observed during a run. Records merge in any order, and the verdict
+// What a thread or a machine observed during a run. Records merge in any order, and the result
 // and the report are functions of the merged record.
 #pragma once
 
@@ -56,6 +56,8 @@ enum class Counter : std::uint8_t {
   kDatagramsOverflowed,  // Dropped by the generator's own sockets.
   kReplaysSent,
   kForgeriesSent,
+  kFloodFragmentsSent,
+  kFloodMessagesSent,  // From or to misbehaving and unreachable phones. No promise covers them.
   kConnectionsStalled,
 };
 using Counters = EnumArray<std::uint64_t, Counter::kConnectionsStalled>;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "checker/verdict.h"
+#include "checker/run_result.h"
 
 namespace sigedge::checker {
 

@@ -1,5 +1,6 @@
 #include "load/access_network.h"
 
+#include <absl/hash/hash.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -10,16 +11,6 @@ namespace {
 constexpr int kSocketBufferSize = 64 << 20;
 constexpr std::size_t kMaxDatagramsPerWakeup = 4096;
 constexpr std::size_t kFullBatchSize = 64;
-
-bool is_batching(const GeneratorContext& context) {
-  return context.scenario.generator.batch_interval > 0s;
-}
-
-bool has_segmenting_proxies(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.cluster.overrides, [](const std::string& text) {
-    return text.find(".segmentation_offload") != std::string::npos;
-  });
-}
 
 }  // namespace
 
@@ -32,7 +23,7 @@ Result<std::vector<net::UdpSocket>> AccessNetwork::bind_sockets(const GeneratorC
         {context.shard.phone_addresses.get_address(thread_index * kCount + index)},
         {.receive_buffer_size = kSocketBufferSize,
          .send_buffer_size = kSocketBufferSize,
-         .has_segmentation_offload = has_segmenting_proxies(context.scenario)});
+         .has_segmentation_offload = context.scenario.cluster.has_segmentation_offload});
     if (!socket) return socket.error();
     sockets.push_back(*std::move(socket));
   }
@@ -44,9 +35,10 @@ AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
     : socket(std::move(udp_socket)),
       sender(socket, network.context_.proxy_addresses,
              network.context_.scenario.cluster.proxy_worker_count,
-             is_batching(network.context_) ? net::kMaxUdpSegmentCount : 1),
+             network.context_.scenario.generator.is_batching() ? net::kMaxUdpSegmentCount : 1),
       // A socket in an epoll set costs its senders a contended lock for each datagram.
-      watcher(loop, socket.get_descriptor(), {.readable = !is_batching(network.context_)},
+      watcher(loop, socket.get_descriptor(),
+              {.readable = !network.context_.scenario.generator.is_batching()},
               [&network, index = network.sockets_.size()](net::IoEvents) {
                 network.receive_datagrams(index);
               }) {}
@@ -58,6 +50,17 @@ AccessNetwork::AccessNetwork(net::EventLoop& loop, const GeneratorContext& conte
   for (net::UdpSocket& socket : sockets) {
     sockets_.push_back(std::make_unique<Socket>(*this, loop, std::move(socket)));
   }
+}
+
+bool AccessNetwork::generate_loss(MonotonicTime now, std::uint32_t phone_index) {
+  const PhoneSettings& settings = context_.scenario.phones;
+  if (settings.loss_burst_duration == 0s)
+    return random_.generate_boolean(settings.loss_probability);
+  // Each phone has its own period boundaries, and needs no state.
+  const Duration phase(absl::HashOf(this, phone_index) % settings.loss_burst_duration.count());
+  const auto period_index = (now.time_since_epoch() + phase) / settings.loss_burst_duration;
+  return static_cast<std::uint32_t>(absl::HashOf(this, phone_index, period_index)) <
+         settings.loss_probability * 0x1p32;
 }
 
 void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, const Transit& transit) {

@@ -9,8 +9,8 @@
 
 namespace sigedge::load {
 
-// The UDP sockets of one thread's phones, and the simulated delay, duplication and reordering in
-// front of them. The rules in net/event_loop.h apply.
+// The UDP sockets of one thread's phones, and the simulated loss, delay, duplication and reordering
+// in front of them. The rules in net/event_loop.h apply.
 class AccessNetwork {
  public:
   // One more socket, which no phone uses.
@@ -28,6 +28,8 @@ class AccessNetwork {
                 std::vector<net::UdpSocket> sockets, SeededRandom& random,
                 ReceiveCallback on_receive);
 
+  // Returns whether the phone's link loses a datagram that enters it at `now`.
+  bool generate_loss(MonotonicTime now, std::uint32_t phone_index);
   void delay_datagram(MonotonicTime now, Duration delay, const Transit& transit);
   [[nodiscard]] MonotonicTime get_next_release_time() const;
   // Sends the uplink datagrams that are due at `time`.

@@ -25,21 +25,21 @@ Result<> write_report_file(const std::string& path, const std::string& contents)
   return net::write_file_atomically(path, contents, 0644, net::IfExists::kReplace);
 }
 
-Result<ExitStatus> report_verdict(const Scenario& scenario, const CommandOptions& options,
-                                  Result<checker::RunRecord> record) {
+Result<ExitStatus> report_result(const Scenario& scenario, const CommandOptions& options,
+                                 Result<checker::RunRecord> record) {
   if (!record) return record.error();
   const checker::RunDescription description = describe_scenario(scenario);
-  const checker::Verdict verdict = judge_run(description, *std::move(record));
-  fmt::print("\n{}", format_summary_table(description, verdict));
+  const checker::RunResult result = judge_run(description, *std::move(record));
+  fmt::print("\n{}", format_summary_table(description, result));
   std::fflush(stdout);
 
   Result<> written =
-      write_report_file(options.report_path, format_json_report(description, verdict));
+      write_report_file(options.report_path, format_json_report(description, result));
   if (written)
-    written = write_report_file(options.html_path, format_html_report(description, verdict));
+    written = write_report_file(options.html_path, format_html_report(description, result));
   if (!written) return written.error();
-  if (!verdict.is_valid()) return ExitStatus::kInvalid;
-  return verdict.has_passed() ? ExitStatus::kPassed : ExitStatus::kViolation;
+  if (!result.is_valid()) return ExitStatus::kInvalid;
+  return result.has_passed() ? ExitStatus::kPassed : ExitStatus::kViolation;
 }
 
 Result<ExitStatus> save_output(const CommandOptions& options,
@@ -57,14 +57,14 @@ Result<ExitStatus> execute_run(const Scenario& scenario, const CommandOptions& o
   if (const Result<> checked = check_output_paths(options); !checked) return checked.error();
   LocalRunOptions local = options.local;
   if (!local.directory.empty())
-    return report_verdict(scenario, options, run_locally(scenario, local));
+    return report_result(scenario, options, run_locally(scenario, local));
 
   std::string directory = std::filesystem::temp_directory_path() / "sigedge-load-XXXXXX";
   if (mkdtemp(directory.data()) == nullptr) {
     return make_error("cannot create {}: {}", directory, net::describe_errno(errno));
   }
   local.directory = directory;
-  const Result<ExitStatus> status = report_verdict(scenario, options, run_locally(scenario, local));
+  const Result<ExitStatus> status = report_result(scenario, options, run_locally(scenario, local));
   if ((status && *status == ExitStatus::kPassed) || !exists(local.directory / "logs")) {
     std::filesystem::remove_all(local.directory);
   } else {
@@ -99,7 +99,7 @@ Result<ExitStatus> execute_observe(const Scenario& scenario, const CommandOption
 }
 
 Result<ExitStatus> execute_check(const Scenario& scenario, const CommandOptions& options) {
-  return report_verdict(scenario, options, merge_run_records(scenario, options.record_paths));
+  return report_result(scenario, options, merge_run_records(scenario, options.record_paths));
 }
 
 }  // namespace sigedge::load

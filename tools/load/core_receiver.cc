@@ -1,17 +1,23 @@
 #include "load/core_receiver.h"
 
+#include <cmath>
+#include <deque>
 #include <list>
 
+#include "base/rate_limiter.h"
 #include "checker/message_ledger.h"
 #include "load/shard_link.h"
-#include "load/sip_connection.h"
 #include "net/loop_thread.h"
+#include "sip/response.h"
+#include "sip/stream_framer.h"
 
 namespace sigedge::load {
 namespace {
 
 // Beyond this, a request that a gateway delivered just before its deadline is judged as lost.
 constexpr Duration kMaxForwardingDelay = checker::MessageLedger::kRetention - kSendTimeout;
+
+constexpr Duration kLimitedReadInterval = 1ms;
 
 // The phone wrote its certificate's identity in From, and the gateway must assert the same.
 bool has_sender_identity(const sip::Message& request) {
@@ -31,6 +37,7 @@ class CoreReceiver::Thread {
     loop_thread_.run_and_wait([&] {
       loop_.set_batch_interval(context.scenario.generator.batch_interval);
       flush_task_.emplace(loop_, [this] { flush_receipts(); });
+      read_timer_.emplace(loop_, [this] { read_backlog(); });
     });
   }
 
@@ -46,18 +53,83 @@ class CoreReceiver::Thread {
   // Thread-safe.
   void adopt_connection(net::FileDescriptor socket) {
     loop_.post([this, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
-      const auto stream = accepted_streams_.emplace(accepted_streams_.end());
-      stream->emplace(
+      const auto connection = connections_.emplace(connections_.end());
+      const auto handle_close = [this, connection](const Error&) {
+        while (read_message(*connection)) {
+        }
+        std::erase(backlog_, &*connection);
+        connections_.erase(connection);
+      };
+      connection->stream.emplace(
           loop_, std::move(*socket),
           net::TcpStreamCallbacks{
-              .on_data = make_sip_reader(std::bind_front(&Thread::handle_message, this)),
-              .on_close = [this, stream](const Error&) { accepted_streams_.erase(stream); }});
+              .on_data = [this,
+                          connection](ByteView data) { return handle_data(*connection, data); },
+              .on_close = handle_close});
+    });
+  }
+
+  // Thread-safe.
+  void limit_rate(std::int64_t rate_per_s, Duration duration) {
+    loop_.post([=, this] {
+      read_limit_ = {rate_per_s, 1 + rate_per_s / 50};
+      read_limit_end_ = net::read_monotonic_time() + duration;
     });
   }
 
  private:
-  void handle_message(const sip::Message& message) {
+  struct Connection {
+    sip::StreamFramer framer{2 * kMaxMessageSize};
+    std::optional<net::TcpStream> stream;
+  };
+
+  std::size_t handle_data(Connection& connection, ByteView data) {
+    connection.framer.append_bytes(to_string_view(data));
+    if (net::read_monotonic_time() >= read_limit_end_) {
+      while (read_message(connection)) {
+      }
+    } else {
+      connection.stream->set_read_paused(true);
+      backlog_.push_back(&connection);
+      if (!read_timer_->is_armed()) read_timer_->start_after(0s);
+    }
+    return data.size();
+  }
+
+  // Serves the connections in turn, like a core whose processes share a slow database.
+  void read_backlog() {
+    const MonotonicTime now = net::read_monotonic_time();
+    while (!backlog_.empty()) {
+      RateLimiter limiter = read_limiter_;
+      if (now < read_limit_end_ && !limiter.try_acquire(now, read_limit_)) {
+        return read_timer_->start_after(kLimitedReadInterval);
+      }
+      Connection* const connection = backlog_.front();
+      backlog_.pop_front();
+      if (read_message(*connection)) {
+        read_limiter_ = limiter;
+        backlog_.push_back(connection);
+      } else {
+        connection->stream->set_read_paused(false);
+      }
+    }
+  }
+
+  // Returns false if the connection has no complete frame.
+  bool read_message(Connection& connection) {
+    const std::optional<sip::Frame> frame = connection.framer.read_frame();
+    if (frame && frame->type != sip::FrameType::kPing) {
+      handle_message(*connection.stream, sip::parse_message(frame->text));
+    }
+    return frame.has_value();
+  }
+
+  void handle_message(net::TcpStream& stream, const sip::Message& message) {
     if (message.is_valid() && !message.is_request()) return;
+    if (message.is_valid() && message.method == "OPTIONS") {
+      stream.write(sip::make_response(message, {200, "OK"}, "core"));
+      return;
+    }
     Receipt receipt{verify_test_message(message), net::read_monotonic_time()};
     const std::size_t lane_count = shard_.get_count() * receipts_by_thread_.size();
     if (receipt.tag && (receipt.tag->lane_index >= lane_count || !has_sender_identity(message))) {
@@ -95,7 +167,12 @@ class CoreReceiver::Thread {
   net::EventLoop& loop_ = loop_thread_.get_loop();
   std::vector<std::vector<Receipt>> receipts_by_thread_;
   std::optional<net::DeferredTask> flush_task_;
-  std::list<std::optional<net::TcpStream>> accepted_streams_;
+  std::list<Connection> connections_;
+  RateLimit read_limit_;
+  MonotonicTime read_limit_end_;
+  RateLimiter read_limiter_;
+  std::deque<Connection*> backlog_;  // The connections whose reading is paused.
+  std::optional<net::Timer> read_timer_;
   std::vector<std::optional<ShardLink>> shard_links_;
 };
 
@@ -116,6 +193,11 @@ CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor 
 }
 
 CoreReceiver::~CoreReceiver() { stop_threads(); }
+
+void CoreReceiver::limit_rate(double rate_per_s, Duration duration) {
+  const auto thread_rate = static_cast<std::int64_t>(std::ceil(rate_per_s / threads_.size()));
+  for (const auto& thread : threads_) thread->limit_rate(thread_rate, duration);
+}
 
 void CoreReceiver::stop_threads() {
   for (const auto& thread : threads_) thread->get_loop_thread().stop();

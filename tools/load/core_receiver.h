@@ -25,6 +25,8 @@ class CoreReceiver {
                const ReceiptCallback& on_receipts);
   ~CoreReceiver();
 
+  // Reads at most `rate_per_s` messages per second for `duration`.
+  void limit_rate(double rate_per_s, Duration duration);
   // Stops receiving. Returns an error if forwarding to other shards has invalidated the run.
   Result<> finish_run();
 

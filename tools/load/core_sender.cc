@@ -34,6 +34,13 @@ void CoreSender::send_message(checker::MessageIndex index) {
   flush_task_.schedule();
 }
 
+void CoreSender::send_untracked_message(
+    const std::function<Bytes(std::size_t gateway_index)>& make_message) {
+  if (established_.empty()) return;
+  Connection& connection = *state_.random.select_element(established_);
+  connection.stream->write(make_message(connection.gateway_index));
+}
+
 // Messages of equal size stay adjacent up to the proxies, which can then send them as one packet.
 void CoreSender::flush_messages() {
   if (established_.empty()) return;
@@ -64,7 +71,7 @@ void CoreSender::open_connection(Connection& connection) {
     flush_messages();
   };
   const auto handle_response = [this](const sip::Message& response) {
-    const std::optional<MessageTag> tag = find_message_tag(response.text);
+    const std::optional<MessageTag> tag = find_rejected_tag(response);
     if (tag) state_.messages.record_rejection(tag->message_index);
   };
   connection.stream.emplace(

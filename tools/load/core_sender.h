@@ -18,6 +18,8 @@ class CoreSender {
   CoreSender(LaneState& state, MessageFactory make_message);
 
   void send_message(checker::MessageIndex index);
+  // The message is in no ledger, and is sent at most once.
+  void send_untracked_message(const std::function<Bytes(std::size_t gateway_index)>& make_message);
 
  private:
   struct Connection {

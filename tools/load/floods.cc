@@ -1,5 +1,7 @@
 #include "load/floods.h"
 
+#include "protocol/datagram_stream.h"
+
 namespace sigedge::load {
 namespace {
 
@@ -52,12 +54,10 @@ void send_flood_handshake(LaneState& state, HandshakeQueue& handshakes,
     }
     return;
   }
-  const GeneratorContext& context = state.context;
   handshakes.submit_job(
-      {.proxy_address = context.proxy_addresses[state.random.select_element(proxies).index],
-       .options = {.tls_context = state.random.select_element(context.certificates).tls_context,
-                   .service_name = context.service_name,
-                   .instance = {state.random.generate_array<InstanceId::kSize>()},
+      {.proxy_address = state.context.proxy_addresses[state.random.select_element(proxies).index],
+       .identity = fmt::format("sip:flood-{:x}@load.test", state.random.generate_u64()),
+       .options = {.instance = {state.random.generate_array<InstanceId::kSize>()},
                    .waits_for_verdict = true}});
 }
 
@@ -83,13 +83,27 @@ void send_forgery(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>
 }
 
 StalledConnections::StalledConnections(LaneState& state, std::vector<NodeId> proxies,
-                                       std::size_t count, Duration duration)
+                                       std::size_t count, Duration duration,
+                                       ByteView captured_datagram)
     : state_(state),
       proxies_(std::move(proxies)),
+      captured_datagram_(copy_bytes(captured_datagram)),
       end_time_(net::read_monotonic_time() + duration),
       streams_(count),
       timer_(state.loop, [this] { open_connections(); }) {
   timer_.start_periodic(kStallCheckInterval);
+}
+
+void StalledConnections::write_initial_bytes(net::TcpStream& stream) {
+  const std::optional<DatagramHeader> header = decode_datagram_header(captured_datagram_);
+  if (!header) {
+    const auto preamble = encode_preamble({});
+    stream.write(ByteView(preamble).first(state_.random.generate_index(3) * preamble.size() / 2));
+    return;
+  }
+  FramedDatagramBuffer buffer;
+  stream.write(encode_preamble({ConnectionPurpose::kDatagramStream, header->flow_id}));
+  stream.write(frame_datagram(captured_datagram_, buffer));
 }
 
 void StalledConnections::open_connections() {
@@ -99,7 +113,6 @@ void StalledConnections::open_connections() {
   }
   const GeneratorContext& context = state_.context;
   SeededRandom& random = state_.random;
-  const auto preamble = encode_preamble({});
   std::size_t opened_count = 0;
   for (std::unique_ptr<net::TcpStream>& stream : streams_) {
     if (stream) continue;
@@ -109,7 +122,7 @@ void StalledConnections::open_connections() {
                                 .on_close = [&stream](const Error&) { stream.reset(); }},
         net::TcpStreamOptions{
             .source_ip = context.shard.phone_addresses.get_address(random.generate_u64())});
-    stream->write(ByteView(preamble).first(random.generate_index(3) * preamble.size() / 2));
+    write_initial_bytes(*stream);
     ++state_.record.counters[checker::Counter::kConnectionsStalled];
     if (++opened_count == kMaxConnectionsPerCheck) return;
   }

@@ -20,15 +20,18 @@ void send_forgery(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>
 // those that a proxy closes, until `duration` has passed.
 class StalledConnections {
  public:
-  // `state` must outlive the object.
+  // `state` must outlive the object. Unless `captured_datagram` is empty, each connection instead
+  // opens a datagram stream and replays it.
   StalledConnections(LaneState& state, std::vector<NodeId> proxies, std::size_t count,
-                     Duration duration);
+                     Duration duration, ByteView captured_datagram = {});
 
  private:
   void open_connections();
+  void write_initial_bytes(net::TcpStream& stream);
 
   LaneState& state_;
   std::vector<NodeId> proxies_;
+  Bytes captured_datagram_;
   MonotonicTime end_time_;
   std::vector<std::unique_ptr<net::TcpStream>> streams_;
   net::Timer timer_;

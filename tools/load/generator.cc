@@ -1,20 +1,11 @@
 #include "load/generator.h"
 
-#ifdef SIGEDGE_USE_MIMALLOC
-#include <mimalloc.h>
-#endif
-
 #include <future>
 
 namespace sigedge::load {
 
 Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
                                                     net::FileDescriptor core_socket) {
-#ifdef SIGEDGE_USE_MIMALLOC
-  // Huge pages save TLB misses, but in a virtual machine the first access to one can take 10 ms.
-  mi_option_set_enabled(mi_option_large_os_pages, context.scenario.generator.batch_interval > 0s);
-#endif
-
   std::unique_ptr<Generator> generator(new Generator(std::move(context)));
   std::vector<PhoneThread>& threads = generator->phone_threads_;
   for (std::size_t index = 0; index < threads.size(); ++index) {
@@ -34,7 +25,8 @@ Result<std::unique_ptr<Generator>> Generator::start(GeneratorContext context,
 
 Generator::Generator(GeneratorContext context)
     : context_(std::move(context)),
-      handshake_pool_(context_.scenario.generator.handshake_thread_count,
+      handshake_pool_(context_.phone_credentials,
+                      context_.scenario.generator.handshake_thread_count,
                       context_.scenario.generator.batch_interval),
       phone_threads_(context_.scenario.generator.phone_thread_count) {}
 
@@ -64,6 +56,7 @@ void Generator::start_run(MonotonicTime origin) {
 
 void Generator::apply_event(std::size_t event_index, RunTime time) {
   const Event& event = context_.scenario.events[event_index];
+  if (event.action == Action::kLimitCoreRate) core_->limit_rate(event.rate_per_s, event.duration);
   post_to_lanes([&event, time](LaneRunner& runner) { runner.apply_event(event, time); });
 }
 

@@ -13,7 +13,6 @@ namespace {
 constexpr std::size_t kPhonesPerThread = 500'000;
 constexpr std::size_t kMessagesPerThreadPerS = 30'000;
 constexpr std::size_t kMaxDefaultPhoneThreadCount = 12;
-constexpr std::size_t kPhonesPerCertificate = 1000;
 constexpr std::size_t kHandshakesPerGeneratorThread = 48;
 constexpr std::size_t kHandshakesPerProxyThread = 128;
 
@@ -41,24 +40,19 @@ void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
                        kHandshakesPerProxyThread * proxy_thread_count / shard_count));
 }
 
-Result<> issue_certificates(const cluster::Plan& plan, GeneratorContext& context) {
+Result<PhoneCredentials> issue_phone_credentials(const cluster::Plan& plan) {
   const auto authority = cluster::Authority::load(plan.get_credential_path("phone-ca"));
   if (!authority) return authority.error();
   const auto node_authority_pem = net::read_text_file(plan.get_credential_path("node-ca.crt"));
   if (!node_authority_pem) return node_authority_pem.error();
 
-  const std::size_t count = std::clamp<std::size_t>(
-      context.scenario.phones.count / context.shard.get_count() / kPhonesPerCertificate, 8, 256);
-  for (std::size_t index = 0; index < count; ++index) {
-    std::string identity = fmt::format("sip:phone-{}-{}@load.test", context.shard.index, index);
-    const auto credential = authority->issue_credential(cluster::make_phone_profile(identity));
-    if (!credential) return credential.error();
-    const auto tls_context = net::TlsContext::parse(
-        {credential->certificate_pem, credential->private_key_pem, *node_authority_pem});
-    if (!tls_context) return tls_context.error();
-    context.certificates.push_back({std::move(identity), *tls_context});
-  }
-  return {};
+  const auto credential =
+      authority->issue_credential(cluster::make_phone_profile("sip:phone@load.test"));
+  if (!credential) return credential.error();
+  const auto tls_context = net::TlsContext::parse(
+      {credential->certificate_pem, credential->private_key_pem, *node_authority_pem});
+  if (!tls_context) return tls_context.error();
+  return PhoneCredentials{*tls_context, authority->get_credential().private_key_pem};
 }
 
 }  // namespace
@@ -104,7 +98,9 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
   const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
   if (!key_ring) return key_ring.error();
   context.key_ring = *key_ring;
-  if (const Result<> issued = issue_certificates(plan, context); !issued) return issued.error();
+  Result<PhoneCredentials> credentials = issue_phone_credentials(plan);
+  if (!credentials) return credentials.error();
+  context.phone_credentials = *std::move(credentials);
   return context;
 }
 

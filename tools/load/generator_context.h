@@ -5,6 +5,7 @@
 #include "client/client.h"
 #include "client/handshake.h"
 #include "crypto/key_ring.h"
+#include "load/certificate_issuer.h"
 #include "load/lane.h"
 #include "load/scenario.h"
 
@@ -29,11 +30,6 @@ struct ShardLayout {
   [[nodiscard]] const SocketAddress& get_core_address() const { return core_addresses[index]; }
 };
 
-struct PhoneCertificate {
-  std::string identity;
-  std::shared_ptr<const net::TlsContext> tls_context;
-};
-
 // What all threads of a generator read. Immutable, and therefore thread-safe.
 struct GeneratorContext {
   Scenario scenario;  // Its generator settings have no defaults left.
@@ -41,8 +37,7 @@ struct GeneratorContext {
   std::string service_name;
   client::ClientOptions client_options;
   std::shared_ptr<const KeyRing> key_ring;
-  // Phones share these, and differ by their instance IDs.
-  std::vector<PhoneCertificate> certificates;
+  PhoneCredentials phone_credentials;
   // By node index, including the nodes that are added later.
   std::vector<SocketAddress> proxy_addresses;
   std::vector<SocketAddress> gateway_addresses;
@@ -50,12 +45,9 @@ struct GeneratorContext {
 
   [[nodiscard]] Lane get_lane(std::size_t thread_index) const;
   [[nodiscard]] std::optional<std::uint16_t> find_proxy_index(const SocketAddress& address) const;
-  [[nodiscard]] const PhoneCertificate& get_certificate(std::size_t phone_index) const {
-    return certificates[phone_index % certificates.size()];
-  }
 };
 
-// Issues the phones' certificates with the plan's authority.
+// Certifies the phones' key with the plan's authority.
 Result<GeneratorContext> make_generator_context(const Scenario& scenario, const cluster::Plan& plan,
                                                 ShardLayout shard);
 

@@ -2,6 +2,7 @@
 
 #include <openssl/x509v3.h>
 
+#include "load/certificate_issuer.h"
 #include "net/clock.h"
 #include "net/tls_credentials.h"
 
@@ -13,13 +14,6 @@ HandshakeCrypto::OperationPointer start_key_operation(EVP_PKEY* key,
   HandshakeCrypto::OperationPointer operation(EVP_PKEY_CTX_new_from_pkey(nullptr, key, nullptr));
   SIGEDGE_CHECK(operation && initialize(operation.get()) == 1);
   return operation;
-}
-
-Bytes encode_der_certificate(const X509* certificate) {
-  Bytes der(i2d_X509(certificate, nullptr));
-  std::uint8_t* cursor = der.data();
-  i2d_X509(certificate, &cursor);
-  return der;
 }
 
 void free_certificate_stack(STACK_OF(X509) * stack) { sk_X509_pop_free(stack, X509_free); }

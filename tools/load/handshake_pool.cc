@@ -4,9 +4,11 @@
 
 namespace sigedge::load {
 
-HandshakePool::HandshakePool(std::size_t thread_count, Duration batch_interval)
+HandshakePool::HandshakePool(const PhoneCredentials& credentials, std::size_t thread_count,
+                             Duration batch_interval)
     : threads_(thread_count) {
   for (Thread& thread : threads_) {
+    thread.issuer.emplace(credentials);
     net::EventLoop& loop = thread.loop_thread.get_loop();
     loop.post([&loop, batch_interval] { loop.set_batch_interval(batch_interval); });
   }
@@ -17,9 +19,12 @@ void HandshakePool::start_handshake(HandshakeJob job) {
   Thread& thread = threads_[job_count_++ / kJobsPerWakeup % threads_.size()];
   net::EventLoop& loop = thread.loop_thread.get_loop();
   loop.post([&thread, &loop, job = std::move(job)]() mutable {
-    job.options.create_tls_engine = [&thread](const net::TlsContext& context,
-                                              net::TlsSessionOptions options) {
-      return std::make_unique<MinimalTlsClient>(thread.crypto, context, std::move(options));
+    job.options.create_tls_engine = [&thread, identity = std::move(job.identity)](
+                                        const net::TlsContext& context,
+                                        net::TlsSessionOptions options) {
+      return std::make_unique<MinimalTlsClient>(
+          thread.crypto, context, std::move(options),
+          [&thread, identity] { return thread.issuer->issue_certificate(identity); });
     };
     const auto driver = thread.drivers.emplace(thread.drivers.end());
     auto finish_job = [&thread, driver, on_result = std::move(job.on_result)](

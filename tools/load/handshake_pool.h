@@ -4,6 +4,7 @@
 #include <list>
 
 #include "client/handshake_driver.h"
+#include "load/certificate_issuer.h"
 #include "load/handshake_crypto.h"
 #include "net/loop_thread.h"
 
@@ -12,6 +13,7 @@ namespace sigedge::load {
 struct HandshakeJob {
   SocketAddress proxy_address;
   IpAddress source_ip;
+  std::string identity;  // A SIP URI.
   client::HandshakeOptions options;
   Preamble preamble;
   client::HandshakeDriver::ResultCallback on_result;  // Invoked on a thread of the pool.
@@ -21,7 +23,8 @@ struct HandshakeJob {
 // would appear in the measured delay of its other phones.
 class HandshakePool {
  public:
-  HandshakePool(std::size_t thread_count, Duration batch_interval);
+  HandshakePool(const PhoneCredentials& credentials, std::size_t thread_count,
+                Duration batch_interval);
   ~HandshakePool() { stop_threads(); }
 
   // Thread-safe. The caller bounds the number of outstanding jobs.
@@ -33,6 +36,7 @@ class HandshakePool {
   struct Thread {
     net::LoopThread loop_thread{"load-handshake"};
     HandshakeCrypto crypto;
+    std::optional<CertificateIssuer> issuer;
     std::list<std::optional<client::HandshakeDriver>> drivers;
   };
 

@@ -18,6 +18,8 @@ HandshakeQueue::HandshakeQueue(LaneState& state, HandshakePool& pool)
 
 void HandshakeQueue::submit_job(HandshakeJob job) {
   job.source_ip = state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
+  job.options.tls_context = state_.context.phone_credentials.tls_context;
+  job.options.service_name = state_.context.service_name;
   if (is_full()) {
     waiting_jobs_.push_back(std::move(job));
   } else {

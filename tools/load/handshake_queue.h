@@ -14,7 +14,8 @@ class HandshakeQueue {
   // The pool's threads must be stopped before the queue is destroyed.
   HandshakeQueue(LaneState& state, HandshakePool& pool);
 
-  // Chooses `job.source_ip`. Invokes `job.on_result`, if it is set, on the lane's loop.
+  // Sets the source address, TLS context and service name of `job`. Invokes `job.on_result`, if it
+  // is set, on the lane's loop.
   void submit_job(HandshakeJob job);
 
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }

@@ -17,10 +17,11 @@ LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, co
       fleet_(state_, handshakes_, std::move(sockets)),
       traffic_(state_, fleet_),
       schedule_(state_.random),
+      phone_faults_(state_, handshakes_, fleet_, traffic_, schedule_),
       timeline_(std::make_shared<checker::FaultTimeline>(context.scenario.topology,
                                                          std::vector<checker::Fault>())),
       step_timer_(loop, [this] { step_timer_.start_at(run_step(net::read_monotonic_time())); }) {
-  if (context.scenario.generator.batch_interval > 0s) {
+  if (context.scenario.generator.is_batching()) {
     post_batch({});
   } else {
     step_timer_.start_after(0s);
@@ -60,7 +61,8 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
       schedule_for_phones(event, interval, [this](RunTime, std::uint32_t phone_index) {
         if (!fleet_.is_ready(phone_index)) return;
         fleet_.withdraw_phone(phone_index);
-        if (!try_reconnect(phone_index)) deferred_reconnections_.push_back(phone_index);
+        phone_faults_.run_when_idle(phone_index,
+                                    [=, this] { fleet_.reconnect_phone(phone_index); });
       });
       break;
     case Action::kHandshakeFlood:
@@ -82,7 +84,19 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
       stalled_connections_.emplace_back(state_, event.nodes, state_.lane.get_share(event.count),
                                         event.duration);
       break;
-    default:  // Surges are part of the traffic schedule.
+    case Action::kStreamReplay:
+      stalled_connections_.emplace_back(state_, event.nodes, state_.lane.get_share(event.count),
+                                        event.duration, fleet_.get_latest_uplink().content);
+      break;
+    case Action::kFragmentFlood:
+      return phone_faults_.start_fragment_flood(event, interval);
+    case Action::kMessageFlood:
+      return phone_faults_.start_message_flood(event, interval);
+    case Action::kSendToUnreachable:
+      return phone_faults_.send_to_unreachable(event, interval);
+    case Action::kAccessOutage:
+      return phone_faults_.start_access_outage(event, interval);
+    default:  // Surges are part of the traffic schedule, and the core limits its own rate.
       break;
   }
 }
@@ -135,7 +149,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
     fleet_.set_fault_active(timeline_->has_any_fault({time, time}));
     schedule_.run_due_arrivals(time);
     traffic_.send_queued_messages();
-    std::erase_if(deferred_reconnections_, std::bind_front(&LaneRunner::try_reconnect, this));
+    phone_faults_.run_deferred_tasks();
     state_.messages.retire_messages(time - checker::MessageLedger::kRetention, *timeline_);
   }
   fleet_.get_network().flush_sockets();
@@ -201,12 +215,6 @@ void LaneRunner::churn_phone() {
     fleet_.replace_phone(phone_index, /*closes_flow=*/!is_silent);
     return;
   }
-}
-
-bool LaneRunner::try_reconnect(std::uint32_t phone_index) {
-  if (state_.messages.has_message_in_flight(phone_index)) return false;
-  fleet_.reconnect_phone(phone_index);
-  return true;
 }
 
 }  // namespace sigedge::load

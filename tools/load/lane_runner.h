@@ -3,6 +3,7 @@
 #include <list>
 
 #include "load/floods.h"
+#include "load/phone_faults.h"
 #include "load/traffic_source.h"
 
 namespace sigedge::load {
@@ -47,17 +48,15 @@ class LaneRunner {
   void schedule_for_phones(const Event& event, checker::Interval interval,
                            std::function<void(RunTime, std::uint32_t phone_index)> handler);
   void churn_phone();
-  // Returns false if the phone has a message in flight.
-  bool try_reconnect(std::uint32_t phone_index);
 
   LaneState state_;
   HandshakeQueue handshakes_;
   PhoneFleet fleet_;
   TrafficSource traffic_;
   ArrivalSchedule schedule_;
+  PhoneFaults phone_faults_;
   std::shared_ptr<const checker::FaultTimeline> timeline_;
   std::list<StalledConnections> stalled_connections_;
-  std::vector<std::uint32_t> deferred_reconnections_;
   RunTime next_lag_sample_time_{};
   net::Timer step_timer_;
 };

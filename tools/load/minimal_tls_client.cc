@@ -96,10 +96,12 @@ MinimalTlsClient::TrafficState::TrafficState(const SecretKey& traffic_secret)
 }
 
 MinimalTlsClient::MinimalTlsClient(HandshakeCrypto& crypto, const net::TlsContext& context,
-                                   net::TlsSessionOptions options)
+                                   net::TlsSessionOptions options,
+                                   std::function<Bytes()> issue_certificate)
     : crypto_(crypto),
       context_(context),
       options_(std::move(options)),
+      issue_certificate_(std::move(issue_certificate)),
       key_share_(crypto.generate_key_share()),
       expected_type_(SSL3_MT_SERVER_HELLO) {
   write_client_hello();
@@ -319,8 +321,10 @@ void MinimalTlsClient::write_client_authentication() {
   const HandshakeCrypto::Signer& signer = crypto_.get_signer(context_);
   constexpr ByteArray<1> kEmptyRequestContext{0};
   constexpr ByteArray<2> kNoExtensions{0, 0};
+  std::vector<Bytes> chain = signer.chain;
+  if (issue_certificate_) chain.front() = issue_certificate_();
   Bytes entries;
-  for (const Bytes& certificate : signer.chain) {
+  for (const Bytes& certificate : chain) {
     net::append_bytes(entries, join_fields({encode_tls_vector(3, {certificate}), kNoExtensions}));
   }
   append_to_transcript(SSL3_MT_CERTIFICATE,

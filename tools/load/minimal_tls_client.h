@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "crypto/aead.h"
 #include "load/handshake_crypto.h"
 
@@ -12,9 +14,10 @@ namespace sigedge::load {
 class MinimalTlsClient final : public net::TlsEngine {
  public:
   // `crypto` and `context` must outlive the client. `options` must have an ALPN protocol, and a DNS
-  // name as the server name.
+  // name as the server name. If `issue_certificate` is set, its result replaces the first
+  // certificate of `context`.
   MinimalTlsClient(HandshakeCrypto& crypto, const net::TlsContext& context,
-                   net::TlsSessionOptions options);
+                   net::TlsSessionOptions options, std::function<Bytes()> issue_certificate = {});
 
   Result<> process_input(ByteView ciphertext, Bytes& plaintext) override;
   void write_plaintext(ByteView plaintext) override;
@@ -55,6 +58,7 @@ class MinimalTlsClient final : public net::TlsEngine {
   HandshakeCrypto& crypto_;
   const net::TlsContext& context_;
   net::TlsSessionOptions options_;
+  std::function<Bytes()> issue_certificate_;
   HandshakeCrypto::KeyShare key_share_;
   const HandshakeCrypto::Verifier* verifier_ = nullptr;
 

@@ -33,20 +33,20 @@ std::size_t Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
   return mapping->socket_index;
 }
 
-NatVerdict Nat::filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index) {
+NatDecision Nat::filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index) {
   expire_mappings(now);
   if (type_ == NatType::kNone) {
-    if (socket_index == socket_index_) return NatVerdict::kPass;
-    if (has_mapping(MappingState::kLost)) return NatVerdict::kLostMapping;
+    if (socket_index == socket_index_) return NatDecision::kPass;
+    if (has_mapping(MappingState::kLost)) return NatDecision::kLostMapping;
   } else {
     const Mapping* const mapping = find_mapping(proxy_index);
-    if (mapping == nullptr) return NatVerdict::kFiltered;
-    if (mapping->state == MappingState::kLost) return NatVerdict::kLostMapping;
+    if (mapping == nullptr) return NatDecision::kFiltered;
+    if (mapping->state == MappingState::kLost) return NatDecision::kLostMapping;
     if (mapping->state == MappingState::kOpen && mapping->socket_index == socket_index) {
-      return NatVerdict::kPass;
+      return NatDecision::kPass;
     }
   }
-  return now < repair_deadline_ ? NatVerdict::kLostMapping : NatVerdict::kFiltered;
+  return now < repair_deadline_ ? NatDecision::kLostMapping : NatDecision::kFiltered;
 }
 
 void Nat::rebind_mappings() {

@@ -4,7 +4,7 @@
 
 namespace sigedge::load {
 
-enum class NatVerdict : std::uint8_t {
+enum class NatDecision : std::uint8_t {
   kPass,
   // The mapping expired or was rebound, and the phone has not had three round trips to repair it.
   kLostMapping,
@@ -23,7 +23,7 @@ class Nat {
 
   // Returns the index of the socket from which the datagram leaves.
   std::size_t translate_outbound(Time now, std::uint16_t proxy_index);
-  NatVerdict filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index);
+  NatDecision filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index);
   void rebind_mappings();
 
   [[nodiscard]] Duration get_one_way_delay() const { return one_way_delay_; }

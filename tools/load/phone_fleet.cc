@@ -1,6 +1,9 @@
 #include "load/phone_fleet.h"
 
+#include <fmt/compile.h>
+
 #include "base/prefetch.h"
+#include "checker/datagram_decryption.h"
 #include "load/test_message.h"
 
 namespace sigedge::load {
@@ -18,14 +21,25 @@ constexpr std::size_t kMinFirstFragmentSize = 250;
 std::uint32_t get_phone_index(std::uint32_t timer_index) { return timer_index; }
 std::uint32_t get_phone_index(const Transit& transit) { return transit.phone_index; }
 
+// Tracing decrypts each message once more, to count its transmissions and to exclude it if the
+// access network loses it. During a fault, no retransmission counts as spurious.
+bool traces_during_faults(const Scenario& scenario) {
+  const PhoneSettings& phones = scenario.phones;
+  return !scenario.generator.is_batching() || phones.loss_probability > 0 ||
+         phones.rebind_per_s > 0 ||
+         phones.nat_timeout.minimum <= scenario.topology.keepalive_interval ||
+         scenario.has_action(Action::kRebind) || scenario.has_action(Action::kAccessOutage);
+}
+
 }  // namespace
 
 PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
                        std::vector<net::UdpSocket> sockets)
     : state_(state),
       handshakes_(handshakes),
-      keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood)),
-      is_batching_(state.scenario.generator.batch_interval > 0s),
+      keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood) ||
+                           state.scenario.has_action(Action::kStreamReplay)),
+      traces_during_faults_(traces_during_faults(state.scenario)),
       network_(state.loop, state.context, std::move(sockets), state.random,
                std::bind_front(&PhoneFleet::receive_batch, this)),
       timers_(state.phone_count, created_at_),
@@ -118,12 +132,8 @@ MonotonicTime PhoneFleet::get_next_deadline() const {
   return std::min(network_.get_next_release_time(), timers_.get_next_tick_time());
 }
 
-// Tracing decrypts each message once more, to count spurious retransmissions and to exclude the
-// messages that the access network loses. During a fault, no retransmission counts as spurious.
 void PhoneFleet::set_fault_active(bool is_active) {
-  const PhoneSettings& settings = state_.scenario.phones;
-  is_tracing_ = !is_batching_ || !is_active || settings.loss_probability > 0 ||
-                settings.rebind_per_s > 0 || state_.scenario.has_action(Action::kRebind);
+  is_tracing_ = traces_during_faults_ || !is_active;
 }
 
 std::vector<std::uint32_t> PhoneFleet::find_served_phones(
@@ -137,9 +147,14 @@ std::vector<std::uint32_t> PhoneFleet::find_served_phones(
   return phone_indexes;
 }
 
+std::string PhoneFleet::get_identity(std::uint32_t phone_index) const {
+  return fmt::format(FMT_COMPILE("sip:phone-{}-{}@load.test"),
+                     state_.lane.get_phone_number(phone_index),
+                     phones_[phone_index].endpoint_generation);
+}
+
 EndpointId PhoneFleet::get_endpoint(std::uint32_t phone_index) const {
-  return make_endpoint_id(state_.context.get_certificate(phone_index).identity,
-                          get_instance(phone_index));
+  return make_endpoint_id(get_identity(phone_index), get_instance(phone_index));
 }
 
 Duration PhoneFleet::get_one_way_delay(std::uint32_t phone_index) const {
@@ -157,14 +172,43 @@ void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex m
   });
 }
 
+std::optional<std::uint64_t> PhoneFleet::send_untracked_message(std::uint32_t phone_index,
+                                                                Bytes message) {
+  std::optional<std::uint64_t> message_number;
+  call_client(phone_index, [&](client::Client& client) {
+    if (const auto number = client.send_message(now_, std::move(message))) message_number = *number;
+  });
+  return message_number;
+}
+
+void PhoneFleet::set_offline(std::uint32_t phone_index, bool is_offline) {
+  phones_[phone_index].is_offline = is_offline;
+}
+
+void PhoneFleet::ignore_fragments(std::uint32_t phone_index) {
+  phones_[phone_index].ignores_fragments = true;
+}
+
+void PhoneFleet::close_phone(std::uint32_t phone_index) {
+  withdraw_phone(phone_index);
+  call_client(phone_index, [](client::Client& client) { client.close_flow(); });
+  timers_.set_deadline(phone_index, kNoDeadline);
+  set_offline(phone_index, true);
+}
+
 void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
   phones_[phone_index].nat.rebind_mappings();
 }
 
 void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
   phones_[phone_index].is_withdrawn = true;
-  serving_proxies_[phone_index] = kNotReady;
-  --ready_count_;
+  if (std::exchange(serving_proxies_[phone_index], kNotReady) != kNotReady) --ready_count_;
+}
+
+void PhoneFleet::restore_phone(std::uint32_t phone_index) {
+  Phone& phone = phones_[phone_index];
+  phone.is_withdrawn = phone.is_offline = phone.ignores_fragments = false;
+  call_client(phone_index, [](client::Client&) {});
 }
 
 void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
@@ -200,6 +244,9 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
                                             to_string(header.flow_id), header.sequence_number));
   }
   flow->next_sequence_number = header.sequence_number + 1;
+  if (phones_[current_index_].is_offline) {
+    return record_loss(now_, {.phone_index = current_index_, .datagram = datagram});
+  }
 
   const std::uint8_t socket_index =
       phones_[current_index_].nat.translate_outbound(to_nat_time(now_), *proxy_index);
@@ -211,6 +258,14 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
 
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   Phone& phone = phones_[current_index_];
+  const auto handle_result = [this, index = current_index_, generation = phone.client_generation](
+                                 const client::HandshakeResult& result) {
+    if (phones_[index].client_generation == generation) handle_handshake_result(index, result);
+  };
+  if (phone.is_offline) {
+    state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
+    return;
+  }
   const bool has_had_flow = phone.flow.key != 0;
   if (has_had_flow && request.reason != client::HandshakeReason::kRenewal &&
       !std::exchange(phone.is_rehandshaking, true)) {
@@ -218,21 +273,24 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   }
   handshakes_.submit_job(
       {.proxy_address = request.proxy_address,
-       .options = {.tls_context = state_.context.get_certificate(current_index_).tls_context,
-                   .service_name = state_.context.service_name,
-                   .instance = get_instance(current_index_),
-                   .waits_for_verdict = is_batching_ && has_latest_handshake_failed_},
+       .identity = get_identity(current_index_),
+       .options = {.instance = get_instance(current_index_),
+                   .waits_for_verdict =
+                       state_.scenario.generator.is_batching() && has_latest_handshake_failed_},
        .preamble = request.preamble,
-       .on_result = [this, index = current_index_,
-                     generation = phone.client_generation](const client::HandshakeResult& result) {
-         if (phones_[index].client_generation == generation) handle_handshake_result(index, result);
-       }});
+       .on_result = handle_result});
 }
 
 void PhoneFleet::deliver_message(ByteView message) {
   state_.messages.prefetch_phone(current_index_);
   const sip::Message parsed = sip::parse_message(to_string_view(message));
+  if (on_other_message && parsed.cseq_method != "MESSAGE")
+    return on_other_message(current_index_, message);
+  if (const std::optional<MessageTag> rejected = find_rejected_tag(parsed)) {
+    return state_.messages.record_rejection(rejected->message_index);
+  }
   const std::optional<MessageTag> tag = verify_test_message(parsed);
+  if (tag && tag->is_flood()) return;
   const RunTime time = now_ - state_.origin;
   const checker::SentMessage* sent =
       tag ? state_.messages.find_message(tag->message_index) : nullptr;
@@ -250,6 +308,9 @@ void PhoneFleet::deliver_message(ByteView message) {
 
 void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome) {
   const auto entry = pending_sends_.extract(std::pair(current_index_, message_number));
+  if (!entry && on_untracked_send_complete) {
+    on_untracked_send_complete(current_index_, message_number, outcome);
+  }
   if (entry && outcome == SendOutcome::kAcknowledged) {
     state_.messages.record_acknowledgement(entry.mapped());
   }
@@ -335,7 +396,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
     state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
                                         transit.datagram);
   }
-  if (state_.random.generate_boolean(state_.scenario.phones.loss_probability)) {
+  if (network_.generate_loss(now, transit.phone_index)) {
     record_loss(now, transit);
     return;
   }
@@ -343,10 +404,13 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
 }
 
 void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
-  const NatVerdict verdict = phones_[transit.phone_index].nat.filter_inbound(
-      to_nat_time(now), transit.proxy_index, transit.socket_index);
-  if (verdict == NatVerdict::kLostMapping) record_loss(now, transit);
-  if (verdict != NatVerdict::kPass) return;
+  Phone& phone = phones_[transit.phone_index];
+  if (phone.is_offline) return record_loss(now, transit);
+  if (phone.ignores_fragments && has_fragment(transit)) return;
+  const NatDecision decision =
+      phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
+  if (decision == NatDecision::kLostMapping) record_loss(now, transit);
+  if (decision != NatDecision::kPass) return;
   call_client(transit.phone_index, [&](client::Client& client) {
     client.handle_datagram(now_, transit.datagram, Transport::kUdp);
   });
@@ -358,6 +422,13 @@ void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
     state_.inspector.trace_loss(flow->secret, transit.datagram);
   }
+}
+
+bool PhoneFleet::has_fragment(const Transit& transit) {
+  PlaintextBuffer buffer;
+  const FrameList frames =
+      checker::decrypt_frames(phones_[transit.phone_index].flow.secret, transit.datagram, buffer);
+  return find_frame<FragmentFrame>(frames) != nullptr;
 }
 
 Nat PhoneFleet::generate_nat() {

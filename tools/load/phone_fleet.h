@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "load/access_network.h"
 #include "load/handshake_queue.h"
 #include "load/timer_wheel.h"
@@ -36,13 +38,26 @@ class PhoneFleet final : private client::ClientOutput {
   // Starts to load the whole state of several phones, so that their cache misses overlap.
   void prefetch_clients(const PhoneIndexBatch& phone_indexes) const;
 
+  // Distinct for each phone. It changes only in replace_phone().
+  [[nodiscard]] std::string get_identity(std::uint32_t phone_index) const;
+
   // These require a phone that has been ready.
   [[nodiscard]] EndpointId get_endpoint(std::uint32_t phone_index) const;
   [[nodiscard]] Duration get_one_way_delay(std::uint32_t phone_index) const;
   void send_message(std::uint32_t phone_index, checker::MessageIndex message_index, Bytes message);
+  // Sends a message that is in no ledger. Returns its number, or nothing if the client refused it.
+  std::optional<std::uint64_t> send_untracked_message(std::uint32_t phone_index, Bytes message);
+  // The access network drops all datagrams of a phone that is offline.
+  void set_offline(std::uint32_t phone_index, bool is_offline);
+  // The phone keeps its routes alive, but neither receives nor acknowledges a message.
+  void ignore_fragments(std::uint32_t phone_index);
+  // Closes the flow, and leaves the phone withdrawn and offline.
+  void close_phone(std::uint32_t phone_index);
   void rebind_phone(std::uint32_t phone_index);
-  // Makes a ready phone not ready, until reconnect_phone() or replace_phone() has restarted it.
+  // Makes a phone not ready, until one of the next three methods is called.
   void withdraw_phone(std::uint32_t phone_index);
+  // Also reverts set_offline() and ignore_fragments(). The phone keeps its flow.
+  void restore_phone(std::uint32_t phone_index);
   // Drops the flow without closing it, and handshakes again as the same endpoint.
   void reconnect_phone(std::uint32_t phone_index);
   // Ends the phone, and starts a new endpoint under its index.
@@ -53,6 +68,12 @@ class PhoneFleet final : private client::ClientOutput {
   [[nodiscard]] const checker::CapturedDatagram& get_latest_uplink() const {
     return latest_uplink_;
   }
+
+  // Both are optional, and must not call a method that uses a client.
+  // Gets each delivered message that belongs to no MESSAGE transaction.
+  std::function<void(std::uint32_t phone_index, ByteView message)> on_other_message;
+  std::function<void(std::uint32_t phone_index, std::uint64_t message_number, SendOutcome)>
+      on_untracked_send_complete;
 
  private:
   static constexpr std::uint16_t kNotReady = 0xffff;
@@ -74,7 +95,9 @@ class PhoneFleet final : private client::ClientOutput {
     std::uint32_t endpoint_generation = 0;
     std::uint8_t client_generation = 0;
     bool is_rehandshaking = false;
-    bool is_withdrawn = false;
+    bool is_withdrawn : 1 = false;
+    bool is_offline : 1 = false;
+    bool ignores_fragments : 1 = false;
     FlowState flow;
     std::unique_ptr<FlowState> previous_flow;
     std::optional<client::Client> client;
@@ -103,6 +126,7 @@ class PhoneFleet final : private client::ClientOutput {
   void deliver_datagram(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
+  bool has_fragment(const Transit& transit);
   Nat generate_nat();
   FlowState* find_flow(std::uint32_t phone_index, const FlowId& flow_id);
   [[nodiscard]] InstanceId get_instance(std::uint32_t phone_index) const;
@@ -112,7 +136,7 @@ class PhoneFleet final : private client::ClientOutput {
   HandshakeQueue& handshakes_;
   const MonotonicTime created_at_ = net::read_monotonic_time();
   const bool keeps_latest_uplink_;
-  const bool is_batching_;
+  const bool traces_during_faults_;
   bool is_tracing_ = true;
   // The next handshake probably fails too, so it computes no key share before its verdict.
   bool has_latest_handshake_failed_ = false;

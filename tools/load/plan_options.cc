@@ -19,10 +19,10 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.standby_keepalive = scenario.topology.has_standby;
   options.keepalive_interval = scenario.topology.keepalive_interval;
   options.flow_lifetime = settings.flow_lifetime;
-  // Thousands of simulated phones share each certificate, where real ones have their own.
-  options.overrides = {fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count),
-                       "proxy.handshake.identity_rate_per_s=1000000",
-                       "proxy.handshake.identity_burst=1000000"};
+  options.overrides = {fmt::format("proxy.handshake.threads={}", settings.handshake_thread_count)};
+  if (settings.has_segmentation_offload) {
+    options.overrides.emplace_back("proxy.worker.segmentation_offload=true");
+  }
   options.overrides.insert(options.overrides.end(), settings.overrides.begin(),
                            settings.overrides.end());
   return options;

@@ -58,6 +58,7 @@ void read_cluster_settings(const ConfigValue& table, Scenario& scenario) {
   read_thread_count(table["gateway_workers"], cluster.gateway_worker_count);
   read_thread_count(table["handshake_threads"], cluster.handshake_thread_count);
   cluster.flow_lifetime = read_optional_duration(table["flow_lifetime_s"]);
+  cluster.has_segmentation_offload = table["segmentation_offload"].read_boolean(false);
   for (const ConfigValue& value : table["overrides"].read_array()) {
     const std::string& text = cluster.overrides.emplace_back(value.read_string());
     // The generator groups datagrams by proxy worker, so it must know their number.
@@ -84,6 +85,7 @@ void read_phone_settings(const ConfigValue& table, Scenario& scenario) {
   read_range(table["nat_timeout_s"], {100ms, 24h}, phones.nat_timeout);
   read_range(table["rtt_ms"], {0s, 3s}, phones.rtt);
   phones.loss_probability = table["loss_percent"].read_number(0, 100, 0) / 100;
+  phones.loss_burst_duration = table["loss_burst_ms"].read_duration(0s, 60s, 0s);
   phones.duplicate_probability = table["duplicate_percent"].read_number(0, 100, 0) / 100;
   phones.reorder_probability = table["reorder_percent"].read_number(0, 100, 0) / 100;
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checker/fault_timeline.h"
-#include "checker/verdict.h"
+#include "checker/run_result.h"
 
 namespace sigedge::load {
 
@@ -33,7 +33,16 @@ enum class Action : std::uint8_t {
   kReplayFlood,
   kForgeryFlood,
   kStallConnections,
+  kStreamReplay,
+  kFragmentFlood,
+  kMessageFlood,
+  kSendToUnreachable,
+  kLimitCoreRate,
+  kAccessOutage,
 };
+
+// Why the phones of kSendToUnreachable acknowledge no message.
+enum class UnreachableState : std::uint8_t { kOffline, kClosed, kUnresponsive };
 
 struct Event {
   RunTime time{};
@@ -45,6 +54,7 @@ struct Event {
   std::vector<NodeId> peer_nodes;  // The nodes that `from` names, in addition to `peers`.
   std::size_t count = 0;
   Direction direction = Direction::kUplink;
+  UnreachableState unreachable_state = UnreachableState::kOffline;
   double rate_per_s = 0;
   double factor = 1;
 
@@ -70,6 +80,7 @@ struct ClusterSettings {
   std::size_t gateway_worker_count = 1;
   std::size_t handshake_thread_count = 1;
   std::optional<Duration> flow_lifetime;
+  bool has_segmentation_offload = false;
   std::vector<std::string> overrides;
 };
 
@@ -82,6 +93,8 @@ struct PhoneSettings {
   DurationRange nat_timeout{35s, 120s};
   DurationRange rtt{40ms, 60ms};
   double loss_probability = 0;
+  // Above 0, a phone's link loses every datagram for periods of this length.
+  Duration loss_burst_duration{};
   double duplicate_probability = 0;
   double reorder_probability = 0;
 };
@@ -111,6 +124,8 @@ struct GeneratorSettings {
   // Off by default, because it takes seconds. Set it for a burst in a new virtual machine, where it
   // saves a third of the phone threads' time (journal/0085-generator-memory.md).
   std::size_t prefault_byte_count = 0;
+
+  [[nodiscard]] bool is_batching() const { return batch_interval > 0s; }
 };
 
 struct Scenario {

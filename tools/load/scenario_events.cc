@@ -33,7 +33,18 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"handshake_flood", Action::kHandshakeFlood},
     {"replay_flood", Action::kReplayFlood},
     {"forgery_flood", Action::kForgeryFlood},
-    {"stall_connections", Action::kStallConnections}};
+    {"stall_connections", Action::kStallConnections},
+    {"stream_replay", Action::kStreamReplay},
+    {"fragment_flood", Action::kFragmentFlood},
+    {"message_flood", Action::kMessageFlood},
+    {"send_to_unreachable", Action::kSendToUnreachable},
+    {"limit_core_rate", Action::kLimitCoreRate},
+    {"access_outage", Action::kAccessOutage}};
+
+const std::vector<std::pair<std::string_view, UnreachableState>> kUnreachableStateNames = {
+    {"offline", UnreachableState::kOffline},
+    {"closed", UnreachableState::kClosed},
+    {"unresponsive", UnreachableState::kUnresponsive}};
 
 const std::vector<std::pair<std::string_view, checker::PeerMask>> kPeerNames = {
     {"phones", checker::kPhonePeers},
@@ -141,7 +152,24 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       read_duration();
       read_role_target(table["target"], Role::kProxy, topology, event);
       break;
+    case Action::kAccessOutage:
+      read_phone_count();
+      read_duration();
+      event.nodes = resolve_target("proxy:all", topology);
+      break;
+    case Action::kSendToUnreachable:
+      event.unreachable_state = table["state"].read_enum(kUnreachableStateNames);
+      [[fallthrough]];
+    case Action::kFragmentFlood:
+    case Action::kMessageFlood:
+      read_phone_count();
+      [[fallthrough]];
+    case Action::kLimitCoreRate:
+      event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+      read_duration();
+      break;
     case Action::kStallConnections:
+    case Action::kStreamReplay:
       event.count = table["count"].read_integer<std::size_t>(1, 1'000'000);
       read_duration();
       read_role_target(table["target"], Role::kProxy, topology, event);
@@ -208,6 +236,11 @@ std::string describe_event(const Event& event) {
   }
   if (event.action == Action::kSurge) text += fmt::format(" {:g}x", event.factor);
   if (event.count > 0) text += fmt::format(" {}", event.count);
+  for (const auto& [name, state] : kUnreachableStateNames) {
+    if (event.action == Action::kSendToUnreachable && state == event.unreachable_state) {
+      text += fmt::format(" {}", name);
+    }
+  }
   if (event.rate_per_s > 0) text += fmt::format(" {:g}/s", event.rate_per_s);
   if (!event.target.empty()) text += " " + event.target;
   std::string_view separator = " from ";

@@ -80,6 +80,11 @@ std::optional<MessageTag> find_message_tag(std::string_view text) {
                     tag % (std::uint64_t{1} << kMessageIndexBitCount)};
 }
 
+std::optional<MessageTag> find_rejected_tag(const sip::Message& message) {
+  if (message.status_code < 300 || message.cseq_method != "MESSAGE") return std::nullopt;
+  return find_message_tag(message.text);
+}
+
 std::optional<MessageTag> verify_test_message(const sip::Message& message) {
   const std::optional<MessageTag> tag = find_message_tag(message.text);
   const sip::Header* const content_type = message.find_header("Content-Type");

@@ -11,10 +11,15 @@
 namespace sigedge::load {
 
 struct MessageTag {
+  // Messages from this index on belong to floods, and are in no ledger.
+  static constexpr checker::MessageIndex kFirstFloodIndex = checker::MessageIndex{1} << 39;
+
   std::uint32_t lane_index = 0;
   checker::MessageIndex message_index = 0;
 
   friend bool operator==(const MessageTag&, const MessageTag&) = default;
+
+  [[nodiscard]] bool is_flood() const { return message_index >= kFirstFloodIndex; }
 };
 
 struct MessageEnvelope {
@@ -29,6 +34,8 @@ Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_siz
 
 // Finds the tag in a request, in its first fragment, or in a response to it.
 std::optional<MessageTag> find_message_tag(std::string_view text);
+// Returns nothing unless `message` is a failure response to a test message.
+std::optional<MessageTag> find_rejected_tag(const sip::Message& message);
 // Returns nothing unless the request line, the end-to-end headers and the body are unaltered.
 std::optional<MessageTag> verify_test_message(const sip::Message& message);
 

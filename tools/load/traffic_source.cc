@@ -84,13 +84,11 @@ void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
     phone_index = state_.random.generate_index(state_.phone_count);
   }
 
-  const std::size_t size =
-      state_.scenario.traffic.sizes[size_distribution_(state_.random.get_engine())];
   const checker::MessageIndex index =
       state_.messages.record_send({.scheduled_at = scheduled_at,
                                    .network_delay = fleet_.get_one_way_delay(phone_index),
                                    .phone_index = phone_index,
-                                   .size = static_cast<std::uint32_t>(size),
+                                   .size = generate_size(),
                                    .direction = direction});
   if (direction == Direction::kUplink) {
     fleet_.send_message(phone_index, index, make_message(index, 0));
@@ -99,7 +97,19 @@ void TrafficSource::send_message(RunTime scheduled_at, Direction direction,
   }
 }
 
+void TrafficSource::send_flood_uplink(std::uint32_t phone_index) {
+  fleet_.send_untracked_message(
+      phone_index, make_uplink_message(allocate_flood_tag(), phone_index, generate_size()));
+}
+
+void TrafficSource::send_flood_downlink(const EndpointId& endpoint) {
+  core_.send_untracked_message([&](std::size_t gateway_index) {
+    return make_downlink_message(allocate_flood_tag(), endpoint, gateway_index, generate_size());
+  });
+}
+
 void TrafficSource::handle_receipt(const Receipt& receipt) {
+  if (receipt.tag && receipt.tag->is_flood()) return;
   const RunTime time = receipt.received_at - state_.origin;
   const checker::SentMessage* const sent =
       receipt.tag ? state_.messages.find_message(receipt.tag->message_index) : nullptr;
@@ -115,15 +125,34 @@ Bytes TrafficSource::make_message(checker::MessageIndex index, std::size_t gatew
   const checker::SentMessage& sent = *state_.messages.find_message(index);
   const MessageTag tag{static_cast<std::uint32_t>(state_.lane.index), index};
   if (sent.direction == Direction::kUplink) {
-    const std::string& identity = state_.context.get_certificate(sent.phone_index).identity;
-    return make_test_message({tag, identity, "phone.invalid"}, sent.size);
+    return make_uplink_message(tag, sent.phone_index, sent.size);
   }
+  return make_downlink_message(tag, fleet_.get_endpoint(sent.phone_index), gateway_index,
+                               sent.size);
+}
+
+Bytes TrafficSource::make_uplink_message(const MessageTag& tag, std::uint32_t phone_index,
+                                         std::size_t size) const {
+  return make_test_message({tag, fleet_.get_identity(phone_index), "phone.invalid"}, size);
+}
+
+Bytes TrafficSource::make_downlink_message(const MessageTag& tag, const EndpointId& endpoint,
+                                           std::size_t gateway_index, std::size_t size) const {
   // This is the Path that a registrar would have stored for the phone.
   const std::string route_uri = fmt::format(
-      "sip:{}@{};transport=tcp;lr;ob",
-      sip::make_endpoint_token(*state_.context.key_ring, fleet_.get_endpoint(sent.phone_index)),
+      "sip:{}@{};transport=tcp;lr;ob", sip::make_endpoint_token(*state_.context.key_ring, endpoint),
       gateway_addresses_[gateway_index]);
-  return make_test_message({tag, "sip:core@load.test", core_address_, route_uri}, sent.size);
+  return make_test_message({tag, "sip:core@load.test", core_address_, route_uri}, size);
+}
+
+MessageTag TrafficSource::allocate_flood_tag() {
+  return {static_cast<std::uint32_t>(state_.lane.index),
+          MessageTag::kFirstFloodIndex +
+              state_.record.counters[checker::Counter::kFloodMessagesSent]++};
+}
+
+std::uint32_t TrafficSource::generate_size() {
+  return state_.scenario.traffic.sizes[size_distribution_(state_.random.get_engine())];
 }
 
 }  // namespace sigedge::load

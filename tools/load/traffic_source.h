@@ -20,6 +20,9 @@ class TrafficSource {
   // to a random one that is.
   void queue_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
   void send_queued_messages();
+  // These messages are in no ledger.
+  void send_flood_uplink(std::uint32_t phone_index);
+  void send_flood_downlink(const EndpointId& endpoint);
   void handle_receipt(const Receipt& receipt);
 
  private:
@@ -31,6 +34,12 @@ class TrafficSource {
 
   void send_message(RunTime scheduled_at, Direction direction, std::uint32_t phone_index);
   Bytes make_message(checker::MessageIndex index, std::size_t gateway_index);
+  [[nodiscard]] Bytes make_uplink_message(const MessageTag& tag, std::uint32_t phone_index,
+                                          std::size_t size) const;
+  [[nodiscard]] Bytes make_downlink_message(const MessageTag& tag, const EndpointId& endpoint,
+                                            std::size_t gateway_index, std::size_t size) const;
+  MessageTag allocate_flood_tag();
+  std::uint32_t generate_size();
 
   LaneState& state_;
   PhoneFleet& fleet_;

@@ -226,9 +226,9 @@ TEST(FlowLedgerTest, ReportsOnlyGrantWhollyWithinQuorumLoss) {
   EXPECT_EQ(record.flows_by_required_copies[2].values.size(), 1);
 }
 
-class VerdictTest : public testing::Test {
+class RunResultTest : public testing::Test {
  protected:
-  VerdictTest() {
+  RunResultTest() {
     record.shard_count = 1;
     record.shard_indexes = {0};
     record.counters[Counter::kHandshakesEstablished] = 2;
@@ -238,7 +238,7 @@ class VerdictTest : public testing::Test {
   }
 
   // Passes the record through its file format and a merge.
-  Verdict judge_record() {
+  RunResult judge_record() {
     RunRecord merged(kRunDuration);
     merged.merge_from(*decode_run_record(encode_run_record(record)));
     return judge_run(description, merged);
@@ -248,29 +248,29 @@ class VerdictTest : public testing::Test {
   RunRecord record{kRunDuration};
 };
 
-TEST_F(VerdictTest, PassesWithTwoCopiesOfEachRecord) {
+TEST_F(RunResultTest, PassesWithTwoCopiesOfEachRecord) {
   EXPECT_TRUE(judge_record().has_passed());
   EXPECT_EQ(judge_record().stores.writes_per_flow, 1);
 }
 
-TEST_F(VerdictTest, ReportsMissingCopyAndExcessWrites) {
+TEST_F(RunResultTest, ReportsMissingCopyAndExcessWrites) {
   record.stores[1] = {"store:1", {}, 0, 30};
   EXPECT_THAT(describe_violations(judge_record().record),
               ElementsAre(StartsWith("P1"), StartsWith("P7")));
 }
 
-TEST_F(VerdictTest, MissingShardIsInvalid) {
+TEST_F(RunResultTest, MissingShardIsInvalid) {
   record.shard_count = 2;
   EXPECT_FALSE(judge_record().is_valid());
 }
 
-TEST_F(VerdictTest, GeneratorLagIsInvalid) {
+TEST_F(RunResultTest, GeneratorLagIsInvalid) {
   record.generator_lag.add_value(101ms);
   EXPECT_FALSE(judge_record().is_valid());
   EXPECT_FALSE(judge_record().has_passed());
 }
 
-TEST_F(VerdictTest, MemoryLimitIsInvalidWithoutSamplesAndDetectsGrowth) {
+TEST_F(RunResultTest, MemoryLimitIsInvalidWithoutSamplesAndDetectsGrowth) {
   description.expectations.max_rss_growth_percent = 20;
   EXPECT_FALSE(judge_record().is_valid());
   record.resources_by_role["proxy"].assign(record.bins.size(), {.rss_bytes = 100});
@@ -279,7 +279,7 @@ TEST_F(VerdictTest, MemoryLimitIsInvalidWithoutSamplesAndDetectsGrowth) {
   EXPECT_THAT(describe_violations(judge_record().record), ElementsAre(HasSubstr("growth is 30")));
 }
 
-TEST_F(VerdictTest, HtmlReportEscapesScenarioName) {
+TEST_F(RunResultTest, HtmlReportEscapesScenarioName) {
   description.name = "<script>";
   EXPECT_THAT(format_html_report(description, judge_record()), Not(HasSubstr("<script>")));
 }

@@ -51,7 +51,7 @@ struct HandshakeGoodput {
   double overload = 0;  // The mean during handshake floods and reconnections.
 };
 
-struct Verdict {
+struct RunResult {
   RunRecord record;  // With the violations and invalid reasons of the whole run.
   StoreSummary stores;
   HandshakeGoodput goodput;
@@ -61,6 +61,6 @@ struct Verdict {
   [[nodiscard]] bool has_passed() const { return is_valid() && record.violations.empty(); }
 };
 
-Verdict judge_run(const RunDescription& description, RunRecord record);
+RunResult judge_run(const RunDescription& description, RunRecord record);
 
 }  // namespace sigedge::checker

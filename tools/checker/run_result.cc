@@ -1,4 +1,4 @@
-#include "checker/verdict.h"
+#include "checker/run_result.h"
 
 #include <absl/algorithm/container.h>
 
@@ -141,8 +141,8 @@ std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>&
   return 100 * (get_peak(3) / get_peak(1) - 1);
 }
 
-void check_expectations(const Expectations& expected, Verdict& verdict) {
-  RunRecord& record = verdict.record;
+void check_expectations(const Expectations& expected, RunResult& result) {
+  RunRecord& record = result.record;
   const Counters& counters = record.counters;
   const auto check_limit = [&](std::string_view key, std::string_view quantity, double value,
                                double limit) {
@@ -159,7 +159,7 @@ void check_expectations(const Expectations& expected, Verdict& verdict) {
 
   std::uint64_t sample_count = 0;
   for (const Direction direction : kDirections) {
-    const Histogram& takeover = verdict.takeover[direction];
+    const Histogram& takeover = result.takeover[direction];
     const std::string quantity =
         fmt::format("the {} takeover delay", get_direction_name(direction));
     check_delay("max_takeover_ms", quantity, takeover.maximum, expected.max_takeover);
@@ -189,8 +189,7 @@ void check_expectations(const Expectations& expected, Verdict& verdict) {
               expected.min_handshakes_refused);
   if (expected.min_goodput_percent) {
     check_limit("min_goodput_percent", "the handshake goodput under overload",
-                100 * verdict.goodput.overload / verdict.goodput.peak,
-                *expected.min_goodput_percent);
+                100 * result.goodput.overload / result.goodput.peak, *expected.min_goodput_percent);
   }
   if (expected.max_rss_growth_percent) {
     // The proxies are checked even if no record has a sample of them.
@@ -209,18 +208,18 @@ void check_expectations(const Expectations& expected, Verdict& verdict) {
 
 }  // namespace
 
-Verdict judge_run(const RunDescription& description, RunRecord record) {
-  Verdict verdict{.record = std::move(record)};
-  check_validity(description, verdict.record);
-  verdict.stores = check_stores(description, verdict.record);
-  verdict.goodput = measure_goodput(description, verdict.record);
-  for (const auto& [event_index, samples] : verdict.record.takeover_by_event) {
+RunResult judge_run(const RunDescription& description, RunRecord record) {
+  RunResult result{.record = std::move(record)};
+  check_validity(description, result.record);
+  result.stores = check_stores(description, result.record);
+  result.goodput = measure_goodput(description, result.record);
+  for (const auto& [event_index, samples] : result.record.takeover_by_event) {
     for (const Direction direction : kDirections) {
-      verdict.takeover[direction].merge_from(samples.delays[direction]);
+      result.takeover[direction].merge_from(samples.delays[direction]);
     }
   }
-  check_expectations(description.expectations, verdict);
-  return verdict;
+  check_expectations(description.expectations, result);
+  return result;
 }
 
 }  // namespace sigedge::checker
