@@ -47,7 +47,9 @@ Result<> FaultInjector::save_disks() {
 }
 
 Result<> FaultInjector::apply_event(const Event& event) {
-  if (event.action == Action::kIsolate) return isolate_nodes(event);
+  if (event.action == Action::kIsolate || event.action == Action::kLimitPacketRate) {
+    return filter_packets(event);
+  }
   if (event.action == Action::kKill || event.is_restart()) kill_nodes(event.nodes);
   for (const NodeId& node : event.nodes) {
     if (event.is_restart()) {
@@ -161,19 +163,19 @@ void FaultInjector::pause_node(const NodeId& node, Duration duration) {
   });
 }
 
-Result<> FaultInjector::isolate_nodes(const Event& event) {
+Result<> FaultInjector::filter_packets(const Event& event) {
+  const std::size_t filter_id = filter_count_++;
   const std::size_t first_index = get_faults().size();
   const RunTime start = read_time();
-  if (Result<> started = network_->start_isolation(first_index, event.nodes, event.peers);
-      !started) {
-    return started;
-  }
+  if (Result<> added = network_->add_filter(filter_id, event); !added) return added;
   for (const NodeId& node : event.nodes) {
-    add_fault({node, FaultKind::kIsolation, {start}, event.peers, {read_time()}});
+    add_fault(event.action == Action::kIsolate
+                  ? Fault{node, FaultKind::kIsolation, {start}, event.peers, {read_time()}}
+                  : Fault{node, FaultKind::kOverload, {start}, /*lost_peers=*/0, {read_time()}});
   }
-  schedule_at(start + event.duration, [this, first_index, end_index = get_faults().size()] {
+  schedule_at(start + event.duration, [=, this, end_index = get_faults().size()] {
     const RunTime repair_time = read_time();
-    Result<> ended = VirtualNetwork::end_isolation(first_index);
+    Result<> ended = VirtualNetwork::remove_filter(filter_id);
     for (std::size_t index = first_index; index < end_index; ++index) {
       get_fault(index).confirmed_interval.end = repair_time;
       get_fault(index).interval.end = read_time();

@@ -15,8 +15,8 @@ namespace sigedge::load {
 // thread-safe.
 class FaultInjector final : public FaultSource {
  public:
-  // The arguments must outlive the injector. `network` may be null if the scenario isolates
-  // nothing.
+  // The arguments must outlive the injector. `network` may be null if the scenario filters no
+  // packets.
   FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
                 const VirtualNetwork* network);
   ~FaultInjector() override;
@@ -50,7 +50,7 @@ class FaultInjector final : public FaultSource {
   Result<> restart_node(const NodeId& node, const Event& event);
   Result<> start_node(const NodeId& node);
   void pause_node(const NodeId& node, Duration duration);
-  Result<> isolate_nodes(const Event& event);
+  Result<> filter_packets(const Event& event);
   void drain_node(const NodeId& node);
   void add_node(const NodeId& node);
   void terminate_node(const NodeId& node);
@@ -73,6 +73,7 @@ class FaultInjector final : public FaultSource {
   std::map<NodeId, NodeState> nodes_;
   std::vector<std::pair<std::string, std::string>> violations_;  // Rule and example.
   std::size_t running_task_count_ = 0;
+  std::size_t filter_count_ = 0;
   // Partition moves run one after another, in the order of their events.
   std::size_t requested_move_count_ = 0;
   std::size_t finished_move_count_ = 0;

@@ -80,7 +80,7 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
   std::unique_ptr<VirtualNetwork> network;
   IpAddress core_ip = IpAddress::from_ipv4({127, 0, 0, 1});
   AddressPool phone_addresses{IpAddress::from_ipv4({127, 64, 0, 1}), 1 << 16};
-  if (scenario.has_action(Action::kIsolate)) {
+  if (scenario.has_action(Action::kIsolate) || scenario.has_action(Action::kLimitPacketRate)) {
     Result<VirtualNetwork> entered = VirtualNetwork::enter(scenario.topology);
     if (!entered) return entered.error();
     network = std::make_unique<VirtualNetwork>(*std::move(entered));

@@ -112,16 +112,34 @@ std::vector<std::string> VirtualNetwork::get_command_prefix(const NodeId& node) 
   return {"nsenter", "--net=" + get_namespace_path(node)};
 }
 
-// The router's own address is never filtered, so readiness probes and metrics keep working.
-Result<> VirtualNetwork::start_isolation(std::size_t isolation_id, const std::vector<NodeId>& nodes,
-                                         checker::PeerMask peers) const {
+// Postrouting sees the packets to nodes, and input those to this process. The router's own address
+// is never filtered, so readiness probes and metrics keep working.
+Result<> VirtualNetwork::add_filter(std::size_t filter_id, const Event& event) const {
+  return run_with_input(
+      "nft -f -",
+      fmt::format("table ip filter{0} {{\n"
+                  "chain rules {{\nip saddr {1} return\nip daddr {1} return\n{2}}}\n"
+                  "chain received {{ type filter hook input priority 0; jump rules; }}\n"
+                  "chain sent {{ type filter hook postrouting priority 0; jump rules; }}\n}}\n",
+                  filter_id, kRouterIp,
+                  event.action == Action::kIsolate ? make_isolation_rules(event)
+                                                   : make_rate_limit_rules(event)));
+}
+
+Result<> VirtualNetwork::remove_filter(std::size_t filter_id) {
+  return run_with_input("nft -f -", fmt::format("delete table ip filter{}\n", filter_id));
+}
+
+std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
   std::string rules;
-  for (const NodeId& node : nodes) {
+  for (const NodeId& node : event.nodes) {
     std::vector<std::string> peer_ips;
-    if ((peers & checker::kPhonePeers) != 0) peer_ips.emplace_back(kPhoneNetwork);
-    if ((peers & checker::kCorePeers) != 0) peer_ips.push_back(to_string(get_core_ip()));
+    if ((event.peers & checker::kPhonePeers) != 0) peer_ips.emplace_back(kPhoneNetwork);
+    if ((event.peers & checker::kCorePeers) != 0) peer_ips.push_back(to_string(get_core_ip()));
     for (const auto& [peer, peer_namespace] : namespaces_) {
-      if (!absl::c_linear_search(nodes, peer) && is_selected_peer(node.role, peer.role, peers)) {
+      if (!absl::c_linear_search(event.nodes, peer) &&
+          (absl::c_linear_search(event.peer_nodes, peer) ||
+           is_selected_peer(node.role, peer.role, event.peers))) {
         peer_ips.push_back(to_string(peer_namespace.ip));
       }
     }
@@ -130,15 +148,20 @@ Result<> VirtualNetwork::start_isolation(std::size_t isolation_id, const std::ve
         fmt::format("ip saddr {0} ip daddr {{ {1} }} drop\nip daddr {0} ip saddr {{ {1} }} drop\n",
                     to_string(namespaces_.at(node).ip), fmt::join(peer_ips, ", "));
   }
-  return run_with_input(
-      "nft -f -", fmt::format("table ip isolation{0} {{\n"
-                              "chain received {{ type filter hook prerouting priority 0;\n{1}}}\n"
-                              "chain sent {{ type filter hook output priority 0;\n{1}}}\n}}\n",
-                              isolation_id, rules));
+  return rules;
 }
 
-Result<> VirtualNetwork::end_isolation(std::size_t isolation_id) {
-  return run_with_input("nft -f -", fmt::format("delete table ip isolation{}\n", isolation_id));
+// Each node and direction has a token bucket that holds 100 ms of the rate.
+std::string VirtualNetwork::make_rate_limit_rules(const Event& event) const {
+  const auto packet_rate = std::max<std::uint64_t>(static_cast<std::uint64_t>(event.rate_per_s), 1);
+  std::string rules;
+  for (const NodeId& node : event.nodes) {
+    for (const std::string_view field : {"saddr", "daddr"}) {
+      rules += fmt::format("ip {} {} limit rate over {}/second burst {} packets drop\n", field,
+                           to_string(namespaces_.at(node).ip), packet_rate, packet_rate / 10 + 1);
+    }
+  }
+  return rules;
 }
 
 Result<> VirtualNetwork::add_node(const NodeId& node) {

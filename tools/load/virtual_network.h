@@ -20,10 +20,10 @@ class VirtualNetwork {
   // Returns the words that make a command run in the namespace of `node`.
   [[nodiscard]] std::vector<std::string> get_command_prefix(const NodeId& node) const;
 
-  // Drops the packets between `nodes` and their `peers`. Isolations with different IDs may overlap.
-  [[nodiscard]] Result<> start_isolation(std::size_t isolation_id, const std::vector<NodeId>& nodes,
-                                         checker::PeerMask peers) const;
-  static Result<> end_isolation(std::size_t isolation_id);
+  // Drops the packets that an isolate or limit_packet_rate `event` selects. Filters with different
+  // IDs may overlap.
+  [[nodiscard]] Result<> add_filter(std::size_t filter_id, const Event& event) const;
+  static Result<> remove_filter(std::size_t filter_id);
 
  private:
   struct NodeNamespace {
@@ -31,6 +31,8 @@ class VirtualNetwork {
     net::FileDescriptor descriptor;
   };
 
+  [[nodiscard]] std::string make_isolation_rules(const Event& event) const;
+  [[nodiscard]] std::string make_rate_limit_rules(const Event& event) const;
   Result<> add_node(const NodeId& node);
   [[nodiscard]] std::string get_namespace_path(const NodeId& node) const;
 
