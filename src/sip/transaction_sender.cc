@@ -1,0 +1,61 @@
+#include "sip/transaction_sender.h"
+
+#include <absl/hash/hash.h>
+
+namespace sigedge::sip {
+
+void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoint,
+                                     const Message& message, Bytes content) {
+  const std::string_view method = message.method;
+  if (method == "CANCEL") {
+    const auto invite = sends_.find(make_transaction_key(endpoint, message, Side::kPeer, "INVITE"));
+    if (invite != sends_.end()) {
+      invite->second.waiting_cancel = std::move(content);
+      return;
+    }
+  }
+
+  // One transaction can have many responses and ACKs, so only equal ones are copies.
+  const bool awaits_response = message.is_request() && method != "ACK";
+  const TransactionKey key = awaits_response
+                                 ? make_transaction_key(endpoint, message, Side::kPeer, method)
+                                 : TransactionKey{endpoint, absl::HashOf(message.text)};
+  const auto [send, is_new] = sends_.try_emplace(key);
+  if (!is_new) return;
+  send->second.content = content;
+  // A receiver that has one of these already is not harmed by a second copy.
+  if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
+    send->second.resubmit_until = now + kTransactionTimeout - timing::kSendTimeout;
+  }
+
+  const bool is_new_call = is_initial_invite(message);
+  const bool fails_fast = is_new_call || (awaits_response && is_in_dialog(message));
+  if (!output_.send_on_flow({key, std::move(content),
+                             is_new_call ? kInviteSendTimeout : timing::kSendTimeout,
+                             fails_fast})) {
+    sends_.erase(send);
+  }
+}
+
+std::optional<UndeliveredMessage> TransactionSender::complete_send(
+    MonotonicTime now, const TransactionKey& key, std::optional<SendOutcome> outcome) {
+  const auto entry = sends_.find(key);
+  if (entry == sends_.end()) return std::nullopt;
+  entry->second.has_timed_out |= outcome == SendOutcome::kTimedOut;
+  if (outcome == SendOutcome::kTimedOut && now < entry->second.resubmit_until &&
+      output_.send_on_flow({key, entry->second.content})) {
+    return std::nullopt;
+  }
+
+  Send send = std::move(entry->second);
+  sends_.erase(entry);
+  if (!send.waiting_cancel.empty()) {
+    send_message(now, key.endpoint, parse_message(to_string_view(send.waiting_cancel)),
+                 send.waiting_cancel);
+  }
+  if (outcome == SendOutcome::kAcknowledged) return std::nullopt;
+  return UndeliveredMessage{std::move(send.content),
+                            send.has_timed_out ? SendOutcome::kTimedOut : outcome};
+}
+
+}  // namespace sigedge::sip

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "messaging/message_types.h"
+#include "protocol/timing.h"
+#include "sip/transaction_messages.h"
+
+namespace sigedge::sip {
+
+// A new call's INVITE outlasts a takeover, and then leaves the caller to the voicemail.
+inline constexpr Duration kInviteSendTimeout = timing::kMaxTakeoverDelay + 1s;
+
+struct FlowMessage {
+  TransactionKey key;  // For complete_send(). key.endpoint selects the flow.
+  Bytes content;
+  // An agent ignores these two.
+  Duration timeout = timing::kSendTimeout;
+  bool fails_fast = false;  // The core would rather try another gateway than wait for this one.
+};
+
+// The effects of a TransactionLayer.
+class TransactionOutput {
+ public:
+  virtual ~TransactionOutput() = default;
+
+  // Returns false if the flow refused the message. Otherwise complete_send() must follow later.
+  // Must not call the layer.
+  virtual bool send_on_flow(FlowMessage message) = 0;
+  // Routes and sends `message` as if it had come from the flow, without receive_message(). May call
+  // the layer. Only an agent's layer uses it.
+  virtual void send_to_peer(ByteView /*message*/) {}
+};
+
+struct UndeliveredMessage {
+  Bytes content;
+  std::optional<SendOutcome> outcome;  // Empty if the flow refused the message.
+};
+
+// Keeps at most one copy of a message on its flow, because the flow retransmits by itself. It
+// resubmits what ends a transaction or a call, so that an outage longer than the flow's timeout
+// leaves no phone ringing, and it keeps a CANCEL from overtaking its INVITE. The flow's limits
+// bound its memory.
+class TransactionSender {
+ public:
+  explicit TransactionSender(TransactionOutput& output) : output_(output) {}
+
+  // `message` is the parsed `content`.
+  void send_message(MonotonicTime now, const EndpointId& endpoint, const Message& message,
+                    Bytes content);
+  // Returns the message if it was not acknowledged and is not resubmitted.
+  std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
+                                                  std::optional<SendOutcome> outcome);
+
+ private:
+  struct Send {
+    Bytes content;
+    MonotonicTime resubmit_until;
+    bool has_timed_out = false;
+    Bytes waiting_cancel;  // Of an INVITE.
+  };
+
+  TransactionOutput& output_;
+  absl::flat_hash_map<TransactionKey, Send> sends_;
+};
+
+}  // namespace sigedge::sip
