@@ -4,8 +4,7 @@
 
 #include <functional>
 
-#include "cluster/plan.h"
-#include "control/control_admin.h"
+#include "cluster/admin_connection.h"
 
 namespace sigedge::cluster {
 
@@ -18,19 +17,6 @@ struct OperationOptions {
   // Polled during waits, which fail once it returns true. The change itself continues.
   std::function<bool()> is_cancelled = [] { return false; };
 };
-
-struct AdminConnection {
-  std::shared_ptr<const net::TlsContext> tls_context;
-  control::ControlAdmin control;
-};
-
-// `credential_name` selects a certificate in the plan's credentials/.
-Result<AdminConnection> open_admin_connection(const Plan& plan,
-                                              const std::string& credential_name = "admin");
-
-// Writes the partition map of the plan's stores to etcd, unless etcd has one.
-Result<> publish_initial_partition_map(const Plan& plan,
-                                       const std::string& credential_name = "admin");
 
 // Waits until the started `node` is ready. A store then receives its share of the partitions.
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options = {});

@@ -1,0 +1,25 @@
+// Access to a running cluster's control plane with a plan's credentials. The functions block, and
+// are thread-safe.
+#pragma once
+
+#include "cluster/plan.h"
+#include "control/control_admin.h"
+
+namespace sigedge::cluster {
+
+struct AdminConnection {
+  std::shared_ptr<const net::TlsContext> tls_context;
+  control::ControlAdmin control;
+};
+
+// `credential_name` selects a certificate in the plan's credentials/.
+Result<AdminConnection> open_admin_connection(const Plan& plan,
+                                              const std::string& credential_name = "admin");
+
+// Writes the partition map of the plan's stores to etcd, unless etcd has one.
+Result<> publish_initial_partition_map(const Plan& plan,
+                                       const std::string& credential_name = "admin");
+
+StoreNode make_store_node(const Node& node);
+
+}  // namespace sigedge::cluster
