@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -19,13 +20,25 @@
 #include "net/file_descriptor.h"
 
 namespace sigedge::net {
+namespace {
+
+// poll() uses the same bits.
+std::uint32_t encode_events(IoEvents interest) {
+  std::uint32_t events = 0;
+  if (interest.readable) events |= EPOLLIN;
+  if (interest.writable) events |= EPOLLOUT;
+  return events;
+}
+
+}  // namespace
 
 struct EventLoop::State {
   using TimerQueue = std::multimap<MonotonicTime, std::shared_ptr<Timer::State>>;
 
   State();
 
-  void control_epoll(int operation, int descriptor, std::uint32_t events, void* tag) const;
+  // Returns false if the user's epoll watches or the kernel's memory are exhausted.
+  bool control_epoll(int operation, int descriptor, std::uint32_t events, void* tag) const;
   void wake() const { eventfd_write(wakeup.get(), 1); }
   bool dispatch_descriptors(int timeout_ms);
   void run_posted_tasks();
@@ -50,8 +63,9 @@ struct EventLoop::State {
 
   std::vector<std::shared_ptr<DeferredTask::State>> deferred_tasks;
   std::vector<std::shared_ptr<DeferredTask::State>> running_deferred_tasks;
-  // Kept until the iteration ends, because its remaining epoll events may point to them.
-  std::vector<std::shared_ptr<DescriptorWatcher::State>> destroyed_watchers;
+  // Kept until the iteration ends, because its remaining epoll events may point to them. The list
+  // is intrusive, so that a destructor allocates nothing.
+  std::shared_ptr<DescriptorWatcher::State> destroyed_watchers;
 
   std::mutex posted_tasks_mutex;
   std::vector<Task> posted_tasks;
@@ -97,6 +111,9 @@ struct DeferredTask::State {
 };
 
 struct DescriptorWatcher::State {
+  State(EventLoop& event_loop, int watched_descriptor, std::function<void(IoEvents)> on_ready)
+      : loop(event_loop), descriptor(watched_descriptor), callback(std::move(on_ready)) {}
+
   void dispatch_events(std::uint32_t events) const {
     const IoEvents ready{
         .readable = interest.readable && (events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0,
@@ -104,24 +121,56 @@ struct DescriptorWatcher::State {
     if (ready != IoEvents{}) callback(ready);
   }
 
-  EventLoop::State& loop;
+  // A descriptor with no interest leaves the epoll set, which would otherwise report its hangup in
+  // every iteration.
+  void update_registration() {
+    const std::uint32_t events = encode_events(interest);
+    if (events == 0) poll_timer.reset();
+    if (events == registered_events) return;
+    int operation = EPOLL_CTL_MOD;
+    if (registered_events == 0) operation = EPOLL_CTL_ADD;
+    if (events == 0) operation = EPOLL_CTL_DEL;
+    if (loop.state_->control_epoll(operation, descriptor, events, this)) {
+      registered_events = events;
+      poll_timer.reset();
+    } else if (!poll_timer) {
+      poll_timer.emplace(loop, [this] { poll_descriptor(); }).start_periodic(20ms);
+    }
+  }
+
+  void poll_descriptor() {
+    update_registration();
+    pollfd request{.fd = descriptor, .events = static_cast<short>(encode_events(interest))};
+    if (poll(&request, 1, 0) == 1) dispatch_events(request.revents);
+  }
+
+  EventLoop& loop;
   int descriptor;
   std::function<void(IoEvents)> callback;
   IoEvents interest;
+  std::uint32_t registered_events = 0;
+  // Serves the descriptor while epoll has no room for it. Phones' connections may hold every watch
+  // of fs.epoll.max_user_watches, and a trunk must still be able to reconnect.
+  std::optional<Timer> poll_timer;
+  std::shared_ptr<State> next_destroyed;
 };
 
 EventLoop::State::State() {
-  if (!epoll || !wakeup || !timer_descriptor) {
+  if (!epoll || !wakeup || !timer_descriptor ||
+      !control_epoll(EPOLL_CTL_ADD, wakeup.get(), EPOLLIN, &wakeup) ||
+      !control_epoll(EPOLL_CTL_ADD, timer_descriptor.get(), EPOLLIN, &timer_descriptor)) {
     throw std::system_error(errno, std::generic_category(), "cannot create an event loop");
   }
-  control_epoll(EPOLL_CTL_ADD, wakeup.get(), EPOLLIN, &wakeup);
-  control_epoll(EPOLL_CTL_ADD, timer_descriptor.get(), EPOLLIN, &timer_descriptor);
 }
 
-void EventLoop::State::control_epoll(int operation, int descriptor, std::uint32_t events,
+bool EventLoop::State::control_epoll(int operation, int descriptor, std::uint32_t events,
                                      void* tag) const {
   epoll_event event{.events = events, .data = {.ptr = tag}};
-  SIGEDGE_CHECK(epoll_ctl(epoll.get(), operation, descriptor, &event) == 0);
+  if (epoll_ctl(epoll.get(), operation, descriptor, &event) == 0) return true;
+  // Destructors delete, also after release_descriptor().
+  if (operation == EPOLL_CTL_DEL) return true;
+  SIGEDGE_CHECK(errno == ENOSPC || errno == ENOMEM);
+  return false;
 }
 
 // Returns whether `timer_descriptor` expired. Timers run only then, so after a process pause, input
@@ -229,7 +278,9 @@ void EventLoop::run_once(Duration timeout) {
   }
   state_->run_deferred_tasks();
   state_->is_iterating = false;
-  state_->destroyed_watchers.clear();
+  while (const auto watcher = std::move(state_->destroyed_watchers)) {
+    state_->destroyed_watchers = std::move(watcher->next_destroyed);
+  }
   state_->arm_timer_descriptor();
   if (!state_->deferred_tasks.empty()) state_->wake();
 }
@@ -260,6 +311,8 @@ void EventLoop::post(Task task) {
 }
 
 int EventLoop::get_descriptor() const { return state_->epoll.get(); }
+
+void EventLoop::release_descriptor() { state_->epoll = {}; }
 
 Timer::Timer(EventLoop& loop, Task callback)
     : state_(std::make_shared<State>(State{*loop.state_, std::move(callback)})) {}
@@ -299,29 +352,21 @@ void DeferredTask::cancel() { state_->is_scheduled = false; }
 
 DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor, IoEvents interest,
                                      std::function<void(IoEvents)> callback)
-    : state_(std::make_shared<State>(State{*loop.state_, descriptor, std::move(callback)})) {
+    : state_(std::make_shared<State>(loop, descriptor, std::move(callback))) {
   set_interest(interest);
 }
 
 DescriptorWatcher::~DescriptorWatcher() {
   set_interest({});
-  if (state_->loop.is_iterating) state_->loop.destroyed_watchers.push_back(state_);
+  EventLoop::State& loop = *state_->loop.state_;
+  if (loop.is_iterating) state_->next_destroyed = std::exchange(loop.destroyed_watchers, state_);
 }
 
-void DescriptorWatcher::report_backlog() { state_->loop.has_backlog = true; }
+void DescriptorWatcher::report_backlog() { state_->loop.state_->has_backlog = true; }
 
-// A descriptor with no interest leaves the epoll set, which would otherwise report its hangup in
-// every iteration.
 void DescriptorWatcher::set_interest(IoEvents interest) {
-  const IoEvents previous = std::exchange(state_->interest, interest);
-  if (interest == previous) return;
-  int operation = EPOLL_CTL_MOD;
-  if (previous == IoEvents{}) operation = EPOLL_CTL_ADD;
-  if (interest == IoEvents{}) operation = EPOLL_CTL_DEL;
-  std::uint32_t events = 0;
-  if (interest.readable) events |= EPOLLIN;
-  if (interest.writable) events |= EPOLLOUT;
-  state_->loop.control_epoll(operation, state_->descriptor, events, state_.get());
+  state_->interest = interest;
+  state_->update_registration();
 }
 
 }  // namespace sigedge::net

@@ -18,7 +18,7 @@ using Task = std::function<void()>;
 
 class EventLoop {
  public:
-  EventLoop();  // Throws std::system_error if no file descriptor is free.
+  EventLoop();  // Throws std::system_error if no file descriptor or epoll watch is free.
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
@@ -45,6 +45,9 @@ class EventLoop {
 
   // For embedding in another event loop: readable whenever run_once() has work.
   [[nodiscard]] int get_descriptor() const;
+  // For a child process, which shares its parent's epoll set. Afterwards the loop and its objects
+  // may only be destroyed.
+  void release_descriptor();
 
  private:
   friend class DeferredTask;
