@@ -1,11 +1,13 @@
 #include "service/log.h"
 
 #include <absl/strings/escaping.h>
-#include <spdlog/logger.h>
+#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
+#include <cstdlib>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "base/rate_limiter.h"
 #include "net/clock.h"
@@ -14,16 +16,18 @@
 namespace sigedge::service {
 namespace {
 
+// One thread writes to standard error, so that a stalled reader stops no other. When its queue is
+// full, the oldest lines are lost.
 class Logger {
  public:
-  Logger() : logger_("", std::make_shared<spdlog::sinks::stderr_sink_mt>()) {
-    logger_.set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l %v", spdlog::pattern_time_type::utc);
+  Logger() {
+    logger_->set_pattern("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l %v", spdlog::pattern_time_type::utc);
   }
 
-  void set_level(LogLevel level) { logger_.set_level(to_spdlog_level(level)); }
+  void set_level(LogLevel level) { logger_->set_level(to_spdlog_level(level)); }
 
   void write_line(LogLevel level, std::string_view message, LogFields fields) {
-    if (!logger_.should_log(to_spdlog_level(level))) return;
+    if (!logger_->should_log(to_spdlog_level(level))) return;
     const std::optional<std::uint64_t> suppressed_count = admit_message(message);
     if (!suppressed_count) return;
     std::string line = "message=" + quote_value(message);
@@ -31,7 +35,19 @@ class Logger {
       line += fmt::format(" {}={}", field.key, quote_value(field.value));
     }
     if (*suppressed_count > 0) line += fmt::format(" suppressed={}", *suppressed_count);
-    logger_.log(to_spdlog_level(level), spdlog::string_view_t(line));
+    if (const std::size_t lost_count = take_lost_line_count(); lost_count > 0) {
+      line += fmt::format(" lost_lines={}", lost_count);
+    }
+    logger_->log(to_spdlog_level(level), spdlog::string_view_t(line));
+  }
+
+  // The flush request leaves the queue once every earlier line has been written.
+  void wait_for_flush(Duration timeout) {
+    logger_->flush();
+    const MonotonicTime deadline = net::read_monotonic_time() + timeout;
+    while (writer_->queue_size() > 0 && net::read_monotonic_time() < deadline) {
+      std::this_thread::sleep_for(1ms);
+    }
   }
 
  private:
@@ -66,14 +82,32 @@ class Logger {
     return std::nullopt;
   }
 
-  spdlog::logger logger_;
+  // Returns the total since the start if it has grown, and otherwise 0.
+  std::size_t take_lost_line_count() {
+    const std::size_t lost_count = writer_->overrun_counter();
+    return reported_lost_count_.exchange(lost_count) == lost_count ? 0 : lost_count;
+  }
+
+  static constexpr std::size_t kMaxQueuedLineCount = 1024;
+
+  std::shared_ptr<spdlog::details::thread_pool> writer_ =
+      std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1);
+  std::shared_ptr<spdlog::logger> logger_ = std::make_shared<spdlog::async_logger>(
+      "", std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
+      spdlog::async_overflow_policy::overrun_oldest);
+  std::atomic<std::size_t> reported_lost_count_ = 0;
   std::mutex mutex_;
   std::map<std::string, MessageState> message_states_;
 };
 
+// It is never destroyed, because joining a blocked writer would keep the process from exiting.
 Logger& get_logger() {
-  static Logger logger;
-  return logger;
+  static Logger* const logger = [] {
+    auto* created = new Logger;
+    SIGEDGE_CHECK(std::atexit([] { get_logger().wait_for_flush(1s); }) == 0);
+    return created;
+  }();
+  return *logger;
 }
 
 }  // namespace
