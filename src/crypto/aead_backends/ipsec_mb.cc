@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "crypto/aead.h"
 #include "crypto/aead_backends/nonce.h"
+#include "crypto/aead_support.h"
 
 namespace sigedge {
 namespace {
@@ -31,6 +32,16 @@ const gcm_key_data* expand_key(const AeadKey& key) {
 }
 
 }  // namespace
+
+Result<> check_aead_support() {
+  if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+      __builtin_cpu_supports("sse4.2")) {
+    return {};
+  }
+  return Error{
+      "the processor lacks AES-NI, PCLMULQDQ or SSE4.2, expected all three; in a virtual machine, "
+      "select the host's CPU model"};
+}
 
 void seal_aead(const AeadKey& key, std::uint64_t sequence_number, ByteView associated_data,
                ByteView plaintext, MutableByteView output) {

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "crypto/aead.h"
 #include "crypto/aead_backends/nonce.h"
+#include "crypto/aead_support.h"
 #include "crypto/openssl_pointer.h"
 
 namespace sigedge {
@@ -37,6 +38,8 @@ EVP_CIPHER_CTX* apply_cipher(Operation operation, const AeadKey& key, std::uint6
 }
 
 }  // namespace
+
+Result<> check_aead_support() { return {}; }
 
 void seal_aead(const AeadKey& key, std::uint64_t sequence_number, ByteView associated_data,
                ByteView plaintext, MutableByteView output) {
