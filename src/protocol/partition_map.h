@@ -90,6 +90,7 @@ Result<PartitionMap> make_initial_partition_map(std::vector<StoreNode> nodes);
 
 // Each of these returns the next version of `map`, in which the next few moves have started.
 Result<PartitionMap> add_store_node(PartitionMap map, StoreNode node);
+Result<PartitionMap> set_store_address(PartitionMap map, NodeIndex node, SocketAddress address);
 // `state` is kDraining or kLost.
 Result<PartitionMap> remove_store_node(PartitionMap map, std::string_view name, StoreState state);
 // Requires that the joining node of each partition in `finished` has copied it.

@@ -125,6 +125,13 @@ Result<PartitionMap> add_store_node(PartitionMap map, StoreNode node) {
   return map;
 }
 
+Result<PartitionMap> set_store_address(PartitionMap map, NodeIndex node, SocketAddress address) {
+  map.nodes[node].address = address;
+  if (const Result<> valid = validate_store_nodes(map.nodes); !valid) return valid.error();
+  ++map.version;
+  return map;
+}
+
 Result<PartitionMap> remove_store_node(PartitionMap map, std::string_view name, StoreState state) {
   SIGEDGE_CHECK(state != StoreState::kActive);
   const std::optional<NodeIndex> node = map.find_node(name);

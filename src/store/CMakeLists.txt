@@ -2,4 +2,4 @@ find_library(ROCKSDB_LIBRARY rocksdb REQUIRED)
 
 add_sigedge_library(store
   PUBLIC sigedge_protocol sigedge_net sigedge_service sigedge_control
-  PRIVATE ${ROCKSDB_LIBRARY})
+  PRIVATE absl::strings ${ROCKSDB_LIBRARY})

@@ -7,6 +7,7 @@ Result<StoreConfig> load_store_config(const std::string& path) {
   StoreConfig config;
   const Result<> result = service::read_config_file(path, [&](const service::ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kStore);
+    config.cluster_id = root["cluster_id"].read_string("");
     config.listen_address = root["listen_address"].read_address();
     config.worker_count = root["workers"].read_integer<std::size_t>(1, 256, config.worker_count);
     config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);

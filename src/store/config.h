@@ -8,6 +8,7 @@ namespace sigedge::store {
 
 struct StoreConfig {
   service::NodeConfig node;
+  std::string cluster_id;  // Labels the data directory. May be empty.
   SocketAddress listen_address;
   std::size_t worker_count = 4;  // Threads that serve connections.
   // Threads that read records, and so the queue depth of reads that miss the page cache.

@@ -20,7 +20,8 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
                                    ForwardRequests forward_requests)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
-               .alpn = kStoreAlpn},
+               .alpn = kStoreAlpn,
+               .fallback_alpns = {kStoreAlpnWithoutExtensions}},
       storage_(storage),
       snapshot_(snapshot),
       readers_(readers),

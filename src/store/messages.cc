@@ -93,8 +93,11 @@ class MessageEncoder {
 
   template <typename... Types>
   void write_value(const std::variant<Types...>& value) {
-    writer_.write_u8(static_cast<std::uint8_t>(value.index()));
-    std::visit([this](const auto& alternative) { this->write_value(alternative); }, value);
+    const auto write_body = [this]<typename Body>(const Body& body) {
+      writer_.write_u8(Body::kTag);
+      this->write_value(body);
+    };
+    std::visit(write_body, value);
   }
 
   template <typename T>
@@ -166,9 +169,12 @@ class MessageDecoder {
 
   template <typename... Types>
   void read_value(std::variant<Types...>& value) {
-    static const std::array<std::variant<Types...>, sizeof...(Types)> kDefaults{Types{}...};
-    value = kDefaults[read_at_most(kDefaults.size() - 1)];
-    std::visit([this](auto& alternative) { this->read_value(alternative); }, value);
+    const std::uint8_t tag = reader_.read_u8();
+    const auto read_if_tagged = [&]<typename Body>(std::type_identity<Body>) {
+      if (tag == Body::kTag) this->read_value(value.template emplace<Body>());
+      return tag == Body::kTag;
+    };
+    if (!(read_if_tagged(std::type_identity<Types>()) || ...)) reader_.set_failed();
   }
 
   template <typename T>

@@ -1,4 +1,5 @@
-// The store protocol. The side that opened a connection sends requests, and the other replies.
+// The store protocol, which docs/store-protocol.md specifies. The side that opened a connection
+// sends requests, and the other replies.
 #pragma once
 
 #include <memory>
@@ -7,14 +8,16 @@
 #include <vector>
 
 #include "protocol/flow_record.h"
+#include "protocol/timing.h"
 #include "store/key_range.h"
 
 namespace sigedge::store {
 
-inline constexpr const char* kStoreAlpn = "sigedge-store/1";
+inline constexpr const char* kStoreAlpn = "sigedge-store/2";
+// A peer that selects this version drops every message that has an extension.
+inline constexpr const char* kStoreAlpnWithoutExtensions = "sigedge-store/1";
 
-// A client counts no acknowledgement that arrives later than this after it started the write.
-inline constexpr Duration kOperationTimeout = 2s;
+inline constexpr Duration kOperationTimeout = timing::kStoreOperationTimeout;
 // The most records, flow IDs or digests in one message.
 inline constexpr std::size_t kMaxBatchSize = 1024;
 
@@ -22,26 +25,36 @@ inline constexpr std::size_t kMaxBatchSize = 1024;
 using RequestId = std::uint64_t;
 
 struct StatusRequest {
+  static constexpr std::uint8_t kTag = 0;
+
   std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
 };
 
 struct WriteRequest {
+  static constexpr std::uint8_t kTag = 1;
+
   std::vector<RequestId> ids;  // One for each record.
   std::vector<SealedRecord> records;
 };
 
 struct ReadRequest {
+  static constexpr std::uint8_t kTag = 2;
+
   std::vector<RequestId> ids;  // One for each flow ID.
   std::vector<FlowId> flow_ids;
 };
 
 // Only stores may send the next three. A MapOffer has no reply.
 struct MapOffer {
+  static constexpr std::uint8_t kTag = 3;
+
   std::shared_ptr<const PartitionMap> map;
 };
 
 // Asks for the digests of the children of `range`, restricted to `partitions`.
 struct DigestRequest {
+  static constexpr std::uint8_t kTag = 4;
+
   RequestId id = 0;
   KeyRange range;
   PartitionSet partitions;
@@ -49,6 +62,8 @@ struct DigestRequest {
 
 // Asks for one page of the bucket of `first`, without the records that the requester has.
 struct FetchRequest {
+  static constexpr std::uint8_t kTag = 5;
+
   RequestId id = 0;
   FlowId first;
   std::vector<FlowId> known_flow_ids;  // In order.
@@ -75,12 +90,20 @@ struct ReplicaStatus {
 };
 
 struct StatusReply {
+  static constexpr std::uint8_t kTag = 0;
+
   ReplicaStatus status;
   ClusterTime time;
   std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
 };
 
-enum class Outcome : std::uint8_t { kUnavailable, kStored, kConflict, kFound, kAbsent };
+enum class Outcome : std::uint8_t {
+  kUnavailable = 0,
+  kStored = 1,
+  kConflict = 2,
+  kFound = 3,
+  kAbsent = 4,
+};
 
 struct OperationResult {
   RequestId id = 0;
@@ -89,10 +112,14 @@ struct OperationResult {
 };
 
 struct WriteReply {
+  static constexpr std::uint8_t kTag = 1;
+
   std::vector<OperationResult> results;
 };
 
 struct ReadReply {
+  static constexpr std::uint8_t kTag = 2;
+
   std::vector<OperationResult> results;
 };
 
@@ -102,11 +129,15 @@ struct ChildDigest {
 };
 
 struct DigestReply {
+  static constexpr std::uint8_t kTag = 3;
+
   RequestId id = 0;
   std::vector<ChildDigest> children;  // Those with records, in order.
 };
 
 struct FetchReply {
+  static constexpr std::uint8_t kTag = 4;
+
   RequestId id = 0;
   std::vector<SealedRecord> records;
   std::optional<FlowId> next;  // The start of the bucket's next page.

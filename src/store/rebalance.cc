@@ -52,6 +52,10 @@ Error describe_stall(const PartitionMap& map, Duration stall_timeout) {
 Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
   return update_map(control, [&](const PartitionMap& map) -> Result<PartitionMap> {
     if (std::find(map.nodes.begin(), map.nodes.end(), store) != map.nodes.end()) return map;
+    const std::optional<NodeIndex> node = map.find_node(store.name);
+    if (node && map.nodes[*node].address != store.address) {
+      return set_store_address(map, *node, store.address);
+    }
     return add_store_node(map, store);
   });
 }

@@ -33,6 +33,12 @@ void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map
   advance_state(now);
 }
 
+void Replica::handle_control_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+  if (!map) return;
+  set_map(now, std::move(map));
+  if (!std::exchange(has_control_map_, true)) advance_state(now);
+}
+
 void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Request request) {
   const auto send_reply = [&](Reply::Body body) {
     output_.send_reply(connection_id, encode_reply({snapshot_.get_map_version(), request.sent_at,
@@ -132,7 +138,7 @@ void Replica::handle_write(ConnectionId connection_id, const Request& request,
       continue;
     }
     // A replica that is catching up stores new records too, or it would fall behind again.
-    accepted.push_back({index, snapshot_.status.serving[partition_index]});
+    accepted.push_back({index, snapshot_.status.serving[partition_index] && is_map_confirmed()});
     records.push_back(std::move(write.records[index]));
   }
   queue_.commit_changes(
@@ -159,6 +165,10 @@ Outcome Replica::count_write(CommitQueue::Insertion insertion, bool is_durable) 
   return is_durable && insertion == kConflict ? Outcome::kConflict : Outcome::kUnavailable;
 }
 
+bool Replica::is_map_confirmed() const {
+  return has_control_map_ || synchronizer_.get_progress().has_map_of_every_peer;
+}
+
 void Replica::save_map() {
   queue_.insert_map(links_.get_map());
   queue_.commit_changes([this, version = links_.get_map()->version](bool is_durable) {
@@ -178,7 +188,7 @@ void Replica::advance_state(MonotonicTime now) {
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();
   snapshot_.status = {
       .is_ready = is_ready,
-      .is_writable = queue_.is_writable(),
+      .is_writable = queue_.is_writable() && is_map_confirmed(),
       .has_cluster_time = has_time,
       .serving = progress.caught_up | (is_ready ? progress.joining : PartitionSet()),
       .copyable = is_map_saved ? progress.complete : PartitionSet()};

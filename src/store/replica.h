@@ -40,6 +40,8 @@ class Replica final : private LinkObserver {
 
   // Ignores a null or older `map`. Newer maps also arrive from peers.
   void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
+  // As set_map(), for a `map` that the control plane held after this process started.
+  void handle_control_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
   // `request` comes from decode_permitted_request().
   void handle_request(MonotonicTime now, ConnectionId connection_id, Request request);
   // Receives the events of the connections that `link_output` opens.
@@ -66,6 +68,9 @@ class Replica final : private LinkObserver {
 
   void handle_write(ConnectionId connection_id, const Request& request, WriteRequest& write);
   Outcome count_write(CommitQueue::Insertion insertion, bool is_durable);
+  // A disk that was rolled back has forgotten the maps under which the replica rejects older
+  // writes. The control plane has them, and so has one of each partition's other replicas (I12).
+  [[nodiscard]] bool is_map_confirmed() const;
   void save_map();
   // Continues the syncs and updates the snapshot.
   void advance_state(MonotonicTime now);
@@ -80,6 +85,7 @@ class Replica final : private LinkObserver {
   ReplicaSnapshot snapshot_;
   ReplicaCounters counters_;
   std::uint64_t saved_map_version_;
+  bool has_control_map_ = false;
   MonotonicTime next_maintenance_at_;
   MonotonicTime next_proposal_at_;
 };

@@ -10,7 +10,8 @@ StoreChannels::StoreChannels(net::EventLoop& loop,
     : loop_(loop),
       options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kStore},
-               .alpn = kStoreAlpn},
+               .alpn = kStoreAlpn,
+               .fallback_alpns = {kStoreAlpnWithoutExtensions}},
       after_event_(std::move(after_event)) {}
 
 void StoreChannels::open_connection(const StoreNode& store) {
@@ -27,8 +28,11 @@ void StoreChannels::open_connection(const StoreNode& store) {
     links_->handle_disconnect(net::read_monotonic_time(), name);
     after_event_();
   };
+  // Without the name, one store's key could answer for every replica.
+  net::ChannelOptions options = options_;
+  options.peer_name = store.name;
   channels_.try_emplace(
-      store.name, loop_, store.address, options_,
+      store.name, loop_, store.address, std::move(options),
       net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_failure},
       on_failure);
 }

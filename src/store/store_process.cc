@@ -4,6 +4,7 @@
 #include "net/descriptor_reserve.h"
 #include "net/tcp.h"
 #include "service/descriptor_guard.h"
+#include "store/disk_identity.h"
 #include "store/store_server.h"
 
 namespace sigedge::store {
@@ -14,9 +15,11 @@ constexpr Duration kSupervisionInterval = 500ms;
 // Keeps a StoreServer running, and replaces it after a disk fault.
 class StoreProcess {
  public:
-  StoreProcess(const StoreConfig& config, service::Node& node, net::FileDescriptor listen_socket)
+  StoreProcess(const StoreConfig& config, service::Node& node, net::FileDescriptor listen_socket,
+               bool is_disk_labelled)
       : config_(config),
         node_(node),
+        is_disk_labelled_(is_disk_labelled),
         metrics_(node.get_metrics()),
         control_(node.get_loop(), config.node, node.get_tls_context()),
         listener_(node.get_loop(), std::move(listen_socket),
@@ -50,6 +53,28 @@ class StoreProcess {
     }
     if (server_ && control_map_ && control_.is_connected())
       server_->handle_control_map(*control_map_);
+    if (server_ && !is_disk_labelled_) label_disk();
+  }
+
+  void label_disk() {
+    const Result<> written = write_cluster_label(config_.disk.data_directory, config_.cluster_id);
+    is_disk_labelled_ = static_cast<bool>(written);
+    if (!written) service::log_error("cannot label data_directory", {{"error", written.error()}});
+  }
+
+  // Returns whether the map of a disk without a label is known to be this cluster's.
+  bool verify_unlabelled_disk(const PartitionMap& disk_map) {
+    if (has_store(disk_map, config_.node.name, config_.listen_address)) return true;
+    const std::shared_ptr<const PartitionMap> control_map = control_map_.value_or(nullptr);
+    if (control_map && have_common_store(disk_map, *control_map)) return true;
+    open_error_ = Error{"waiting for etcd's partition map, to verify data_directory"};
+    if (control_map) {
+      node_.stop(make_error(
+          "data_directory belongs to another cluster: the partition map in {} has none of the "
+          "stores of the map in etcd",
+          config_.disk.data_directory));
+    }
+    return false;
   }
 
   DatabaseResult<> open_server() try {
@@ -58,7 +83,9 @@ class StoreProcess {
     if (!database) return database.error();
     DatabaseResult<StoredState> state = (*database)->load_state();
     if (!state) return state.error();
+    if (!is_disk_labelled_ && state->map && !verify_unlabelled_disk(*state->map)) return {};
     server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
+    server_->set_map(previous_server_map_);
     return {};
   } catch (const std::system_error& exception) {
     using enum DatabaseError::Kind;
@@ -73,6 +100,7 @@ class StoreProcess {
     // closed it serves reads.
     if (!is_corrupt && (!check_free_space(config_.disk) || !net::check_free_descriptors())) return;
     server_->update_metrics();
+    previous_server_map_ = server_->get_map();
     server_.reset();
     if (is_corrupt) handle_corruption(fault);
   }
@@ -100,10 +128,13 @@ class StoreProcess {
 
   const StoreConfig& config_;
   service::Node& node_;
+  bool is_disk_labelled_;
   StoreMetrics metrics_;
   control::ControlClient control_;
   std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.
   std::optional<StoreServer> server_;
+  // It may be newer than `control_map_`, and a quarantine removes it from the disk (I12).
+  std::shared_ptr<const PartitionMap> previous_server_map_;
   Result<> open_error_ = Error{"opening the database"};
   net::TcpListener listener_;
   net::Timer supervision_timer_;
@@ -112,11 +143,14 @@ class StoreProcess {
 }  // namespace
 
 Result<> run_store(const StoreConfig& config) {
+  const Result<bool> is_disk_labelled =
+      check_cluster_label(config.disk.data_directory, config.cluster_id);
+  if (!is_disk_labelled) return is_disk_labelled.error();
   const Result<std::unique_ptr<service::Node>> node = service::Node::create(config.node);
   if (!node) return node.error();
   Result<net::FileDescriptor> listen_socket = net::listen_tcp_socket(config.listen_address);
   if (!listen_socket) return listen_socket.error();
-  StoreProcess process(config, **node, *std::move(listen_socket));
+  StoreProcess process(config, **node, *std::move(listen_socket), *is_disk_labelled);
   return (*node)->run();
 }
 

@@ -45,11 +45,16 @@ void StoreServer::add_connection(net::FileDescriptor socket) {
 }
 
 void StoreServer::handle_control_map(const std::shared_ptr<const PartitionMap>& map) {
-  replica_.set_map(net::read_monotonic_time(), map);
+  replica_.handle_control_map(net::read_monotonic_time(), map);
   publish_snapshot();
   // etcd is behind the disk after a restore from an old snapshot.
   const std::shared_ptr<const PartitionMap>& own_map = replica_.get_snapshot().map;
   if (own_map && (!map || map->version < own_map->version)) propose_map(*own_map);
+}
+
+void StoreServer::set_map(std::shared_ptr<const PartitionMap> map) {
+  replica_.set_map(net::read_monotonic_time(), std::move(map));
+  publish_snapshot();
 }
 
 void StoreServer::update_metrics() {

@@ -26,6 +26,10 @@ class StoreServer final : private ReplicaOutput {
   void add_connection(net::FileDescriptor socket);
   // `map` is the one in etcd, or null if etcd has none.
   void handle_control_map(const std::shared_ptr<const PartitionMap>& map);
+  void set_map(std::shared_ptr<const PartitionMap> map);
+  [[nodiscard]] std::shared_ptr<const PartitionMap> get_map() const {
+    return replica_.get_snapshot().map;
+  }
   void update_metrics();
 
   Result<> check_readiness() const { return replica_.check_readiness(); }

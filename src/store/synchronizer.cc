@@ -44,11 +44,11 @@ void Synchronizer::handle_map_change() {
 
   std::erase_if(peers_, [](const auto& entry) { return entry.second.shared.none(); });
   for (auto& [name, peer] : peers_) peer.coverage.remove_partitions(changed);
-  for (Lane& lane : lanes_) {
-    lane.coverage.remove_partitions(changed);
-    if (lane.coverage.synced.none() ||
-        (lane.session && !peers_.contains(lane.session->get_plan().peer_name))) {
-      lane.session.reset();
+  for (SyncStream& stream : streams_) {
+    stream.coverage.remove_partitions(changed);
+    if (stream.coverage.synced.none() ||
+        (stream.session && !peers_.contains(stream.session->get_plan().peer_name))) {
+      stream.session.reset();
     }
   }
   const PartitionSet retained = progress_.owned | (progress_.joining & ~changed);
@@ -57,39 +57,40 @@ void Synchronizer::handle_map_change() {
 }
 
 void Synchronizer::handle_reply(MonotonicTime now, Reply& reply) {
-  for (const Lane& lane : lanes_) {
-    if (lane.session) copied_record_count_ += lane.session->handle_reply(now, reply);
+  for (const SyncStream& stream : streams_) {
+    if (stream.session) copied_record_count_ += stream.session->handle_reply(now, reply);
   }
 }
 
 void Synchronizer::handle_link_failure(NodeIndex node) {
-  for (const Lane& lane : lanes_) {
-    if (lane.session && lane.session->get_plan().peer_name == links_.get_map()->nodes[node].name) {
-      lane.session->set_failed();
+  for (const SyncStream& stream : streams_) {
+    if (stream.session &&
+        stream.session->get_plan().peer_name == links_.get_map()->nodes[node].name) {
+      stream.session->set_failed();
     }
   }
 }
 
 void Synchronizer::advance_syncs(MonotonicTime now, ClusterTime cluster_time) {
-  for (Lane& lane : lanes_) advance_lane(now, cluster_time, lane);
+  for (SyncStream& stream : streams_) advance_stream(now, cluster_time, stream);
   update_progress();
 }
 
-void Synchronizer::advance_lane(MonotonicTime now, ClusterTime cluster_time, Lane& lane) {
-  if (lane.session && (lane.session->get_state() != SyncSession::State::kRunning ||
-                       lane.session->has_timed_out(now))) {
-    finish_session(now, lane);
+void Synchronizer::advance_stream(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream) {
+  if (stream.session && (stream.session->get_state() != SyncSession::State::kRunning ||
+                         stream.session->has_timed_out(now))) {
+    finish_session(now, stream);
   }
-  if (!lane.session) start_session(now, cluster_time, lane);
-  if (!lane.session) return;
-  const NodeIndex node = peers_.at(lane.session->get_plan().peer_name).node;
-  for (Request::Body& request : lane.session->take_requests(now)) {
+  if (!stream.session) start_session(now, cluster_time, stream);
+  if (!stream.session) return;
+  const NodeIndex node = peers_.at(stream.session->get_plan().peer_name).node;
+  for (Request::Body& request : stream.session->take_requests(now)) {
     links_.send_request(now, node, std::move(request));
   }
 }
 
-void Synchronizer::finish_session(MonotonicTime now, Lane& lane) {
-  const std::shared_ptr<SyncSession> session = std::move(lane.session);
+void Synchronizer::finish_session(MonotonicTime now, SyncStream& stream) {
+  const std::shared_ptr<SyncSession> session = std::move(stream.session);
   Peer& peer = peers_.at(session->get_plan().peer_name);
   peer.has_timed_out = session->has_timed_out(now);
   peer.last_sync_at = now;
@@ -97,12 +98,12 @@ void Synchronizer::finish_session(MonotonicTime now, Lane& lane) {
     peer.retry_at = now + kSyncRetryDelay;
     return;
   }
-  peer.coverage.synced |= lane.coverage.synced;
-  peer.coverage.verified |= lane.coverage.verified;
-  peer.coverage.copied |= lane.coverage.copied;
+  peer.coverage.synced |= stream.coverage.synced;
+  peer.coverage.verified |= stream.coverage.verified;
+  peer.coverage.copied |= stream.coverage.copied;
 }
 
-void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, Lane& lane) {
+void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream) {
   // Syncs that catch up come first, then those that verify, and then periodic ones.
   enum class Purpose : std::uint8_t { kCatchUp, kVerification, kRepair };
   const auto get_purpose = [&](const Coverage& next, const Coverage& done) {
@@ -112,39 +113,39 @@ void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, La
     return is_verification ? Purpose::kVerification : Purpose::kRepair;
   };
   const MonotonicTime repair_before =
-      lane.is_for_moves ? MonotonicTime::min() : now - options_.repair_interval;
+      stream.is_for_moves ? MonotonicTime::min() : now - options_.repair_interval;
   std::pair best_rank(Purpose::kRepair, repair_before);
   const std::string* best_name = nullptr;
   for (const auto& [name, peer] : peers_) {
-    const Coverage coverage = predict_coverage(now, lane, peer);
+    const Coverage coverage = predict_coverage(now, stream, peer);
     const std::pair rank(get_purpose(coverage, peer.coverage), peer.last_sync_at);
     if (coverage.synced.none() || rank >= best_rank) continue;
     best_rank = rank;
     best_name = &name;
-    lane.coverage = coverage;
+    stream.coverage = coverage;
   }
   if (best_name == nullptr) return;
 
   SyncPlan plan{.peer_name = *best_name,
-                .partitions = lane.coverage.synced,
+                .partitions = stream.coverage.synced,
                 .expiry_cutoff = cluster_time - options_.expiry_margin};
-  if (lane.is_for_moves) plan.max_records_per_s = options_.move_records_per_s;
+  if (stream.is_for_moves) plan.max_records_per_s = options_.move_records_per_s;
   if (best_rank.first == Purpose::kRepair) {
     plan.skipped_time = cluster_time;
-    lane.coverage.verified.reset();
+    stream.coverage.verified.reset();
   }
-  lane.session =
+  stream.session =
       std::make_shared<SyncSession>(now, std::move(plan), storage_, queue_, next_request_id_);
 }
 
-Synchronizer::Coverage Synchronizer::predict_coverage(MonotonicTime now, const Lane& lane,
+Synchronizer::Coverage Synchronizer::predict_coverage(MonotonicTime now, const SyncStream& stream,
                                                       const Peer& peer) const {
   const StoreLink& link = links_.get_link(peer.node);
   if (link.state != LinkState::kUp || link.map_version != map_version_ || now < peer.retry_at) {
     return {};
   }
   const PartitionSet partitions =
-      peer.shared & (lane.is_for_moves ? progress_.joining : progress_.owned);
+      peer.shared & (stream.is_for_moves ? progress_.joining : progress_.owned);
   return {.synced = partitions,
           .verified = now - started_at_ > kOperationTimeout ? partitions : PartitionSet(),
           .copied = partitions & progress_.joining & link.status.copyable};
@@ -158,10 +159,14 @@ void Synchronizer::update_progress() {
   PartitionSet uncopied;
   PartitionSet copied_once;
   PartitionSet copied_twice;
-  for (const auto& [name, peer] : peers_) {
+  progress_.has_map_of_every_peer = true;
+  for (auto& [name, peer] : peers_) {
+    const StoreLink& link = links_.get_link(peer.node);
+    peer.has_reported_map |= link.state == LinkState::kUp && link.map_version <= map_version_;
+    progress_.has_map_of_every_peer &= peer.has_reported_map || peer.owned.none();
     has_source |= peer.owned;
     synced_once |= peer.owned & peer.coverage.synced;
-    if (links_.get_link(peer.node).state != LinkState::kDown && !peer.has_timed_out) {
+    if (link.state != LinkState::kDown && !peer.has_timed_out) {
       awaits_reachable_peer |= peer.shared & ~peer.coverage.synced;
     }
     unverified |= peer.shared & ~peer.coverage.verified;

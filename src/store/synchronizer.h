@@ -15,6 +15,8 @@ struct SyncProgress {
   PartitionSet caught_up;
   // It has synced with every peer, so it has each record that it ever acknowledged.
   PartitionSet complete;
+  // Its map is at least as new as one that each other replica of its partitions has reported.
+  bool has_map_of_every_peer = false;
 };
 
 // Decides which peer a replica syncs with next, for catch-up, anti-entropy and partition moves, and
@@ -54,20 +56,21 @@ class Synchronizer {
     MonotonicTime last_sync_at;
     MonotonicTime retry_at;
     bool has_timed_out = false;
+    bool has_reported_map = false;
   };
 
   // Syncs of one kind run one at a time, so that a record is not fetched from two peers.
-  struct Lane {
+  struct SyncStream {
     bool is_for_moves = false;
     std::shared_ptr<SyncSession> session;
     Coverage coverage;  // What the session adds if it finishes.
   };
 
-  void advance_lane(MonotonicTime now, ClusterTime cluster_time, Lane& lane);
-  void finish_session(MonotonicTime now, Lane& lane);
-  void start_session(MonotonicTime now, ClusterTime cluster_time, Lane& lane);
+  void advance_stream(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream);
+  void finish_session(MonotonicTime now, SyncStream& stream);
+  void start_session(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream);
   // Returns what a sync with `peer` that starts now would cover.
-  [[nodiscard]] Coverage predict_coverage(MonotonicTime now, const Lane& lane,
+  [[nodiscard]] Coverage predict_coverage(MonotonicTime now, const SyncStream& stream,
                                           const Peer& peer) const;
   void update_progress();
 
@@ -78,7 +81,8 @@ class Synchronizer {
   MonotonicTime started_at_;
   std::uint64_t map_version_ = 0;
   std::map<std::string, Peer> peers_;  // By name.
-  std::array<Lane, 2> lanes_{Lane{.is_for_moves = false}, Lane{.is_for_moves = true}};
+  std::array<SyncStream, 2> streams_{SyncStream{.is_for_moves = false},
+                                     SyncStream{.is_for_moves = true}};
   SyncProgress progress_;
   RequestId next_request_id_ = 1;
   std::uint64_t copied_record_count_ = 0;

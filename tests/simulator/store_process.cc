@@ -40,7 +40,7 @@ void StoreProcess::accept_stream(Stream& stream) {
 }
 
 void StoreProcess::update_view() {
-  replica_.set_map(host_.read_clock(), world_.control_plane.get_partition_map());
+  replica_.handle_control_map(host_.read_clock(), world_.control_plane.get_partition_map());
 }
 
 void StoreProcess::start_commit(std::shared_ptr<const store::Commit> commit) {

@@ -345,6 +345,42 @@ TEST_F(ReplicationTest, WriteUnderMapFromBeforeMoveIsRejected) {
   EXPECT_EQ(write_directly(1, map->version, record), Outcome::kStored);
 }
 
+TEST_F(ReplicationTest, RolledBackReplicaAcknowledgesNoWriteUnderSupersededMap) {
+  const MemoryDisk old_disk = stores[1].disk;
+  kill_store(0);
+  add_store(3);
+  remove_store(0);
+  ASSERT_TRUE(wait_until_balanced());
+
+  // Stores 0 and 1 now have version 1, and reach nobody who has a later one.
+  is_control_down = true;
+  kill_store(2);
+  kill_store(3);
+  stores[1].disk = old_disk;
+  start_stores({0, 1});
+  ASSERT_TRUE(run_until([&] { return is_ready(0) && is_ready(1); }));
+  ASSERT_EQ(stores[1].replica->get_snapshot().get_map_version(), 1);
+  EXPECT_EQ(write_directly(1, 1, make_record()), Outcome::kUnavailable);
+}
+
+TEST_F(ReplicationTest, RestartedReplicaNeedsControlPlaneOrEveryPeerOnlyForWrites) {
+  const SealedRecord record = write_records(1).at(0);
+  for (const bool is_peer_first : {true, false}) {
+    is_control_down = true;
+    kill_store(2);
+    start_stores({0, 1});
+    ASSERT_TRUE(wait_until_ready());
+    EXPECT_TRUE(read_record(record.flow_id));
+    EXPECT_FALSE(client.has_write_quorum(now));
+
+    if (is_peer_first) start_stores({2});
+    is_control_down = is_peer_first;
+    run_for(2s);
+    kill_store(2);
+    EXPECT_TRUE(write_record(make_record()));
+  }
+}
+
 TEST_F(ReplicationTest, MoveWaitsUntilTwoReplicasHaveTheNewMapOnDisk) {
   stores[0].is_disk_stalled = stores[1].is_disk_stalled = true;
   add_store(3);

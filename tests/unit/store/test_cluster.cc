@@ -148,7 +148,7 @@ void TestCluster::run_store(Store& store) {
   if (now.time_since_epoch() % Replica::kTickInterval != 0s) return;
   const std::optional<PartitionMap> proposal = std::exchange(store.proposal, std::nullopt);
   if (!is_control_down) {
-    store.replica->set_map(now, map);
+    store.replica->handle_control_map(now, map);
     if (proposal && proposal->version > map->version) publish_map(*proposal);
   }
   store.replica->handle_tick(now);

@@ -1,0 +1,49 @@
+#include "store/disk_identity.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "net/file.h"
+
+namespace sigedge::store {
+namespace {
+
+std::string get_label_path(const std::string& data_directory) {
+  return std::filesystem::path(data_directory) / "cluster-id";
+}
+
+}  // namespace
+
+Result<bool> check_cluster_label(const std::string& data_directory, const std::string& cluster_id) {
+  const std::string path = get_label_path(data_directory);
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return false;
+  Result<std::string> label = net::read_text_file(path);
+  if (!label) return label.error();
+  absl::StripAsciiWhitespace(&*label);
+  if (*label == cluster_id) return true;
+  return make_error(
+      "data_directory belongs to another cluster: {} has \"{}\", expected cluster_id \"{}\"", path,
+      *label, cluster_id);
+}
+
+Result<> write_cluster_label(const std::string& data_directory, const std::string& cluster_id) {
+  if (cluster_id.empty()) return {};
+  return net::write_file_atomically(get_label_path(data_directory), cluster_id + "\n", 0644,
+                                    net::IfExists::kFail);
+}
+
+bool has_store(const PartitionMap& map, std::string_view name,
+               const SocketAddress& listen_address) {
+  const std::optional<NodeIndex> node = map.find_node(name);
+  return node && map.nodes[*node].address == listen_address;
+}
+
+bool have_common_store(const PartitionMap& first, const PartitionMap& second) {
+  return std::ranges::any_of(first.nodes, [&](const StoreNode& store) {
+    return has_store(second, store.name, store.address);
+  });
+}
+
+}  // namespace sigedge::store

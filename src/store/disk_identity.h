@@ -1,0 +1,21 @@
+// Keeps a store off another cluster's data directory, whose partition map would replace this
+// cluster's if its version were higher.
+#pragma once
+
+#include <string>
+
+#include "protocol/partition_map.h"
+
+namespace sigedge::store {
+
+// Returns whether `data_directory` is labelled with `cluster_id`, and an error if it has another
+// label. An empty `cluster_id` matches no label.
+Result<bool> check_cluster_label(const std::string& data_directory, const std::string& cluster_id);
+// Does nothing if `cluster_id` is empty.
+Result<> write_cluster_label(const std::string& data_directory, const std::string& cluster_id);
+
+// A directory without a label is recognized by its map, with either of these two.
+bool has_store(const PartitionMap& map, std::string_view name, const SocketAddress& listen_address);
+bool have_common_store(const PartitionMap& first, const PartitionMap& second);
+
+}  // namespace sigedge::store
