@@ -34,15 +34,12 @@ foreach(directory
   add_subdirectory(${directory})
 endforeach()
 
-# Each program has the allocator that was fastest for it (journal/0085-generator-memory.md). The
-# client library uses its application's, and a sanitizer has its own.
+# The client library uses its application's allocator, and a sanitizer has its own.
 if(NOT CMAKE_BUILD_TYPE STREQUAL Sanitizer)
   find_package(PkgConfig REQUIRED)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(sigedge PRIVATE PkgConfig::jemalloc)
-  find_package(mimalloc REQUIRED)
-  target_link_libraries(sigedge_load PRIVATE mimalloc)
-  target_compile_definitions(sigedge_load PRIVATE SIGEDGE_USE_MIMALLOC)
+  target_link_libraries(sigedge-load PRIVATE PkgConfig::jemalloc)
 endif()
 
 if(SIGEDGE_BUILD_TESTS)
