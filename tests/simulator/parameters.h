@@ -40,6 +40,8 @@ struct Parameters {
   std::size_t phone_count = 0;
   std::size_t proxy_count = 0;
   std::size_t gateway_count = 0;
+  std::size_t gateway_worker_count = 1;
+  std::size_t core_node_count = 1;
   std::size_t store_count = 0;
 
   Duration max_stream_delay{};  // One way, between nodes.

@@ -10,11 +10,12 @@ constexpr Duration kMaxBackoff = 500ms;
 
 }  // namespace
 
-Stream& Stream::connect_hosts(World& world, Host& client, Host& server) {
+Stream& Stream::connect_hosts(World& world, Host& client, Host& server, std::size_t worker_index) {
   Stream& client_end = world.streams.emplace_back(world, client);
   Stream& server_end = world.streams.emplace_back(world, server);
   client_end.peer_ = &server_end;
   server_end.peer_ = &client_end;
+  client_end.worker_index_ = server_end.worker_index_ = worker_index;
   client_end.open_stream();
   client_end.send_message({});
   return client_end;
@@ -77,7 +78,7 @@ void Stream::receive_segment(Segment segment) {
 }
 
 void StreamClient::connect_stream() {
-  stream_ = &Stream::connect_hosts(world_, client_, server_);
+  stream_ = &Stream::connect_hosts(world_, client_, server_, worker_index_);
   stream_->on_close = [this] { handle_failure(); };
   stream_->on_message = [this](ByteView message) {
     if (is_open()) return on_message(message);

@@ -14,7 +14,7 @@ struct World;
 class Stream {
  public:
   // Returns the client's end. Its first message is empty, and means that the server has accepted.
-  static Stream& connect_hosts(World& world, Host& client, Host& server);
+  static Stream& connect_hosts(World& world, Host& client, Host& server, std::size_t worker_index);
 
   Stream(World& world, Host& host) : world_(world), host_(host) {}
 
@@ -22,6 +22,8 @@ class Stream {
   // No handler of this end is called afterwards.
   void close_stream();
   [[nodiscard]] const Host& get_peer_host() const { return peer_->host_; }
+  // Of the server's worker, whose port the client connected to.
+  [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
 
   std::function<void(ByteView)> on_message;
   Task on_close;
@@ -38,6 +40,7 @@ class Stream {
   World& world_;
   Host& host_;
   Stream* peer_ = nullptr;
+  std::size_t worker_index_ = 0;
   State state_ = State::kListening;
   std::deque<Segment> unsent_segments_;
   bool is_stalled_ = false;  // It waits for its retransmission timer.
@@ -47,8 +50,8 @@ class Stream {
 class StreamClient {
  public:
   // It must live as long as the process of `client`.
-  StreamClient(World& world, Host& client, Host& server)
-      : world_(world), client_(client), server_(server) {}
+  StreamClient(World& world, Host& client, Host& server, std::size_t worker_index = 0)
+      : world_(world), client_(client), server_(server), worker_index_(worker_index) {}
 
   void connect_stream();
   // Neither of these two calls a handler.
@@ -73,6 +76,7 @@ class StreamClient {
   World& world_;
   Host& client_;
   Host& server_;
+  std::size_t worker_index_;
   Stream* stream_ = nullptr;  // Of the latest attempt.
   std::uint64_t attempt_number_ = 0;
   std::optional<MonotonicTime> opened_at_;
