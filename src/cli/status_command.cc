@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -22,6 +24,7 @@ struct NodeStatus {
   Result<> readiness;
   std::map<std::string, std::uint64_t> counts;
   std::map<std::string, std::string> attributes;
+  std::vector<std::string_view> problems;  // Of a node that is ready.
 };
 
 struct ClusterStatus {
@@ -31,14 +34,47 @@ struct ClusterStatus {
   std::vector<std::string> problems;
 };
 
+// A node stays ready while it can do part of its job. Its metrics show which part it cannot do.
+struct HealthCheck {
+  std::string_view metric_name;
+  std::string_view state_label;  // Empty for a metric without one.
+  bool is_zero_expected = false;
+  std::string_view problem;
+
+  [[nodiscard]] bool is_violated_by(const service::MetricSample& sample) const {
+    const auto state = sample.labels.find("state");
+    return sample.name == metric_name && (sample.value == 0) != is_zero_expected &&
+           (state == sample.labels.end() || state->second == state_label);
+  }
+};
+
+constexpr auto kHealthChecks = std::to_array<HealthCheck>({
+    {"sigedge_control_connected", "", false, "cannot reach etcd"},
+    {"sigedge_last_reload_successful", "", false, "rejected a file at its last reload"},
+    {"sigedge_store_writable", "", false, "refuses writes"},
+    {"sigedge_store_write_quorum", "", false, "refuses handshakes: it reaches no quorum of stores"},
+    {"sigedge_gateway_core_reachable", "", false, "cannot reach the SIP core"},
+    {"sigedge_gateway_core_nodes", "unreachable", true, "cannot reach a node of the SIP core"},
+    {"sigedge_gateway_core_nodes", "silent", true, "gets no answer from a node of the SIP core"},
+    {"sigedge_gateway_core_nodes", "refusing", true, "gets 503 from a node of the SIP core"},
+});
+
 void query_node(NodeStatus& status) {
   const cluster::Node& node = *status.node;
   status.readiness = cluster::check_readiness(node);
-  const bool is_proxy = node.role == cluster::Role::kProxy;
-  if (!status.readiness || (!is_proxy && node.role != cluster::Role::kStore)) return;
-  if (const auto metrics = service::fetch_metrics(node.admin_address)) {
-    status.counts[is_proxy ? "flows" : "records"] = static_cast<std::uint64_t>(
-        metrics->sum_values(is_proxy ? "sigedge_flows" : "sigedge_store_records"));
+  if (!status.readiness || node.role == cluster::Role::kControl) return;
+  const Result<service::MetricSamples> metrics = service::fetch_metrics(node.admin_address);
+  if (!metrics) {
+    status.readiness = metrics.error();
+    return;
+  }
+  for (const service::MetricSample& sample : metrics->samples) {
+    if (sample.name == "sigedge_flows") status.counts["flows"] += std::llround(sample.value);
+    if (sample.name == "sigedge_store_records")
+      status.counts["records"] += std::llround(sample.value);
+    for (const HealthCheck& check : kHealthChecks) {
+      if (check.is_violated_by(sample)) status.problems.push_back(check.problem);
+    }
   }
 }
 
@@ -79,7 +115,14 @@ Result<> query_control_plane(const cluster::Plan& plan, ClusterStatus& status) {
   status.zone_dependent_partition_count = count_zone_dependent_partitions(**map);
   NodeSet ready_stores;
   for (const NodeStatus& entry : status.nodes) {
-    if (const auto index = (*map)->find_node(entry.node->name); index && entry.readiness) {
+    const cluster::Node& node = *entry.node;
+    const std::optional<NodeIndex> index = (*map)->find_node(node.name);
+    if (!index) continue;
+    if (const SocketAddress& address = (*map)->nodes[*index].address; address != node.address) {
+      status.problems.push_back(fmt::format(
+          "the partition map has {0} at {1}, and the plan at {2}; run `sigedge add {0}`", node.name,
+          to_string(address), to_string(node.address)));
+    } else if (entry.readiness) {
       ready_stores.set(*index);
     }
   }
@@ -98,6 +141,9 @@ ClusterStatus query_cluster(const cluster::Plan& plan) {
   query_nodes(status.nodes);
   for (const NodeStatus& entry : status.nodes) {
     if (!entry.readiness) status.problems.push_back(entry.node->name + " is not ready");
+    for (const std::string_view problem : entry.problems) {
+      status.problems.push_back(fmt::format("{} {}", entry.node->name, problem));
+    }
   }
   if (const Result<> result = query_control_plane(plan, status); !result) {
     status.problems.push_back(result.error().message);

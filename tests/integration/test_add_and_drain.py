@@ -28,7 +28,7 @@ def test_flow_outlives_every_original_proxy(start_cluster):
         for proxy in cluster.proxies[:2]:
             drain_node(cluster, proxy)
         assert find_serving_proxy(cluster, agent).name in ("proxy:2", "proxy:3")
-        cluster.run_admin_command("status")
+        cluster.assert_healthy()
         add_node(cluster, "proxy:0", expected_name="proxy:0")
     assert count_handshakes(cluster) == 1
 
@@ -42,7 +42,7 @@ def test_registration_outlives_its_gateway(start_cluster):
         phone.core.default_peer = Peer(gateway.address)
         with phone.run_traffic():
             drain_node(cluster, cluster.gateways[0])
-    cluster.run_admin_command("status")
+    cluster.assert_healthy()
 
 
 def test_record_outlives_every_original_store(cluster):
@@ -58,7 +58,7 @@ def test_record_outlives_every_original_store(cluster):
             lambda: all(store.get_metric("sigedge_store_records") == 1 for store in stores),
             "each new store has the record",
         )
-        cluster.run_admin_command("status")
+        cluster.assert_healthy()
         for proxy in cluster.proxies:
             proxy.restart()
         phone.exchange_messages()
@@ -78,5 +78,5 @@ def test_unsafe_or_invalid_changes_are_refused(start_cluster):
         (("add", "proxy:9"), "expected a planned node or proxy:1"),
     ]:
         assert expected_message in cluster.run_admin_command(*arguments, expected_status=1).stderr
-    cluster.run_admin_command("status")
+    cluster.assert_healthy()
     assert all(node.is_ready() for node in cluster.nodes.values())

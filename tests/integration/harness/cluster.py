@@ -38,7 +38,7 @@ class Cluster:
         self.nodes: dict[str, Node] = {}
         self._host = "::1" if flags.get("ipv6") else "127.0.0.1"
         self._ports = ports
-        self._executable = executable
+        self.executable = executable
 
         if "host" in flags:
             core = json.loads((directory / "plan.json").read_text())["options"]["core_address"]
@@ -59,9 +59,23 @@ class Cluster:
         self.supervisor.wait_for_log("is ready.", timeout_s=150)
         self.load_nodes()
 
+    def list_problems(self) -> list[str]:
+        """Return the problems that `sigedge status` reports."""
+        result = self.run_admin_command("status", "--json", expected_status=None)
+        problems: list[str] = json.loads(result.stdout)["problems"]
+        assert result.returncode == (1 if problems else 0)
+        return problems
+
+    def list_edge_problems(self) -> list[str]:
+        """As `list_problems`, for a test whose SIP core is absent or answers only when polled."""
+        return [problem for problem in self.list_problems() if "SIP core" not in problem]
+
+    def assert_healthy(self) -> None:
+        assert self.list_edge_problems() == []
+
     def wait_until_healthy(self) -> None:
         wait_until(
-            lambda: self.run_admin_command("status", expected_status=None).returncode == 0,
+            lambda: not self.list_edge_problems(),
             "sigedge status reports a healthy cluster",
             interval_s=0.3,
         )
@@ -103,14 +117,14 @@ class Cluster:
     ) -> subprocess.CompletedProcess[str]:
         """Run `sigedge ARGUMENTS --dir DIRECTORY`."""
         return run_command(
-            self._executable, *arguments, "--dir", self.directory, expected_status=expected_status
+            self.executable, *arguments, "--dir", self.directory, expected_status=expected_status
         )
 
     def issue_phone_credential(self, identity: str, *flags: object) -> tuple[Path, Path]:
         """Run `sigedge cert phone`, and return the paths of the certificate and its key."""
         prefix = self.directory / f"phone-{len(list(self.directory.glob('phone-*.crt')))}"
         run_command(
-            self._executable, "cert", "phone", identity, *flags,
+            self.executable, "cert", "phone", identity, *flags,
             "--authority", self.credential_directory / "phone-ca", "--out", prefix,
         )
         return prefix.with_suffix(".crt"), prefix.with_suffix(".key")
@@ -142,7 +156,7 @@ class Cluster:
             "address": str(address),
             "admin_address": str(admin_address),
             "command": [
-                str(self._executable), "agent",
+                str(self.executable), "agent",
                 "--config", str(config_path or self.agent_config_path),
                 "--listen", str(address), "--admin-listen", str(admin_address),
             ],
