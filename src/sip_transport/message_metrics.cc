@@ -12,7 +12,8 @@ MessageMetrics::MessageMetrics(service::MetricsRegistry& metrics) {
     uplink_counts_[index] = add_counter("uplink");
     downlink_counts_[index] = add_counter("downlink");
   }
-  constexpr std::array kSendResults = {"acknowledged", "timed_out", "unreachable", "refused"};
+  constexpr std::array kSendResults = {"acknowledged", "timed_out", "unreachable", "no_trunk",
+                                       "refused"};
   for (std::size_t index = 0; index < kSendResults.size(); ++index) {
     send_counts_[index] =
         &metrics.add_counter("sigedge_flow_sends_total", "Messages sent over flows, by result.",

@@ -28,7 +28,7 @@ class MessageMetrics {
 
   std::array<service::Counter*, sip::kOutcomeNames.size()> uplink_counts_{};
   std::array<service::Counter*, sip::kOutcomeNames.size()> downlink_counts_{};
-  std::array<service::Counter*, 4> send_counts_{};  // Indexed by SendOutcome, then refusals.
+  std::array<service::Counter*, 5> send_counts_{};  // Indexed by SendOutcome, then refusals.
 };
 
 }  // namespace sigedge::sip_transport
