@@ -129,6 +129,10 @@ ClientStatus Client::get_status() const {
   return current_flow_ ? current_flow_->get_status() : ClientStatus{};
 }
 
+const RouteTable* Client::find_route_table() const {
+  return current_flow_ ? &current_flow_->get_route_table() : nullptr;
+}
+
 PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
   return current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
 }

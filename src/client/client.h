@@ -11,6 +11,7 @@
 namespace sigedge::client {
 
 class Flow;
+class RouteTable;
 struct ReceivedFrames;
 
 // A phone's state machine: it obtains and renews flows, keeps their routes alive, and sends and
@@ -50,6 +51,8 @@ class Client final : private SenderLink {
   void prefetch_routes() const;
 
   [[nodiscard]] ClientStatus get_status() const;
+  // Returns the routes of the current flow, or nullptr without one. Valid until the next call.
+  [[nodiscard]] const RouteTable* find_route_table() const;
   [[nodiscard]] std::uint64_t get_retransmission_count() const {
     return sender_.get_retransmission_count();
   }
