@@ -69,6 +69,7 @@ static void handle_event(sigedge_client* client, const sigedge_event* event, voi
       break;
     case SIGEDGE_EVENT_SEND_FAILED:
     case SIGEDGE_EVENT_CREDENTIAL_ERROR:
+    case SIGEDGE_EVENT_CLIENT_FAILED:
       ping->has_failed = true;
       break;
     default:

@@ -5,7 +5,11 @@
  * application calls sigedge_process() whenever sigedge_get_fd() is readable.
  *
  * One thread at a time may use a client; different clients are independent. Pointer parameters must
- * not be NULL unless stated. The process aborts if memory is exhausted.
+ * not be NULL unless stated. The library does not terminate the process when a resource is
+ * exhausted: it retries, or reports SIGEDGE_EVENT_CLIENT_FAILED.
+ *
+ * A client belongs to the process that first calls sigedge_process() on it. A copy made by fork()
+ * sends nothing and fails when it is used. Closing the copy does not affect the owner.
  */
 #ifndef SIGEDGE_SIGEDGE_H
 #define SIGEDGE_SIGEDGE_H
@@ -81,7 +85,11 @@ typedef enum sigedge_event_type {
   SIGEDGE_EVENT_HANDSHAKE_FAILED = 4,
   /* Either side rejected the other's certificate, as `error` describes. The client retries, but
    * probably needs new credentials. */
-  SIGEDGE_EVENT_CREDENTIAL_ERROR = 5
+  SIGEDGE_EVENT_CREDENTIAL_ERROR = 5,
+  /* The last event: memory was exhausted, the TLS library failed, or another process owns the
+   * client, as `error` describes. Pending sends are abandoned. Close the client and open another.
+   */
+  SIGEDGE_EVENT_CLIENT_FAILED = 6
 } sigedge_event_type;
 
 /* Members that `type` does not mention are zero. */
@@ -101,7 +109,8 @@ typedef void (*sigedge_callback)(sigedge_client* client, const sigedge_event* ev
 typedef enum sigedge_result {
   SIGEDGE_OK = 0,
   SIGEDGE_ERROR_INVALID_SIZE = -1, /* `size` is 0 or exceeds SIGEDGE_MAX_MESSAGE_SIZE. */
-  SIGEDGE_ERROR_QUEUE_FULL = -2    /* Try again after an earlier send has completed. */
+  SIGEDGE_ERROR_QUEUE_FULL = -2,   /* Try again after an earlier send has completed. */
+  SIGEDGE_ERROR_CLIENT_FAILED = -3 /* See SIGEDGE_EVENT_CLIENT_FAILED. */
 } sigedge_result;
 
 /* Creates a client, which starts to connect in sigedge_process(). Copies `config`. This is the only

@@ -44,6 +44,8 @@ class Client final : private SenderLink {
 
   // Tells the proxies to release the flow. The Client must not be used afterwards.
   void close_flow();
+  // For a Client that will not be destroyed. It must not be used afterwards.
+  void erase_keys();
 
   // For a caller with millions of clients. Calling these in successive passes over a batch of
   // clients overlaps their cache misses.

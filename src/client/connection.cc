@@ -41,7 +41,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
                    .on_connection_loss = [this] { handle_stream_loss(); }}),
         timer_(loop, [this] { handle_timeout(); }),
         flush_task_(loop, [this] { flush_effects(); }),
-        client_(client_options_, get_system_random(), *this) {
+        client_(std::make_unique<Client>(client_options_, get_system_random(), *this)) {
     timer_.start_after({});
   }
 
@@ -75,7 +75,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
   void handle_datagram(Transport transport, ByteView datagram) {
     ++counters_.received_datagrams;
     const auto drop_reason =
-        client_.handle_datagram(net::read_monotonic_time(), datagram, transport);
+        client_->handle_datagram(net::read_monotonic_time(), datagram, transport);
     if (drop_reason) ++counters_.dropped_datagrams[static_cast<std::size_t>(*drop_reason)];
     flush_task_.schedule();
   }
@@ -84,7 +84,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
     if (auto addresses = resolver_.take_refreshed_addresses()) {
       client_options_.proxy_addresses = *std::move(addresses);
     }
-    client_.handle_timeout(net::read_monotonic_time());
+    client_->handle_timeout(net::read_monotonic_time());
     flush_task_.schedule();
   }
 
@@ -96,7 +96,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
       ++counters_.established_handshakes;
       last_handshake_failure_.reset();
       keepalive_interval_ = result->grant.keepalive.interval;
-      client_.handle_handshake_success(now, result->grant, result->secret);
+      client_->handle_handshake_success(now, result->grant, result->secret);
       return;
     }
     const HandshakeFailure& failure = result.error();
@@ -104,11 +104,11 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
     last_handshake_failure_ = failure;
     queue_callback(callbacks_.on_handshake_failure, failure);
     if (!failure.retry_after) resolver_.start_refresh(now);
-    client_.handle_handshake_failure(now, failure.retry_after);
+    client_->handle_handshake_failure(now, failure.retry_after);
   }
 
   void handle_stream_loss() {
-    if (client_.get_status().transport == Transport::kTcp &&
+    if (client_->get_status().transport == Transport::kTcp &&
         stream_recovery_limiter_.try_acquire(net::read_monotonic_time(), kStreamRecoveryLimit)) {
       contact_routes();
     }
@@ -121,12 +121,12 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
     resolver_.start_refresh(now);
     if (handshake_) {
       handshake_.reset();
-      client_.handle_handshake_failure(now, std::nullopt);
+      client_->handle_handshake_failure(now, std::nullopt);
     }
   }
 
   void contact_routes() {
-    client_.handle_network_change(net::read_monotonic_time());
+    client_->handle_network_change(net::read_monotonic_time());
     flush_task_.schedule();
   }
 
@@ -139,6 +139,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
   // Messages reach the application before the datagrams that acknowledge them are sent (P5).
   void flush_effects() {
     const auto self = shared_from_this();  // A callback may destroy the Connection.
+    if (is_closed_) return;
     update_status();
     while (!pending_callbacks_.empty()) {
       const net::Task callback = std::move(pending_callbacks_.front());
@@ -147,11 +148,11 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
       if (is_closed_) return;
     }
     send_datagrams();
-    timer_.start_at(client_.get_next_deadline());
+    timer_.start_at(client_->get_next_deadline());
   }
 
   void update_status() {
-    const ClientStatus status = client_.get_status();
+    const ClientStatus status = client_->get_status();
     tcp_carrier_.set_idle_timeout(kUnusedStreamTimeout +
                                   (status.transport == Transport::kTcp ? keepalive_interval_ : 0s));
     if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
@@ -173,10 +174,10 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
   }
 
   void close_flow() {
-    is_closed_ = true;
+    if (std::exchange(is_closed_, true)) return;
     // The queued datagrams may acknowledge messages that will now never be delivered.
     if (!pending_callbacks_.empty()) datagrams_.clear();
-    client_.close_flow();
+    client_->close_flow();
     send_datagrams();
   }
 
@@ -201,7 +202,7 @@ class Connection::State final : public ClientOutput, public std::enable_shared_f
   ConnectionCounters counters_;
   std::optional<HandshakeFailure> last_handshake_failure_;
   bool is_closed_ = false;
-  Client client_;
+  std::unique_ptr<Client> client_;
 };
 
 Result<std::unique_ptr<Connection>> Connection::open(net::EventLoop& loop,
@@ -220,11 +221,19 @@ Result<std::unique_ptr<Connection>> Connection::open(net::EventLoop& loop,
 
 Connection::Connection(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
-Connection::~Connection() { state_->close_flow(); }
+Connection::~Connection() { close_flow(); }
+
+void Connection::close_flow() { state_->close_flow(); }
+
+void Connection::abandon_flow() {
+  state_->is_closed_ = true;
+  // Abseil's containers cannot be destroyed after one of their allocations has failed.
+  if (Client* const client = state_->client_.release()) client->erase_keys();
+}
 
 Result<std::uint64_t, SendError> Connection::send_message(Bytes message) {
   state_->flush_task_.schedule();
-  return state_->client_.send_message(net::read_monotonic_time(), std::move(message));
+  return state_->client_->send_message(net::read_monotonic_time(), std::move(message));
 }
 
 void Connection::handle_network_change() {
@@ -234,7 +243,7 @@ void Connection::handle_network_change() {
 
 void Connection::handle_wake() { state_->contact_routes(); }
 
-ClientStatus Connection::get_status() const { return state_->client_.get_status(); }
+ClientStatus Connection::get_status() const { return state_->client_->get_status(); }
 
 const ConnectionCounters& Connection::get_counters() const { return state_->counters_; }
 

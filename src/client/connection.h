@@ -49,8 +49,14 @@ class Connection {
                                                   ConnectionCallbacks callbacks);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
-  // Tells the proxies to release the flow, and abandons unacknowledged messages.
-  ~Connection();
+  ~Connection();  // Calls close_flow().
+
+  // Tells the proxies to release the flow, and abandons unacknowledged messages. Afterwards the
+  // Connection may only be destroyed.
+  void close_flow();
+  // Like close_flow(), but sends and allocates nothing, and is safe after an exception. It leaks
+  // the pending messages.
+  void abandon_flow();
 
   // Returns the number that on_send_complete will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(Bytes message);

@@ -34,6 +34,11 @@ void read_final_status(std::string_view message, ProbeReport& report) {
   std::replace_if(report.status_line.begin(), report.status_line.end(), is_unprintable, '?');
 }
 
+// A working core may challenge or refuse the probe, with 403, 404, 407 or 501 for example.
+bool is_service_failure(int status_code) {
+  return status_code == 408 || status_code == 480 || (status_code / 100 == 5 && status_code != 501);
+}
+
 }  // namespace
 
 Result<ProbeReport> run_probe(ConnectionOptions options, Duration timeout) {
@@ -81,6 +86,12 @@ Result<ProbeReport> run_probe(ConnectionOptions options, Duration timeout) {
                           ? "the SIP core sent no final response to OPTIONS"
                           : "no gateway delivered OPTIONS to the SIP core",
                       timeout / 1ms);
+  }
+  if (is_service_failure(report.status_code)) {
+    return make_error(
+        "the flow works, but OPTIONS was answered with \"{}\", expected a response from a working "
+        "SIP core",
+        report.status_line);
   }
   const ClientStatus status = connection.get_status();
   report.proxy_address = status.serving_address;

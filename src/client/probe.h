@@ -18,7 +18,7 @@ struct ProbeReport {
 
 // Checks the whole path as a phone uses it: establishes a flow, and sends SIP OPTIONS to the core.
 // Blocks for up to `timeout`. The flow has a random instance, so it displaces no phone's flow. An
-// error names the stage that failed.
+// error names the stage that failed. 408, 480 and 5xx responses, except 501, are errors.
 Result<ProbeReport> run_probe(ConnectionOptions options, Duration timeout = 10s);
 
 }  // namespace sigedge::client

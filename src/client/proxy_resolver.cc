@@ -1,6 +1,7 @@
 #include "client/proxy_resolver.h"
 
 #include <algorithm>
+#include <system_error>
 #include <thread>
 
 #include "net/socket.h"
@@ -31,8 +32,12 @@ void ProxyResolver::start_refresh(MonotonicTime now) {
   }
   std::packaged_task task([names = names_] { return ProxyResolver(names).resolve_names(); });
   refresh_ = task.get_future();
-  // A lookup cannot be cancelled, and closing a connection must not wait for it.
-  std::thread(std::move(task)).detach();
+  try {
+    // A lookup cannot be cancelled, and closing a connection must not wait for it.
+    std::thread(std::move(task)).detach();
+  } catch (const std::system_error&) {
+    refresh_ = {};  // The known addresses stay in use, and the next failure starts another refresh.
+  }
 }
 
 std::optional<ProxyResolver::Addresses> ProxyResolver::take_refreshed_addresses() {

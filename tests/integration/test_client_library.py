@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness.forking import check_no_replay_drops, run_in_child_process
 from harness.library_phone import (
     LIBRARY_PATH,
     ConfigStruct,
@@ -15,13 +16,16 @@ from harness.library_phone import (
     make_phone_config,
     open_tcp_core,
 )
-from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
+from harness.processes import (
+    BINARY_DIRECTORY, REPOSITORY_ROOT, SIGEDGE, ChildProcess, run_command,
+)
 from harness.sip_message import SipMessage
 from harness.sip_socket import complete_transaction, register_phone
 from harness.waiting import wait_until
 
 ERROR_INVALID_SIZE = -1
 ERROR_QUEUE_FULL = -2
+ERROR_CLIENT_FAILED = -3
 
 
 @pytest.fixture(scope="module")
@@ -160,6 +164,80 @@ def test_callback_may_close_its_client(cluster, core):
             wait_until(lambda: count_downlink_frames() >= expected_count, "both were relayed")
         wait_until(lambda: received_sizes, "the callback has closed the client")
     assert len(received_sizes) == 1
+
+
+@pytest.mark.parametrize("function_name", ["close", "notify_wake", "notify_network_change", "send"])
+def test_child_process_reuses_no_sequence_number(cluster, core, function_name):
+    def use_inherited_client():
+        if function_name == "send":
+            assert phone.send_message(phone.make_request()) == ERROR_CLIENT_FAILED
+        else:
+            phone.call_function(function_name)
+        if function_name != "close":
+            phone.call_function("process")
+            event_type, error = phone.receive_error()
+            assert event_type == EventType.CLIENT_FAILED and "fork()" in error
+            phone.close()
+
+    with LibraryPhone(cluster) as phone, check_no_replay_drops(cluster):
+        binding = register_phone(phone, core)
+        with phone.suspend_processing():
+            run_in_child_process(use_inherited_client)
+        complete_transaction(phone, core, phone.make_request())
+        complete_transaction(core, phone, binding.make_request(core))
+        assert phone.get_status().handshake_count == 1
+
+
+def test_client_that_was_opened_before_daemonizing_belongs_to_the_child(cluster):
+    def connect_inherited_client():
+        with phone:
+            phone.find_serving_proxy()
+
+    phone = LibraryPhone(cluster)
+    run_in_child_process(connect_inherited_client)
+    assert phone.send_message(phone.make_request()) == ERROR_CLIENT_FAILED
+    phone.close()
+
+
+def test_host_survives_exhausted_memory_at_every_allocation(cluster, core, tmp_path):
+    program = tmp_path / "exhaust_memory"
+    run_command(
+        "c++", REPOSITORY_ROOT / "tests/integration/programs/exhaust_memory.cc", "-o", program,
+        f"-I{REPOSITORY_ROOT / 'include'}", LIBRARY_PATH, f"-Wl,-rpath,{LIBRARY_PATH.parent}",
+    )
+    failure_count = int(run_command(program, *make_phone_config(cluster).values()).stdout)
+    print(f"{failure_count} clients ran out of memory")
+    assert failure_count > 50
+
+
+def test_host_that_cannot_start_a_thread_keeps_connecting(cluster, ports, tmp_path):
+    config = make_phone_config(cluster) | {"proxies": f"localhost:{ports.allocate_address().port}"}
+    # A thread's stack has the size of RLIMIT_STACK, which exceeds the address space.
+    command = ["prlimit", f"--stack={2 << 30}", f"--as={1 << 30}", BINARY_DIRECTORY / "sip_ping"]
+    with ChildProcess([*command, *config.values(), 1], tmp_path / "sip_ping.log") as example:
+        wait_until(
+            lambda: example.check_running() and example.read_log().count("handshake with") >= 3,
+            "three handshakes have failed",
+        )
+
+
+def test_nested_process_call_is_ignored(cluster, core):
+    class NestingPhone(LibraryPhone):
+        def handle_event(self, event):
+            self.call_function("process")
+            super().handle_event(event)
+
+    with NestingPhone(cluster) as phone:
+        complete_transaction(phone, core, phone.make_request())
+
+
+@pytest.mark.parametrize("status_code, exit_status", [(407, 0), (501, 0), (408, 1), (503, 1)])
+def test_probe_fails_when_the_core_cannot_serve(cluster, core, tmp_path, status_code, exit_status):
+    command = [SIGEDGE, "probe", "--config", cluster.agent_config_path]
+    with ChildProcess(command, tmp_path / "probe.log") as probe:
+        core.send_message(core.receive_message().make_response(status_code), core.last_source)
+        assert probe.wait(timeout=30) == exit_status
+    assert "SIP/2.0 " in probe.read_log()
 
 
 def test_phone_that_slept_past_its_flow_lifetime_keeps_its_registration(start_cluster):

@@ -10,6 +10,7 @@ import time
 import pytest
 
 import sigedge
+from harness.forking import check_no_replay_drops, run_in_child_process
 from harness.sip_message import SipMessage, make_request
 from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
@@ -129,6 +130,23 @@ def test_both_routes_validate_a_new_source_port(shared_cluster, connect_phone):
     phone.check_downlink()
 
     assert phone.client.handshake_count == 1
+
+
+def test_child_process_reuses_no_sequence_number(shared_cluster, connect_phone):
+    def use_inherited_client():
+        with pytest.raises(RuntimeError, match=r"fork\(\)"):
+            asyncio.run(asyncio.wait_for(phone.client.send_message(b"child"), 1))
+        asyncio.run(notify_and_close())
+
+    async def notify_and_close():
+        phone.client.notify_network_change()
+        await phone.client.__aexit__()
+
+    phone = connect_phone(shared_cluster)
+    with check_no_replay_drops(shared_cluster):
+        run_in_child_process(use_inherited_client)
+        phone.check_uplink()
+        phone.check_downlink()
 
 
 def read_connect_error(config):

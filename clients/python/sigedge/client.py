@@ -8,6 +8,7 @@ import random
 from sigedge.clock import SECOND, ClusterClock, get_local_time
 from sigedge.datagram import parse_downlink_datagram
 from sigedge.flow import Flow
+from sigedge.fork_detector import ForkDetector
 from sigedge.handshake import (
     NEW_FLOW_PREAMBLE,
     Config,
@@ -36,7 +37,8 @@ class Client:
     """A phone's connection to a cluster, for use in one `async with` statement.
 
     Entering makes the first handshake. It raises HandshakeDeniedError on a denial, and
-    HandshakeError if no attempt has succeeded within `connect_timeout_s`.
+    HandshakeError if no attempt has succeeded within `connect_timeout_s`. Only the process that
+    entered can use the client: a copy made by fork() sends nothing.
     """
 
     def __init__(self, config: Config, connect_timeout_s: float | None = 30) -> None:
@@ -53,11 +55,13 @@ class Client:
         self._transport = UdpTransport(self._handle_datagram)
         self._sender = MessageSender(self._clock, self._rank_routes)
         self._receiver = MessageReceiver(self._clock)
+        self._fork_detector = ForkDetector()
         self._tasks: list[asyncio.Task[None]] = []
 
     async def __aenter__(self) -> "Client":
         if self._tasks:
             raise RuntimeError("a Client can be entered only once")
+        self._fork_detector = ForkDetector()
         try:
             async with asyncio.timeout(self._connect_timeout_s):
                 await self._open_flow_with_retries()
@@ -73,6 +77,8 @@ class Client:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
+        if self._fork_detector.is_in_child():
+            return  # Closing the sockets would remove them from the parent's epoll set.
         for task in self._tasks:
             task.cancel()
         while self._flows:
@@ -89,10 +95,12 @@ class Client:
         """
         if not self._tasks:
             raise RuntimeError("send_message was called before entering the Client")
+        self._check_process()
         await self._sender.send_message(content)
 
     async def receive_message(self) -> bytes:
         """Return the next SIP message. Each is returned at most once, in any order."""
+        self._check_process()
         return await self._receiver.receive_message()
 
     def notify_network_change(self) -> None:
@@ -114,6 +122,10 @@ class Client:
     @property
     def dropped_fragment_count(self) -> int:
         return self._receiver.dropped_fragment_count
+
+    def _check_process(self) -> None:
+        if self._fork_detector.is_in_child():
+            raise RuntimeError("the Client was copied by fork(), expected one per process")
 
     def _rank_routes(self) -> list[Route]:
         """Return the routes of the newest flow that has answered, or else of the newest flow."""

@@ -8,6 +8,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
+from sigedge.fork_detector import ForkDetector
 from sigedge.wire import ProtocolError
 
 UPLINK_LABEL = b"sigedge uplink"
@@ -67,6 +68,7 @@ class FlowCipher:
     def __init__(self, flow_id: bytes, flow_secret: bytes) -> None:
         self._flow_id = flow_id
         self._flow_secret = flow_secret
+        self._fork_detector = ForkDetector()
         self.next_sequence_number = 1
 
     def derive_key(self, label: bytes, epoch: bytes) -> bytes:
@@ -76,9 +78,12 @@ class FlowCipher:
         return HKDFExpand(SHA256(), size, info).derive(self._flow_secret)
 
     def seal_datagram(self, epoch: bytes, key: TrafficKey, plaintext: bytes) -> bytes | None:
-        """Encrypt `plaintext` under the next sequence number, or return None if none is left."""
+        """Encrypt `plaintext` under the next sequence number.
+
+        Return None if no number is left, or if the counter is a copy of the parent process's.
+        """
         sequence_number = self.next_sequence_number
-        if sequence_number >= SEQUENCE_NUMBER_LIMIT:
+        if sequence_number >= SEQUENCE_NUMBER_LIMIT or self._fork_detector.is_in_child():
             return None
         self.next_sequence_number += 1
         header = HEADER.pack(UPLINK_TYPE, self._flow_id, epoch, sequence_number)

@@ -1,5 +1,5 @@
 # libsigedge, the shared library with the C API of include/sigedge/sigedge.h.
-add_library(libsigedge SHARED c_api.cc)
+add_library(libsigedge SHARED c_api.cc failure_guard.cc process_ownership.cc)
 add_library(sigedge::sigedge ALIAS libsigedge)
 set_target_properties(libsigedge PROPERTIES
   OUTPUT_NAME sigedge

@@ -1,0 +1,58 @@
+// Opens a client, sends a message and closes it, with memory exhausted from the first allocation
+// on, then from the second, and so on, until the message is acknowledged.
+//
+//   exhaust_memory PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY
+
+#include <poll.h>
+#include <sigedge/sigedge.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <new>
+
+namespace {
+
+long available_allocation_count = 0;
+
+struct Outcome {
+  bool is_acknowledged = false;
+  bool has_failed = false;
+};
+
+void handle_event(sigedge_client* /*client*/, const sigedge_event* event, void* user_data) {
+  Outcome& outcome = *static_cast<Outcome*>(user_data);
+  outcome.is_acknowledged |= event->type == SIGEDGE_EVENT_SEND_ACKNOWLEDGED;
+  outcome.has_failed |= event->type == SIGEDGE_EVENT_CLIENT_FAILED;
+}
+
+Outcome run_client(const sigedge_config& config) {
+  Outcome outcome;
+  sigedge_client* const client = sigedge_open(&config, handle_event, &outcome, nullptr, 0);
+  if (client == nullptr) return outcome;
+  sigedge_send(client, "x", 1, nullptr);
+  pollfd descriptor{sigedge_get_fd(client), POLLIN, 0};
+  while (!outcome.is_acknowledged && !outcome.has_failed) {
+    poll(&descriptor, 1, -1);
+    sigedge_process(client);
+    sigedge_get_status(client);
+  }
+  sigedge_close(client);
+  return outcome;
+}
+
+}  // namespace
+
+void* operator new(std::size_t size) {
+  if (available_allocation_count == 1) throw std::bad_alloc();
+  --available_allocation_count;
+  return std::malloc(size);
+}
+
+int main(int /*argc*/, char** argv) {
+  const sigedge_config config{sizeof config, argv[1], argv[2], argv[3], argv[4], argv[5], "test"};
+  long limit = 0;
+  do {
+    available_allocation_count = ++limit;
+  } while (!run_client(config).is_acknowledged);
+  std::printf("%ld\n", limit - 1);
+}
