@@ -115,6 +115,14 @@ class MessageDecoder {
   explicit MessageDecoder(ByteView input) : reader_(input) {}
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
+  // This version defines none.
+  void skip_extensions() {
+    while (reader_.is_valid() && reader_.has_remaining()) {
+      reader_.read_u8();
+      reader_.read_bytes(reader_.read_u32());
+    }
+  }
+
   void read_value(bool& value) { value = read_at_most(1) != 0; }
   void read_value(std::uint64_t& value) { value = reader_.read_u64(); }
   void read_value(ClusterTime& time) { time = reader_.read_time(); }
@@ -206,6 +214,7 @@ std::optional<Message> decode_message(ByteView encoded) {
   MessageDecoder decoder(encoded);
   Message message;
   decoder.read_value(message);
+  decoder.skip_extensions();
   if (!decoder.is_complete()) return std::nullopt;
   return message;
 }

@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -105,6 +106,54 @@ TEST(StoreMessageTest, EveryMessageRoundTripsAndTruncationIsRejected) {
            FetchReply{4, {record}, record.flow_id}}) {
     expect_strict_round_trip(Reply{9, MonotonicTime(1s), body}, encode_reply, decode_reply);
   }
+}
+
+Bytes parse_spaced_hex(std::string text) {
+  std::erase(text, ' ');
+  return copy_bytes(to_byte_view(absl::HexStringToBytes(text)));
+}
+
+TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
+  const FlowId flow_id{{0xab}};
+  const SealedRecord record{flow_id, ClusterTime(5us), {0xcd, 0xef}};
+  const KeyRange range{RangeLevel::kSlot, 77};
+  const std::string header = "0000000000000009 0000000000000008 ";
+  const std::string id = " 0000000000000007 ";
+  const std::string time = " 0000000000000005 ";
+  const std::string flow = " ab000000000000000000000000000000 ";
+  const std::string sealed = flow + time + "02 cdef ";
+  for (const auto& [body, expected] : std::vector<std::pair<Request::Body, std::string>>{
+           {StatusRequest{record.expires_at}, "00 01" + time},
+           {WriteRequest{{7}, {record}}, fmt::format("01 0001 {} 0001 {}", id, sealed)},
+           {ReadRequest{{7}, {flow_id}}, fmt::format("02 0001 {} 0001 {}", id, flow)},
+           {MapOffer{}, "03 00000000"},
+           {DigestRequest{7, range, 0xf0}, fmt::format("04 {} 10 0000004d 00000000000000f0", id)},
+           {FetchRequest{7, flow_id, {flow_id}}, fmt::format("05 {0} {1} 0001 {1}", id, flow)}}) {
+    EXPECT_EQ(encode_request({9, MonotonicTime(8us), body}), parse_spaced_hex(header + expected));
+  }
+  const std::string one_and_two = " 0000000000000001 0000000000000002 ";
+  for (const auto& [body, expected] : std::vector<std::pair<Reply::Body, std::string>>{
+           {StatusReply{{true, false, true, 1, 2}, record.expires_at},
+            fmt::format("00 01 00 01 {} {} 00000000", one_and_two, time)},
+           {WriteReply{{{7, Outcome::kStored}}}, fmt::format("01 0001 {} 01 00", id)},
+           {ReadReply{{{7, Outcome::kFound, record}}},
+            fmt::format("02 0001 {} 03 01 {}", id, sealed)},
+           {DigestReply{7, {{range, {1, 2, record.expires_at}}}},
+            fmt::format("03 {} 0001 10 0000004d {} {}", id, one_and_two, time)},
+           {FetchReply{7, {record}, flow_id},
+            fmt::format("04 {} 0001 {} 01 {}", id, sealed, flow)}}) {
+    EXPECT_EQ(encode_reply({9, MonotonicTime(8us), body}), parse_spaced_hex(header + expected));
+  }
+}
+
+TEST(StoreMessageTest, SkipsUnknownExtensionsAndDropsUnknownTags) {
+  const std::string header = "0000000000000009 0000000000000008 ";
+  const auto extended =
+      decode_request(parse_spaced_hex(header + "00 00 7f 00000002 abcd 80 00000000"));
+  EXPECT_EQ(encode_request(extended.value()), parse_spaced_hex(header + "00 00"));
+  EXPECT_TRUE(decode_reply(parse_spaced_hex(header + "01 0000 7f 00000001 ab")));
+  EXPECT_FALSE(decode_reply(parse_spaced_hex(header + "01 0000 7f 00000002 ab")));
+  EXPECT_FALSE(decode_request(parse_spaced_hex(header + "7f")));
 }
 
 TEST(StoreMessageTest, RejectsRequestWithMoreIdsThanItems) {
