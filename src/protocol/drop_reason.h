@@ -23,13 +23,14 @@ enum class DropReason : std::uint8_t {
   kNoGateway,        // No trunk can carry the datagram's frames.
   kUnvalidatedPath,  // Downlink to an address that has not answered its challenge (I7).
   kCoalesced,        // A keepalive behind another datagram that waits for the same record.
+  kIdentityShare,    // The flow's identity has its share of the flow table.
 };
 
 // The values of the `reason` metric label, indexed by DropReason.
 inline constexpr auto kDropReasonNames = std::to_array<std::string_view>(
     {"malformed", "invalid_flow_id", "wrong_worker", "unknown_flow", "authentication", "replay",
      "stale_epoch", "expired", "revoked", "rate_limit", "overload", "store_timeout", "no_gateway",
-     "unvalidated_path", "coalesced"});
-static_assert(kDropReasonNames.size() == static_cast<int>(DropReason::kCoalesced) + 1);
+     "unvalidated_path", "coalesced", "identity_share"});
+static_assert(kDropReasonNames.size() == static_cast<int>(DropReason::kIdentityShare) + 1);
 
 }  // namespace sigedge

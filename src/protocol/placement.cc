@@ -61,16 +61,15 @@ std::uint64_t compute_rendezvous_weight(const EndpointId& endpoint, std::uint64_
 Placement::Placement(std::span<const Node> nodes) {
   std::map<std::string_view, std::vector<ProxyId>> zones;
   for (const Node& node : nodes) zones[node.zone].push_back(node.proxy_id);
-  for (auto& [zone, proxies] : zones) proxies_by_zone_.push_back(std::move(proxies));
+  for (auto& [zone, proxies] : zones) zones_.push_back({std::string(zone), std::move(proxies)});
 }
 
 std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::size_t count) const {
   // Every zone supplies one proxy before any zone supplies a second.
-  const std::size_t max_count_per_zone = count - std::min(count, proxies_by_zone_.size()) + 1;
+  const std::size_t max_count_per_zone = count - std::min(count, zones_.size()) + 1;
   RankedProxies ranked;
-  for (const std::vector<ProxyId>& proxies : proxies_by_zone_) {
-    append_heaviest(endpoint, proxies, max_count_per_zone, ranked);
-  }
+  for (const Zone& zone : zones_)
+    append_heaviest(endpoint, zone.proxies, max_count_per_zone, ranked);
   std::sort(ranked.begin(), ranked.end(), [](const RankedProxy& left, const RankedProxy& right) {
     return std::tie(left.rank_in_zone, right.weight) < std::tie(right.rank_in_zone, left.weight);
   });
@@ -82,28 +81,57 @@ std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::si
   return proxy_ids;
 }
 
-RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
+// Stops at the first heavier proxy of a zone, so it takes logarithmic time on average.
+bool Placement::would_rank_in_first_two(const EndpointId& endpoint, const Node& other) const {
+  const std::uint64_t seed = get_weight_seed(endpoint);
+  const std::uint64_t weight = mix_bits(seed ^ static_cast<std::uint64_t>(other.proxy_id));
+  const auto is_heavier = [&](ProxyId proxy_id) {
+    return mix_bits(seed ^ static_cast<std::uint64_t>(proxy_id)) > weight;
+  };
+  if (zones_.size() == 1) {
+    return zones_[0].name != other.zone || std::ranges::count_if(zones_[0].proxies, is_heavier) < 2;
+  }
+  int heavier_zone_count = 0;
+  return std::ranges::none_of(zones_, [&](const Zone& zone) {
+    return std::ranges::any_of(zone.proxies, is_heavier) &&
+           (++heavier_zone_count == 2 || zone.name == other.zone);
+  });
+}
+
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies,
+                           const std::set<ProxyId>& lost_proxies) {
   for (const ProxyMember& proxy : proxies) {
     if (!proxy.is_draining && !proxy.addresses.empty()) members_[make_proxy_id(proxy.name)] = proxy;
   }
 
-  std::vector<Placement::Node> nodes;
+  std::vector<Placement::Node> live_nodes;
+  std::vector<Placement::Node> lost_nodes;
   Bytes digest_input;
   ByteWriter writer(digest_input);
   for (const auto& [proxy_id, member] : members_) {
-    nodes.push_back({proxy_id, member.zone});
+    const bool is_lost = lost_proxies.contains(proxy_id);
+    (is_lost ? lost_nodes : live_nodes).push_back({proxy_id, member.zone});
+    is_dual_stack_ |= member.addresses.size() > 1;
+    if (is_lost) writer.write_u8(0);
     writer.write_bytes(to_byte_view(member.zone));
     for (const SocketAddress& address : member.addresses) {
       write_route_list(writer, {.entries = {{proxy_id, address, member.epoch}}});
     }
   }
-  placement_ = Placement(nodes);
-  membership_digest_ = std::max(ByteReader(compute_sha256({digest_input})).read_u32(), 1U);
+  live_placement_ = Placement(live_nodes);
+  lost_placement_ = Placement(lost_nodes);
+  is_majority_lost_ = lost_nodes.size() > live_nodes.size();
+  membership_digest_ = ByteReader(compute_sha256({digest_input})).read_u32();
+}
+
+std::uint32_t RoutePlanner::get_membership_digest(const IpAddress& phone_ip) const {
+  const bool has_ipv6_list = is_dual_stack_ && !phone_ip.is_ipv4();
+  return std::max(has_ipv6_list ? ~membership_digest_ : membership_digest_, 1U);
 }
 
 RouteList RoutePlanner::plan_routes(const EndpointId& endpoint, const IpAddress& phone_ip) const {
-  RouteList routes{.membership_digest = membership_digest_};
-  for (const ProxyId proxy_id : placement_.rank_proxies(endpoint, kRouteCount)) {
+  RouteList routes{.membership_digest = get_membership_digest(phone_ip)};
+  for (const ProxyId proxy_id : select_proxies(endpoint)) {
     const ProxyMember& member = members_.at(proxy_id);
     const bool is_first_address_usable =
         member.addresses.front().ip.is_ipv4() == phone_ip.is_ipv4();
@@ -112,6 +140,26 @@ RouteList RoutePlanner::plan_routes(const EndpointId& endpoint, const IpAddress&
          member.epoch});
   }
   return routes;
+}
+
+RouteList RoutePlanner::plan_alternate_routes(const EndpointId& endpoint,
+                                              const IpAddress& phone_ip) const {
+  return plan_routes(endpoint, phone_ip.is_ipv4() ? IpAddress{} : IpAddress::from_ipv4({}));
+}
+
+std::vector<ProxyId> RoutePlanner::select_proxies(const EndpointId& endpoint) const {
+  std::vector<ProxyId> proxy_ids = live_placement_.rank_proxies(endpoint, kRouteCount);
+  if (proxy_ids.size() < kRouteCount) {
+    // The phone then finds the first of them that returns.
+    const std::vector<ProxyId> lost_ids =
+        lost_placement_.rank_proxies(endpoint, kRouteCount - proxy_ids.size());
+    proxy_ids.insert(proxy_ids.end(), lost_ids.begin(), lost_ids.end());
+  } else if (is_majority_lost_) {
+    // This proxy may be in the minority of a partition. A phone that reaches both sides then keeps
+    // a route on the other one.
+    proxy_ids.insert(proxy_ids.begin() + 1, lost_placement_.rank_proxies(endpoint, 1).front());
+  }
+  return proxy_ids;
 }
 
 }  // namespace sigedge

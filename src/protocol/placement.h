@@ -1,6 +1,8 @@
 // Which proxies serve an endpoint: a pure function of the endpoint ID and the membership.
 #pragma once
 
+#include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -29,25 +31,48 @@ class Placement {
   // second best of each zone, and so on.
   [[nodiscard]] std::vector<ProxyId> rank_proxies(const EndpointId& endpoint,
                                                   std::size_t count) const;
+  // Returns whether `other`, if it were added, would be one of the first two proxies for
+  // `endpoint`.
+  [[nodiscard]] bool would_rank_in_first_two(const EndpointId& endpoint, const Node& other) const;
 
  private:
-  std::vector<std::vector<ProxyId>> proxies_by_zone_;
+  struct Zone {
+    std::string name;
+    std::vector<ProxyId> proxies;
+  };
+
+  std::vector<Zone> zones_;
 };
 
 // Produces the route lists that proxies give to phones. Immutable, and therefore thread-safe.
 class RoutePlanner {
  public:
-  explicit RoutePlanner(std::span<const ProxyMember> proxies);
+  // Lists omit `lost_proxies`, unless there are too few others.
+  explicit RoutePlanner(std::span<const ProxyMember> proxies,
+                        const std::set<ProxyId>& lost_proxies = {});
 
-  [[nodiscard]] std::uint32_t get_membership_digest() const { return membership_digest_; }
+  // In a dual-stack cluster it depends on the IP version of `phone_ip`, as the lists do.
+  [[nodiscard]] std::uint32_t get_membership_digest(const IpAddress& phone_ip) const;
+  // These two include lost proxies, but not draining ones.
+  [[nodiscard]] const std::map<ProxyId, ProxyMember>& get_members() const { return members_; }
   [[nodiscard]] std::size_t get_proxy_count() const { return members_.size(); }
+  // Whether any proxy has addresses of both IP versions.
+  [[nodiscard]] bool is_dual_stack() const { return is_dual_stack_; }
 
-  // Returns up to kRouteCount routes, preferring addresses of the IP version of `phone_ip`.
+  // Prefers addresses of the IP version of `phone_ip`.
   [[nodiscard]] RouteList plan_routes(const EndpointId& endpoint, const IpAddress& phone_ip) const;
+  // Returns the list that the phone would get with an address of the other IP version.
+  [[nodiscard]] RouteList plan_alternate_routes(const EndpointId& endpoint,
+                                                const IpAddress& phone_ip) const;
 
  private:
+  [[nodiscard]] std::vector<ProxyId> select_proxies(const EndpointId& endpoint) const;
+
   std::map<ProxyId, ProxyMember> members_;
-  Placement placement_;
+  Placement live_placement_;
+  Placement lost_placement_;
+  bool is_majority_lost_ = false;
+  bool is_dual_stack_ = false;
   std::uint32_t membership_digest_ = 0;
 };
 

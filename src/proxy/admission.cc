@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "proxy/source_key.h"
+
 namespace sigedge::proxy {
 namespace {
 
@@ -13,17 +15,13 @@ constexpr Duration kMaxRenewalQueueDelay = 1s;
 // time from established flows.
 constexpr Duration kOverloadedHandshakeInterval = 40ms;
 
-// An IPv6 subscriber controls a whole /64.
-ByteView get_source_key(const IpAddress& source) {
-  return ByteView(source.bytes).first(source.is_ipv4() ? 16 : 8);
-}
-
 }  // namespace
 
 AdmissionController::AdmissionController(const AdmissionOptions& options, RandomSource& random)
     : options_(options),
       source_limiter_(options.source_limit, random),
-      renewed_flow_limiter_(kRenewalsPerFlow, random) {}
+      renewed_flow_limiter_(kRenewalsPerFlow, random),
+      renewal_limiter_(options.renewal_limit, options.renewal_burst_per_source) {}
 
 AdmissionDecision AdmissionController::decide_admission(
     MonotonicTime now, const ProxyLoad& load, const IpAddress& source,
@@ -34,7 +32,7 @@ AdmissionDecision AdmissionController::decide_admission(
   // A renewal is exempt from the source limit, which a flood from behind its NAT could exhaust.
   if (renewed_flow_id && load.renewal_queue_delay <= kMaxRenewalQueueDelay &&
       renewed_flow_limiter_.try_acquire(now, renewed_flow_id->bytes) &&
-      renewal_limiter_.try_acquire(now, options_.renewal_limit)) {
+      renewal_limiter_.try_acquire(now, hash_source(source))) {
     return HandshakePriority::kRenewal;
   }
 

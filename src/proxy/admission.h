@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "base/fair_pool.h"
 #include "base/socket_address.h"
 #include "protocol/identifiers.h"
 #include "proxy/keyed_rate_limiter.h"
@@ -17,6 +18,8 @@ struct AdmissionOptions {
   RateLimit source_limit{.rate_per_s = 200, .burst = 4000};
   // Renewals in excess of this rate have no priority over new flows.
   RateLimit renewal_limit{.rate_per_s = 200, .burst = 200};
+  // The part of that burst that one source may use.
+  std::size_t renewal_burst_per_source = 100;
 };
 
 // The state of the proxy when a handshake arrives.
@@ -80,9 +83,12 @@ class AdmissionController {
   AdmissionOptions options_;
   KeyedRateLimiter source_limiter_;
   KeyedRateLimiter renewed_flow_limiter_;
-  RateLimiter renewal_limiter_;
+  FairRateLimiter renewal_limiter_;
   double refusals_per_s_ = 0;  // An exponential moving average, as of `last_refused_at_`.
   MonotonicTime last_refused_at_;
 };
+
+// For an admitted handshake whose record did not reach a quorum.
+inline constexpr Refusal kStoreRefusal{RefusalReason::kStore, AdmissionController::kMinRetryDelay};
 
 }  // namespace sigedge::proxy

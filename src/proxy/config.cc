@@ -34,19 +34,22 @@ void read_flow_table(const ConfigValue& table, ProxyConfig& config) {
   keepalive.has_standby = table["standby_keepalive"].read_boolean(keepalive.has_standby);
 
   WorkerOptions& worker = config.worker;
+  worker.keepalive = keepalive;
+  worker.min_keepalive_interval = table["min_keepalive_interval_s"].read_duration(
+      10ms, keepalive.interval, WorkerOptions{.keepalive = keepalive}.min_keepalive_interval);
   const ConfigValue idle_timeout = table["idle_timeout_s"];
-  worker.idle_timeout =
-      idle_timeout.read_duration(1s, kMaxFlowLifetime, 3 * keepalive.interval + 10s);
+  worker.idle_timeout = idle_timeout.read_duration(
+      1s, kMaxFlowLifetime, timing::compute_idle_timeout(keepalive.interval));
   if (worker.idle_timeout <= keepalive.interval) {
     idle_timeout.reject(
         fmt::format("more than keepalive_interval_s ({})", keepalive.interval / 1.0s));
   }
 
-  RateLimit& limit = worker.flow_datagram_limit;
-  limit.rate_per_s =
-      table["datagram_rate_per_s"].read_integer<std::int64_t>(1, 10'000'000, limit.rate_per_s);
-  limit.burst = table["datagram_burst"].read_integer<std::int64_t>(kMaxFragmentCount, 10'000'000,
-                                                                   limit.burst);
+  const RateLimit limit =
+      read_rate_limit(table, "datagram", worker.flow_datagram_limit, kMaxFragmentCount);
+  worker.flow_datagram_limit = limit;
+  worker.identity_datagram_limit = read_rate_limit(
+      table, "identity_datagram", {2 * limit.rate_per_s, 2 * limit.burst}, kMaxFragmentCount);
 }
 
 void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
@@ -55,6 +58,7 @@ void read_worker_table(const ConfigValue& table, ProxyConfig& config) {
   };
   config.worker.max_flow_count =
       table["max_flows"].read_integer<std::size_t>(1, 100'000'000, config.worker.max_flow_count);
+  read_limit("max_flows_per_identity", config.worker.max_flows_per_identity);
   read_limit("max_replay_floors", config.worker.max_replay_floor_count);
   read_limit("max_tcp_streams", config.max_stream_count);
   config.batch_interval =

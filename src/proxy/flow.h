@@ -17,6 +17,11 @@ using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
 // A resident flow: its record, and the soft state of the worker that owns it. Traffic keys are
 // derived for each datagram instead of stored (journal/0016-memory-per-phone.md).
 struct Flow {
+  Flow() = default;
+  // A copy would lack the part of the identity that follows the struct.
+  Flow(const Flow&) = delete;
+  Flow& operator=(const Flow&) = delete;
+
   [[nodiscard]] std::string_view get_identity() const {
     return {reinterpret_cast<const char*>(this + 1) - sizeof(identity_start), identity_size};
   }
@@ -42,6 +47,7 @@ struct Flow {
   bool is_revoked : 1 = false;
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
   bool is_validating : 1 = false;     // PathValidator has an entry for it.
+  bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
 
   std::uint8_t identity_size = 0;
   std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.

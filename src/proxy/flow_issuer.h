@@ -37,8 +37,7 @@ struct AuthenticatedPhone {
   ClusterTime certificate_expires_at = ClusterTime::max();  // The earliest in its chain.
 };
 
-// `grant` may be sent only after a store quorum has acknowledged `record` (P1), and with
-// `grant.issued_at` updated to the time of sending.
+// `grant` may be sent only after a store quorum has acknowledged `record` (P1); see FlowGranter.
 struct IssuedFlow {
   SealedRecord record;
   FlowGrant grant;

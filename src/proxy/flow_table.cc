@@ -58,9 +58,7 @@ Flow& FlowTable::insert_flow(const FlowRecord& record) {
 }
 
 void FlowTable::erase_flow(Flow& flow) {
-  if (flow.is_endpoint_flow) {
-    endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(flow.endpoint);
-  }
+  withdraw_endpoint_flow(flow);
   --flow_count_;
   arena_.destroy_flow(flows_[get_segment_index(flow.id.bytes)].extract(flow.id).value());
 }
@@ -78,6 +76,12 @@ void FlowTable::offer_endpoint_flow(Flow& flow) {
   }
   flow.is_endpoint_flow = true;
   segment.insert(*flows_[get_segment_index(flow.id.bytes)].find(flow.id));
+}
+
+void FlowTable::withdraw_endpoint_flow(Flow& flow) {
+  if (!flow.is_endpoint_flow) return;
+  flow.is_endpoint_flow = false;
+  endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(flow.endpoint);
 }
 
 std::vector<Flow*> FlowTable::list_segment(std::size_t segment_index) const {

@@ -33,6 +33,8 @@ class FlowTable {
   // Makes `flow` its endpoint's flow, unless that has a better one. A flow with a validated path is
   // better than one without, so that a renewal interrupts nothing; otherwise the newest wins.
   void offer_endpoint_flow(Flow& flow);
+  // Leaves the endpoint without a flow, if `flow` is its flow.
+  void withdraw_endpoint_flow(Flow& flow);
 
   [[nodiscard]] std::size_t get_flow_count() const { return flow_count_; }
   [[nodiscard]] bool is_full() const { return flow_count_ >= max_flow_count_; }

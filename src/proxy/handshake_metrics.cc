@@ -3,6 +3,8 @@
 namespace sigedge::proxy {
 namespace {
 
+constexpr Duration kCertificateExpiryMargin = std::chrono::days(14);
+
 constexpr auto kHandshakeFailureReasonNames = std::to_array<std::string_view>(
     {"malformed", "certificate", "invalid_identity", "revoked", "timeout", "evicted", "closed"});
 static_assert(kHandshakeFailureReasonNames.size() ==
@@ -23,6 +25,9 @@ HandshakeMetrics::HandshakeMetrics(service::MetricsRegistry& registry)
     : established_(add_handshake_counter(registry, "established")),
       refused_(add_handshake_counter(registry, "refused")),
       failed_(add_handshake_counter(registry, "failed")),
+      expiring_certificates_(registry.add_counter(
+          "sigedge_expiring_phone_certificates_total",
+          "Flows granted to a phone whose certificate chain expires within 14 days.")),
       durations_(registry.add_histogram("sigedge_handshake_duration_seconds",
                                         "Time from accepting a connection to granting its flow.")),
       connections_(
@@ -39,8 +44,10 @@ HandshakeMetrics::HandshakeMetrics(service::MetricsRegistry& registry)
   }
 }
 
-void HandshakeMetrics::count_established(Duration duration) {
+void HandshakeMetrics::count_established(Duration duration,
+                                         Duration remaining_certificate_lifetime) {
   established_.increment();
+  if (remaining_certificate_lifetime < kCertificateExpiryMargin) expiring_certificates_.increment();
   durations_.observe_duration(duration);
 }
 

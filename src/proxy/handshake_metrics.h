@@ -26,7 +26,7 @@ class HandshakeMetrics {
  public:
   explicit HandshakeMetrics(service::MetricsRegistry& registry);
 
-  void count_established(Duration duration);
+  void count_established(Duration duration, Duration remaining_certificate_lifetime);
   void count_refusal(RefusalReason reason);
   void count_failure(HandshakeFailureReason reason);
   void set_connection_count(std::size_t count) { connections_.set_value(count); }
@@ -35,6 +35,7 @@ class HandshakeMetrics {
   service::Counter& established_;
   service::Counter& refused_;
   service::Counter& failed_;
+  service::Counter& expiring_certificates_;
   service::Histogram& durations_;
   service::Gauge& connections_;
   std::vector<service::Counter*> refusals_by_reason_;

@@ -3,17 +3,15 @@
 #include "service/config_reader.h"
 
 namespace sigedge::proxy {
-namespace {
 
-void read_handshake_limit(const service::ConfigValue& table, const std::string& key_prefix,
-                          RateLimit& limit) {
+RateLimit read_rate_limit(const service::ConfigValue& table, const std::string& key_prefix,
+                          RateLimit default_limit, std::int64_t min_burst) {
   constexpr std::int64_t kMaxCount = 100'000'000;
-  limit.rate_per_s =
-      table[key_prefix + "_rate_per_s"].read_integer<std::int64_t>(1, kMaxCount, limit.rate_per_s);
-  limit.burst = table[key_prefix + "_burst"].read_integer<std::int64_t>(1, kMaxCount, limit.burst);
+  return {table[key_prefix + "_rate_per_s"].read_integer<std::int64_t>(1, kMaxCount,
+                                                                       default_limit.rate_per_s),
+          table[key_prefix + "_burst"].read_integer<std::int64_t>(min_burst, kMaxCount,
+                                                                  default_limit.burst)};
 }
-
-}  // namespace
 
 HandshakeOptions read_handshake_options(const service::ConfigValue& table) {
   HandshakeOptions options;
@@ -27,9 +25,10 @@ HandshakeOptions read_handshake_options(const service::ConfigValue& table) {
       table["max_queue_delay_ms"].read_duration(1ms, 1s, admission.max_queue_delay);
   admission.max_data_path_load =
       table["max_data_path_load"].read_number(0.01, 1, admission.max_data_path_load);
-  read_handshake_limit(table, "source", admission.source_limit);
-  read_handshake_limit(table, "renewal", admission.renewal_limit);
-  read_handshake_limit(table, "identity", options.issuer.identity_limit);
+  admission.source_limit = read_rate_limit(table, "source", admission.source_limit);
+  admission.renewal_limit = read_rate_limit(table, "renewal", admission.renewal_limit);
+  admission.renewal_burst_per_source = admission.renewal_limit.burst / 2;
+  options.issuer.identity_limit = read_rate_limit(table, "identity", options.issuer.identity_limit);
   return options;
 }
 

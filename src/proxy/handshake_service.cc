@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <list>
 #include <map>
 
 #include "base/overloaded.h"
@@ -11,10 +12,9 @@
 #include "net/descriptor_reserve.h"
 #include "net/tcp.h"
 #include "net/tls_session.h"
-#include "protocol/flow_id.h"
-#include "protocol/renewal_proof.h"
 #include "proxy/handshake_metrics.h"
 #include "proxy/handshake_thread_pool.h"
+#include "proxy/source_key.h"
 #include "service/log.h"
 
 namespace sigedge::proxy {
@@ -49,6 +49,8 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   SocketAddress peer;
   MonotonicTime accepted_at;
   HandshakeConnectionTable::iterator table_entry;
+  // Set if its source already had its share of the connections.
+  std::optional<std::list<HandshakeConnection*>::iterator> excess_entry;
   Bytes input;  // Not yet passed to a step.
   std::size_t total_input_size = 0;
   bool is_verdict_sent = false;
@@ -90,15 +92,18 @@ class HandshakeService::State {
         tls_context_(std::move(tls_context)),
         callbacks_(std::move(callbacks)),
         metrics_(metrics),
-        admission_(options.admission, get_system_random()),
-        issuer_(options.issuer, get_system_random()),
+        granter_(
+            options.admission, options.issuer,
+            {callbacks_.get_cluster_time, callbacks_.has_store_quorum, callbacks_.write_record},
+            get_system_random()),
+        connection_shares_({.capacity = options.max_connection_count}),
         sweep_timer_(loop, [this] { close_expired_connections(); }),
         listener_(loop, configure_listener(std::move(socket)),
                   std::bind_front(&State::accept_connection, this)),
         thread_pool_(options.thread_count, options.max_connection_count) {}
 
-  void set_view(IssuerView view) { view_ = std::move(view); }
-  void start_drain() { is_draining_ = true; }
+  void set_view(IssuerView view) { granter_.set_view(std::move(view)); }
+  void start_drain() { granter_.start_drain(); }
 
  private:
   using Connection = HandshakeConnection;
@@ -107,7 +112,9 @@ class HandshakeService::State {
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& peer) {
     if (connections_.size() >= options_.max_connection_count) {
-      abort_connection(*connections_.begin()->second, FailureReason::kEvicted);
+      abort_connection(excess_connections_.empty() ? *connections_.begin()->second
+                                                   : *excess_connections_.front(),
+                       FailureReason::kEvicted);
     }
     const MonotonicTime now = net::read_monotonic_time();
     const auto entry =
@@ -118,6 +125,9 @@ class HandshakeService::State {
     Connection& connection = *entry->second;
     connection.table_entry = entry;
     connection.peer = peer;
+    if (!connection_shares_.try_acquire(hash_source(peer.ip))) {
+      connection.excess_entry = excess_connections_.insert(excess_connections_.end(), &connection);
+    }
     connection.accepted_at = now;
     connection.socket = std::move(socket);
     if (const Result<> result = net::check_descriptor_reserve(connection.socket); !result) {
@@ -163,8 +173,7 @@ class HandshakeService::State {
   }
 
   void transfer_datagram_stream(Connection& connection, const FlowId& flow_id) {
-    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
-    if (!cluster_time || !verify_flow_id(*view_.key_ring, flow_id, *cluster_time)) {
+    if (!granter_.is_valid_flow_id(flow_id)) {
       return abort_connection(connection, FailureReason::kMalformed);
     }
     callbacks_.adopt_datagram_stream(std::move(connection.socket), connection.peer, flow_id);
@@ -172,7 +181,6 @@ class HandshakeService::State {
   }
 
   AdmissionDecision decide_admission(const SocketAddress& peer, const Preamble& preamble,
-                                     std::optional<ClusterTime> cluster_time,
                                      bool has_client_hello) {
     const MonotonicTime now = net::read_monotonic_time();
     ProxyLoad load = thread_pool_.estimate_load(now);
@@ -180,12 +188,7 @@ class HandshakeService::State {
       load.new_flow_queue_delay = std::max(load.new_flow_queue_delay, reserved_until_ - now);
     }
     load.data_path_load = callbacks_.get_data_path_load();
-    load.has_store_quorum = cluster_time && callbacks_.has_store_quorum();
-    load.is_draining = is_draining_;
-    const bool is_renewal = preamble.purpose == ConnectionPurpose::kRenewal && cluster_time &&
-                            verify_renewal_preamble(*view_.key_ring, preamble, *cluster_time);
-    const AdmissionDecision decision = admission_.decide_admission(
-        now, load, peer.ip, is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
+    const AdmissionDecision decision = granter_.decide_admission(now, load, peer.ip, preamble);
     if (!has_client_hello && !std::holds_alternative<Refusal>(decision)) {
       reserved_until_ = std::max(reserved_until_, now) + load.handshake_interval;
     }
@@ -198,9 +201,8 @@ class HandshakeService::State {
     Bytes client_hello;
     receive_up_to(connection.socket, kMaxHandshakeInputSize, client_hello);
 
-    const std::optional<ClusterTime> cluster_time = callbacks_.get_cluster_time();
     const AdmissionDecision decision =
-        decide_admission(connection.peer, preamble, cluster_time, !client_hello.empty());
+        decide_admission(connection.peer, preamble, !client_hello.empty());
     if (const auto* refusal = std::get_if<Refusal>(&decision)) {
       return send_refusal(connection, *refusal);
     }
@@ -210,6 +212,8 @@ class HandshakeService::State {
       return data.size();
     };
     const auto on_close = [this, &connection](const Error&) {
+      // A phone that has been cut off asks for a verdict only, and then tries its flow again.
+      if (connection.total_input_size == 0) return remove_connection(connection);
       abort_connection(connection, FailureReason::kClosed);
     };
     connection.stream.emplace(loop_, std::move(connection.socket),
@@ -219,7 +223,7 @@ class HandshakeService::State {
     connection.priority = std::get<HandshakePriority>(decision);
     connection.tls = std::make_shared<TlsStep>();
     connection.tls->options = {.alpn = std::string(kAlpnProtocol),
-                               .verification_time = cluster_time};
+                               .verification_time = callbacks_.get_cluster_time()};
     // Otherwise the verdict shares a segment with the ServerHello.
     if (client_hello.empty()) send_admission(connection);
     handle_tls_input(connection, client_hello);
@@ -306,41 +310,38 @@ class HandshakeService::State {
                                      secret.get_mutable_bytes());
       return secret;
     };
-    const Overloaded handle_result{
-        [&](IssuedFlow flow) { write_record(connection, std::move(flow)); },
-        [&](FlowRetry retry) {
-          metrics_.count_refusal(RefusalReason::kIdentityLimit);
-          send_response(connection, retry);
+    connection.phase = Phase::kStoreWrite;
+    set_timeout(connection, options_.step_timeout);
+    granter_.establish_flow(
+        phone, export_secret,
+        [this, weak_connection = connection.weak_from_this()](const GrantResult& result) {
+          const auto live_connection = weak_connection.lock();
+          if (live_connection && live_connection->phase == Phase::kStoreWrite) {
+            send_result(*live_connection, result);
+          }
+        });
+  }
+
+  void send_result(Connection& connection, const GrantResult& result) {
+    const net::CertificateInfo& certificate = connection.tls->session->get_peer();
+    const Overloaded count_result{
+        [&](const FlowGrant& grant) -> FlowResponse {
+          metrics_.count_established(net::read_monotonic_time() - connection.accepted_at,
+                                     certificate.not_after - grant.issued_at);
+          return grant;
         },
-        [&](FlowDenial denial) {
+        [&](const Refusal& refusal) -> FlowResponse {
+          metrics_.count_refusal(refusal.reason);
+          return FlowRetry{refusal.retry_after};
+        },
+        [&](FlowDenial denial) -> FlowResponse {
           const bool is_revoked = denial == FlowDenial::kRevoked;
           report_failure(connection,
                          is_revoked ? FailureReason::kRevoked : FailureReason::kInvalidIdentity,
-                         phone.identity);
-          send_response(connection, denial);
+                         certificate.identity);
+          return denial;
         }};
-    std::visit(handle_result,
-               issuer_.issue_flow(*callbacks_.get_cluster_time(), view_, phone, export_secret));
-  }
-
-  void write_record(Connection& connection, IssuedFlow flow) {
-    connection.phase = Phase::kStoreWrite;
-    set_timeout(connection, options_.step_timeout);
-    auto on_complete = [this, weak_connection = connection.weak_from_this(),
-                        grant = std::move(flow.grant)](bool is_durable) mutable {
-      const auto live_connection = weak_connection.lock();
-      if (!live_connection || live_connection->phase != Phase::kStoreWrite) return;
-      if (!is_durable) return refuse_without_quorum(*live_connection);
-      metrics_.count_established(net::read_monotonic_time() - live_connection->accepted_at);
-      grant.issued_at = *callbacks_.get_cluster_time();
-      send_response(*live_connection, grant);
-    };
-    callbacks_.write_record(std::move(flow.record), std::move(on_complete));
-  }
-
-  void refuse_without_quorum(Connection& connection) {
-    metrics_.count_refusal(RefusalReason::kStore);
-    send_response(connection, FlowRetry{AdmissionController::kMinRetryDelay});
+    send_response(connection, std::visit(count_result, result));
   }
 
   void send_response(Connection& connection, const FlowResponse& response) {
@@ -370,7 +371,7 @@ class HandshakeService::State {
     while (!connections_.empty() && connections_.begin()->first <= now) {
       Connection& connection = *connections_.begin()->second;
       if (connection.phase == Phase::kStoreWrite) {
-        refuse_without_quorum(connection);
+        send_result(connection, kStoreRefusal);
       } else {
         abort_connection(connection, FailureReason::kTimeout);
       }
@@ -393,6 +394,11 @@ class HandshakeService::State {
   }
 
   void remove_connection(Connection& connection) {
+    if (connection.excess_entry) {
+      excess_connections_.erase(*connection.excess_entry);
+    } else {
+      connection_shares_.release(hash_source(connection.peer.ip));
+    }
     connections_.erase(connection.table_entry);
     metrics_.set_connection_count(connections_.size());
   }
@@ -402,14 +408,13 @@ class HandshakeService::State {
   std::shared_ptr<const net::TlsContext> tls_context_;
   HandshakeCallbacks callbacks_;
   HandshakeMetrics metrics_;
-  IssuerView view_;
-  bool is_draining_ = false;
   // A connection that is admitted before its ClientHello has queued no step yet. Each reserves its
   // thread time here, which limits such admissions to the handshake capacity.
   MonotonicTime reserved_until_;
-  AdmissionController admission_;
-  FlowIssuer issuer_;
+  FlowGranter granter_;
   HandshakeConnectionTable connections_;
+  FairPool connection_shares_;
+  std::list<Connection*> excess_connections_;  // Oldest first.
   net::Timer sweep_timer_;
   net::TcpListener listener_;
   HandshakeThreadPool thread_pool_;  // Last, because its threads use the other members.

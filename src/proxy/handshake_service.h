@@ -6,6 +6,7 @@
 #include "net/event_loop.h"
 #include "net/file_descriptor.h"
 #include "net/tls_context.h"
+#include "proxy/flow_granter.h"
 #include "proxy/handshake_options.h"
 #include "service/metrics.h"
 
@@ -13,14 +14,9 @@ namespace sigedge::proxy {
 
 // What a HandshakeService needs from its process. All are required, and run on the service's loop.
 struct HandshakeCallbacks {
-  // Returns nothing until a store has supplied the cluster time.
-  std::function<std::optional<ClusterTime>()> get_cluster_time;
-  // Returns whether a write is likely to reach a quorum.
-  std::function<bool()> has_store_quorum;
-  // Must lead to one call of `on_complete` on the service's loop. `is_durable` means that 2 of 3
-  // replicas have synced the record.
-  std::function<void(SealedRecord record, std::function<void(bool is_durable)> on_complete)>
-      write_record;
+  decltype(StoreCallbacks::get_cluster_time) get_cluster_time;
+  decltype(StoreCallbacks::has_store_quorum) has_store_quorum;
+  decltype(StoreCallbacks::write_record) write_record;
   // Returns the utilization of the busiest worker, from 0 to 1.
   std::function<double()> get_data_path_load;
   // Takes over a kDatagramStream connection, of which exactly the preamble has been read. `flow_id`

@@ -2,6 +2,7 @@
 
 #include "protocol/frames.h"
 #include "protocol/limits.h"
+#include "proxy/source_key.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -13,13 +14,26 @@ constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
 // The approximate memory of a held datagram besides its bytes.
 constexpr std::size_t kHeldDatagramOverhead = 160;
 constexpr Duration kCleanupInterval = 5s;
+// The held bytes bound the length of the queues.
+constexpr ShareLimits kReadQueueLimits{.capacity = SIZE_MAX};
+
+void queue_read(FairQueue<FlowId>& queue, IdentityHash source, FlowId flow_id) {
+  const bool is_queued = queue.try_push(source, 1, std::move(flow_id));
+  SIGEDGE_CHECK(is_queued);
+}
 
 }  // namespace
 
+// One source can be a carrier's NAT, so its share is large.
+LoadQueue::LoadQueue(std::size_t max_held_bytes)
+    : held_bytes_({.capacity = max_held_bytes, .max_share = max_held_bytes / 2}),
+      message_queue_(kReadQueueLimits),
+      keepalive_queue_(kReadQueueLimits) {}
+
 std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source,
                                                    ByteView datagram) {
-  if (datagram.size() + kHeldDatagramOverhead > available_bytes_) return DropReason::kOverload;
-  Load& load = loads_[flow_id];
+  const auto [entry, is_new] = loads_.try_emplace(flow_id);
+  Load& load = entry->second;
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
   // The held datagram will get a challenge or a resync, which answers this keepalive too. A reply
   // to each would multiply the work of exactly those loads that have waited longest.
@@ -27,23 +41,26 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const 
       load.datagrams.back().source == source) {
     return DropReason::kCoalesced;
   }
+  const IdentityHash source_hash = hash_source(source.address.ip);
+  if (!held_bytes_.try_acquire(source_hash, datagram.size() + kHeldDatagramOverhead)) {
+    if (is_new) loads_.erase(entry);
+    return DropReason::kOverload;
+  }
 
   if (datagram.size() > kMaxControlDatagramSize && load.state == LoadState::kQueued) {
     load.state = LoadState::kQueuedWithPriority;
-    message_queue_.push_back(flow_id);
-  } else if (load.datagrams.empty()) {
-    keepalive_queue_.push_back(flow_id);
+    queue_read(message_queue_, source_hash, flow_id);
+  } else if (is_new) {
+    queue_read(keepalive_queue_, source_hash, flow_id);
   }
   load.datagrams.push_back({source, copy_bytes(datagram)});
-  available_bytes_ -= datagram.size() + kHeldDatagramOverhead;
   return std::nullopt;
 }
 
 std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
-  for (std::deque<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
-    while (read_count_ < max_read_count && !queue->empty()) {
-      const auto load = loads_.find(queue->front());
-      queue->pop_front();
+  for (FairQueue<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
+    while (read_count_ < max_read_count && !queue->is_empty()) {
+      const auto load = loads_.find(queue->pop_front());
       if (load == loads_.end() || load->second.state == LoadState::kReading) continue;
       load->second.state = LoadState::kReading;
       ++read_count_;
@@ -58,7 +75,8 @@ std::vector<HeldDatagram> LoadQueue::finish_read(const FlowId& flow_id) {
   SIGEDGE_CHECK(load && load.mapped().state == LoadState::kReading);
   --read_count_;
   for (const HeldDatagram& datagram : load.mapped().datagrams) {
-    available_bytes_ += datagram.bytes.size() + kHeldDatagramOverhead;
+    held_bytes_.release(hash_source(datagram.source.address.ip),
+                        datagram.bytes.size() + kHeldDatagramOverhead);
   }
   return std::move(load.mapped().datagrams);
 }

@@ -3,10 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
 #include <optional>
 #include <vector>
 
+#include "base/fair_queue.h"
 #include "protocol/drop_reason.h"
 #include "protocol/identifiers.h"
 #include "proxy/phone_path.h"
@@ -20,9 +20,10 @@ struct HeldDatagram {
 
 // Holds the datagrams of flows whose records are being read. It allows one read per flow and a
 // bounded number at a time, and serves flows with a message before flows with only a keepalive.
+// The identity is in the record, so memory and reads are shared by source address.
 class LoadQueue {
  public:
-  explicit LoadQueue(std::size_t max_held_bytes) : available_bytes_(max_held_bytes) {}
+  explicit LoadQueue(std::size_t max_held_bytes);
 
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
@@ -47,12 +48,12 @@ class LoadQueue {
     std::vector<HeldDatagram> datagrams;
   };
 
-  std::size_t available_bytes_;
+  FairPool held_bytes_;
   std::size_t read_count_ = 0;
   absl::flat_hash_map<FlowId, Load> loads_;
   // A flow that gains priority is in both queues, and its second entry is skipped.
-  std::deque<FlowId> message_queue_;
-  std::deque<FlowId> keepalive_queue_;
+  FairQueue<FlowId> message_queue_;
+  FairQueue<FlowId> keepalive_queue_;
   absl::flat_hash_set<FlowId> unusable_flows_;
   MonotonicTime next_cleanup_at_;
 };

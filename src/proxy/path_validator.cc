@@ -11,6 +11,9 @@ constexpr std::size_t kMaxHeldFrameCount = 200'000;
 
 }  // namespace
 
+PathValidator::PathValidator(RandomSource& random)
+    : random_(random), held_frames_({.capacity = kMaxHeldFrameCount}) {}
+
 PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow& flow,
                                                         const PhonePath& candidate) {
   Challenges challenges;
@@ -60,14 +63,14 @@ std::vector<Bytes> PathValidator::handle_response(Flow& flow, const PhonePath& s
 }
 
 bool PathValidator::hold_frame(const Flow& flow, ByteView frame) {
-  if (!flow.is_validating || held_frame_count_ == kMaxHeldFrameCount) return false;
+  if (!flow.is_validating) return false;
   Validation& validation = validations_.at(flow.id);
   if (validation.state != State::kPending ||
-      validation.held_frames.size() == kMaxHeldFramesPerFlow) {
+      validation.held_frames.size() == kMaxHeldFramesPerFlow ||
+      !held_frames_.try_acquire(hash_identity(flow.get_identity()))) {
     return false;
   }
   validation.held_frames.push_back(copy_bytes(frame));
-  ++held_frame_count_;
   return true;
 }
 
@@ -95,7 +98,8 @@ void PathValidator::remove_expired(MonotonicTime now) {
 }
 
 std::vector<Bytes> PathValidator::release_frames(Validation& validation) {
-  held_frame_count_ -= validation.held_frames.size();
+  held_frames_.release(hash_identity(validation.flow->get_identity()),
+                       validation.held_frames.size());
   return std::exchange(validation.held_frames, {});
 }
 

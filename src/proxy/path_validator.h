@@ -5,6 +5,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/fair_pool.h"
 #include "base/random_source.h"
 #include "protocol/frames.h"
 #include "proxy/flow.h"
@@ -20,7 +21,7 @@ class PathValidator {
     std::optional<PathChallengeFrame> for_current_path;
   };
 
-  explicit PathValidator(RandomSource& random) : random_(random) {}
+  explicit PathValidator(RandomSource& random);
 
   // Call for a flow's newest authentic datagram if it came from `candidate` instead of flow.path.
   Challenges challenge_path(MonotonicTime now, Flow& flow, const PhonePath& candidate);
@@ -57,7 +58,7 @@ class PathValidator {
   RandomSource& random_;
   absl::node_hash_map<FlowId, Validation> validations_;
   std::deque<std::pair<MonotonicTime, FlowId>> expiry_queue_;
-  std::size_t held_frame_count_ = 0;
+  FairPool held_frames_;
 };
 
 }  // namespace sigedge::proxy

@@ -42,9 +42,9 @@ Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& add
   while (sockets.size() < worker_count) {
     Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
     if (!socket) return socket.error();
-    // Datagrams fit every path. Forbidding fragmentation spares the kernel from hashing an IPv4
-    // identifier for each, and makes it ignore forged reports of a smaller path MTU.
-    const int mtu_mode = IP_PMTUDISC_PROBE;
+    // The kernel ignores reports of a smaller path MTU, which can be forged, but routers may
+    // fragment for a phone whose path needs it.
+    const int mtu_mode = IP_PMTUDISC_OMIT;
     setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode, sizeof(mtu_mode));
     sockets.push_back(*std::move(socket));
   }

@@ -1,5 +1,7 @@
 #include "proxy/phone_streams.h"
 
+#include <algorithm>
+
 #include "net/clock.h"
 #include "protocol/datagram_stream.h"
 #include "service/log.h"
@@ -7,30 +9,73 @@
 namespace sigedge::proxy {
 namespace {
 
-// A connection is closed unless the worker answers one of its datagrams within this time.
+// A connection is closed unless it is confirmed within this time.
 constexpr Duration kAuthenticationTimeout = 5s;
 constexpr std::size_t kMaxStreamQueueSize = std::size_t{256} << 10;
+// An identity's share is this part of the streams, and at least the two that a renewal needs.
+constexpr std::size_t kStreamShareDivisor = 32;
+constexpr std::size_t kMinStreamShare = 2;
 
 }  // namespace
 
-PhoneStreams::Stream::Stream(PhoneStreams& owner, net::FileDescriptor socket,
+PhoneStreams::Stream::Stream(PhoneStreams& streams, net::FileDescriptor socket,
                              const SocketAddress& peer)
-    : connection(
-          owner.loop_, std::move(socket),
-          {.on_data = [&owner, peer](ByteView data) { return owner.receive_bytes(peer, data); },
-           .on_close = [&owner, peer](const Error&) { owner.streams_.erase(peer); }},
+    : owner(streams),
+      connection(
+          streams.loop_, std::move(socket),
+          {.on_data = [&streams, peer](ByteView data) { return streams.receive_bytes(peer, data); },
+           .on_close = [&streams, peer](const Error&) { streams.streams_.erase(peer); }},
           {.max_queued_bytes = kMaxStreamQueueSize,
            .max_unconsumed_bytes = kMaxFramedDatagramSize}),
-      idle_timer(owner.loop_, [&owner, peer] { owner.streams_.erase(peer); }) {
-  idle_timer.start_after(kAuthenticationTimeout);
+      close_timer(streams.loop_, [&streams, peer] { streams.streams_.erase(peer); }),
+      anonymous_entry(streams.anonymous_peers_.insert(streams.anonymous_peers_.end(), peer)) {
+  close_timer.start_after(kAuthenticationTimeout);
 }
+
+PhoneStreams::Stream::~Stream() {
+  if (identity) {
+    owner.confirmed_streams_.release(*identity);
+  } else {
+    owner.anonymous_peers_.erase(anonymous_entry);
+  }
+}
+
+PhoneStreams::PhoneStreams(net::EventLoop& loop, std::size_t max_stream_count,
+                           Duration idle_timeout, DatagramHandler handler)
+    : loop_(loop),
+      max_stream_count_(max_stream_count),
+      idle_timeout_(idle_timeout),
+      handler_(std::move(handler)),
+      confirmed_streams_(
+          {.capacity = max_stream_count,
+           .max_share = std::max(max_stream_count / kStreamShareDivisor, kMinStreamShare)}) {}
 
 void PhoneStreams::adopt_stream(net::FileDescriptor socket, const SocketAddress& peer) {
   streams_.erase(peer);
   if (streams_.size() == max_stream_count_) {
-    return service::log_warning("refusing a TCP stream", {{"max_tcp_streams", max_stream_count_}});
+    if (anonymous_peers_.empty()) {
+      return service::log_warning("refusing a TCP stream",
+                                  {{"max_tcp_streams", max_stream_count_}});
+    }
+    streams_.erase(streams_.find(anonymous_peers_.front()));
   }
   streams_.try_emplace(peer, *this, std::move(socket), peer);
+}
+
+void PhoneStreams::confirm_stream(const SocketAddress& peer, IdentityHash identity) {
+  const auto entry = streams_.find(peer);
+  if (entry == streams_.end()) return;
+  Stream& stream = entry->second;
+  if (!stream.identity) {
+    if (!confirmed_streams_.try_acquire(identity)) {
+      service::log_warning("closing a TCP stream in excess of its identity's share",
+                           {{"peer", peer}});
+      return stream.close_timer.start_after(0s);
+    }
+    stream.identity = identity;
+    anonymous_peers_.erase(stream.anonymous_entry);
+  }
+  stream.close_timer.start_after(idle_timeout_);
 }
 
 void PhoneStreams::send_datagram(const SocketAddress& peer, ByteView datagram) {
@@ -39,9 +84,7 @@ void PhoneStreams::send_datagram(const SocketAddress& peer, ByteView datagram) {
   if (stream == streams_.end() ||
       !stream->second.connection.write(frame_datagram(datagram, buffer))) {
     ++send_drop_count_;
-    return;
   }
-  stream->second.idle_timer.start_after(idle_timeout_);
 }
 
 std::size_t PhoneStreams::receive_bytes(const SocketAddress& peer, ByteView data) {

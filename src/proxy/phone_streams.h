@@ -2,6 +2,10 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <list>
+#include <optional>
+
+#include "base/fair_pool.h"
 #include "net/tcp.h"
 #include "proxy/phone_socket.h"
 
@@ -9,16 +13,17 @@ namespace sigedge::proxy {
 
 // A worker's TCP connections from phones whose networks block UDP. They carry the same datagrams,
 // so a connection has no state that a takeover would lose.
+//
+// A connection is anonymous until confirm_stream(). Until then it has a short timeout and gives way
+// to newer connections; afterwards it counts against the share of its identity.
 class PhoneStreams {
  public:
   PhoneStreams(net::EventLoop& loop, std::size_t max_stream_count, Duration idle_timeout,
-               DatagramHandler handler)
-      : loop_(loop),
-        max_stream_count_(max_stream_count),
-        idle_timeout_(idle_timeout),
-        handler_(std::move(handler)) {}
+               DatagramHandler handler);
 
   void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
+  // A fresh, authentic datagram of `identity` arrived from `peer`. Nothing else keeps it open.
+  void confirm_stream(const SocketAddress& peer, IdentityHash identity);
   void send_datagram(const SocketAddress& peer, ByteView datagram);
 
   [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
@@ -26,10 +31,14 @@ class PhoneStreams {
 
  private:
   struct Stream {
-    Stream(PhoneStreams& owner, net::FileDescriptor socket, const SocketAddress& peer);
+    Stream(PhoneStreams& streams, net::FileDescriptor socket, const SocketAddress& peer);
+    ~Stream();
 
+    PhoneStreams& owner;
     net::TcpStream connection;
-    net::Timer idle_timer;
+    net::Timer close_timer;
+    std::optional<IdentityHash> identity;
+    std::list<SocketAddress>::iterator anonymous_entry;  // Valid without `identity`.
   };
 
   std::size_t receive_bytes(const SocketAddress& peer, ByteView data);
@@ -38,6 +47,8 @@ class PhoneStreams {
   std::size_t max_stream_count_;
   Duration idle_timeout_;
   DatagramHandler handler_;
+  FairPool confirmed_streams_;
+  std::list<SocketAddress> anonymous_peers_;  // Oldest first.
   absl::node_hash_map<SocketAddress, Stream> streams_;
   std::uint64_t send_drop_count_ = 0;
 };

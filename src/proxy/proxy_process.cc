@@ -1,18 +1,15 @@
 #include "proxy/proxy_process.h"
 
 #include "control/control_client.h"
+#include "proxy/proxy_lifecycle.h"
 #include "proxy/proxy_threads.h"
 #include "service/log.h"
 
 namespace sigedge::proxy {
 namespace {
 
-// How long after its first store reply a proxy without a write quorum stays unready. It can serve
-// established flows without one, so the wait is bounded (journal/0025-proxy-readiness.md).
-constexpr Duration kWriteQuorumTimeout = 10s;
-
-// The main thread of a proxy: it follows the control plane, and publishes views to the others.
-class ProxyProcess {
+// The main thread of a proxy: it connects a ProxyLifecycle to etcd and to the other threads.
+class ProxyProcess final : private ProxyEnvironment {
  public:
   ProxyProcess(const ProxyConfig& config, service::Node& node, ProxySockets sockets,
                std::shared_ptr<net::TlsContext> phone_tls_context)
@@ -20,138 +17,120 @@ class ProxyProcess {
         node_(node),
         sockets_(std::move(sockets)),
         phone_tls_context_(std::move(phone_tls_context)),
-        self_{config.node.name, config.node.zone, config.advertised_addresses},
         known_proxies_(node.get_metrics().add_gauge(
-            "sigedge_known_proxies", "Proxies in this proxy's view, including itself.")),
+            "sigedge_known_proxies", "Proxies in this proxy's view that are not draining.")),
         epoch_changes_(node.get_metrics().add_counter(
             "sigedge_epoch_changes_total", "New epochs after a pause or a full replay table.")),
+        write_quorum_(node.get_metrics().add_gauge(
+            "sigedge_store_write_quorum",
+            "Whether a quorum of stores is reachable. Without one, every handshake is refused.")),
+        lifecycle_({config.node.name, config.node.zone, config.advertised_addresses}, *this),
         control_(node.get_loop(), config.node, node.get_tls_context()),
-        poll_timer_(node.get_loop(), [this] { poll_threads(); }) {
-    node.set_readiness_check([this] { return check_readiness(); });
-    node.set_drain_hook([this] { start_drain(); });
+        tick_timer_(node.get_loop(), [this] { handle_tick(); }) {
+    node.set_readiness_check([this] { return lifecycle_.check_readiness(); });
+    node.set_drain_hook([this] { lifecycle_.start_drain(); });
     node.add_reload_hook([this] {
-      publish_view();
+      update_inputs();
       return phone_tls_context_->reload();
     });
+    notify_startup_ = node.defer_startup_notification();
+    tick_timer_.start_periodic(Worker::kTickInterval);
 
     control_.add_metrics(node.get_metrics());
-    const net::Task notify_startup = node.defer_startup_notification();
-    control_.allocate_generation([this, notify_startup](std::uint32_t generation) {
-      self_.epoch = epoch_.emplace(generation).get_epoch();
+    control_.allocate_generation([this](std::uint32_t generation) {
+      inputs_.generation = generation;
       notify_startup();
-      publish_view();
+      update_inputs();
     });
-    control_.watch_proxies(make_view_callback(proxies_));
-    control_.watch_gateways(make_view_callback(gateways_));
-    control_.watch_revocations(make_view_callback(revocations_));
-    control_.watch_partition_map(make_view_callback(partition_map_));
+    control_.watch_proxies(make_view_callback(inputs_.proxies));
+    control_.watch_gateways(make_view_callback(inputs_.gateways));
+    control_.watch_revocations(make_view_callback(inputs_.revocations));
+    control_.watch_partition_map(make_view_callback(inputs_.partition_map));
     control_.watch_drain_request([&node] { node.start_drain(); });
   }
 
  private:
   template <typename View>
-  control::ViewCallback<View> make_view_callback(std::shared_ptr<const View>& member) {
-    return [this, &member](std::shared_ptr<const View> view) {
-      member = std::move(view);
-      publish_view();
+  control::ViewCallback<View> make_view_callback(std::shared_ptr<const View>& input) {
+    return [this, &input](std::shared_ptr<const View> view) {
+      input = std::move(view);
+      update_inputs();
     };
   }
 
-  // The first complete view starts the threads.
-  void publish_view() {
-    if (!epoch_ || !proxies_ || !gateways_ || !revocations_ || !partition_map_) return;
+  void update_inputs() {
+    inputs_.key_ring = node_.get_key_ring();
+    lifecycle_.set_inputs(net::read_monotonic_time(), inputs_);
+  }
 
-    // This proxy knows its own state better than etcd does, and also while etcd is down.
-    std::vector<ProxyMember> proxies = *proxies_;
-    std::erase_if(proxies, [&](const ProxyMember& proxy) { return proxy.name == self_.name; });
-    proxies.push_back(self_);
-    known_proxies_.set_value(proxies.size());
+  void notify_startup() {
+    if (notify_startup_) std::exchange(notify_startup_, {})();
+  }
 
-    ClusterView view{.partition_map = partition_map_};
-    for (const GatewayMember& gateway : *gateways_) {
-      view.trunk_addresses.insert(gateway.trunk_addresses.begin(), gateway.trunk_addresses.end());
+  void handle_tick() {
+    if (threads_) report_thread_status(threads_->get_status());
+    lifecycle_.handle_tick(net::read_monotonic_time());
+  }
+
+  void report_thread_status(const ThreadStatus& status) {
+    const ThreadStatus previous = std::exchange(reported_status_, status);
+    if (status.epoch != previous.epoch) {
+      service::log_warning("new epoch after a pause or a full replay table",
+                           {{"epoch", status.epoch}});
+      epoch_changes_.increment();
     }
-    view.worker = {.key_ring = node_.get_key_ring(),
-                   .route_planner = std::make_shared<RoutePlanner>(proxies),
-                   .revocations = revocations_,
-                   .expected_trunk_count = view.trunk_addresses.size()};
+    write_quorum_.set_value(status.has_write_quorum);
+    const bool is_refusing = !status.has_write_quorum && lifecycle_.check_readiness();
+    if (is_refusing && !was_refusing_) {
+      service::log_warning("no write quorum of stores; handshakes get retry hints");
+    }
+    was_refusing_ = is_refusing;
+  }
 
+  Epoch create_epoch(std::uint32_t generation) override {
+    notify_startup();
+    return reported_status_.epoch = epoch_.emplace(generation).get_epoch();
+  }
+
+  void publish_view(const ClusterView& view) override {
+    known_proxies_.set_value(view.worker.route_planner->get_proxy_count());
     if (threads_) return threads_->set_view(view);
     threads_.emplace(config_, node_, *epoch_, std::move(sockets_), phone_tls_context_, view);
-    poll_timer_.start_periodic(Worker::kTickInterval);
     service::log_info("proxy started",
-                      {{"address", config_.listen_address}, {"epoch", self_.epoch}});
+                      {{"address", config_.listen_address}, {"epoch", reported_status_.epoch}});
   }
 
-  void poll_threads() {
-    const WorkerRuntime::State state = threads_->get_state();
-    if (state == WorkerRuntime::State::kDrained) {
-      poll_timer_.cancel();
-      return control_.unregister_member([this] { node_.stop(); });
-    }
-    if (const Epoch epoch = epoch_->get_epoch(); epoch != self_.epoch) {
-      service::log_warning("new epoch after a pause or a full replay table", {{"epoch", epoch}});
-      epoch_changes_.increment();
-      self_.epoch = epoch;
-      publish_view();
-    }
-    // A proxy enters phones' routes only once it can load their flows.
-    if (state == WorkerRuntime::State::kWaitingForStore) return;
-    if (registered_self_ != self_) {
-      registered_self_ = self_;
-      control_.register_member(self_);
-    }
-    if (is_waiting_for_write_quorum_) poll_write_quorum();
+  void drain_threads() override { threads_->start_drain(); }
+  void register_member(const ProxyMember& self) override { control_.register_member(self); }
+
+  void finish_drain() override {
+    tick_timer_.cancel();
+    control_.unregister_member([this] { node_.stop(); });
   }
 
-  void poll_write_quorum() {
-    const MonotonicTime now = net::read_monotonic_time();
-    write_quorum_deadline_ = std::min(write_quorum_deadline_, now + kWriteQuorumTimeout);
-    if (threads_->has_reached_write_quorum()) {
-      is_waiting_for_write_quorum_ = false;
-    } else if (now >= write_quorum_deadline_) {
-      service::log_warning("no write quorum of stores; handshakes get retry hints");
-      is_waiting_for_write_quorum_ = false;
-    }
-  }
+  [[nodiscard]] ThreadStatus get_thread_status() const override { return threads_->get_status(); }
 
-  void start_drain() {
-    if (!threads_) return node_.stop();
-    self_.is_draining = true;
-    publish_view();
-    threads_->start_drain();
-  }
-
-  Result<> check_readiness() const {
-    if (!threads_) return Error{"waiting for a generation and the partition map from etcd"};
-    const WorkerRuntime::State state = threads_->get_state();
-    if (state == WorkerRuntime::State::kWaitingForStore) return Error{"no store has answered"};
-    if (state == WorkerRuntime::State::kWaitingForGateway) return Error{"no trunk is live"};
-    if (!control_.has_registered()) return Error{"not yet registered in etcd"};
-    if (is_waiting_for_write_quorum_) return Error{"waiting for a write quorum of stores"};
-    return {};
+  [[nodiscard]] ControlStatus get_control_status() const override {
+    return {.is_connected = control_.is_connected(), .has_registered = control_.has_registered()};
   }
 
   const ProxyConfig& config_;
   service::Node& node_;
   ProxySockets sockets_;
   std::shared_ptr<net::TlsContext> phone_tls_context_;
-  ProxyMember self_;
-  std::optional<ProxyMember> registered_self_;
-  bool is_waiting_for_write_quorum_ = true;
-  MonotonicTime write_quorum_deadline_ = kNoDeadline;
   service::Gauge& known_proxies_;
   service::Counter& epoch_changes_;
+  service::Gauge& write_quorum_;
+  net::Task notify_startup_;
+  ThreadStatus reported_status_;
+  bool was_refusing_ = false;
 
-  std::shared_ptr<const std::vector<ProxyMember>> proxies_;
-  std::shared_ptr<const std::vector<GatewayMember>> gateways_;
-  std::shared_ptr<const Revocations> revocations_;
-  std::shared_ptr<const PartitionMap> partition_map_;
-
+  ControlInputs inputs_;
+  ProxyLifecycle lifecycle_;
   std::optional<ProcessEpoch> epoch_;
   std::optional<ProxyThreads> threads_;
   control::ControlClient control_;
-  net::Timer poll_timer_;
+  net::Timer tick_timer_;
 };
 
 }  // namespace

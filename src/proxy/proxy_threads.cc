@@ -34,8 +34,11 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
                                make_handshake_callbacks(), node.get_metrics());
-    write_quorum_timer_.emplace(loop, [this] { poll_write_quorum(); })
-        .start_periodic(Worker::kTickInterval);
+    write_quorum_timer_.emplace(loop, [this] {
+      has_write_quorum_ =
+          handshake_store_->get_clock().is_set() && handshake_store_->has_write_quorum();
+    });
+    write_quorum_timer_->start_periodic(Worker::kTickInterval);
   });
   set_view(view);
 }
@@ -63,17 +66,10 @@ void ProxyThreads::start_drain() {
   }
 }
 
-WorkerRuntime::State ProxyThreads::get_state() const {
-  auto state = WorkerRuntime::State::kDrained;
+ThreadStatus ProxyThreads::get_status() const {
+  auto state = WorkerState::kDrained;
   for (const WorkerThread& worker : workers_) state = std::min(state, worker.runtime->get_state());
-  return state;
-}
-
-// Runs on the handshake thread.
-void ProxyThreads::poll_write_quorum() {
-  if (!handshake_store_->get_clock().is_set() || !handshake_store_->has_write_quorum()) return;
-  has_reached_write_quorum_ = true;
-  write_quorum_timer_->cancel();
+  return {state, epoch_.get_epoch(), has_write_quorum_};
 }
 
 HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {

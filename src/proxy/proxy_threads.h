@@ -30,10 +30,7 @@ class ProxyThreads {
   void set_view(const ClusterView& view);
   void start_drain();
 
-  // Returns the state of the least advanced worker.
-  [[nodiscard]] WorkerRuntime::State get_state() const;
-  // Returns whether the handshake thread has had cluster time and a write quorum at any time.
-  [[nodiscard]] bool has_reached_write_quorum() const { return has_reached_write_quorum_; }
+  [[nodiscard]] ThreadStatus get_status() const;
 
  private:
   struct WorkerThread {
@@ -43,7 +40,6 @@ class ProxyThreads {
     std::optional<WorkerRuntime> runtime;
   };
 
-  void poll_write_quorum();
   HandshakeCallbacks make_handshake_callbacks();
   [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
 
@@ -53,7 +49,7 @@ class ProxyThreads {
   std::optional<store::StoreClient> handshake_store_;
   std::optional<HandshakeService> handshake_service_;
   std::optional<net::Timer> write_quorum_timer_;
-  std::atomic<bool> has_reached_write_quorum_ = false;
+  std::atomic<bool> has_write_quorum_ = false;
 };
 
 }  // namespace sigedge::proxy

@@ -30,6 +30,7 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       epoch_(epoch),
       sealer_(Direction::kDownlink, std::uint64_t{options_.worker_index} << kWorkerIndexShift | 1),
       flows_(options_.max_flow_count),
+      identity_limits_(options_),
       load_queue_(options_.max_pending_datagram_bytes),
       path_validator_(random),
       trunks_(output) {
@@ -101,6 +102,7 @@ void Worker::handle_tick(MonotonicTime now) {
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
   replay_floors_.remove_expired(cluster_time_);
+  identity_limits_.remove_full_limiters(now);
   evict_idle_flows();
   if (is_draining_) send_drain_notices();
 }
@@ -164,7 +166,8 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   flow.epoch_number = epoch_number_ - 1;
   flow.window = DenseReplayWindow(replay_floors_.get_floor(flow.id, flow.expires_at));
   flow.datagram_limiter = RateLimiter(now_);
-  const std::optional<DropReason> reason = check_validity(flow);
+  std::optional<DropReason> reason = check_validity(flow);
+  if (!reason && !identity_limits_.try_add_flow(flow)) reason = DropReason::kIdentityShare;
   if (reason) flows_.erase_flow(flow);
   return reason;
 }
@@ -195,11 +198,29 @@ Flow* Worker::find_valid_flow(const EndpointId& endpoint) {
   return flow == nullptr || check_validity(*flow) ? nullptr : flow;
 }
 
+// A flow that has returned from an eviction waits for its idle timeout. Otherwise a phone could
+// reset its rate limit, and cause a store read, with every close.
+void Worker::close_flow(Flow& flow) {
+  if (replay_floors_.get_floor(flow.id, flow.expires_at) == 0 &&
+      identity_limits_.admit_early_eviction(now_, flow)) {
+    evict_flow(flow);
+  } else {
+    forget_path(flow);
+  }
+}
+
+void Worker::forget_path(Flow& flow) {
+  path_validator_.cancel_validation(flow);
+  flows_.withdraw_endpoint_flow(flow);
+  flow.has_path = false;
+}
+
 void Worker::evict_flow(Flow& flow) {
   if (flow.epoch_number == epoch_number_ && flow.expires_at > cluster_time_) {
     replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
   }
-  path_validator_.cancel_validation(flow);
+  forget_path(flow);
+  identity_limits_.remove_flow(flow);
   flows_.erase_flow(flow);
   if (replay_floors_.get_floor_count() > options_.max_replay_floor_count) {
     adopt_epoch(output_.acquire_epoch());

@@ -6,6 +6,7 @@
 #include "protocol/traffic_key_deriver.h"
 #include "proxy/flow_table.h"
 #include "proxy/gateway_trunks.h"
+#include "proxy/identity_limits.h"
 #include "proxy/load_queue.h"
 #include "proxy/path_validator.h"
 #include "proxy/replay_floor_table.h"
@@ -62,7 +63,7 @@ class Worker {
                         ByteView datagram);
   void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
-  void answer_keepalive(const Flow& flow, const PhonePath& source, const KeepaliveFrame& keepalive,
+  void answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
                         FrameList& reply);
   void relay_uplink_frame(const Flow& flow, const Frame& frame);
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
@@ -78,6 +79,8 @@ class Worker {
   void start_reads();
   std::optional<DropReason> check_validity(Flow& flow) const;
   Flow* find_valid_flow(const EndpointId& endpoint);
+  void close_flow(Flow& flow);
+  void forget_path(Flow& flow);
   void evict_flow(Flow& flow);
   void evict_idle_flows();
   void send_drain_notices();
@@ -98,6 +101,7 @@ class Worker {
   TrafficKeyDeriver key_deriver_;
 
   FlowTable flows_;
+  IdentityLimits identity_limits_;
   ReplayFloorTable replay_floors_;
   LoadQueue load_queue_;
   PathValidator path_validator_;

@@ -80,22 +80,28 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   if (!flow.window.try_accept(header.sequence_number)) return count_drop(DropReason::kReplay);
   flow.epoch_number = epoch_number_;
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
-  if (!flow.datagram_limiter.try_acquire(now_, options_.flow_datagram_limit)) {
-    return count_drop(DropReason::kRateLimit);
+  if (!identity_limits_.admit_datagram(now_, flow)) return count_drop(DropReason::kRateLimit);
+  if (source.transport == Transport::kTcp) {
+    output_.confirm_stream(source.address, flow.get_identity());
   }
 
   handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
 }
 
 // Sends at most one reply to `source`. Unless that path is validated, the reply is less than twice
-// the size of the smallest datagram, and nothing else is sent there (I7).
+// the size of the datagram, and nothing else is sent there (I7).
 void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
                            bool is_newest) {
   for (const Frame& frame : frames) relay_uplink_frame(flow, frame);
   if (find_frame<CloseFrame>(frames) != nullptr) {
-    // A flow that has returned from an eviction waits for its idle timeout. Otherwise a phone could
-    // reset its rate limit, and cause a store read, with every close.
-    if (is_newest && replay_floors_.get_floor(flow.id, flow.expires_at) == 0) evict_flow(flow);
+    if (is_newest) close_flow(flow);
+    return;
+  }
+  // A phone on TCP tests UDP with this, so it must not move the flow.
+  if (const auto* probe = find_frame<MtuProbeFrame>(frames)) {
+    if (is_full_size(*probe)) {
+      send_frames(flow, source, flow.window.get_highest(), {make_mtu_probe(Direction::kDownlink)});
+    }
     return;
   }
 
@@ -112,11 +118,11 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   if (!flow.is_endpoint_flow) flows_.offer_endpoint_flow(flow);
 
   const auto* keepalive = find_frame<KeepaliveFrame>(frames);
-  if (keepalive != nullptr) answer_keepalive(flow, source, *keepalive, reply);
-  // A draining worker still relays, so it need not make the phone resend a fragment.
-  const bool needs_trunk = keepalive != nullptr || find_frame<FragmentFrame>(frames) != nullptr;
-  if ((needs_trunk && !trunks_.is_serving_endpoint(flow.endpoint)) ||
-      (keepalive != nullptr && is_draining_)) {
+  if (keepalive != nullptr) {
+    answer_keepalive(flow, source, frames, reply);
+  } else if (find_frame<FragmentFrame>(frames) != nullptr &&
+             !trunks_.is_serving_endpoint(flow.endpoint)) {
+    // A draining worker still relays, so it need not make the phone resend a fragment.
     reply.emplace_back(UnavailableFrame{});
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
@@ -140,17 +146,28 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
   if (!was_validated && flow.is_validated_path(source)) ++statistics_.path_validation_count;
 }
 
-void Worker::answer_keepalive(const Flow& flow, const PhonePath& source,
-                              const KeepaliveFrame& keepalive, FrameList& reply) {
+void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
+                              FrameList& reply) {
   ++statistics_.keepalive_count;
+  const KeepaliveFrame& keepalive = *find_frame<KeepaliveFrame>(frames);
   const bool is_validated = flow.is_validated_path(source);
   reply.emplace_back(
       KeepaliveReplyFrame{keepalive.timestamp, cluster_time_,
                           is_validated || path_validator_.has_rejected(flow, source)});
+  const bool is_available = !is_draining_ && trunks_.is_serving_endpoint(flow.endpoint);
+  if (!is_available) reply.emplace_back(UnavailableFrame{});
+  if (!is_validated) return;
+
   const RoutePlanner& planner = *view_.route_planner;
-  if (is_validated && keepalive.membership_digest != 0 &&
-      keepalive.membership_digest != planner.get_membership_digest()) {
-    reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, source.address.ip)});
+  const IpAddress& phone_ip = source.address.ip;
+  const bool needs_routes = keepalive.membership_digest != 0 &&
+                            keepalive.membership_digest != planner.get_membership_digest(phone_ip);
+  const bool needs_policy = is_available && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+  if (needs_routes) reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, phone_ip)});
+  if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
+  if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
+    reply.emplace_back(
+        AlternateRoutesFrame{planner.plan_alternate_routes(flow.endpoint, phone_ip)});
   }
 }
 

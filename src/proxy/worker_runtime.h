@@ -9,25 +9,16 @@
 #include "proxy/process_epoch.h"
 #include "proxy/thread_load_meter.h"
 #include "proxy/trunk_connector.h"
-#include "proxy/worker.h"
+#include "proxy/worker_lifecycle.h"
 #include "proxy/worker_metrics.h"
 #include "service/node.h"
 #include "store/store_client.h"
 
 namespace sigedge::proxy {
 
-// All that a proxy's threads know about the cluster. The main thread publishes it.
-struct ClusterView {
-  WorkerView worker;
-  std::shared_ptr<const PartitionMap> partition_map;
-  std::set<SocketAddress> trunk_addresses;
-};
-
 // Connects one Worker to its sockets, the store and the clock. The rules in net/event_loop.h apply.
 class WorkerRuntime final : private WorkerOutput {
  public:
-  enum class State : std::uint8_t { kWaitingForStore, kWaitingForGateway, kServing, kDrained };
-
   // The reference arguments must outlive the runtime.
   WorkerRuntime(net::EventLoop& loop, const ProxyConfig& config, std::size_t worker_index,
                 net::UdpSocket socket, service::Node& node, ProcessEpoch& epoch);
@@ -37,11 +28,12 @@ class WorkerRuntime final : private WorkerOutput {
   void start_drain();
 
   // These two are thread-safe.
-  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] WorkerState get_state() const { return state_; }
   [[nodiscard]] double get_utilization() const { return utilization_; }
 
  private:
   void send_datagram(const PhonePath& path, ByteView datagram) override;
+  void confirm_stream(const SocketAddress& peer, std::string_view identity) override;
   void read_record(const FlowId& flow_id) override;
   Epoch acquire_epoch() override;
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
@@ -51,21 +43,22 @@ class WorkerRuntime final : private WorkerOutput {
   DatagramHandler make_datagram_handler();
   TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
-  void publish_state();
+  void publish_statistics();
+  // Requires that the worker has started.
+  Worker& get_worker() { return *lifecycle_.get_worker(); }
 
-  WorkerOptions options_;
   ProcessEpoch& epoch_;
-  ClusterView view_;
+  std::set<SocketAddress> trunk_addresses_;
   WorkerMetrics metrics_;
   store::StoreClient store_;
-  std::optional<Worker> worker_;  // Created once a store has supplied the cluster time.
+  WorkerLifecycle lifecycle_;
   PhoneSocket socket_;
   PhoneStreams streams_;
   TrunkConnector trunks_;
   net::Timer tick_timer_;
 
   ThreadLoadMeter load_meter_;
-  std::atomic<State> state_ = State::kWaitingForStore;
+  std::atomic<WorkerState> state_ = WorkerState::kWaitingForStore;
   std::atomic<double> utilization_ = 0;
 };
 

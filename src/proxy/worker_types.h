@@ -6,7 +6,9 @@
 #include "base/rate_limiter.h"
 #include "crypto/key_ring.h"
 #include "protocol/drop_reason.h"
+#include "protocol/handshake_messages.h"
 #include "protocol/placement.h"
+#include "protocol/timing.h"
 #include "protocol/trunk_messages.h"
 #include "proxy/phone_path.h"
 
@@ -19,14 +21,19 @@ struct WorkerOptions {
   std::size_t worker_index = 0;
   std::size_t worker_count = 1;
 
-  Duration idle_timeout = 100s;
-  // A longer gap between two calls means that the process was paused.
-  Duration pause_threshold = 2s;
+  KeepalivePolicy keepalive;
+  // The floor for a phone that shortens its interval because its NAT mappings expire.
+  Duration min_keepalive_interval = keepalive.interval / 3;
+  Duration idle_timeout = timing::compute_idle_timeout(keepalive.interval);
+  Duration pause_threshold = timing::kPauseThreshold;
   std::size_t max_flow_count = 4'000'000;
+  std::size_t max_flows_per_identity = 16'384;
   std::size_t max_replay_floor_count = 32'000'000;
   std::size_t max_pending_datagram_bytes = std::size_t{512} << 20;
   std::size_t max_concurrent_reads = 4096;
   RateLimit flow_datagram_limit{.rate_per_s = 5000, .burst = 2000};
+  // For all but the first flow of an identity together.
+  RateLimit identity_datagram_limit{.rate_per_s = 10'000, .burst = 4000};
   std::size_t drain_flows_per_s = 50'000;
 };
 
@@ -43,6 +50,8 @@ struct WorkerView {
 class WorkerOutput : public TrunkOutput {
  public:
   virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
+  // A fresh, authentic datagram of `identity` arrived on the TCP stream from `peer`.
+  virtual void confirm_stream(const SocketAddress& /*peer*/, std::string_view /*identity*/) {}
   // Must lead to one call of handle_record() or handle_read_failure().
   virtual void read_record(const FlowId& flow_id) = 0;
   // Returns an epoch that no worker has used, and makes it the epoch of the whole process.

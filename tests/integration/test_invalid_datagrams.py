@@ -1,12 +1,13 @@
 """Replayed, altered, truncated and made-up datagrams are counted by reason and never delivered."""
 
 import collections
+import contextlib
 import os
 import re
 import socket
 
-from harness.library_phone import open_tcp_core
-from harness.network_namespace import DatagramCapture, run_in_network_namespace
+from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.network_namespace import DatagramCapture, drop_packets, run_in_network_namespace
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.waiting import wait_until
@@ -102,3 +103,29 @@ def test_invalid_datagrams_are_dropped_at_every_proxy_and_at_the_phone(start_clu
         core.send_message(received.make_response(), core.last_source)
         assert phone.receive_message().get_value("Call-ID") == request.get_value("Call-ID")
         assert count_handshakes(cluster) == 1
+
+
+@run_in_network_namespace
+def test_replayed_datagram_holds_no_tcp_stream_against_a_phone(start_cluster):
+    stream_count = 4
+    cluster = start_cluster(
+        proxies=1, core_transport="tcp", overrides={"proxy.worker.max_tcp_streams": stream_count}
+    )
+    (proxy,) = cluster.proxies
+    with DatagramCapture() as capture:
+        cluster.start_agent().kill()
+        datagram = next(
+            item.payload for item in capture.read_datagrams() if item.destination == proxy.address
+        )
+    proxy.restart()  # It now answers each copy of the datagram with a resync.
+    preamble = (b"SGED\x01\x02" + datagram[1:FLOW_ID_END]).ljust(46, b"\0")
+    drop_packets(f"udp dport {proxy.address.port}")
+
+    with contextlib.ExitStack() as connections:
+        for _ in range(stream_count):
+            connection = connections.enter_context(socket.create_connection(proxy.address, 30))
+            connection.sendall(preamble + len(datagram).to_bytes(2, "big") + datagram)
+            assert connection.recv(1)
+        with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+            complete_transaction(phone, core, phone.make_request())
+            assert phone.get_status().transport == "tcp"

@@ -5,8 +5,6 @@
 namespace sigedge::simulator {
 namespace {
 
-constexpr Duration kRetryHint = 1s;
-
 proxy::IssuerOptions make_issuer_options(const World& world, const Host& host) {
   proxy::IssuerOptions options = world.parameters.issuer;
   options.proxy_id = make_proxy_id(host.name);
@@ -24,11 +22,13 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
       epoch_random_(world.parameters.repeated_epoch_part == RepeatedEpochPart::kRandomBits
                         ? 1
                         : world.random.generate_u64()),
-      self_{host.name, host.zone, {host.address}, replace_epoch()},
-      issuer_(make_issuer_options(world, host), world.random) {
+      granter_({}, make_issuer_options(world, host), make_store_callbacks(), world.random),
+      lifecycle_({host.name, host.zone, {host.address}}, *this) {
   proxy::WorkerOptions options = world.parameters.worker;
   options.proxy_name = host.name;
   options.zone = host.zone;
+  options.keepalive = world.parameters.issuer.keepalive;
+  options.min_keepalive_interval = options.keepalive.interval / 2;
   options.worker_count = world.random.choose_value({1, 1, 2, 2, 3});
   for (; options.worker_index < options.worker_count; ++options.worker_index) {
     workers_.emplace_back(world, host, options, [this] {
@@ -36,8 +36,6 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
       return replace_epoch();
     });
   }
-  view_.worker.key_ring = world.key_ring;
-  view_.worker.revocations = std::make_shared<Revocations>();
   update_view();
   host.post_periodic_task(proxy::Worker::kTickInterval, [this] { handle_tick(); });
 }
@@ -78,42 +76,93 @@ void ProxyProcess::start_store_operation() {
 }
 
 void ProxyProcess::update_view() {
-  proxies_ = world_.control_plane.get_proxies();
-  view_.gateway_indexes = world_.control_plane.get_gateways();
-  view_.worker.expected_trunk_count = view_.gateway_indexes.size();
-  view_.partition_map = world_.control_plane.get_partition_map();
-  publish_view();
+  const auto proxies = std::make_shared<std::vector<ProxyMember>>();
+  for (const auto& [index, member] : world_.control_plane.get_proxies()) proxies->push_back(member);
+  const auto gateways = std::make_shared<std::vector<GatewayMember>>();
+  for (const std::size_t index : world_.control_plane.get_gateways()) {
+    const Host& gateway = world_.get_hosts(Role::kGateway)[index];
+    GatewayMember& member = gateways->emplace_back(GatewayMember{gateway.name});
+    for (std::size_t worker_index = 0; worker_index < world_.parameters.gateway_worker_count;
+         ++worker_index) {
+      member.trunk_addresses.push_back(get_trunk_address(gateway, worker_index));
+    }
+  }
+  lifecycle_.set_inputs(host_.read_clock(),
+                        {.key_ring = world_.key_ring,
+                         .proxies = proxies,
+                         .gateways = gateways,
+                         .revocations = std::make_shared<Revocations>(),
+                         .partition_map = world_.control_plane.get_partition_map(),
+                         .generation = generation_});
 }
 
-void ProxyProcess::start_drain() {
-  self_.is_draining = true;
-  publish_view();
+Epoch ProxyProcess::create_epoch(std::uint32_t generation) {
+  generation_ = generation;
+  return replace_epoch();
+}
+
+void ProxyProcess::publish_view(const proxy::ClusterView& view) {
+  view_ = view.worker;
+  for (WorkerThread& worker : workers_) worker.set_view(view);
+}
+
+void ProxyProcess::drain_threads() {
+  granter_.start_drain();
   for (WorkerThread& worker : workers_) worker.start_drain();
 }
 
-bool ProxyProcess::is_ready() const {
-  return registered_self_ && std::ranges::all_of(workers_, &WorkerThread::is_serving);
+void ProxyProcess::register_member(const ProxyMember& self) {
+  has_registered_ = true;
+  world_.control_plane.register_proxy(host_, self);
+}
+
+void ProxyProcess::finish_drain() {
+  world_.control_plane.remove_registration(host_);
+  is_drained_ = true;
+}
+
+proxy::ThreadStatus ProxyProcess::get_thread_status() const {
+  const WorkerThread& least_advanced =
+      *std::ranges::min_element(workers_, {}, &WorkerThread::get_state);
+  return {least_advanced.get_state(), epoch_, workers_.front().has_write_quorum()};
+}
+
+proxy::ControlStatus ProxyProcess::get_control_status() const {
+  return {.is_connected = true, .has_registered = has_registered_};
+}
+
+proxy::StoreCallbacks ProxyProcess::make_store_callbacks() {
+  return {.get_cluster_time = [this] { return workers_.front().read_cluster_time(); },
+          .has_store_quorum = [this] { return workers_.front().has_write_quorum(); },
+          .write_record =
+              [this](const SealedRecord& record, const std::function<void(bool)>& on_complete) {
+                world_.store_checker.record_issue(record);
+                workers_.front().write_record(record, [on_complete](const Result<>& result) {
+                  on_complete(static_cast<bool>(result));
+                });
+              }};
 }
 
 void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
                                   const HandshakeCallback& send_result) {
-  WorkerThread& thread = workers_.front();
-  if (self_.is_draining || !thread.has_write_quorum())
-    return send_result({.retry_after = kRetryHint});
+  granter_.set_view({view_.key_ring, view_.route_planner, view_.revocations, epoch_});
+  const proxy::AdmissionDecision decision =
+      granter_.decide_admission(host_.read_clock(), {}, phone.ip, {});
+  if (const auto* refusal = std::get_if<proxy::Refusal>(&decision)) {
+    return send_result({.retry_after = refusal->retry_after});
+  }
 
   const SecretKey secret(world_.random.generate_array<sizeof(SecretKey)>());
-  const proxy::WorkerView& view = view_.worker;
-  const auto issued = std::get<proxy::IssuedFlow>(issuer_.issue_flow(
-      thread.read_cluster_time(), {view.key_ring, view.route_planner, view.revocations, epoch_},
-      phone, [&](const FlowId&) { return secret; }));
-  world_.store_checker.record_issue(issued.record);
-  thread.write_record(issued.record,
-                      [=, this, &thread, grant = issued.grant](const Result<>& result) mutable {
-                        if (!result) return send_result({.retry_after = kRetryHint});
-                        world_.store_checker.check_grant(grant.flow_id);
-                        grant.issued_at = thread.read_cluster_time();
-                        send_result({grant, secret});
-                      });
+  const auto handle_result = [this, secret, send_result](const proxy::GrantResult& result) {
+    if (const auto* refusal = std::get_if<proxy::Refusal>(&result)) {
+      return send_result({.retry_after = refusal->retry_after});
+    }
+    const auto& grant = std::get<FlowGrant>(result);
+    world_.store_checker.check_grant(grant.flow_id);
+    send_result({grant, secret});
+  };
+  granter_.establish_flow(
+      phone, [&](const FlowId&) { return secret; }, handle_result);
 }
 
 Epoch ProxyProcess::replace_epoch() {
@@ -122,26 +171,10 @@ Epoch ProxyProcess::replace_epoch() {
   return epoch_;
 }
 
-void ProxyProcess::publish_view() {
-  proxies_[host_.index] = self_;
-  std::vector<ProxyMember> members;
-  members.reserve(proxies_.size());
-  for (const auto& [index, member] : proxies_) members.push_back(member);
-  view_.worker.route_planner = std::make_shared<RoutePlanner>(members);
-  for (WorkerThread& worker : workers_) worker.set_view(view_);
-}
-
 void ProxyProcess::handle_tick() {
-  if (self_.is_draining && std::ranges::all_of(workers_, &WorkerThread::is_drained)) {
-    world_.control_plane.remove_registration(host_);
-    return host_.kill_process();
-  }
   for (WorkerThread& worker : workers_) worker.handle_tick(epoch_);
-  if (std::exchange(self_.epoch, epoch_) != epoch_) publish_view();
-  if (registered_self_ != self_ && std::ranges::all_of(workers_, &WorkerThread::has_started)) {
-    registered_self_ = self_;
-    world_.control_plane.register_proxy(host_, self_);
-  }
+  lifecycle_.handle_tick(host_.read_clock());
+  if (is_drained_) host_.kill_process();
 }
 
 }  // namespace sigedge::simulator

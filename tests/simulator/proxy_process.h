@@ -1,6 +1,7 @@
 #pragma once
 
-#include "proxy/flow_issuer.h"
+#include "proxy/flow_granter.h"
+#include "proxy/proxy_lifecycle.h"
 #include "simulator/worker_thread.h"
 
 namespace sigedge::simulator {
@@ -13,8 +14,8 @@ struct HandshakeResult {
 
 using HandshakeCallback = std::function<void(const HandshakeResult&)>;
 
-// Runs 1 to 3 workers and a proxy::FlowIssuer, and follows the control plane.
-class ProxyProcess final : public Process {
+// Runs 1 to 3 workers, a proxy::FlowGranter and a proxy::ProxyLifecycle.
+class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
  public:
   ProxyProcess(World& world, Host& host);
 
@@ -23,26 +24,33 @@ class ProxyProcess final : public Process {
   // Establishes a flow that no phone uses, or reads the record of a granted flow.
   void start_store_operation();
   void update_view() override;
-  void start_drain() override;
-  // Whether it is registered, and every worker has a gateway.
-  [[nodiscard]] bool is_ready() const;
+  void start_drain() override { lifecycle_.start_drain(); }
+  [[nodiscard]] bool is_ready() const { return static_cast<bool>(lifecycle_.check_readiness()); }
 
  private:
+  Epoch create_epoch(std::uint32_t generation) override;
+  void publish_view(const proxy::ClusterView& view) override;
+  void drain_threads() override;
+  void register_member(const ProxyMember& self) override;
+  void finish_drain() override;
+  [[nodiscard]] proxy::ThreadStatus get_thread_status() const override;
+  [[nodiscard]] proxy::ControlStatus get_control_status() const override;
+
+  proxy::StoreCallbacks make_store_callbacks();
   void establish_flow(const proxy::AuthenticatedPhone& phone, const HandshakeCallback& send_result);
   Epoch replace_epoch();
-  void publish_view();
   void handle_tick();
 
   World& world_;
   Host& host_;
-  const std::uint32_t generation_;
+  std::uint32_t generation_;
   SeededRandom epoch_random_;
   Epoch epoch_;
-  ProxyMember self_;
-  std::optional<ProxyMember> registered_self_;
-  std::map<std::size_t, ProxyMember> proxies_;  // This process's view of the control plane.
-  ClusterView view_;
-  proxy::FlowIssuer issuer_;
+  bool has_registered_ = false;
+  bool is_drained_ = false;
+  proxy::WorkerView view_;
+  proxy::FlowGranter granter_;
+  proxy::ProxyLifecycle lifecycle_;
   std::deque<WorkerThread> workers_;
 };
 

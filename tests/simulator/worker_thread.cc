@@ -23,30 +23,29 @@ WorkerThread::WorkerThread(World& world, Host& host, proxy::WorkerOptions option
         update_store_timer();
       }) {}
 
-void WorkerThread::set_view(const ClusterView& view) {
-  view_ = view;
+void WorkerThread::set_view(const proxy::ClusterView& view) {
+  trunk_addresses_ = view.trunk_addresses;
   store_.set_map(host_.read_clock(), view.partition_map);
   update_store_timer();
-  if (worker_) worker_->set_view(view.worker);
+  lifecycle_.set_view(view.worker);
 }
 
 void WorkerThread::receive_packet(const Packet& packet) {
-  if (worker_) worker_->handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
+  if (lifecycle_.get_worker() == nullptr) return;
+  get_worker().handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
 }
 
 void WorkerThread::handle_tick(Epoch process_epoch) {
-  if (!store_.get_clock().is_set()) return;
-  if (!worker_) {
-    worker_.emplace(host_.read_clock(), options_, process_epoch, view_.worker, store_.get_clock(),
-                    world_.random, static_cast<WorkerOutput&>(*this));
-  }
-  if (process_epoch != worker_->get_epoch()) worker_->adopt_epoch(process_epoch);
-  worker_->handle_tick(host_.read_clock());
+  lifecycle_.handle_tick(host_.read_clock(), process_epoch);
+  if (lifecycle_.get_worker() == nullptr) return;
 
-  for (Host& gateway : world_.get_hosts(Role::kGateway)) {
-    StreamClient& client = get_trunk(gateway).client;
+  for (const SocketAddress& address : trunk_addresses_) {
+    if (!trunks_.contains(address)) add_trunk(address);
+  }
+  for (auto& [address, trunk] : trunks_) {
+    StreamClient& client = trunk.client;
     if (client.is_open()) continue;
-    if (!view_.gateway_indexes.contains(gateway.index)) {
+    if (!trunk_addresses_.contains(address)) {
       client.close_stream();
     } else if (!client.is_active()) {
       client.connect_stream();
@@ -54,9 +53,7 @@ void WorkerThread::handle_tick(Epoch process_epoch) {
   }
 }
 
-void WorkerThread::start_drain() {
-  if (worker_) worker_->start_drain(host_.read_clock());
-}
+void WorkerThread::start_drain() { lifecycle_.start_drain(host_.read_clock()); }
 
 void WorkerThread::write_record(const SealedRecord& record, store::WriteCallback callback) {
   store_.write_record(host_.read_clock(), record, std::move(callback));
@@ -76,16 +73,21 @@ void WorkerThread::read_checked_record(const FlowId& flow_id, store::ReadCallbac
   update_store_timer();
 }
 
+std::optional<ClusterTime> WorkerThread::read_cluster_time() const {
+  if (!store_.get_clock().is_set()) return std::nullopt;
+  return store_.get_clock().get_time(host_.read_clock());
+}
+
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
   world_.access_network.send_downlink(host_, path, datagram);
 }
 
 void WorkerThread::read_record(const FlowId& flow_id) {
   read_checked_record(flow_id, [this, flow_id](const store::ReadResult& result) {
-    if (result) return worker_->handle_record(host_.read_clock(), *result);
+    if (result) return get_worker().handle_record(host_.read_clock(), *result);
     using enum proxy::ReadFailure;
-    worker_->handle_read_failure(host_.read_clock(), flow_id,
-                                 is_absent(result) ? kAbsent : kUnavailable);
+    get_worker().handle_read_failure(host_.read_clock(), flow_id,
+                                     is_absent(result) ? kAbsent : kUnavailable);
   });
 }
 
@@ -102,23 +104,23 @@ void WorkerThread::close_trunk(TrunkId trunk_id) {
   trunks_by_id_[trunk_id]->client.reconnect_stream();
 }
 
-WorkerThread::Trunk& WorkerThread::get_trunk(Host& gateway) {
-  if (const auto entry = trunks_.find(gateway.index); entry != trunks_.end()) return entry->second;
-  Trunk& trunk = trunks_.emplace(gateway.index, Trunk{{world_, host_, gateway}}).first->second;
+void WorkerThread::add_trunk(const SocketAddress& address) {
+  Host& gateway = world_.get_hosts(Role::kGateway)[get_host_index(address)];
+  Trunk& trunk =
+      trunks_.emplace(address, Trunk{{world_, host_, gateway, address.port}}).first->second;
   trunk.client.on_open = [this, &trunk, &gateway] {
     trunk.id = trunks_by_id_.size();
     trunks_by_id_.push_back(&trunk);
     world_.scheduler.write_trace("{} worker {} opens trunk {} to {}", host_.name,
                                  options_.worker_index, trunk.id, gateway.name);
-    worker_->handle_trunk_open(host_.read_clock(), trunk.id);
+    get_worker().handle_trunk_open(host_.read_clock(), trunk.id);
   };
   trunk.client.on_message = [this, &trunk](ByteView message) {
-    worker_->handle_trunk_message(host_.read_clock(), trunk.id, message);
+    get_worker().handle_trunk_message(host_.read_clock(), trunk.id, message);
   };
   trunk.client.on_close = [this, &trunk](bool was_open) {
-    if (was_open) worker_->handle_trunk_close(host_.read_clock(), trunk.id);
+    if (was_open) get_worker().handle_trunk_close(host_.read_clock(), trunk.id);
   };
-  return trunk;
 }
 
 }  // namespace sigedge::simulator

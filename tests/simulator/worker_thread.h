@@ -1,16 +1,15 @@
 #pragma once
 
-#include "proxy/worker.h"
+#include "proxy/worker_lifecycle.h"
 #include "simulator/store_connections.h"
 #include "store/quorum_client.h"
 
 namespace sigedge::simulator {
 
-struct ClusterView {
-  proxy::WorkerView worker;
-  std::set<std::size_t> gateway_indexes;
-  std::shared_ptr<const PartitionMap> partition_map;
-};
+// The port is the worker's index.
+inline SocketAddress get_trunk_address(const Host& gateway, std::size_t worker_index) {
+  return {gateway.address.ip, static_cast<std::uint16_t>(worker_index)};
+}
 
 // Runs one proxy::Worker with its store::QuorumClient and its trunks, as proxy::WorkerRuntime does.
 class WorkerThread final : private proxy::WorkerOutput {
@@ -18,24 +17,18 @@ class WorkerThread final : private proxy::WorkerOutput {
   WorkerThread(World& world, Host& host, proxy::WorkerOptions options,
                std::function<Epoch()> replace_epoch);
 
-  void set_view(const ClusterView& view);
+  void set_view(const proxy::ClusterView& view);
   void receive_packet(const Packet& packet);
-  // Starts the worker once a store has supplied the cluster time.
   void handle_tick(Epoch process_epoch);
   void start_drain();
   void write_record(const SealedRecord& record, store::WriteCallback callback);
   void read_checked_record(const FlowId& flow_id, store::ReadCallback callback);
 
-  [[nodiscard]] bool has_started() const { return worker_.has_value(); }
-  [[nodiscard]] bool is_serving() const { return worker_ && worker_->get_statistics().is_serving; }
-  [[nodiscard]] bool is_drained() const { return !worker_ || worker_->is_drained(); }
+  [[nodiscard]] proxy::WorkerState get_state() const { return lifecycle_.get_state(); }
   [[nodiscard]] bool has_write_quorum() const {
-    return worker_ && store_.has_write_quorum(host_.read_clock());
+    return store_.get_clock().is_set() && store_.has_write_quorum(host_.read_clock());
   }
-  // Requires has_started().
-  [[nodiscard]] ClusterTime read_cluster_time() const {
-    return store_.get_clock().get_time(host_.read_clock());
-  }
+  [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const;
 
  private:
   void send_datagram(const proxy::PhonePath& path, ByteView datagram) override;
@@ -49,21 +42,22 @@ class WorkerThread final : private proxy::WorkerOutput {
     TrunkId id = 0;  // Of its latest connection.
   };
 
-  Trunk& get_trunk(Host& gateway);
+  proxy::Worker& get_worker() { return *lifecycle_.get_worker(); }
+  void add_trunk(const SocketAddress& address);
   void update_store_timer() { store_timer_.set_deadline(store_.get_next_deadline()); }
 
   World& world_;
   Host& host_;
   const proxy::WorkerOptions options_;
   std::function<Epoch()> replace_epoch_;
-  ClusterView view_;
+  std::set<SocketAddress> trunk_addresses_;
 
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};
   DeadlineTimer store_timer_;
-  std::map<std::size_t, Trunk> trunks_;  // By the gateway's host index.
+  std::map<SocketAddress, Trunk> trunks_;
   std::vector<Trunk*> trunks_by_id_{nullptr};
-  std::optional<proxy::Worker> worker_;
+  proxy::WorkerLifecycle lifecycle_{options_, store_.get_clock(), world_.random, *this};
 };
 
 }  // namespace sigedge::simulator

@@ -89,6 +89,14 @@ TEST_F(AdmissionTest, SourceLimitAppliesPerIpv4AddressAndPerIpv6Prefix) {
   EXPECT_EQ(describe_decision("192.0.2.1"), "new");
 }
 
+TEST_F(AdmissionTest, OneSourceLeavesRenewalPriorityToOthers) {
+  controller_ = AdmissionController({}, random_);
+  load_.new_flow_queue_delay = 1s;
+  for (int index = 0; index < 500; ++index) describe_renewal(index % 250);
+  EXPECT_EQ(describe_renewal(250), "queue_delay");
+  EXPECT_EQ(describe_decision("192.0.2.2", FlowId{{251}}), "renewal");
+}
+
 TEST_F(AdmissionTest, RetryHintFollowsTheExcessLoad) {
   load_.new_flow_queue_delay = 1s;
   const auto measure_hint_ms = [&](int refusals_per_s) {

@@ -3,11 +3,15 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <type_traits>
 
 #include "protocol/limits.h"
 
 namespace sigedge::proxy {
 namespace {
+
+static_assert(!std::is_move_constructible_v<Flow> && !std::is_move_assignable_v<Flow>,
+              "a copy would read its identity from adjacent memory");
 
 std::string make_identity(std::size_t index) {
   std::string identity(1 + index % kMaxIdentitySize, static_cast<char>('a' + index % 26));

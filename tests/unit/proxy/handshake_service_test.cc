@@ -67,7 +67,7 @@ class HandshakeServiceTest : public testing::Test {
     return wait_for_result();
   }
 
-  void open_raw_connection(ByteView data) {
+  void open_raw_connection(ByteView data, const net::TcpStreamOptions& options = {}) {
     const auto on_data = [this](ByteView received) {
       ByteWriter(raw_input_).write_bytes(received);
       return received.size();
@@ -75,7 +75,7 @@ class HandshakeServiceTest : public testing::Test {
     const auto on_close = [this](const Error&) { ++closed_raw_connection_count_; };
     raw_connections_
         .emplace_back(loop_, address_,
-                      net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close})
+                      net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close}, options)
         .write(data);
   }
 
@@ -290,6 +290,21 @@ TEST_F(HandshakeServiceTest, StalledClientsAreEvictedForANewPhone) {
   ASSERT_TRUE(wait_for_closed_count(32));
   EXPECT_TRUE(run_handshake()) << result_->error().message;
   expect_count("handshake_failures", "evicted", 33);
+}
+
+TEST_F(HandshakeServiceTest, SourceWithManyConnectionsEvictsOnlyItsOwn) {
+  options_.max_connection_count = 16;
+  options_.step_timeout = 60s;
+  completes_writes_ = false;
+  start_service();
+  start_handshake();
+  ASSERT_TRUE(loop_.run_until([&] { return complete_write_ != nullptr; }, 30s));
+  for (int index = 0; index < 48; ++index) {
+    open_raw_connection(to_byte_view("S"), {.source_ip = *parse_ip_address("127.0.0.2")});
+  }
+  ASSERT_TRUE(wait_for_closed_count(32));
+  complete_write_(true);
+  EXPECT_TRUE(wait_for_result());
 }
 
 TEST_F(HandshakeServiceTest, MalformedAndOversizedInputEndsTheConnection) {

@@ -1,137 +1,7 @@
-#include "proxy/worker.h"
-
-#include <gmock/gmock.h>
-
-#include "crypto/system_random.h"
+#include "unit/proxy/worker_fixture.h"
 
 namespace sigedge::proxy {
 namespace {
-
-constexpr ClusterTime kWorkerStartTime{1'800'000'000s};
-constexpr TrunkId kTestTrunkId = 1;
-constexpr PhonePath kFirstPath{.address = {.port = 1}};
-constexpr PhonePath kSecondPath{.address = {.port = 2}};
-
-// Plays one phone, the store and one gateway against a Worker.
-class WorkerTest : public testing::Test, public WorkerOutput {
- protected:
-  struct Reply {
-    PhonePath path;
-    DatagramHeader header;
-    Bytes plaintext;
-
-    template <typename T>
-    [[nodiscard]] std::optional<T> get_frame() const {
-      ByteReader reader(ByteView(plaintext).subspan(8));
-      const FrameList frames = read_frames(reader);
-      const T* frame = find_frame<T>(frames);
-      return frame != nullptr ? std::optional(*frame) : std::nullopt;
-    }
-  };
-
-  WorkerTest() {
-    clock_.add_sample(now_, 0, kWorkerStartTime);
-    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
-    start_worker({});
-  }
-
-  void send_datagram(const PhonePath& path, ByteView datagram) override {
-    const DatagramHeader header = decode_datagram_header(datagram).value();
-    PlaintextBuffer buffer;
-    const AeadKey key =
-        derive_traffic_key(record_.secret, Direction::kDownlink, header.flow_id, header.epoch);
-    replies_.push_back({path, header, copy_bytes(open_datagram(key, datagram, buffer).value())});
-  }
-  void read_record(const FlowId& /*flow_id*/) override { is_reading_ = true; }
-  Epoch acquire_epoch() override { return generate_epoch(1, random_); }
-  bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
-    const TrunkMessage decoded = decode_trunk_message(message).value();
-    if (const auto* report = std::get_if<PresenceReport>(&decoded)) reports_.push_back(*report);
-    return true;
-  }
-  void close_trunk(TrunkId /*trunk_id*/) override {}
-
-  void start_worker(const WorkerOptions& options) {
-    worker_.emplace(now_, options, acquire_epoch(), view_, clock_, random_, *this);
-    worker_->handle_trunk_open(now_, kTestTrunkId);
-    send_from_gateway(GatewayStatus{});
-  }
-
-  void send_from_gateway(const TrunkMessage& message) {
-    TrunkMessageBuffer buffer;
-    worker_->handle_trunk_message(now_, kTestTrunkId, encode_trunk_message(message, buffer));
-  }
-
-  void send_downlink_ack() {
-    Bytes frame;
-    ByteWriter writer(frame);
-    write_frame(writer, AckFrame{});
-    send_from_gateway(RelayedFrame{.endpoint = endpoint_, .frame = frame});
-  }
-
-  Bytes seal_frame(const Frame& frame = FragmentFrame{.count = 1, .content = to_byte_view("x")}) {
-    Bytes plaintext;
-    ByteWriter writer(plaintext);
-    write_frame(writer, frame);
-    const Epoch epoch = worker_->get_epoch();
-    const AeadKey key =
-        derive_traffic_key(record_.secret, Direction::kUplink, record_.flow_id, epoch);
-    DatagramBuffer buffer;
-    return copy_bytes(sealer_.seal_datagram(key, record_.flow_id, epoch, plaintext, buffer));
-  }
-
-  void send_from_phone(ByteView datagram, const PhonePath& source = kFirstPath) {
-    worker_->handle_datagram(now_, source, datagram);
-    finish_read();
-  }
-
-  void finish_read() {
-    if (std::exchange(is_reading_, false)) {
-      worker_->handle_record(now_, seal_record(*view_.key_ring, record_, random_));
-    }
-  }
-
-  void answer_challenge(const Reply& reply) {
-    const PhonePath path = reply.path;
-    send_from_phone(
-        seal_frame(PathResponseFrame{reply.get_frame<PathChallengeFrame>().value().token}), path);
-  }
-
-  void validate_first_path() {
-    send_from_phone(seal_frame(KeepaliveFrame{}));
-    answer_challenge(replies_.at(0));
-    replies_.clear();
-  }
-
-  void advance_time(Duration duration) {
-    for (const MonotonicTime end = now_ + duration; now_ < end;) {
-      worker_->handle_tick(now_ += Worker::kTickInterval);
-      send_from_gateway(GatewayStatus{});
-    }
-  }
-
-  std::uint64_t get_relayed_count() { return worker_->get_statistics().uplink_fragment_count; }
-  std::uint64_t get_drop_count(DropReason reason) {
-    return worker_->get_statistics().drop_counts[static_cast<int>(reason)];
-  }
-
-  RandomSource& random_ = get_system_random();
-  MonotonicTime now_{1h};
-  ClusterClock clock_;
-  WorkerView view_{std::make_shared<KeyRing>(*KeyRing::create(std::array{ClusterKey{}}, 0)),
-                   std::make_shared<RoutePlanner>(std::vector<ProxyMember>{}),
-                   std::make_shared<Revocations>()};
-  FlowRecord record_{.secret = SecretKey(Bytes(32, 1)),
-                     .identity = "alice",
-                     .created_at = kWorkerStartTime,
-                     .expires_at = kWorkerStartTime + 10min};
-  EndpointId endpoint_ = make_endpoint_id(record_.identity, record_.instance);
-  DatagramSealer sealer_{Direction::kUplink, 1};
-  std::optional<Worker> worker_;
-  std::vector<Reply> replies_;
-  std::vector<PresenceReport> reports_;
-  bool is_reading_ = false;
-};
 
 TEST_F(WorkerTest, RejectsReplayAfterIdleEvictionAndAfterClose) {
   const Bytes datagram = seal_frame();
@@ -328,6 +198,85 @@ TEST_F(WorkerTest, DrainNotifiesPhoneAndKeepsRelaying) {
   EXPECT_EQ(get_relayed_count(), 1);
   advance_time(5s);
   EXPECT_TRUE(worker_->is_drained());
+}
+
+TEST_F(WorkerTest, IdentityWithManyInstancesLeavesFlowTableToOthers) {
+  start_worker({.max_flow_count = 8, .max_flows_per_identity = 4});
+  for (int count = 0; count < 20; ++count) {
+    replace_phone("alice");
+    send_from_phone(seal_frame());
+  }
+  EXPECT_EQ(get_drop_count(DropReason::kIdentityShare), 16);
+  replace_phone("bob");
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 5);
+
+  advance_time(3min);
+  replace_phone("alice");
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 6);
+}
+
+TEST_F(WorkerTest, InstancesDoNotMultiplyDatagramRate) {
+  start_worker({.flow_datagram_limit = {1, 3}, .identity_datagram_limit = {1, 6}});
+  for (int instance_count = 0; instance_count < 20; ++instance_count) {
+    replace_phone("alice");
+    for (int count = 0; count < 3; ++count) send_from_phone(seal_frame());
+  }
+  EXPECT_EQ(get_relayed_count(), 3 + 6);
+  replace_phone("bob");
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 10);
+}
+
+TEST_F(WorkerTest, IdentityThatClosesManyFlowsDoesNotFillReplayFloorTable) {
+  start_worker({.max_flows_per_identity = 10, .max_replay_floor_count = 17'000});
+  const Epoch epoch = worker_->get_epoch();
+  for (int count = 0; count < 17'100; ++count) {
+    replace_phone("alice");
+    send_from_phone(seal_frame(CloseFrame{}));
+  }
+  EXPECT_EQ(worker_->get_epoch(), epoch);
+}
+
+TEST_F(WorkerTest, ClosedFlowIsAbsentEvenIfItStaysResident) {
+  send_from_phone(seal_frame(CloseFrame{}));
+  validate_first_path();
+  send_from_phone(seal_frame(CloseFrame{}));
+  ASSERT_EQ(worker_->get_statistics().flow_count, 1);
+  send_downlink_ack();
+  EXPECT_TRUE(replies_.empty());
+  EXPECT_FALSE(reports_.at(0).is_present);
+}
+
+TEST_F(WorkerTest, AnswersOnlyFullSizeMtuProbeAndKeepsPath) {
+  validate_first_path();
+  send_from_phone(seal_frame(MtuProbeFrame{}), kSecondPath);
+  EXPECT_TRUE(replies_.empty());
+  send_from_phone(seal_frame(make_mtu_probe(Direction::kUplink)), kSecondPath);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_[0].path, kSecondPath);
+  EXPECT_EQ(replies_[0].plaintext.size(), kMaxPlaintextSize);
+}
+
+TEST_F(WorkerTest, SendsPolicyAndAlternateRoutesOnRequestToValidatedPathOnly) {
+  const SocketAddress ipv4_address = *parse_socket_address("192.0.2.1:7400");
+  view_.route_planner = std::make_shared<RoutePlanner>(std::vector<ProxyMember>{
+      {"proxy:0", "zone", {ipv4_address, *parse_socket_address("[2001:db8::1]:7400")}}});
+  start_worker({.keepalive = {.interval = 60s}});
+  const FrameList request{KeepaliveFrame{}, KeepalivePolicyFrame{1s}};
+  send_from_phone(seal_frames(request));
+  EXPECT_FALSE(replies_.at(0).get_frame<KeepalivePolicyFrame>());
+  answer_challenge(replies_[0]);
+  send_from_phone(seal_frames(request));
+  EXPECT_EQ(replies_.back().get_frame<KeepalivePolicyFrame>().value().min_interval, 20s);
+  EXPECT_EQ(replies_.back().get_frame<AlternateRoutesFrame>().value().routes.entries.at(0).address,
+            ipv4_address);
+
+  const std::uint32_t ipv4_digest = view_.route_planner->get_membership_digest(ipv4_address.ip);
+  send_from_phone(seal_frame(KeepaliveFrame{.membership_digest = ipv4_digest}));
+  EXPECT_TRUE(replies_.back().get_frame<RoutesFrame>());
+  EXPECT_FALSE(replies_.back().get_frame<KeepalivePolicyFrame>());
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <variant>
+
+#include "proxy/admission.h"
+#include "proxy/flow_issuer.h"
+
+namespace sigedge::proxy {
+
+// What a FlowGranter needs from the stores.
+struct StoreCallbacks {
+  // Returns nothing until a store has supplied the cluster time.
+  std::function<std::optional<ClusterTime>()> get_cluster_time;
+  // Returns whether a write is likely to reach a quorum.
+  std::function<bool()> has_store_quorum;
+  // Must lead to one call of `on_complete` on the caller's thread. `is_durable` means that 2 of 3
+  // replicas have synced the record.
+  std::function<void(SealedRecord record, std::function<void(bool is_durable)> on_complete)>
+      write_record;
+};
+
+using GrantResult = std::variant<FlowGrant, Refusal, FlowDenial>;
+
+// The decisions of a handshake: whether to admit it, and when its flow is established (P1). It
+// performs no I/O and reads no clock. Not thread-safe.
+class FlowGranter {
+ public:
+  // `random` must outlive the FlowGranter, which must outlive its writes.
+  FlowGranter(const AdmissionOptions& admission, const IssuerOptions& issuer, StoreCallbacks store,
+              RandomSource& random);
+
+  // Call before the first handshake.
+  void set_view(IssuerView view) { view_ = std::move(view); }
+  // Refuses all later admissions. Handshakes in progress complete.
+  void start_drain() { is_draining_ = true; }
+
+  // Ignores `load.has_store_quorum` and `load.is_draining`.
+  AdmissionDecision decide_admission(MonotonicTime now, ProxyLoad load, const IpAddress& source,
+                                     const Preamble& preamble);
+  // Requires an admission. Invokes `on_result` once, possibly before it returns.
+  void establish_flow(const AuthenticatedPhone& phone,
+                      const FlowIssuer::SecretExporter& export_secret,
+                      std::function<void(const GrantResult&)> on_result);
+
+  [[nodiscard]] bool is_valid_flow_id(const FlowId& flow_id) const;
+
+ private:
+  StoreCallbacks store_;
+  IssuerView view_;
+  bool is_draining_ = false;
+  AdmissionController admission_;
+  FlowIssuer issuer_;
+};
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "base/fair_pool.h"
+#include "proxy/flow.h"
+#include "proxy/worker_types.h"
+
+namespace sigedge::proxy {
+
+// What all flows of one certificate identity may use together on one worker: flow table entries,
+// datagrams and replay floors. Limits per flow alone would multiply with the number of instances.
+class IdentityLimits {
+ public:
+  explicit IdentityLimits(const WorkerOptions& options);
+
+  // Returns false if the identity has its share of the flow table.
+  [[nodiscard]] bool try_add_flow(Flow& flow);
+  void remove_flow(const Flow& flow);
+
+  // Applies the flow's own limit, and then that of its identity.
+  [[nodiscard]] bool admit_datagram(MonotonicTime now, Flow& flow);
+  // Returns whether a closed flow may be evicted before its idle timeout. Each eviction leaves a
+  // replay floor, and frees a part of the share for another flow.
+  [[nodiscard]] bool admit_early_eviction(MonotonicTime now, const Flow& flow);
+
+  void remove_full_limiters(MonotonicTime now);
+
+ private:
+  FairPool& get_flow_pool(IdentityHash identity);
+
+  RateLimit flow_datagram_limit_;
+  RateLimit identity_datagram_limit_;
+  std::vector<FairPool> flow_pools_;  // They grow independently, so that no rehash is long.
+  absl::flat_hash_map<IdentityHash, RateLimiter> datagram_limiters_;
+  FairRateLimiter eviction_limiter_;
+};
+
+}  // namespace sigedge::proxy
