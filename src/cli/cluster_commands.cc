@@ -1,6 +1,7 @@
 #include "cli/cluster_commands.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -138,9 +139,12 @@ Result<> check_plan_configs(const Plan& plan) {
 
 Result<cluster::PlanOptions> resolve_plan_options(const PlanArguments& arguments) {
   cluster::PlanOptions options = arguments.options;
-  const auto core_addresses = net::resolve_addresses(arguments.core_address);
-  if (!core_addresses) return make_error("--core: {}", core_addresses.error().message);
-  options.core_address = core_addresses->front();
+  options.core_addresses = absl::StrSplit(arguments.core_address, ',');
+  for (std::string& address : options.core_addresses) {
+    absl::StripAsciiWhitespace(&address);
+    const auto resolved = net::resolve_addresses(address);
+    if (!resolved) return make_error("--core: {}", resolved.error().message);
+  }
   const Result<std::vector<cluster::Host>> hosts = resolve_hosts(arguments);
   if (!hosts) return hosts.error();
   options.hosts = *hosts;

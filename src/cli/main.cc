@@ -1,4 +1,7 @@
 // The command line of `sigedge`. This file only parses arguments and prints errors.
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <csignal>
 
@@ -185,8 +188,8 @@ void CommandLine::add_node_commands() {
 // Returns the option --core, which each of the others needs.
 CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   cluster::PlanOptions& options = plan_.options;
-  CLI::Option* core =
-      add_text_option(command, "--core", "HOST:PORT", plan_.core_address, "The SIP core");
+  CLI::Option* core = add_text_option(command, "--core", "HOST:PORT,...", plan_.core_address,
+                                      "The nodes of the SIP core");
   const std::size_t first_index = command.get_options().size();
   command
       .add_option_function<std::string>(
@@ -194,9 +197,9 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
           [&options](const std::string& name) {
             options.core_transport = name == "tcp" ? Transport::kTcp : Transport::kUdp;
           },
-          "Transport to the core (default udp)")
+          "Transport to the core (default tcp)")
       ->transform(CLI::IsMember({"udp", "tcp"}, CLI::ignore_case))
-      ->option_text("udp|tcp");
+      ->option_text("tcp|udp");
   add_count_option(command, "--proxies", options.proxies.count, 1, kMaxNodeCount, "Proxies");
   add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
                    "Stores");
@@ -218,6 +221,8 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   }
   add_text_option(command, "--service-name", "NAME", options.service_name,
                   "The DNS name that phones verify");
+  add_text_option(command, "--gateway-name", "HOST[:PORT]", options.gateway_name,
+                  "Names all gateways in SIP headers (default: gateway:0's address)");
   command.add_flag_callback(
       "--cold-takeover", [&options] { options.standby_keepalive = false; },
       "Phones send no keepalives to their standby proxy");
@@ -435,6 +440,10 @@ void CommandLine::add_key_commands() {
 }  // namespace sigedge::cli
 
 int main(int argument_count, char** arguments) {
+  // Nearly every command holds keys. A core_pattern that names a program ignores the limit.
+  const rlimit core_size_limit{};
+  setrlimit(RLIMIT_CORE, &core_size_limit);
+  prctl(PR_SET_DUMPABLE, 0);
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {

@@ -51,11 +51,10 @@ std::string format_value(std::string_view text) { return fmt::format("{:?}", tex
 std::string format_value(const SocketAddress& address) { return format_value(to_string(address)); }
 std::string format_value(Duration duration) { return fmt::to_string(duration / 1.0s); }
 
-std::string format_value(const std::vector<SocketAddress>& addresses) {
+template <typename T>
+std::string format_value(const std::vector<T>& values) {
   std::string list;
-  for (const SocketAddress& address : addresses) {
-    list += (list.empty() ? "" : ", ") + format_value(address);
-  }
+  for (const T& value : values) list += (list.empty() ? "" : ", ") + format_value(value);
   return "[" + list + "]";
 }
 
@@ -103,7 +102,9 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
   settings["workers"] = fmt::to_string(plan.options.gateways.worker_count);
   settings["trunk.listen_address"] = format_value(node.peer_address);
   settings["sip.listen_address"] = format_value(node.address);
-  settings["core.address"] = format_value(plan.options.core_address);
+  settings["sip.advertised_address"] = format_value(plan.get_gateway_name());
+  const std::vector<std::string>& cores = plan.options.core_addresses;
+  settings["core.address"] = cores.size() == 1 ? format_value(cores.front()) : format_value(cores);
   settings["core.transport"] =
       format_value(plan.options.core_transport == Transport::kTcp ? "tcp" : "udp");
 }
@@ -145,8 +146,9 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
   settings["zone"] = format_value(node.get_zone_name());
   settings["admin_address"] = format_value(node.admin_address);
   settings["control.endpoints"] = format_value(plan.get_addresses(Role::kControl));
+  settings["state_directory"] = format_path(plan, path, plan.get_state_directory(node));
   if (node.role != Role::kStore) {
-    settings["key_ring"] = format_path(plan, path, plan.get_credential_path(kKeyRingFileName));
+    settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role));
   }
   if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);

@@ -2,8 +2,11 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+
 #include "cluster/plan_file.h"
 #include "net/socket.h"
+#include "service/key_ring_file.h"
 
 namespace sigedge::cluster {
 
@@ -100,6 +103,20 @@ std::filesystem::path Plan::get_config_path(const Node& node) const {
 std::optional<std::filesystem::path> Plan::get_data_directory(const Node& node) const {
   if (node.role != Role::kStore && node.role != Role::kControl) return std::nullopt;
   return directory / "data" / node.get_file_stem();
+}
+
+std::filesystem::path Plan::get_state_directory(const Node& node) const {
+  return directory / "data" / "state" / node.get_file_stem();
+}
+
+std::filesystem::path Plan::get_key_ring_path(Role role) const {
+  const std::string path = get_credential_path(kKeyRingFileName);
+  return admin_public_key ? service::get_role_key_ring_path(path, role) : path;
+}
+
+std::string Plan::get_gateway_name() const {
+  if (!options.gateway_name.empty()) return options.gateway_name;
+  return to_string(std::ranges::find(nodes, Role::kGateway, &Node::role)->address);
 }
 
 }  // namespace sigedge::cluster

@@ -1,11 +1,13 @@
 // A cluster's nodes, credentials and configuration files, in one relocatable directory:
 //
 //   plan.json  agent.toml  config/proxy-0.toml ...
-//   credentials/{node-ca,phone-ca,admin,phone,proxy-0,...}.{crt,key}  credentials/cluster-keys.toml
+//   credentials/{node-ca,phone-ca,admin,phone,proxy-0,...}.{crt,key}
+//   credentials/{cluster-keys,cluster-keys.proxy,cluster-keys.gateway,admin-signing-key}.toml
 //   data/store-0/ ...  logs/proxy-0.log ...  cluster.json      (written when the cluster runs)
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -14,7 +16,9 @@
 #include "base/result.h"
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "crypto/signature.h"
 #include "net/certificate.h"
+#include "net/file_descriptor.h"
 #include "protocol/transport.h"
 
 namespace sigedge::cluster {
@@ -62,8 +66,11 @@ struct PlanOptions {
   std::uint16_t base_port = 0;
 
   std::string service_name = "edge.sigedge.test";
-  SocketAddress core_address;
-  Transport core_transport = Transport::kUdp;
+  std::vector<std::string> core_addresses;  // HOST:PORT of each member; gateways resolve them.
+  SocketAddress core_address;               // Used if `core_addresses` is empty.
+  Transport core_transport = Transport::kTcp;
+  // HOST[:PORT] that names all gateways in SIP headers. Empty means the address of gateway:0.
+  std::string gateway_name;
   bool standby_keepalive = true;
   std::optional<Duration> keepalive_interval;
   std::optional<Duration> flow_lifetime;
@@ -79,6 +86,7 @@ struct Node {
   std::optional<std::size_t> zone_index;  // A gateway is in no zone.
   std::string host_name;
   bool is_spare = false;
+  bool is_excluded = false;          // By `sigedge exclude`. It is then a spare for ever.
   std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
   // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
   SocketAddress address;
@@ -92,6 +100,7 @@ struct Node {
 };
 
 inline constexpr std::string_view kKeyRingFileName = "cluster-keys.toml";
+inline constexpr std::string_view kSigningKeyFileName = "admin-signing-key.toml";
 
 class PortReservation;
 
@@ -99,6 +108,9 @@ struct Plan {
   std::filesystem::path directory;  // Absolute.
   PlanOptions options;
   std::vector<Node> nodes;
+  // A plan of release 0.1.0 lacks these two until upgrade_plan().
+  std::string cluster_id;
+  std::optional<PublicKey> admin_public_key;
   // Keeps other clusters on this machine off the free ports while any copy of the plan exists.
   std::shared_ptr<PortReservation> port_reservation;
 
@@ -113,6 +125,11 @@ struct Plan {
   [[nodiscard]] std::filesystem::path get_config_path(const Node& node) const;
   // Returns nothing for a role that has no disk.
   [[nodiscard]] std::optional<std::filesystem::path> get_data_directory(const Node& node) const;
+  // Returns where a proxy, store or gateway saves what eases its restart.
+  [[nodiscard]] std::filesystem::path get_state_directory(const Node& node) const;
+  // Returns the file with the cluster keys of a proxy or gateway.
+  [[nodiscard]] std::filesystem::path get_key_ring_path(Role role) const;
+  [[nodiscard]] std::string get_gateway_name() const;
 };
 
 // Writes fresh credentials and configuration files. `directory` must hold no plan.
@@ -120,6 +137,12 @@ Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path
 Result<Plan> load_plan(const std::filesystem::path& directory);
 // Writes a key ring with one fresh key to `path`, which must not exist.
 Result<> create_key_ring(const std::string& path);
+// Sets `cluster_id` and `admin_public_key`, and creates the signing key unless its file exists.
+Result<> create_cluster_identity(Plan& plan);
+// Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it.
+Result<> update_plan(Plan& plan, const std::function<Result<>()>& change);
+// Excludes other commands' changes to the plan's files until the result is destroyed.
+Result<net::FileDescriptor> lock_plan(const Plan& plan);
 // Replaces the key and certificate of every node and of the admin.
 Result<> renew_node_credentials(const Plan& plan);
 // Returns the files and subdirectories of `directory` that belong to a plan.

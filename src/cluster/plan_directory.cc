@@ -80,13 +80,14 @@ Result<> write_node_files(const Plan& plan, const Node& node, const Authority& a
   return issued && node.role != Role::kControl ? write_node_config(plan, node) : issued;
 }
 
-Result<> write_plan_files(const Plan& plan) {
+Result<> write_plan_files(Plan& plan) {
   std::error_code error;
   fs::create_directories(plan.directory / "config", error);
   if (!error) fs::create_directory(plan.get_credential_path(""), error);
   if (!error) fs::permissions(plan.get_credential_path(""), fs::perms::owner_all, error);
   if (error) return make_error("cannot create {}: {}", plan.directory.string(), error.message());
 
+  if (Result<> created = create_cluster_identity(plan); !created) return created;
   const Result<Authority> node_authority = create_authority(plan, "node-ca");
   if (!node_authority) return node_authority.error();
   const Result<Authority> phone_authority = create_authority(plan, "phone-ca");
@@ -107,20 +108,6 @@ Result<> write_plan_files(const Plan& plan) {
     result = write_agent_config(plan, plan.directory / kAgentConfigFileName);
   }
   return result ? save_plan(plan) : result;
-}
-
-// Applies `change` to the plan as it is on disk, excluding concurrent changes.
-Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
-  const net::FileDescriptor lock(::open(plan.directory.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
-    return make_error("cannot lock {}: {}", plan.directory.string(), net::describe_errno(errno));
-  }
-  Result<Plan> stored = load_plan(plan.directory);
-  if (!stored) return stored.error();
-  stored->port_reservation = plan.port_reservation;
-  plan = *std::move(stored);
-  const Result<> changed = change();
-  return changed ? save_plan(plan) : changed;
 }
 
 Result<> append_new_node(Plan& plan, Role role, std::string_view target,
@@ -151,6 +138,39 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
 Result<> create_key_ring(const std::string& path) {
   return service::write_key_ring_file(
       path, {.keys = {service::generate_cluster_key(1)}, .active_key_id = 1}, net::IfExists::kFail);
+}
+
+Result<> create_cluster_identity(Plan& plan) {
+  constexpr std::size_t kClusterIdSize = 16;
+  const fs::path path = plan.get_credential_path(kSigningKeyFileName);
+  if (!fs::exists(path)) {
+    if (Result<> created = service::create_secret_key_file(path); !created) return created;
+  }
+  const Result<SecretKey> signing_key = service::read_secret_key_file(path);
+  if (!signing_key) return signing_key.error();
+  plan.admin_public_key = derive_public_key(*signing_key);
+  // An interrupted upgrade that is repeated therefore keeps the ID.
+  plan.cluster_id = encode_hex(ByteView(*plan.admin_public_key).first(kClusterIdSize));
+  return {};
+}
+
+Result<net::FileDescriptor> lock_plan(const Plan& plan) {
+  net::FileDescriptor lock(::open(plan.directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
+    return make_error("cannot lock {}: {}", plan.directory.string(), net::describe_errno(errno));
+  }
+  return lock;
+}
+
+Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
+  const Result<net::FileDescriptor> lock = lock_plan(plan);
+  if (!lock) return lock.error();
+  Result<Plan> stored = load_plan(plan.directory);
+  if (!stored) return stored.error();
+  stored->port_reservation = plan.port_reservation;
+  plan = *std::move(stored);
+  const Result<> changed = change();
+  return changed ? save_plan(plan) : changed;
 }
 
 Result<> renew_node_credentials(const Plan& plan) {
@@ -185,6 +205,9 @@ Result<Plan> create_plan(const PlanOptions& options, const fs::path& directory) 
                       entries.front().string());
   }
   Plan plan{.directory = fs::absolute(directory).lexically_normal(), .options = options};
+  if (options.core_addresses.empty()) {
+    plan.options.core_addresses = {to_string(options.core_address)};
+  }
   Result<> result = assign_nodes(plan);
   if (result) result = write_plan_files(plan);
   if (result) return plan;
@@ -206,7 +229,7 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
     if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));
     if (node->role == Role::kProxy) paths.insert(plan.get_credential_path("phone-ca.crt"));
     if (node->role == Role::kProxy || node->role == Role::kGateway) {
-      paths.insert(plan.get_credential_path(kKeyRingFileName));
+      paths.insert(plan.get_key_ring_path(node->role));
     }
   }
   for (const fs::path& path : paths) {
@@ -219,6 +242,10 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
                         error.message());
     }
   }
+  // An export from before the plan's upgrade has the keys of every role.
+  if (plan.admin_public_key && !fs::exists(output_directory / "credentials" / "admin.key")) {
+    fs::remove(output_directory / "credentials" / kKeyRingFileName);
+  }
   return {};
 }
 
@@ -230,12 +257,16 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
   auto node = plan.nodes.end();
   const Result<> updated = update_plan(plan, [&]() -> Result<> {
     node = std::ranges::find_if(plan.nodes, [&](const Node& planned) {
-      return planned.name == target || (planned.is_spare && to_string(planned.role) == target &&
-                                        (!host || host->name == planned.host_name));
+      return planned.name == target ||
+             (planned.is_spare && !planned.is_excluded && to_string(planned.role) == target &&
+              (!host || host->name == planned.host_name));
     });
     if (node == plan.nodes.end()) {
       if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
       node = std::prev(plan.nodes.end());
+    }
+    if (node->is_excluded) {
+      return make_error("node is {}, expected one that has not been excluded", node->name);
     }
     if (host && host->name != node->host_name) {
       return make_error("host is {}, expected {} for {}", host->name, node->host_name, node->name);

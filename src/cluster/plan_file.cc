@@ -1,8 +1,12 @@
 #include "cluster/plan_file.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
 #include <nlohmann/json.hpp>
 
 #include "net/file.h"
+#include "service/node_config.h"
 
 namespace sigedge::cluster {
 
@@ -61,11 +65,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, control_count,
                                    zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
-                                   service_name, core_address, core_transport, standby_keepalive,
+                                   service_name, core_transport, gateway_name, standby_keepalive,
                                    keepalive_interval, flow_lifetime, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
-                                   activation_count, address, admin_address, peer_address)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes)
+                                   is_excluded, activation_count, address, admin_address,
+                                   peer_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes, cluster_id)
 
 namespace {
 
@@ -85,15 +90,33 @@ Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json
   return net::write_file_atomically(path, text + "\n", 0644, net::IfExists::kReplace);
 }
 
+// Adds the members that a plan of release 0.1.0 lacks.
+void add_default_members(nlohmann::json& document) {
+  document.emplace("cluster_id", "");
+  document.at("options").emplace("gateway_name", "");
+  for (nlohmann::json& node : document.at("nodes")) node.emplace("is_excluded", false);
+}
+
 }  // namespace
 
 Result<> save_plan(const Plan& plan) {
-  return write_json_file(plan.directory / kPlanFileName, plan);
+  nlohmann::json document = plan;
+  document["options"]["core_address"] = absl::StrJoin(plan.options.core_addresses, ",");
+  if (plan.admin_public_key) document["admin_public_key"] = encode_hex(*plan.admin_public_key);
+  return write_json_file(plan.directory / kPlanFileName, document);
 }
 
 Result<Plan> load_plan(const std::filesystem::path& directory) {
-  return read_json_file<Plan>(directory / kPlanFileName, [&](const nlohmann::json& document) {
+  return read_json_file<Plan>(directory / kPlanFileName, [&](nlohmann::json document) {
+    add_default_members(document);
     auto plan = document.get<Plan>();
+    plan.options.core_addresses =
+        absl::StrSplit(document["options"].at("core_address").get<std::string>(), ',');
+    if (document.contains("admin_public_key")) {
+      const auto key = service::parse_public_key(document["admin_public_key"].get<std::string>());
+      if (!key) throw std::invalid_argument(key.error().message);
+      plan.admin_public_key = *key;
+    }
     plan.directory = std::filesystem::absolute(directory).lexically_normal();
     return plan;
   });

@@ -19,32 +19,6 @@ namespace {
 
 constexpr std::size_t kLogExcerptSize = 1500;
 
-// The child has its own process group, so that a terminal's SIGINT reaches only the supervisor.
-Result<pid_t> spawn_process(Command command, const std::filesystem::path& log_path) {
-  const std::vector<char*> arguments = make_argument_vector(command);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
-                                   O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
-
-  pid_t pid = 0;
-  const int error_number =
-      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error_number != 0) {
-    return make_error("cannot run {} with log file {}: {}", command[0], log_path.string(),
-                      net::describe_errno(error_number));
-  }
-  return pid;
-}
-
 std::string read_log_excerpt(const std::filesystem::path& log_path) {
   const Result<std::string> log = net::read_text_file(log_path);
   if (!log) return log.error().message;
@@ -75,6 +49,31 @@ std::vector<char*> make_argument_vector(Command& command) {
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   return arguments;
+}
+
+Result<pid_t> spawn_process(Command command, const std::filesystem::path& log_path) {
+  const std::vector<char*> arguments = make_argument_vector(command);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0644);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  const int error_number =
+      posix_spawnp(&pid, arguments[0], &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error_number != 0) {
+    return make_error("cannot run {} with log file {}: {}", command[0], log_path.string(),
+                      net::describe_errno(error_number));
+  }
+  return pid;
 }
 
 Result<> check_readiness(const Node& node, Duration timeout) {

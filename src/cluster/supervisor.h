@@ -15,6 +15,9 @@ using Command = std::vector<std::string>;
 // Returns null-terminated pointers into `command`, as exec takes them.
 std::vector<char*> make_argument_vector(Command& command);
 
+// The child has its own process group, so that a terminal's SIGINT reaches only the supervisor.
+Result<pid_t> spawn_process(Command command, const std::filesystem::path& log_path);
+
 // The error says why `node` is unreachable or not ready. Blocks, and is thread-safe.
 Result<> check_readiness(const Node& node, Duration timeout = 2s);
 

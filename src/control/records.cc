@@ -56,7 +56,8 @@ json encode_member(const Member& member) {
                            {"draining", proxy.is_draining}};
                  },
                  [](const GatewayMember& gateway) -> json {
-                   return {{"addresses", encode_addresses(gateway.trunk_addresses)}};
+                   return {{"addresses", encode_addresses(gateway.trunk_addresses)},
+                           {"sip_token_version", gateway.sip_token_version}};
                  },
                  [](const StoreRegistration& store) -> json {
                    return {{"zone", store.zone}, {"address", to_string(store.address)}};
@@ -72,7 +73,12 @@ Member decode_member(const json& object) {
                        object.at("draining")};
   }
   if (role == net::NodeRole::kGateway) {
-    return GatewayMember{object.at("name"), decode_addresses(object.at("addresses"))};
+    GatewayMember gateway{object.at("name"), decode_addresses(object.at("addresses"))};
+    if (object.contains("sip_token_version")) {
+      gateway.sip_token_version = std::min<std::uint32_t>(
+          decode_integer<std::uint32_t>(object, "sip_token_version"), UINT8_MAX);
+    }
+    return gateway;
   }
   if (role == net::NodeRole::kStore) {
     return StoreRegistration{object.at("name"), object.at("zone"),

@@ -4,21 +4,32 @@
 
 namespace sigedge {
 
+PurposeKeys derive_purpose_keys(const ClusterKey& key) {
+  return {key.id,
+          {derive_key<SecretKey>(key.secret, "flow id"),
+           derive_key<SecretKey>(key.secret, "flow record"),
+           derive_key<SecretKey>(key.secret, "sip token"),
+           derive_key<SecretKey>(key.secret, "renewal")}};
+}
+
 Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_key_id) {
+  std::vector<PurposeKeys> purpose_keys(keys.size());
+  std::ranges::transform(keys, purpose_keys.begin(), derive_purpose_keys);
+  return create_from_purpose_keys(purpose_keys, active_key_id);
+}
+
+Result<KeyRing> KeyRing::create_from_purpose_keys(std::span<const PurposeKeys> keys,
+                                                  KeyId active_key_id) {
   if (keys.size() > kMaxKeyCount) {
     return make_error("key ring has {} keys, expected at most {}", keys.size(), kMaxKeyCount);
   }
   KeyRing ring;
-  for (const ClusterKey& key : keys) {
-    if (ring.find_key(key.id, KeyPurpose::kFlowId) != nullptr) {
+  for (const PurposeKeys& key : keys) {
+    if (std::ranges::count(keys, key.id, &PurposeKeys::id) > 1) {
       return make_error("key ID {} occurs twice, expected unique key IDs", key.id);
     }
     ring.entries_.insert(key.id == active_key_id ? ring.entries_.begin() : ring.entries_.end(),
-                         {key.id,
-                          {derive_key<SecretKey>(key.secret, "flow id"),
-                           derive_key<SecretKey>(key.secret, "flow record"),
-                           derive_key<SecretKey>(key.secret, "sip token"),
-                           derive_key<SecretKey>(key.secret, "renewal")}});
+                         key);
   }
   if (keys.empty() || ring.get_active_key_id() != active_key_id) {
     return make_error("active key ID is {}, expected the ID of a key in the ring", active_key_id);
@@ -29,13 +40,14 @@ Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_k
 std::vector<KeyId> KeyRing::get_key_ids() const {
   std::vector<KeyId> key_ids(entries_.size());
   std::transform(entries_.begin(), entries_.end(), key_ids.begin(),
-                 [](const Entry& entry) { return entry.id; });
+                 [](const PurposeKeys& entry) { return entry.id; });
   return key_ids;
 }
 
 const SecretKey* KeyRing::find_key(KeyId key_id, KeyPurpose purpose) const {
-  for (const Entry& entry : entries_) {
-    if (entry.id == key_id) return &entry.keys_by_purpose[static_cast<std::size_t>(purpose)];
+  for (const PurposeKeys& entry : entries_) {
+    const std::optional<SecretKey>& key = entry.keys_by_purpose[static_cast<std::size_t>(purpose)];
+    if (entry.id == key_id && key) return &*key;
   }
   return nullptr;
 }
@@ -47,7 +59,7 @@ Digest KeyRing::compute_tag(KeyPurpose purpose, std::initializer_list<ByteView> 
 bool KeyRing::verify_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts,
                          ByteView tag) const {
   SIGEDGE_CHECK(!tag.empty() && tag.size() <= sizeof(Digest));
-  return std::any_of(entries_.begin(), entries_.end(), [&](const Entry& entry) {
+  return std::any_of(entries_.begin(), entries_.end(), [&](const PurposeKeys& entry) {
     const Digest expected = compute_hmac(*find_key(entry.id, purpose), parts);
     return is_equal_in_constant_time(ByteView(expected).first(tag.size()), tag);
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <initializer_list>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -16,6 +17,15 @@ struct ClusterKey {
 };
 
 enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken, kRenewal };
+inline constexpr std::size_t kKeyPurposeCount = 4;
+
+// The keys that derive from one cluster key. A node has only those that its role uses.
+struct PurposeKeys {
+  KeyId id = 0;
+  std::array<std::optional<SecretKey>, kKeyPurposeCount> keys_by_purpose;
+};
+
+PurposeKeys derive_purpose_keys(const ClusterKey& key);
 
 // The cluster keys, each expanded into one key per purpose. The active key protects new data and
 // every key verifies, so keys can rotate. Immutable, and therefore thread-safe.
@@ -25,13 +35,15 @@ class KeyRing {
   static constexpr std::size_t kMaxKeyCount = 4;
 
   static Result<KeyRing> create(std::span<const ClusterKey> keys, KeyId active_key_id);
+  static Result<KeyRing> create_from_purpose_keys(std::span<const PurposeKeys> keys,
+                                                  KeyId active_key_id);
 
   [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
   [[nodiscard]] std::vector<KeyId> get_key_ids() const;
-  // Returns nullptr if the ring has no key `key_id`.
+  // Returns nullptr if the ring has no key `key_id` for `purpose`.
   [[nodiscard]] const SecretKey* find_key(KeyId key_id, KeyPurpose purpose) const;
 
-  // Returns the HMAC of `parts` under the active key.
+  // Returns the HMAC of `parts` under the active key. Both methods require the keys of `purpose`.
   [[nodiscard]] Digest compute_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts) const;
   // Returns whether `tag` is a prefix of the HMAC of `parts` under any key. The caller must have
   // checked that `tag` has the size that its format requires.
@@ -39,14 +51,9 @@ class KeyRing {
                                 ByteView tag) const;
 
  private:
-  struct Entry {
-    KeyId id;
-    std::array<SecretKey, 4> keys_by_purpose;
-  };
-
   KeyRing() = default;
 
-  std::vector<Entry> entries_;  // The active key is first.
+  std::vector<PurposeKeys> entries_;  // The active key is first.
 };
 
 }  // namespace sigedge

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
@@ -48,6 +49,16 @@ std::string read_common_name(const X509& certificate) {
   return name;
 }
 
+std::string remove_leading_zeros(const std::string& digits) {
+  return digits.substr(std::min(digits.find_first_not_of('0'), digits.size() - 1));
+}
+
+std::string read_serial_number(const X509& certificate) {
+  const ASN1_INTEGER* const serial = X509_get0_serialNumber(&certificate);
+  const ByteView magnitude(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial));
+  return remove_leading_zeros(absl::AsciiStrToUpper("0" + encode_hex(magnitude)));
+}
+
 bool is_node_uri(const std::string& uri) { return absl::StartsWithIgnoreCase(uri, kNodeUriPrefix); }
 
 }  // namespace
@@ -64,6 +75,19 @@ std::string make_node_uri(NodeRole role, std::string_view name) {
   return fmt::format("{}{}/{}", kNodeUriPrefix, to_string(role), name);
 }
 
+Result<std::string> parse_serial_number(std::string_view text) {
+  constexpr std::size_t kMaxDigitCount = 64;
+  std::string digits = absl::AsciiStrToUpper(std::string(text));
+  if (digits.starts_with("SERIAL=")) digits.erase(0, digits.find('=') + 1);
+  std::erase(digits, ':');
+  if (digits.empty() || digits.size() > kMaxDigitCount ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return make_error("serial number is {:?}, expected 1 to {} hexadecimal digits", text,
+                      kMaxDigitCount);
+  }
+  return remove_leading_zeros(digits);
+}
+
 ClusterTime read_expiry_time(const X509& certificate) {
   std::tm time{};
   if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &time) != 1) return {};
@@ -72,7 +96,8 @@ ClusterTime read_expiry_time(const X509& certificate) {
 
 Result<CertificateInfo> read_certificate_info(const X509& certificate) {
   CertificateInfo info{.dns_names = read_alternative_names(certificate, GEN_DNS),
-                       .not_after = read_expiry_time(certificate)};
+                       .not_after = read_expiry_time(certificate),
+                       .serial = read_serial_number(certificate)};
   const std::vector<std::string> uris = read_alternative_names(certificate, GEN_URI);
   if (const auto uri = std::find_if(uris.begin(), uris.end(), is_node_uri); uri != uris.end()) {
     const std::string_view path = std::string_view{*uri}.substr(std::strlen(kNodeUriPrefix));

@@ -33,7 +33,12 @@ struct CertificateInfo {
   std::string identity;          // A node's name or a phone's identity. No control characters.
   std::vector<std::string> dns_names;
   ClusterTime not_after;  // Unix time.
+  std::string serial;     // Upper-case hexadecimal without leading zeros.
 };
+
+// Returns a serial number in the form of CertificateInfo. `text` is hexadecimal, and may have
+// colons or the prefix "serial=", as the openssl command prints it.
+Result<std::string> parse_serial_number(std::string_view text);
 
 Result<CertificateInfo> read_certificate_info(const x509_st& certificate);
 ClusterTime read_expiry_time(const x509_st& certificate);

@@ -1,6 +1,7 @@
 #include "net/message_channel.h"
 
 #include "base/byte_io.h"
+#include "crypto/system_random.h"
 #include "net/buffer.h"
 #include "net/tcp.h"
 #include "net/tls_session.h"
@@ -9,6 +10,7 @@ namespace sigedge::net {
 namespace {
 
 constexpr std::size_t kLengthPrefixSize = 4;
+constexpr Duration kPeerVerificationInterval = 1s;
 
 }  // namespace
 
@@ -21,6 +23,7 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
   State(EventLoop& loop, auto endpoint, TlsSide tls_side, const ChannelOptions& options,
         ChannelCallbacks channel_callbacks)
       : callbacks(std::move(channel_callbacks)),
+        tls_context(options.tls_context),
         side(tls_side),
         max_message_size(options.max_message_size),
         max_queued_bytes(options.max_queued_bytes),
@@ -39,6 +42,7 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
              .connect_timeout = options.connect_timeout,
              .source_ip = options.source_ip}),
         encrypt_task(loop, [this] { encrypt_messages(); }),
+        verification_timer(loop, [this] { shared_from_this()->verify_peer(); }),
         close_timer(loop, [this, timeout = options.handshake_timeout] {
           shared_from_this()->handle_close(
               make_error("TLS handshake did not finish within {} ms", timeout / 1ms));
@@ -133,7 +137,16 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
   void report_open() {
     phase = Phase::kOpen;
     close_timer.cancel();
+    // The random phase keeps channels that one reload invalidates from all closing at once.
+    verification_timer.start_after(
+        get_system_random().generate_duration(0s, kPeerVerificationInterval));
     if (callbacks.on_open) callbacks.on_open(session->get_peer());
+  }
+
+  void verify_peer() {
+    const Result<> result = session->verify_peer_again(*tls_context, read_wall_time());
+    if (result) return verification_timer.start_after(kPeerVerificationInterval);
+    handle_close(make_error("peer certificate rejected: {}", result.error().message));
   }
 
   void handle_drain() const {
@@ -154,6 +167,7 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
   }
 
   ChannelCallbacks callbacks;
+  std::shared_ptr<const TlsContext> tls_context;
   TlsSide side;
   std::size_t max_message_size;
   std::size_t max_queued_bytes;
@@ -165,6 +179,7 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
   std::optional<TlsSession> session;
   TcpStream stream;
   DeferredTask encrypt_task;
+  Timer verification_timer;
   Timer close_timer;
 };
 

@@ -1,6 +1,8 @@
 // Messages between nodes: a 32-bit big-endian length and a payload, over mutual TLS.
 //
-// Nothing here detects a silent peer quickly: the protocols above have heartbeats or timeouts.
+// A channel closes within 1 s after its peer's certificate expires, loses its authority or is
+// excluded. Nothing here detects a silent peer quickly: the protocols above have heartbeats or
+// timeouts.
 #pragma once
 
 #include <functional>

@@ -85,7 +85,7 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown OpenSSL error";
 }
 
-Result<std::shared_ptr<const TlsContext::Credentials>> TlsContext::Credentials::parse(
+Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
     const TlsPem& pem, const TlsFiles& names) {
   const auto chain = parse_certificates(pem.certificate, names.certificate);
   if (!chain) return chain.error();
@@ -114,7 +114,13 @@ Result<std::shared_ptr<const TlsContext::Credentials>> TlsContext::Credentials::
   for (const CertificatePointer& authority : *authorities) {
     SIGEDGE_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
   }
-  return std::make_shared<const Credentials>(Credentials{std::move(context), *std::move(info)});
+  return std::make_shared<Credentials>(Credentials{std::move(context), *std::move(info),
+                                                   compute_sha256({to_byte_view(pem.authority)})});
+}
+
+Result<> TlsContext::Credentials::check_exclusion(const CertificateInfo& peer) const {
+  if (!peer.role || !excluded_names.contains(peer.identity)) return {};
+  return make_error("node {} is excluded", peer.identity);
 }
 
 Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
@@ -147,8 +153,16 @@ Result<> TlsContext::reload(const CertificateCheck& check_certificate) {
     }
   }
   const std::lock_guard lock(mutex_);
-  credentials_.swap(*credentials);
+  if (credentials_) (*credentials)->excluded_names = credentials_->excluded_names;
+  credentials_ = *std::move(credentials);
   return {};
+}
+
+void TlsContext::exclude_nodes(std::set<std::string> names) {
+  const std::lock_guard lock(mutex_);
+  auto credentials = std::make_shared<Credentials>(*credentials_);
+  credentials->excluded_names = std::move(names);
+  credentials_ = std::move(credentials);
 }
 
 CertificateInfo TlsContext::get_certificate_info() const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "net/certificate.h"
@@ -37,12 +38,15 @@ class TlsContext {
   // Describes the holder's own certificate.
   [[nodiscard]] CertificateInfo get_certificate_info() const;
 
- private:
-  friend class TlsSession;
-  struct Credentials;
+  // Rejects every node certificate that has one of `names`, also after reload().
+  void exclude_nodes(std::set<std::string> names);
 
-  TlsContext() = default;
+  // An immutable snapshot, for the implementations in this directory.
+  struct Credentials;
   [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
+
+ private:
+  TlsContext() = default;
 
   TlsFiles files_;
   mutable std::mutex mutex_;

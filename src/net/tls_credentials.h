@@ -3,6 +3,7 @@
 
 #include <openssl/ssl.h>
 
+#include "crypto/hash.h"
 #include "crypto/openssl_pointer.h"
 #include "net/tls_session.h"
 
@@ -10,10 +11,14 @@ namespace sigedge::net {
 
 struct TlsContext::Credentials {
   // `names` identifies the three inputs in errors.
-  static Result<std::shared_ptr<const Credentials>> parse(const TlsPem& pem, const TlsFiles& names);
+  static Result<std::shared_ptr<Credentials>> parse(const TlsPem& pem, const TlsFiles& names);
 
-  OpensslPointer<SSL_CTX, SSL_CTX_free> native_context;
+  [[nodiscard]] Result<> check_exclusion(const CertificateInfo& peer) const;
+
+  std::shared_ptr<SSL_CTX> native_context;
   CertificateInfo certificate_info;
+  Digest authority_digest{};  // Of the PEM text.
+  std::set<std::string> excluded_names;
 };
 
 // Installs the callbacks that apply each session's TlsSessionOptions.
@@ -21,6 +26,11 @@ void install_session_callbacks(SSL_CTX& native_context);
 
 // Verifies the chain in `store` and the role of its holder. `not_after` is the chain's earliest.
 Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptions& options);
+
+// As verify_peer(), outside a handshake. Also rejects an excluded node.
+Result<CertificateInfo> verify_chain(const TlsContext::Credentials& credentials, X509* leaf,
+                                     STACK_OF(X509) * intermediates,
+                                     const TlsSessionOptions& options);
 
 // Returns an empty string if `alert` is not about the local certificate.
 std::string_view describe_certificate_alert(int alert);

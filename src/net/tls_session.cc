@@ -14,6 +14,7 @@ namespace {
 
 // What OpenSSL's callbacks read and write.
 struct SessionData {
+  std::shared_ptr<const TlsContext::Credentials> credentials;
   TlsSessionOptions options;
   ByteView input;
   Bytes output;
@@ -80,11 +81,21 @@ Error describe_chain_error(int error_code, const TlsSessionOptions& options) {
   }
 }
 
+Result<CertificateInfo> verify_unexcluded_peer(const TlsContext::Credentials& credentials,
+                                               X509_STORE_CTX* store,
+                                               const TlsSessionOptions& options) {
+  Result<CertificateInfo> peer = verify_peer(store, options);
+  if (!peer) return peer;
+  const Result<> result = credentials.check_exclusion(*peer);
+  return result ? peer : result.error();
+}
+
 int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
   const auto* const ssl =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   SessionData& session = get_session_data(SSL_get_rbio(ssl));
-  Result<CertificateInfo> peer = verify_peer(store, session.options);
+  Result<CertificateInfo> peer =
+      verify_unexcluded_peer(*session.credentials, store, session.options);
   if (peer) {
     session.peer = *std::move(peer);
     return 1;
@@ -169,6 +180,21 @@ Result<CertificateInfo> verify_peer(X509_STORE_CTX* store, const TlsSessionOptio
   return peer;
 }
 
+Result<CertificateInfo> verify_chain(const TlsContext::Credentials& credentials, X509* leaf,
+                                     STACK_OF(X509) * intermediates,
+                                     const TlsSessionOptions& options) {
+  SSL_CTX* const context = credentials.native_context.get();
+  const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> store(X509_STORE_CTX_new());
+  SIGEDGE_CHECK(
+      X509_STORE_CTX_init(store.get(), SSL_CTX_get_cert_store(context), leaf, intermediates) == 1);
+  X509_VERIFY_PARAM* const parameters = X509_STORE_CTX_get0_param(store.get());
+  SIGEDGE_CHECK(X509_VERIFY_PARAM_set1(parameters, SSL_CTX_get0_param(context)) == 1);
+  X509_VERIFY_PARAM_set_auth_level(parameters, SSL_CTX_get_security_level(context));
+  Result<CertificateInfo> peer = verify_unexcluded_peer(credentials, store.get(), options);
+  ERR_clear_error();
+  return peer;
+}
+
 std::string_view describe_certificate_alert(int alert) {
   switch (alert) {
     case SSL_AD_CERTIFICATE_EXPIRED:
@@ -237,13 +263,15 @@ struct TlsSession::State {
   SessionData data;
   OpensslPointer<SSL, SSL_free> ssl;
   Result<> result;
+  std::size_t record_count = 0;  // Sent under the current key.
   bool is_established = false;
   bool has_certificate_error = false;
 };
 
 TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOptions options)
     : state_(std::make_unique<State>()) {
-  state_->ssl.reset(SSL_new(context.get_credentials()->native_context.get()));
+  state_->data.credentials = context.get_credentials();
+  state_->ssl.reset(SSL_new(state_->data.credentials->native_context.get()));
   SSL* const ssl = state_->ssl.get();
   BIO* const bio = BIO_new(get_session_bio_method());
   SIGEDGE_CHECK(ssl != nullptr && bio != nullptr);
@@ -282,6 +310,11 @@ Result<> TlsSession::process_input(ByteView ciphertext, Bytes& plaintext) {
 void TlsSession::write_plaintext(ByteView plaintext) {
   if (!state_->result || plaintext.empty()) return;
   SIGEDGE_CHECK(state_->is_established);
+  if (state_->record_count >= state_->data.options.max_records_per_key &&
+      SSL_key_update(state_->ssl.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+    state_->record_count = 0;
+  }
+  state_->record_count += 1 + plaintext.size() / SSL3_RT_MAX_PLAIN_LENGTH;
   std::size_t written_size = 0;
   if (SSL_write_ex(state_->ssl.get(), plaintext.data(), plaintext.size(), &written_size) != 1) {
     state_->result = make_error("TLS write failed: {}", take_openssl_error());
@@ -307,6 +340,21 @@ bool TlsSession::has_certificate_error() const { return state_->has_certificate_
 const CertificateInfo& TlsSession::get_peer() const {
   SIGEDGE_CHECK(state_->is_established);
   return state_->data.peer;
+}
+
+Result<> TlsSession::verify_peer_again(const TlsContext& context, ClusterTime now) {
+  SessionData& data = state_->data;
+  auto credentials = context.get_credentials();
+  if (credentials->authority_digest != data.credentials->authority_digest) {
+    const SSL* const ssl = state_->ssl.get();
+    const Result<CertificateInfo> peer = verify_chain(*credentials, SSL_get0_peer_certificate(ssl),
+                                                      SSL_get_peer_cert_chain(ssl), data.options);
+    if (!peer) return peer.error();
+    data.peer.not_after = peer->not_after;
+  }
+  data.credentials = std::move(credentials);
+  if (now > get_peer().not_after) return Error{"certificate has expired"};
+  return data.credentials->check_exclusion(data.peer);
 }
 
 std::string_view TlsSession::get_alpn() const { return get_selected_alpn(state_->ssl.get()); }

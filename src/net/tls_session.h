@@ -27,6 +27,8 @@ struct TlsSessionOptions {
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.
   std::optional<ClusterTime> verification_time;
+  // The sending key is updated after this many records. RFC 8446 section 5.5 allows 2^24.5.
+  std::size_t max_records_per_key = std::size_t{1} << 22;
 };
 
 // A TlsEngine on libssl.
@@ -51,6 +53,9 @@ class TlsSession final : public TlsEngine {
 
   // Requires is_established(). `not_after` is the earliest in the verified chain.
   [[nodiscard]] const CertificateInfo& get_peer() const;
+  // Fails if the peer's chain has expired, or if `context` no longer accepts it. Cheap unless the
+  // authorities have changed. Requires is_established().
+  Result<> verify_peer_again(const TlsContext& context, ClusterTime now);
   // Returns the negotiated ALPN protocol, or an empty string. Valid while the session exists.
   [[nodiscard]] std::string_view get_alpn() const;
   void export_keying_material(std::string_view label, ByteView context,

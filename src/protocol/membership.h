@@ -1,13 +1,13 @@
 // What the control plane knows about proxies, gateways and revoked phones.
 #pragma once
 
-#include <map>
+#include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/socket_address.h"
-#include "base/time.h"
 #include "protocol/identifiers.h"
+#include "protocol/revocations.h"
 
 namespace sigedge {
 
@@ -24,20 +24,9 @@ struct ProxyMember {
 struct GatewayMember {
   std::string name;
   std::vector<SocketAddress> trunk_addresses;  // One per gateway worker.
+  std::uint8_t sip_token_version = 1;          // The newest that it can verify.
 
   friend bool operator==(const GatewayMember&, const GatewayMember&) = default;
-};
-
-struct Revocations {
-  // Flows of an identity that were created before its entry's time are invalid. The time is
-  // ClusterTime::max() while the identity is revoked, and afterwards when it was restored.
-  std::map<std::string, ClusterTime, std::less<>> revoked_until;
-
-  [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at) const {
-    const auto entry = revoked_until.find(identity);
-    return entry != revoked_until.end() && flow_created_at < entry->second;
-  }
-  friend bool operator==(const Revocations&, const Revocations&) = default;
 };
 
 }  // namespace sigedge

@@ -1,10 +1,25 @@
 #include "service/key_ring_file.h"
 
+#include <filesystem>
+
 #include "crypto/system_random.h"
 #include "service/config_reader.h"
+#include "service/secret_file.h"
 
 namespace sigedge::service {
 namespace {
+
+struct PurposeDescription {
+  KeyPurpose purpose;
+  std::string_view name;
+  net::NodeRole role;
+};
+
+constexpr std::array<PurposeDescription, kKeyPurposeCount> kPurposeDescriptions = {
+    {{KeyPurpose::kFlowId, "flow_id", net::NodeRole::kProxy},
+     {KeyPurpose::kFlowRecord, "flow_record", net::NodeRole::kProxy},
+     {KeyPurpose::kRenewal, "renewal", net::NodeRole::kProxy},
+     {KeyPurpose::kSipToken, "sip_token", net::NodeRole::kGateway}}};
 
 KeyId read_key_id(const ConfigValue& value) {
   return value.read_integer<KeyId>(0, std::numeric_limits<KeyId>::max());
@@ -17,6 +32,44 @@ SecretKey read_secret(const ConfigValue& value) {
   return {};
 }
 
+Result<> read_secret_config_file(const std::string& path, const ConfigVisitor& visitor) {
+  const Result<> result = check_secret_file_mode(path);
+  return result ? read_config_file(path, visitor) : result;
+}
+
+PurposeKeys read_purpose_keys(const ConfigValue& table, net::NodeRole role) {
+  PurposeKeys keys{.id = read_key_id(table["id"])};
+  const bool is_cluster_key = table["secret"].is_present();
+  if (is_cluster_key) keys = derive_purpose_keys({keys.id, read_secret(table["secret"])});
+  for (const PurposeDescription& description : kPurposeDescriptions) {
+    auto& key = keys.keys_by_purpose[static_cast<std::size_t>(description.purpose)];
+    if (role != description.role && role != net::NodeRole::kAdmin) {
+      key.reset();
+    } else if (!is_cluster_key) {
+      key = read_secret(table[description.name]["secret"]);
+    }
+  }
+  return keys;
+}
+
+std::string format_secret(const SecretKey& secret) {
+  return fmt::format("secret = \"{}\"\n", encode_hex(secret.get_bytes()));
+}
+
+std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, net::NodeRole role) {
+  std::string text = fmt::format("active_key_id = {}\n", contents.active_key_id);
+  for (const ClusterKey& key : contents.keys) {
+    text += fmt::format("\n[[key]]\nid = {}\n", key.id);
+    if (role == net::NodeRole::kAdmin) text += format_secret(key.secret);
+    for (const PurposeDescription& description : kPurposeDescriptions) {
+      if (description.role != role) continue;
+      text += fmt::format("{}.{}", description.name,
+                          format_secret(*ring.find_key(key.id, description.purpose)));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 ClusterKey generate_cluster_key(KeyId key_id) {
@@ -27,7 +80,7 @@ ClusterKey generate_cluster_key(KeyId key_id) {
 
 Result<KeyRingFile> read_key_ring_file(const std::string& path) {
   KeyRingFile contents;
-  const Result<> result = read_config_file(path, [&](const ConfigValue& root) {
+  const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
     contents.active_key_id = read_key_id(root["active_key_id"]);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       contents.keys.push_back({read_key_id(key["id"]), read_secret(key["secret"])});
@@ -42,21 +95,49 @@ Result<KeyRingFile> read_key_ring_file(const std::string& path) {
 
 Result<> write_key_ring_file(const std::string& path, const KeyRingFile& contents,
                              net::IfExists if_exists) {
-  if (const auto ring = KeyRing::create(contents.keys, contents.active_key_id); !ring) {
-    return make_error("cannot write {}: {}", path, ring.error().message);
+  const Result<KeyRing> ring = KeyRing::create(contents.keys, contents.active_key_id);
+  if (!ring) return make_error("cannot write {}: {}", path, ring.error().message);
+  Result<> result = net::write_file_atomically(
+      path, format_key_ring(contents, *ring, net::NodeRole::kAdmin), 0600, if_exists);
+  for (const net::NodeRole role : {net::NodeRole::kProxy, net::NodeRole::kGateway}) {
+    if (!result) break;
+    result = net::write_file_atomically(get_role_key_ring_path(path, role),
+                                        format_key_ring(contents, *ring, role), 0600,
+                                        net::IfExists::kReplace);
   }
-  std::string text = fmt::format("active_key_id = {}\n", contents.active_key_id);
-  for (const ClusterKey& key : contents.keys) {
-    text += fmt::format("\n[[key]]\nid = {}\nsecret = \"{}\"\n", key.id,
-                        encode_hex(key.secret.get_bytes()));
-  }
-  return net::write_file_atomically(path, text, 0600, if_exists);
+  return result;
 }
 
-Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path) {
-  const Result<KeyRingFile> contents = read_key_ring_file(path);
-  if (!contents) return contents.error();
-  return std::make_shared<const KeyRing>(*KeyRing::create(contents->keys, contents->active_key_id));
+std::string get_role_key_ring_path(const std::string& path, net::NodeRole role) {
+  return std::filesystem::path(path).replace_extension(fmt::format("{}.toml", to_string(role)));
+}
+
+Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path, net::NodeRole role) {
+  KeyId active_key_id = 0;
+  std::vector<PurposeKeys> keys;
+  const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
+    active_key_id = read_key_id(root["active_key_id"]);
+    for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
+      keys.push_back(read_purpose_keys(key, role));
+    }
+  });
+  if (!result) return result.error();
+  Result<KeyRing> ring = KeyRing::create_from_purpose_keys(keys, active_key_id);
+  if (!ring) return make_error("cannot load {}: {}", path, ring.error().message);
+  return std::make_shared<const KeyRing>(*std::move(ring));
+}
+
+Result<> create_secret_key_file(const std::string& path) {
+  return net::write_file_atomically(path, format_secret(generate_cluster_key(0).secret), 0600,
+                                    net::IfExists::kFail);
+}
+
+Result<SecretKey> read_secret_key_file(const std::string& path) {
+  SecretKey secret;
+  const Result<> result = read_secret_config_file(
+      path, [&](const ConfigValue& root) { secret = read_secret(root["secret"]); });
+  if (!result) return result.error();
+  return secret;
 }
 
 }  // namespace sigedge::service

@@ -5,6 +5,9 @@
 //   [[key]]
 //   id = 1
 //   secret = "<64 hexadecimal digits>"
+//
+// It stays with the administrator. Beside NAME.toml are NAME.proxy.toml and NAME.gateway.toml,
+// which have only the role's derived keys, such as `sip_token.secret`, in place of `secret`.
 #pragma once
 
 #include <memory>
@@ -12,6 +15,7 @@
 #include <vector>
 
 #include "crypto/key_ring.h"
+#include "net/certificate.h"
 #include "net/file.h"
 
 namespace sigedge::service {
@@ -24,10 +28,18 @@ struct KeyRingFile {
 ClusterKey generate_cluster_key(KeyId key_id);
 
 Result<KeyRingFile> read_key_ring_file(const std::string& path);
-// Validates `contents`, and writes them atomically with mode 0600.
+// Validates `contents`, and writes them and both roles' files, each atomically with mode 0600.
 Result<> write_key_ring_file(const std::string& path, const KeyRingFile& contents,
                              net::IfExists if_exists);
 
-Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path);
+std::string get_role_key_ring_path(const std::string& path, net::NodeRole role);
+
+// Accepts either kind of file, and keeps only the keys of `role`.
+Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path,
+                                                     net::NodeRole role = net::NodeRole::kAdmin);
+
+// A file with the one line `secret = "<64 hexadecimal digits>"`. It must not exist yet.
+Result<> create_secret_key_file(const std::string& path);
+Result<SecretKey> read_secret_key_file(const std::string& path);
 
 }  // namespace sigedge::service

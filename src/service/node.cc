@@ -4,6 +4,7 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "net/signal_watcher.h"
 #include "net/socket.h"
@@ -21,6 +22,16 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A node can serve without the directory.
+void create_state_directory(const std::string& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error)
+    log_error("cannot create state_directory", {{"path", path}, {"error", error.message()}});
 }
 
 }  // namespace
@@ -73,7 +84,7 @@ struct Node::State {
   }
 
   Result<> reload_key_ring() {
-    const auto key_ring = load_key_ring(config.key_ring_path);
+    const auto key_ring = load_key_ring(config.key_ring_path, config.role);
     if (!key_ring) return key_ring.error();
     credentials.key_ring = *key_ring;
     return {};
@@ -141,6 +152,7 @@ Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
   if (!credentials) return credentials.error();
   Result<net::FileDescriptor> socket = net::listen_tcp_socket(config.admin_address);
   if (!socket) return make_error("admin_address: {}", socket.error().message);
+  if (!config.state_directory.empty()) create_state_directory(config.state_directory);
   return std::unique_ptr<Node>(
       new Node(std::make_unique<State>(config, *std::move(credentials), *std::move(socket))));
 }
@@ -153,7 +165,7 @@ net::EventLoop& Node::get_loop() { return state_->loop; }
 
 MetricsRegistry& Node::get_metrics() { return state_->metrics; }
 
-std::shared_ptr<const net::TlsContext> Node::get_tls_context() const {
+std::shared_ptr<net::TlsContext> Node::get_tls_context() const {
   return state_->credentials.tls_context;
 }
 

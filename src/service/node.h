@@ -17,7 +17,8 @@ namespace sigedge::service {
 // noted.
 class Node {
  public:
-  // Sets the log level, raises the open file limit, loads credentials and binds `admin_address`.
+  // Sets the log level, raises the open file limit, loads credentials, binds `admin_address` and
+  // creates `state_directory`.
   static Result<std::unique_ptr<Node>> create(const NodeConfig& config);
   ~Node();
 
@@ -25,7 +26,7 @@ class Node {
   [[nodiscard]] net::EventLoop& get_loop();
   [[nodiscard]] MetricsRegistry& get_metrics();
   // For connections between nodes. SIGHUP reloads it in place.
-  [[nodiscard]] std::shared_ptr<const net::TlsContext> get_tls_context() const;
+  [[nodiscard]] std::shared_ptr<net::TlsContext> get_tls_context() const;
 
   // Null for a store. SIGHUP replaces it, so read it again in a reload hook.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;

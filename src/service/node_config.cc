@@ -4,6 +4,12 @@
 
 namespace sigedge::service {
 
+Result<PublicKey> parse_public_key(std::string_view text) {
+  const std::optional<Bytes> bytes = decode_hex(text);
+  if (bytes && bytes->size() == sizeof(PublicKey)) return copy_prefix<sizeof(PublicKey)>(*bytes);
+  return make_error("public key is \"{}\", expected 64 hexadecimal digits", text);
+}
+
 net::TlsFiles read_tls_files(const ConfigValue& table) {
   return {.certificate = table["certificate"].read_path(),
           .key = table["key"].read_path(),
@@ -27,6 +33,14 @@ NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
   if (role != net::NodeRole::kStore) config.key_ring_path = root["key_ring"].read_path();
   config.tls = read_tls_files(root["tls"]);
   config.control = read_control_config(root["control"]);
+  if (const ConfigValue value = root["admin_public_key"]; value.is_present()) {
+    if (const Result<PublicKey> key = parse_public_key(value.read_string())) {
+      config.control.admin_public_key = *key;
+    } else {
+      value.reject("64 hexadecimal digits");
+    }
+  }
+  config.state_directory = root["state_directory"].read_path("");
   return config;
 }
 

@@ -5,6 +5,8 @@
 //   admin_address = "127.0.0.1:7401"
 //   log_level = "info"                # optional
 //   key_ring = "keys.toml"            # proxies and gateways only
+//   admin_public_key = "<64 digits>"  # optional
+//   state_directory = "state/proxy-0" # optional
 //
 //   [tls]
 //   certificate = "proxy-0.pem"
@@ -17,9 +19,11 @@
 //   lease_ttl_s = 10                  # optional
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "crypto/signature.h"
 #include "net/tls_context.h"
 #include "service/config_reader.h"
 #include "service/log.h"
@@ -30,6 +34,8 @@ struct ControlConfig {
   std::vector<SocketAddress> endpoints;
   std::string prefix = "/sigedge/";  // Of every etcd key.
   Duration lease_ttl = 10s;
+  // With it, a record in etcd counts only if the administrator or its own node has signed it.
+  std::optional<PublicKey> admin_public_key;
 };
 
 struct NodeConfig {
@@ -41,14 +47,16 @@ struct NodeConfig {
   std::string key_ring_path;  // Empty for a store.
   net::TlsFiles tls;
   ControlConfig control;
+  std::string state_directory;  // For files that ease a restart. If empty, the node keeps none.
 };
 
+Result<PublicKey> parse_public_key(std::string_view text);
 net::TlsFiles read_tls_files(const ConfigValue& table);
 ControlConfig read_control_config(const ConfigValue& table);
 NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role);
 
 // Checks that the certificate, key, authority and key ring load, and that the certificate has
-// `config.role`. Call it after read_config_file() has succeeded. Opens no socket.
+// `config.role` and `config.name`. Call it after read_config_file() has succeeded. Opens no socket.
 Result<> check_node_credentials(const NodeConfig& config);
 
 }  // namespace sigedge::service

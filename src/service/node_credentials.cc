@@ -2,6 +2,7 @@
 
 #include "net/clock.h"
 #include "service/key_ring_file.h"
+#include "service/secret_file.h"
 
 namespace sigedge::service {
 
@@ -12,11 +13,16 @@ Result<> check_node_certificate(const NodeConfig& config, const net::Certificate
                       certificate.role ? to_string(*certificate.role) : "phone",
                       to_string(config.role), net::make_node_uri(config.role, config.name));
   }
+  if (certificate.identity != config.name) {
+    return make_error("cannot load {}: certificate is for {}, expected {} (the URI SAN {})",
+                      config.tls.certificate, certificate.identity, config.name,
+                      net::make_node_uri(config.role, config.name));
+  }
   if (const Duration age = net::read_wall_time() - certificate.not_after; age > 0s) {
     return make_error("cannot load {}: certificate expired {} s ago", config.tls.certificate,
                       age / 1s);
   }
-  return {};
+  return check_secret_file_mode(config.tls.key);
 }
 
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
@@ -26,7 +32,7 @@ Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   if (!result) return result.error();
   if (config.key_ring_path.empty()) return NodeCredentials{*tls_context};
 
-  const auto key_ring = load_key_ring(config.key_ring_path);
+  const auto key_ring = load_key_ring(config.key_ring_path, config.role);
   if (!key_ring) return key_ring.error();
   return NodeCredentials{*tls_context, *key_ring};
 }

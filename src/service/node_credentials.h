@@ -10,7 +10,8 @@ struct NodeCredentials {
   std::shared_ptr<const KeyRing> key_ring;  // Null for a store.
 };
 
-// Rejects a certificate that has expired or does not have `config.role`.
+// Rejects a certificate that has expired or does not have `config.role` and `config.name`, or whose
+// key other users can read.
 Result<> check_node_certificate(const NodeConfig& config, const net::CertificateInfo& certificate);
 
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config);

@@ -146,6 +146,43 @@ TEST_F(TlsTest, FailedReloadKeepsPreviousCredentials) {
   EXPECT_EQ(client_->get_peer().identity, "rotated");
 }
 
+TEST_F(TlsTest, UpdatesSendingKeyAfterRecordLimit) {
+  client_options_.max_records_per_key = 2;
+  run_handshake(directory_.issue_certificate("alice"));
+  std::vector<std::size_t> output_sizes;
+  Bytes received;
+  for (std::uint8_t byte = 0; byte < 5; ++byte) {
+    client_->write_plaintext({&byte, 1});
+    output_sizes.push_back(client_->get_output().size());
+    ASSERT_THAT(transfer_output(*client_, *server_, received), Succeeds());
+  }
+  EXPECT_THAT(received, testing::ElementsAre(0, 1, 2, 3, 4));
+  // A KeyUpdate record has 27 bytes.
+  EXPECT_THAT(output_sizes, testing::ElementsAre(23, 23, 27 + 23, 23, 27 + 23));
+}
+
+TEST_F(TlsTest, EstablishedPeerIsRejectedAfterItsExpiry) {
+  run_handshake(directory_.issue_certificate("alice"));
+  const ClusterTime not_after = server_->get_peer().not_after;
+  EXPECT_THAT(server_->verify_peer_again(*server_context_, not_after), Succeeds());
+  EXPECT_THAT(server_->verify_peer_again(*server_context_, not_after + 1s), FailsWith("expired"));
+}
+
+TEST_F(TlsTest, EstablishedPeerIsRejectedOnlyOnceItsAuthorityIsRemoved) {
+  directory_.issue_certificate("issuer", {.is_authority = true});
+  directory_.issue_certificate("other", {.issuer = "", .is_authority = true});
+  const TlsFiles phone = directory_.issue_certificate("alice", {.issuer = "issuer"});
+  directory_.run_command("cat issuer.crt >>alice.crt");
+  run_handshake(phone);
+  const auto verify_after_reload = [&](const char* command) {
+    directory_.run_command(command);
+    EXPECT_THAT(server_context_->reload(), Succeeds());
+    return server_->verify_peer_again(*server_context_, read_wall_time());
+  };
+  EXPECT_THAT(verify_after_reload("cat other.crt >>root.crt"), Succeeds());
+  EXPECT_THAT(verify_after_reload("cp other.crt root.crt"), FailsWith("trusted authority"));
+}
+
 // An echo server that has the store role and accepts proxies.
 class MessageChannelTest : public testing::Test {
  protected:
@@ -235,6 +272,20 @@ TEST_F(MessageChannelTest, RejectsServerWithAnotherRole) {
 TEST_F(MessageChannelTest, RejectsServerWithAnotherName) {
   client_options_.peer_name = "store:1";
   EXPECT_THAT(wait_for_connect_failure(), HasSubstr(R"(name is "store:0", expected "store:1")"));
+}
+
+TEST_F(MessageChannelTest, ExclusionClosesOpenChannelAndOutlastsReload) {
+  const auto context = directory_.create_node_context(NodeRole::kProxy);
+  client_options_.tls_context = context;
+  std::string error;
+  const MessageChannel channel(loop_, address_, client_options_,
+                               {.on_close = [&](const Error& reason) { error = reason.message; }});
+  ASSERT_TRUE(wait_until([&] { return channel.is_open(); }));
+  context->exclude_nodes({"store:0"});
+  ASSERT_TRUE(wait_until([&] { return !server_error_.empty(); }));
+  EXPECT_THAT(error, HasSubstr("node store:0 is excluded"));
+  ASSERT_THAT(context->reload(), Succeeds());
+  EXPECT_THAT(wait_for_connect_failure(), HasSubstr("node store:0 is excluded"));
 }
 
 TEST_F(MessageChannelTest, NegotiatesTheFirstServerProtocolThatTheClientOffers) {

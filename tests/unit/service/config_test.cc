@@ -125,6 +125,7 @@ TEST(KeyRingFileTest, ReplacementKeepsTheOwner) {
 
 TEST(KeyRingFileTest, ErrorOmitsTheSecret) {
   const test::TemporaryDirectory directory;
+  directory.run_command("install -m 600 /dev/null keys.toml");
   for (const std::string secret : {"'777777'", "777777", "777777777777777777777777777777"}) {
     const auto ring = load_key_ring(directory.write_file(
         "keys.toml", "active_key_id = 1\n[[key]]\nid = 1\nsecret = " + secret));

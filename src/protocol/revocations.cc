@@ -1,0 +1,71 @@
+#include "protocol/revocations.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/bytes.h"
+#include "base/phone_uri.h"
+
+namespace sigedge {
+namespace {
+
+std::string decode_uri_escapes(std::string_view text) {
+  std::string decoded;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const std::optional<Bytes> escape =
+        text[index] == '%' ? decode_hex(text.substr(index + 1, 2)) : std::nullopt;
+    if (escape && escape->size() == 1) {
+      decoded += to_string_view(*escape);
+      index += 2;
+    } else {
+      decoded += text[index];
+    }
+  }
+  return decoded;
+}
+
+std::string convert_to_lower_case(std::string_view text) {
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+}  // namespace
+
+std::string canonicalize_identity(std::string_view identity) {
+  const bool is_uri = has_phone_uri_scheme(identity);
+  const std::string_view address = is_uri ? identity.substr(identity.find(':') + 1) : identity;
+  if (is_uri && absl::ascii_tolower(identity.front()) == 't') {
+    // RFC 3966 section 4. The parameters stay, because they can hold an extension.
+    std::string number = convert_to_lower_case(decode_uri_escapes(address));
+    const std::string parameters = number.substr(std::min(number.find(';'), number.size()));
+    number.resize(number.size() - parameters.size());
+    std::erase_if(number, [](char character) {
+      return std::string_view("-.()").find(character) != std::string_view::npos;
+    });
+    return "tel:" + number + parameters;
+  }
+  const std::size_t host_index = address.rfind('@') + 1;  // 0 without a user.
+  const std::string_view user = address.substr(0, host_index);
+  const std::string_view host = address.substr(host_index);
+  if (!is_uri) {
+    return user.empty() ? std::string(identity) : std::string(user) + convert_to_lower_case(host);
+  }
+  return (user.empty() ? "sip:" : decode_uri_escapes(user)) +
+         convert_to_lower_case(host.substr(0, host.find_first_of(";?")));
+}
+
+bool Revocations::is_revoked(std::string_view identity, ClusterTime flow_created_at) const {
+  if (revoked_until.empty()) return false;
+  const auto entry = revoked_until.find(canonicalize_identity(identity));
+  return entry != revoked_until.end() && flow_created_at < entry->second;
+}
+
+bool Revocations::is_blocked(std::string_view identity) const {
+  return is_revoked(identity, ClusterTime::max() - Duration(1));
+}
+
+bool Revocations::is_certificate_revoked(std::string_view identity,
+                                         const std::string& serial) const {
+  const auto entry = revoked_serials.find(canonicalize_identity(identity));
+  return entry != revoked_serials.end() && entry->second.contains(serial);
+}
+
+}  // namespace sigedge

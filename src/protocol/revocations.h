@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace sigedge {
+
+// Returns one text for all spellings of an identity that a SIP core treats as one user: with or
+// without the sip: or sips: scheme, with escapes or URI parameters, with the host in any letter
+// case, and a tel: number with any visual separators. "sip:%62ob@Example.org;x" is
+// "bob@example.org".
+std::string canonicalize_identity(std::string_view identity);
+
+// The phones that an administrator has revoked. The keys are canonical identities; the methods
+// accept any spelling.
+struct Revocations {
+  // Flows of an identity that were created before its entry's time are invalid. The time is
+  // ClusterTime::max() while the identity is revoked, and afterwards when it was restored.
+  std::map<std::string, ClusterTime, std::less<>> revoked_until;
+  // The serial numbers, as in net::CertificateInfo, of certificates that may establish no flow.
+  std::map<std::string, std::set<std::string>, std::less<>> revoked_serials;
+
+  [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at) const;
+  // Whether all flows of `identity` are invalid, whenever they were created.
+  [[nodiscard]] bool is_blocked(std::string_view identity) const;
+  [[nodiscard]] bool is_certificate_revoked(std::string_view identity,
+                                            const std::string& serial) const;
+
+  friend bool operator==(const Revocations&, const Revocations&) = default;
+};
+
+}  // namespace sigedge
