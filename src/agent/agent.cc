@@ -62,15 +62,14 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
       listener_(loop, std::move(tcp_socket),
                 service::guard_descriptor_reserve(std::bind_front(
                     &sip_transport::TransportLayer::accept_connection, &transport_))),
-      retransmitter_(loop, metrics, std::bind_front(&Agent::send_uplink, this)) {}
+      timer_(loop, [this] { handle_timeout(); }) {
+  add_transaction_metrics(metrics);
+}
 
 client::ConnectionCallbacks Agent::make_connection_callbacks() {
   client::ConnectionCallbacks callbacks;
   callbacks.on_message = std::bind_front(&Agent::handle_downlink, this);
-  callbacks.on_send_complete = [this](std::uint64_t message_number, SendOutcome outcome) {
-    metrics_.count_send(outcome);
-    retransmitter_.handle_send_complete(message_number);
-  };
+  callbacks.on_send_complete = std::bind_front(&Agent::complete_send, this);
   callbacks.on_status_change = [this](const client::ClientStatus& status) {
     rules_.set_connected(status.connectivity == client::Connectivity::kConnected);
     log_status(status);
@@ -85,43 +84,87 @@ void Agent::handle_uplink(const sip::Peer& source, const sip::Frame& frame) {
   sip::PhoneDecision decision = rules_.route_uplink(source, frame);
   metrics_.count_uplink(decision.outcome);
   if (decision.message.empty()) return;
-  if (!decision.is_forwarded()) {
-    transport_.send_message(decision.phone, std::move(decision.message));
-  } else if (source.transport == Transport::kTcp) {
-    retransmitter_.send_message(std::move(decision.message));
+  if (decision.is_forwarded()) {
+    send_uplink(std::move(decision.message), source.transport);
   } else {
-    send_uplink(std::move(decision.message));
+    transport_.send_message(decision.phone, std::move(decision.message));
   }
 }
 
 void Agent::handle_downlink(ByteView message) {
-  retransmitter_.handle_downlink(to_string_view(message));
   sip::PhoneDecision decision = rules_.route_downlink(to_string_view(message));
   metrics_.count_downlink(decision.outcome);
-  if (!decision.is_forwarded()) {
-    if (!decision.message.empty()) send_uplink(std::move(decision.message));
-    return;
+  if (decision.is_forwarded()) {
+    const sip::Peer phone{decision.phone.address,
+                          sip::select_transport(decision.phone.transport, decision.message.size())};
+    const sip::Reception reception = transactions_.receive_message(
+        net::read_monotonic_time(), {}, sip::parse_message(to_string_view(message)), {phone});
+    update_timer();
+    if (reception != sip::Reception::kForward) return;
   }
+  apply_downlink_decision(std::move(decision));
+}
+
+void Agent::apply_downlink_decision(sip::PhoneDecision decision) {
+  if (!decision.is_forwarded()) return send_uplink(std::move(decision.message));
   const Transport transport = decision.phone.transport;
-  const sip::Status failure_status =
-      sip::select_transport(transport, decision.message.size()) == transport
-          ? sip::kUnavailable
-          : sip::kMessageTooLarge;
+  const bool is_too_large = sip::select_transport(transport, decision.message.size()) != transport;
   transport_.send_message(
       decision.phone, std::move(decision.message),
-      [this, failure_status](sip_transport::DeliveryOutcome outcome, ByteView unsent_message) {
+      [this, is_too_large](sip_transport::DeliveryOutcome outcome, ByteView unsent_message) {
         if (outcome != sip_transport::DeliveryOutcome::kUnreachable) return;
-        Bytes response = sip::answer_undelivered_request(
-            sip::parse_message(to_string_view(unsent_message)), failure_status);
-        if (!response.empty()) send_uplink(std::move(response));
+        const sip::Message request = sip::parse_message(to_string_view(unsent_message));
+        send_uplink(is_too_large ? sip::answer_undelivered_request(request, sip::kMessageTooLarge)
+                                 : sip::answer_undelivered_request(request, sip::kUnavailable,
+                                                                   sip::kPhoneSilentHeader));
       });
 }
 
-std::optional<std::uint64_t> Agent::send_uplink(Bytes message) {
-  const auto message_number = connection_->send_message(std::move(message));
-  if (message_number) return *message_number;
-  metrics_.count_send(std::nullopt);
-  return std::nullopt;
+void Agent::send_uplink(Bytes message, Transport source_transport) {
+  if (message.empty()) return;
+  transactions_.send_message(net::read_monotonic_time(), {}, source_transport, std::move(message));
+  update_timer();
+}
+
+void Agent::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  metrics_.count_send(outcome);
+  const auto entry = keys_by_message_number_.extract(message_number);
+  SIGEDGE_CHECK(!entry.empty());
+  transactions_.complete_send(net::read_monotonic_time(), entry.mapped(), outcome);
+  update_timer();
+}
+
+void Agent::handle_timeout() {
+  transactions_.handle_timeout(net::read_monotonic_time());
+  update_timer();
+}
+
+void Agent::update_timer() { timer_.start_at(transactions_.get_next_deadline()); }
+
+void Agent::add_transaction_metrics(service::MetricsRegistry& metrics) {
+  service::Counter& retransmission_count = metrics.add_counter(
+      "sigedge_agent_retransmissions_total", "SIP messages that the agent's timers repeated.");
+  service::Counter& overflow_count = metrics.add_counter(
+      "sigedge_agent_retransmission_overflows_total",
+      "Messages for which the agent kept no state because the transaction table was full.");
+  metrics.add_scrape_hook([this, &retransmission_count, &overflow_count] {
+    retransmission_count.set_total(transactions_.get_statistics().retransmission_count);
+    overflow_count.set_total(transactions_.get_statistics().overflow_count);
+  });
+}
+
+bool Agent::send_on_flow(sip::FlowMessage message) {
+  const auto message_number = connection_->send_message(std::move(message.content));
+  if (!message_number) {
+    metrics_.count_send(std::nullopt);
+    return false;
+  }
+  keys_by_message_number_.emplace(*message_number, message.key);
+  return true;
+}
+
+void Agent::send_to_peer(ByteView message) {
+  apply_downlink_decision(rules_.route_downlink(to_string_view(message)));
 }
 
 }  // namespace sigedge::agent

@@ -1,18 +1,19 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "agent/config.h"
-#include "agent/retransmitter.h"
 #include "client/connection.h"
 #include "sip/agent_rules.h"
+#include "sip/transaction_layer.h"
 #include "sip_transport/message_metrics.h"
 #include "sip_transport/transport_layer.h"
 
 namespace sigedge::agent {
 
-// Joins a local phone's SIP sockets to one flow through the stateless proxy rules.
-class Agent {
+// Joins a local phone's SIP sockets to one flow through the proxy rules and the transaction layer.
+class Agent final : private sip::TransactionOutput {
  public:
   static Result<std::unique_ptr<Agent>> create(net::EventLoop& loop, const AgentConfig& config,
                                                client::ConnectionOptions connection_options,
@@ -27,13 +28,23 @@ class Agent {
   client::ConnectionCallbacks make_connection_callbacks();
   void handle_uplink(const sip::Peer& source, const sip::Frame& frame);
   void handle_downlink(ByteView message);
-  std::optional<std::uint64_t> send_uplink(Bytes message);
+  void apply_downlink_decision(sip::PhoneDecision decision);
+  void send_uplink(Bytes message, Transport source_transport = Transport::kUdp);
+  void complete_send(std::uint64_t message_number, SendOutcome outcome);
+  void handle_timeout();
+  void update_timer();
+  void add_transaction_metrics(service::MetricsRegistry& metrics);
+
+  bool send_on_flow(sip::FlowMessage message) override;
+  void send_to_peer(ByteView message) override;
 
   sip::AgentRules rules_;
   sip_transport::MessageMetrics metrics_;
   sip_transport::TransportLayer transport_;
   net::TcpListener listener_;
-  Retransmitter retransmitter_;
+  sip::TransactionLayer transactions_{sip::TransactionRole::kAgent, *this};
+  std::map<std::uint64_t, sip::TransactionKey> keys_by_message_number_;
+  net::Timer timer_;
   std::unique_ptr<client::Connection> connection_;
 };
 

@@ -176,7 +176,8 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
   });
   const auto phone =
       socket != phone_sockets_.end() ? socket->peer : select_default_destination(contact_peer);
-  if (!phone) return {request.answer_message(Outcome::kUnreachable, kUnavailable)};
+  if (!phone)
+    return {request.answer_message(Outcome::kUnreachable, kUnavailable, kPhoneSilentHeader)};
 
   if (request.can_create_dialog()) request.add_record_route({}, sent_by_, phone->transport);
   request.add_via(phone->transport, sent_by_);

@@ -33,7 +33,6 @@ class AgentRules {
   PhoneDecision route_uplink(const Peer& source, const Frame& frame);
   [[nodiscard]] PhoneDecision route_downlink(std::string_view text) const;
 
-  // Call it when the connection of `phone` has closed, or its UDP port has.
   void forget_socket(const Peer& phone);
   // Selects the response to a keepalive request that is addressed to the agent.
   void set_connected(bool is_connected) { is_connected_ = is_connected; }

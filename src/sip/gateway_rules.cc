@@ -38,7 +38,9 @@ bool contains_ignoring_case(const auto& candidates, std::string_view text) {
 // Removes the headers that the core believes because they come from a gateway.
 void remove_trusted_headers(MessageEditor& editor) {
   using enum HeaderType;
-  for (const Header& header : editor.get_message().headers) {
+  const Message& message = editor.get_message();
+  for (const Header& header : message.headers) {
+    if (message.status_code == kUnavailable.code && header.line == kPhoneSilentHeader) continue;
     if (header.type == kAssertedIdentity || header.type == kPreferredIdentity ||
         header.type == kRemotePartyId || header.type == kPath ||
         is_equal_ignoring_case(header.name.substr(0, kOwnHeaderPrefix.size()), kOwnHeaderPrefix)) {

@@ -14,6 +14,9 @@ namespace sigedge::sip {
 
 inline constexpr Status kUnavailable = {480, "Temporarily Unavailable"};
 inline constexpr Status kMessageTooLarge = {513, "Message Too Large"};
+// Added to an agent's 480. It is the only header with this prefix that a gateway accepts from a
+// flow.
+inline constexpr std::string_view kPhoneSilentHeader = "Sigedge-Reason: phone-silent\r\n";
 
 // Carries an endpoint token toward the core, or a return token toward the phone.
 inline constexpr std::string_view kViaTokenParameter = "token";
