@@ -48,7 +48,7 @@ SAMPLE_DIRECTORY = os.environ.get("SIGEDGE_SIP_SAMPLES")
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_module_cluster):
-    return start_module_cluster(gateway_workers=2)
+    return start_module_cluster(gateway_workers=2, core_transport="udp")
 
 
 @pytest.fixture(params=["udp", "tcp"])
