@@ -51,6 +51,10 @@ class SipMessage:
             if line_name == name.lower()
         ]
 
+    def get_elements(self, name: str) -> list[str]:
+        """Return the elements of all `name` headers. None of them may contain a comma."""
+        return [element.strip() for value in self.get_values(name) for element in value.split(",")]
+
     def get_value(self, name: str) -> str:
         (value,) = self.get_values(name)
         return value
