@@ -33,6 +33,12 @@ void FairPool::release(IdentityHash identity, std::size_t amount) {
   if (usage->second == 0) usage_by_identity_.erase(usage);
 }
 
+void FairPool::transfer_usage(IdentityHash source, IdentityHash destination) {
+  if (const auto usage = usage_by_identity_.extract(source)) {
+    usage_by_identity_[destination] += usage.mapped();
+  }
+}
+
 std::size_t FairPool::get_usage(IdentityHash identity) const {
   const auto usage = usage_by_identity_.find(identity);
   return usage == usage_by_identity_.end() ? 0 : usage->second;

@@ -35,6 +35,8 @@ class FairPool {
   [[nodiscard]] bool try_acquire(IdentityHash identity, std::size_t amount = 1);
   // Requires that `identity` holds at least `amount`.
   void release(IdentityHash identity, std::size_t amount = 1);
+  // Moves all that `source` holds to `destination`, even beyond its share.
+  void transfer_usage(IdentityHash source, IdentityHash destination);
 
   [[nodiscard]] std::size_t get_usage(IdentityHash identity) const;
   [[nodiscard]] std::size_t get_total_usage() const { return total_usage_; }

@@ -1,10 +1,25 @@
 #include "protocol/trunk_messages.h"
 
+#include <utility>
+
+#include "protocol/frames.h"
 #include "protocol/limits.h"
 #include "protocol/wire_fields.h"
 
 namespace sigedge {
 namespace {
+
+// Set in the type byte if an extension block precedes the body.
+constexpr std::uint8_t kHasExtensions = 0x80;
+constexpr std::uint8_t kLastVersion1Type = PresenceReport::kType;
+
+enum class ExtensionType : std::uint8_t {
+  kClusterSummary = 0x01,
+  kLiveTrunkCount = 0x02,
+  kFlowCreationTime = 0x03,
+  kIdentity = 0x04,
+  kDiscardedMessage = 0x05,
+};
 
 struct TrunkBodyWriter {
   ByteWriter& writer;
@@ -39,10 +54,88 @@ struct TrunkBodyWriter {
     writer.write_u32(report.query_number);
     write_flag(writer, report.is_present);
   }
+  void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
+  void operator()(const ProxyReport& report) const {
+    write_flag(writer, report.is_live);
+    for (const ProxyId proxy_id : report.proxy_ids) {
+      writer.write_u64(static_cast<std::uint64_t>(proxy_id));
+    }
+  }
 };
 
-TrunkMessage read_trunk_message(ByteReader& reader) {
-  switch (reader.read_u8()) {
+struct TrunkExtensionWriter {
+  ByteWriter& writer;
+
+  void write_header(ExtensionType type, std::size_t value_size) const {
+    writer.write_u8(static_cast<std::uint8_t>(type));
+    writer.write_u8(value_size);
+  }
+  void operator()(const ProxyStatus& status) const {
+    if (status.cluster) {
+      write_header(ExtensionType::kClusterSummary, 9);
+      writer.write_u32(status.cluster->proxy_count);
+      writer.write_u8(status.cluster->active_route_count);
+      write_milliseconds(writer, status.cluster->keepalive_interval);
+    }
+    if (status.live_trunk_count) {
+      write_header(ExtensionType::kLiveTrunkCount, 4);
+      writer.write_u32(*status.live_trunk_count);
+    }
+  }
+  void operator()(const RelayedFrame& relayed) const {
+    if (!relayed.flow_created_at) return;
+    write_header(ExtensionType::kFlowCreationTime, 8);
+    writer.write_time(*relayed.flow_created_at);
+  }
+  void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
+  void operator()(const PresenceReport& report) const {
+    if (report.discarded_message_number != 0) {
+      write_header(ExtensionType::kDiscardedMessage, 8);
+      writer.write_u64(report.discarded_message_number);
+    }
+    if (report.identity.empty()) return;
+    write_header(ExtensionType::kIdentity, report.identity.size());
+    writer.write_bytes(to_byte_view(report.identity));
+  }
+  void operator()(const auto& /*message_without_extensions*/) const {}
+};
+
+// Stores one extension in its message. A later version may append fields to `value`.
+struct TrunkExtensionReader {
+  ExtensionType type;
+  ByteReader& value;
+
+  void operator()(ProxyStatus& status) const {
+    if (type == ExtensionType::kClusterSummary) {
+      status.cluster = ClusterSummary{value.read_u32(), value.read_u8(), read_milliseconds(value)};
+    } else if (type == ExtensionType::kLiveTrunkCount) {
+      status.live_trunk_count = value.read_u32();
+    }
+  }
+  void operator()(RelayedFrame& relayed) const {
+    if (type == ExtensionType::kFlowCreationTime) relayed.flow_created_at = value.read_time();
+  }
+  void operator()(RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
+  void operator()(PresenceReport& report) const {
+    if (type == ExtensionType::kDiscardedMessage)
+      report.discarded_message_number = value.read_u64();
+    if (type == ExtensionType::kIdentity) report.identity = to_string_view(value.read_remaining());
+  }
+  void operator()(auto& /*message_without_extensions*/) const {}
+};
+
+RelayedFrame read_relayed_frame(ByteReader& reader) {
+  const RelayedFrame relayed{EndpointId::read_from(reader),
+                             to_string_view(reader.read_bytes(reader.read_u8())),
+                             reader.read_remaining()};
+  if (relayed.identity.size() > kMaxIdentitySize || relayed.frame.size() > kMaxDownlinkFramesSize) {
+    reader.set_failed();
+  }
+  return relayed;
+}
+
+TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
+  switch (type) {
     case ProxyStatus::kType: {
       const ProxyStatus status{ProxyId{reader.read_u64()}, reader.read_u16(), reader.read_u16(),
                                reader.read_time(), to_string_view(reader.read_remaining())};
@@ -57,39 +150,81 @@ TrunkMessage read_trunk_message(ByteReader& reader) {
       if (status.worker.worker_index >= status.worker.worker_count) reader.set_failed();
       return status;
     }
-    case RelayedFrame::kType: {
-      const RelayedFrame relayed{EndpointId::read_from(reader),
-                                 to_string_view(reader.read_bytes(reader.read_u8())),
-                                 reader.read_remaining()};
-      if (relayed.frame.size() > kMaxDownlinkFramesSize) reader.set_failed();
-      return relayed;
-    }
+    case RelayedFrame::kType:
+      return read_relayed_frame(reader);
     case PresenceQuery::kType:
       return PresenceQuery{EndpointId::read_from(reader), reader.read_u32()};
     case PresenceReport::kType:
       return PresenceReport{EndpointId::read_from(reader), reader.read_u32(), read_flag(reader)};
+    case RedirectedFrame::kType:
+      return RedirectedFrame{read_relayed_frame(reader)};
+    case ProxyReport::kType: {
+      ProxyReport report{read_flag(reader)};
+      while (reader.has_remaining() && report.proxy_ids.size() < ProxyReport::kMaxProxyCount) {
+        report.proxy_ids.push_back(ProxyId{reader.read_u64()});
+      }
+      return report;
+    }
     default:
-      reader.set_failed();
-      return {};
+      return UnknownTrunkMessage{};
   }
+}
+
+template <typename Message>
+void write_trunk_message(ByteWriter& writer, const Message& message, TrunkVersion version) {
+  if (version == TrunkVersion::kVersion1 && Message::kType > kLastVersion1Type) return;
+  TrunkMessageBuffer extension_buffer;
+  ByteWriter extensions(extension_buffer);
+  if (version != TrunkVersion::kVersion1) TrunkExtensionWriter{extensions}(message);
+  if (extensions.get_written().empty()) {
+    writer.write_u8(Message::kType);
+  } else {
+    writer.write_u8(Message::kType | kHasExtensions);
+    writer.write_u16(extensions.get_written().size());
+    writer.write_bytes(extensions.get_written());
+  }
+  TrunkBodyWriter{writer}(message);
+}
+
+void write_trunk_message(ByteWriter& writer, const UnknownTrunkMessage& message,
+                         TrunkVersion version) {
+  if (version != TrunkVersion::kVersion1) writer.write_bytes(message.encoding);
 }
 
 }  // namespace
 
-ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer) {
+PresenceReport make_absence_report(const RelayedFrame& relayed) {
+  ByteReader reader(relayed.frame);
+  const FrameList frames = read_frames(reader);
+  const auto* fragment = find_frame<FragmentFrame>(frames);
+  const bool is_last = fragment != nullptr && fragment->index + 1 == fragment->count;
+  return {.endpoint = relayed.endpoint,
+          .discarded_message_number = is_last ? fragment->message_id.number : 0};
+}
+
+ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer,
+                              TrunkVersion version) {
   ByteWriter writer(buffer);
-  std::visit(
-      [&](const auto& typed_message) {
-        writer.write_u8(typed_message.kType);
-        TrunkBodyWriter{writer}(typed_message);
-      },
-      message);
+  std::visit([&](const auto& typed) { write_trunk_message(writer, typed, version); }, message);
   return writer.get_written();
 }
 
 std::optional<TrunkMessage> decode_trunk_message(ByteView bytes) {
   ByteReader reader(bytes);
-  return finish_decoding(reader, read_trunk_message(reader));
+  const std::uint8_t type = reader.read_u8();
+  const bool has_extensions = (type & kHasExtensions) != 0;
+  ByteReader extensions(reader.read_bytes(has_extensions ? reader.read_u16() : 0));
+  if (!reader.is_valid() || has_extensions != extensions.has_remaining()) return std::nullopt;
+  TrunkMessage message = read_trunk_body(type & ~kHasExtensions, reader);
+  if (std::holds_alternative<UnknownTrunkMessage>(message)) return UnknownTrunkMessage{bytes};
+
+  while (extensions.has_remaining()) {
+    const ExtensionType extension_type{extensions.read_u8()};
+    ByteReader value(extensions.read_bytes(extensions.read_u8()));
+    std::visit(TrunkExtensionReader{extension_type, value}, message);
+    if (!extensions.is_valid() || !value.is_valid()) return std::nullopt;
+  }
+  return finish_decoding(reader, std::move(message));
 }
 
 }  // namespace sigedge

@@ -1,25 +1,45 @@
 // A trunk is a reliable, ordered message stream between a proxy worker and a gateway worker.
+// docs/trunk.md is the specification.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
 
 // Names one connection within a process. Never reused.
 using TrunkId = std::uint64_t;
 
-inline constexpr std::string_view kTrunkAlpn = "sigedge-trunk/1";
+// Version 2 adds the fields and messages that are marked so. They never reach a version 1 peer.
+enum class TrunkVersion : std::uint8_t { kVersion1 = 1, kVersion2 = 2 };
+
+inline constexpr std::string_view kTrunkVersion1Alpn = "sigedge-trunk/1";
+inline constexpr std::string_view kTrunkVersion2Alpn = "sigedge-trunk/2";
+inline constexpr std::string_view kTrunkAlpn = kTrunkVersion1Alpn;
+
+inline TrunkVersion to_trunk_version(std::string_view alpn) {
+  return alpn == kTrunkVersion2Alpn ? TrunkVersion::kVersion2 : TrunkVersion::kVersion1;
+}
+
 inline constexpr std::size_t kMaxTrunkMessageSize = 1400;
 inline constexpr std::size_t kMaxTrunkQueueSize = std::size_t{32} << 20;
-inline constexpr Duration kTrunkHeartbeatInterval = 1s;
-inline constexpr Duration kTrunkSilenceTimeout = 3s;
+using timing::kTrunkHeartbeatInterval;
+using timing::kTrunkSilenceTimeout;
+
+// What a gateway needs of the proxies' membership and settings.
+struct ClusterSummary {
+  std::uint32_t proxy_count = 0;        // Of the proxies in route lists.
+  std::uint8_t active_route_count = 1;  // Of each phone: 2 with a standby.
+  Duration keepalive_interval{};
+};
 
 // Proxy to gateway: the first message and the heartbeat.
 struct ProxyStatus {
@@ -30,6 +50,10 @@ struct ProxyStatus {
   std::uint16_t worker_count = 0;
   ClusterTime cluster_time;
   std::string_view zone;
+
+  // Version 2.
+  std::optional<ClusterSummary> cluster;
+  std::optional<std::uint32_t> live_trunk_count;  // Of this proxy worker.
 };
 
 struct GatewayWorkerId {
@@ -59,6 +83,8 @@ struct RelayedFrame {
   EndpointId endpoint;
   std::string_view identity;  // Empty from gateway to proxy.
   ByteView frame;
+
+  std::optional<ClusterTime> flow_created_at;  // Version 2, from proxy to gateway.
 };
 
 // Gateway to proxy.
@@ -77,15 +103,47 @@ struct PresenceReport {
   EndpointId endpoint;
   std::uint32_t query_number = 0;  // 0 in the answer to a RelayedFrame.
   bool is_present = false;
+
+  std::string_view identity;  // Version 2. Empty if the proxy has no flow.
+  // Version 2. The message whose last fragment the proxy has discarded, or 0.
+  std::uint64_t discarded_message_number = 0;
+};
+
+// Returns the answer of a proxy that has discarded `relayed` for lack of a flow.
+PresenceReport make_absence_report(const RelayedFrame& relayed);
+
+// Version 2: an uplink fragment from a proxy that lacks a trunk. The gateway passes it to the
+// phone's other proxy, which passes it to the gateway that it selects for its own copy.
+struct RedirectedFrame {
+  static constexpr std::uint8_t kType = 0x16;
+
+  RelayedFrame relayed;
+};
+
+// Version 2, gateway to proxy: proxies that have, or no longer have, a trunk from each of their
+// workers. A new trunk gets all live proxies, and then every change.
+struct ProxyReport {
+  static constexpr std::uint8_t kType = 0x17;
+  static constexpr std::size_t kMaxProxyCount = 128;
+
+  bool is_live = false;
+  std::vector<ProxyId> proxy_ids;
+};
+
+// A message of a later version, which the receiver ignores.
+struct UnknownTrunkMessage {
+  ByteView encoding;
 };
 
 using TrunkMessage =
-    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport>;
+    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
+                 RedirectedFrame, ProxyReport, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
-// Returns the encoding, which is in `buffer`.
-ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer);
-// The result refers to `bytes`.
+// Returns the encoding, which is in `buffer`. It is empty if `version` has no such message.
+ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer,
+                              TrunkVersion version = TrunkVersion::kVersion2);
+// Accepts every version, and skips unknown extensions. The result refers to `bytes`.
 std::optional<TrunkMessage> decode_trunk_message(ByteView bytes);
 
 class TrunkOutput {
@@ -97,9 +155,16 @@ class TrunkOutput {
   // Closes a silent or misbehaving trunk. The caller has already forgotten `trunk_id`.
   virtual void close_trunk(TrunkId trunk_id) = 0;
 
+  // The defaults of these two describe a trunk within one process.
+  [[nodiscard]] virtual TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const {
+    return TrunkVersion::kVersion1;
+  }
+  [[nodiscard]] virtual std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const { return 0; }
+
   bool encode_and_send(TrunkId trunk_id, const TrunkMessage& message) {
     TrunkMessageBuffer buffer;
-    return send_trunk_message(trunk_id, encode_trunk_message(message, buffer));
+    return send_trunk_message(trunk_id,
+                              encode_trunk_message(message, buffer, TrunkVersion::kVersion1));
   }
 };
 

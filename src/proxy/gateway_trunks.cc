@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/frames.h"
 #include "protocol/placement.h"
 
 namespace sigedge::proxy {
@@ -18,8 +19,9 @@ constexpr Duration kTrunkSettlingTime = 1s;
 }  // namespace
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
-  trunks_.push_back({trunk_id, now, now + kTrunkHeartbeatInterval});
-  output_.encode_and_send(trunk_id, own_status);
+  set_own_status(own_status);
+  trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval});
+  trunks_.back().writer.send_message(own_status_);
 }
 
 void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
@@ -29,6 +31,7 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
     trunk.last_heard_at = now;
     const std::optional<GatewayStatus> previous = std::exchange(trunk.status, status);
     if (!previous || previous->worker != status.worker) update_complete_gateway();
+    if (!previous) report_live_trunk_count();
   }
   update_serving(now);
 }
@@ -36,6 +39,7 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
   update_complete_gateway();
+  report_live_trunk_count();
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
   serving_deadline_ = kNoDeadline;
@@ -47,20 +51,44 @@ void GatewayTrunks::close_trunk(TrunkId trunk_id) {
 }
 
 void GatewayTrunks::close_all_trunks() {
-  while (!trunks_.empty()) close_trunk(trunks_.back().id);
+  for (const Trunk& trunk : std::exchange(trunks_, {})) close_trunk(trunk.id);
 }
 
 void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
+  set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
     if (now - trunk.last_heard_at > kTrunkSilenceTimeout) {
       silent_trunk_ids.push_back(trunk.id);
-    } else if (trunk.next_heartbeat_at <= now && output_.encode_and_send(trunk.id, own_status)) {
+    } else if (trunk.next_heartbeat_at <= now && trunk.writer.send_message(own_status_)) {
       trunk.next_heartbeat_at = now + kTrunkHeartbeatInterval;
     }
   }
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
   update_serving(now);
+}
+
+bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) {
+  const auto* relayed = std::get_if<RelayedFrame>(&message);
+  if (const auto* redirected = std::get_if<RedirectedFrame>(&message)) {
+    relayed = &redirected->relayed;
+  }
+  for (Trunk& trunk : trunks_) {
+    if (trunk.id != trunk_id) continue;
+    return relayed != nullptr ? trunk.writer.send_message(message, hash_identity(relayed->identity))
+                              : trunk.writer.send_message(message);
+  }
+  return false;
+}
+
+void GatewayTrunks::forward_frame(const RedirectedFrame& redirected) {
+  ByteReader reader(redirected.relayed.frame);
+  const FrameList frames = read_frames(reader);
+  const auto* fragment = find_frame<FragmentFrame>(frames);
+  if (!reader.is_valid() || fragment == nullptr) return;
+  if (const auto trunk_id = select_trunk(redirected.relayed.endpoint, fragment->deadline)) {
+    send_message(*trunk_id, redirected);
+  }
 }
 
 std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
@@ -115,6 +143,17 @@ void GatewayTrunks::update_complete_gateway() {
     worker_indexes.insert(worker_index);
     has_complete_gateway_ |= worker_indexes.size() == worker_count;
   }
+}
+
+void GatewayTrunks::set_own_status(const ProxyStatus& own_status) {
+  own_status_ = own_status;
+  own_status_.live_trunk_count = count_live_trunks();
+}
+
+void GatewayTrunks::report_live_trunk_count() {
+  if (own_status_.live_trunk_count == count_live_trunks()) return;
+  own_status_.live_trunk_count = count_live_trunks();
+  for (Trunk& trunk : trunks_) trunk.writer.send_message(own_status_);
 }
 
 }  // namespace sigedge::proxy

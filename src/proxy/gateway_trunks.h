@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/trunk_messages.h"
+#include "protocol/trunk_writer.h"
 
 namespace sigedge::proxy {
 
@@ -12,6 +13,7 @@ class GatewayTrunks {
  public:
   explicit GatewayTrunks(TrunkOutput& output) : output_(output) {}
 
+  // own_status.zone, here and in handle_tick(), must outlive this object.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
   void remove_trunk(TrunkId trunk_id);
@@ -21,6 +23,12 @@ class GatewayTrunks {
   // Sends the heartbeats that are due, and closes silent trunks.
   void handle_tick(MonotonicTime now, const ProxyStatus& own_status);
   void set_expected_count(std::size_t expected_count) { expected_count_ = expected_count; }
+
+  // Returns false if the message was dropped. A RelayedFrame counts against its identity's share of
+  // the trunk's queue.
+  bool send_message(TrunkId trunk_id, const TrunkMessage& message);
+  // Passes a fragment to the gateway that select_trunk() returns for it.
+  void forward_frame(const RedirectedFrame& redirected);
 
   // Every proxy with the same live gateways selects the same one, so that one gateway sees all
   // copies of a message and can suppress duplicates.
@@ -40,6 +48,7 @@ class GatewayTrunks {
  private:
   struct Trunk {
     TrunkId id = 0;
+    TrunkWriter writer;
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
     std::optional<GatewayStatus> status;  // A trunk is live once it has one.
@@ -47,9 +56,13 @@ class GatewayTrunks {
 
   void update_serving(MonotonicTime now);
   void update_complete_gateway();
+  void set_own_status(const ProxyStatus& own_status);
+  // Gateways compare the proxies' counts of live trunks, so a change must precede the next frame.
+  void report_live_trunk_count();
 
   TrunkOutput& output_;
   std::vector<Trunk> trunks_;
+  ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
   bool is_serving_ = false;
