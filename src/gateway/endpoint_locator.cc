@@ -1,6 +1,7 @@
 #include "gateway/endpoint_locator.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/hash/hash.h>
 
 #include "protocol/limits.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kStateLifetime = 15s;
 // A phone that is taking over may appear at a proxy soon after that proxy reported it absent.
 constexpr Duration kAbsenceLifetime = 1s;
 constexpr Duration kSearchInterval = 1s;
+constexpr Duration kMinSearchInterval = 100ms;
 
 // A search asks all proxies only from its second attempt, and within a global rate.
 constexpr std::size_t kPartialSearchProxyCount = 24;
@@ -21,8 +23,7 @@ constexpr RateLimit kFullSearchQueryLimit{.rate_per_s = 10'000, .burst = 10'000}
 // congestion, which more queries would spread to every proxy
 // (journal/0101-scaling-with-machine-count.md).
 constexpr RateLimit kSpeculativeQueryLimit{.rate_per_s = 500, .burst = 10'000};
-// After a trunk opened or closed, phones need up to two keepalive intervals to find their routes.
-constexpr Duration kMembershipSettlingTime = 60s;
+constexpr std::size_t kMaxQueryShare = 1000;
 
 void append_unique(ProxyIdList& proxies, ProxyId proxy_id) {
   if (!absl::c_linear_search(proxies, proxy_id)) proxies.push_back(proxy_id);
@@ -43,6 +44,10 @@ bool is_absent(const EndpointState& state, ProxyId proxy_id) {
 
 std::size_t get_segment_index(const EndpointId& endpoint) { return endpoint.bytes[1]; }
 
+IdentityHash make_provisional_identity(const EndpointId& endpoint) {
+  return IdentityHash{absl::Hash<EndpointId>()(endpoint)};
+}
+
 }  // namespace
 
 void EndpointState::erase_holder(ProxyId proxy_id) {
@@ -50,34 +55,63 @@ void EndpointState::erase_holder(ProxyId proxy_id) {
     holders.erase(holder);
 }
 
+EndpointLocator::EndpointLocator(ProxyTrunks& trunks)
+    : trunks_(trunks),
+      full_search_limiter_(kFullSearchQueryLimit, kMaxQueryShare),
+      speculative_limiter_(kSpeculativeQueryLimit, kMaxQueryShare) {}
+
 void EndpointLocator::prefetch_state(const EndpointId& endpoint) const {
   segments_[get_segment_index(endpoint)].prefetch(endpoint);
 }
 
+IdentityHash EndpointLocator::find_identity(const EndpointId& endpoint) const {
+  const auto& segment = segments_[get_segment_index(endpoint)];
+  const auto entry = segment.find(endpoint);
+  return entry == segment.end() ? make_provisional_identity(endpoint) : entry->second.identity;
+}
+
 EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& endpoint) {
-  EndpointState& state = segments_[get_segment_index(endpoint)][endpoint];
+  const auto [entry, is_new] = segments_[get_segment_index(endpoint)].try_emplace(endpoint);
+  EndpointState& state = entry->second;
+  if (is_new) state.identity = make_provisional_identity(endpoint);
   if (is_unused(now, state)) state.holders.clear();
   if (state.search && now >= state.search->absence_expires_at) state.search->absent_proxies.clear();
   state.last_used_at = now;
   return state;
 }
 
-ProxyIdList EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
+RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
   const EndpointState& state = get_state(now, endpoint);
-  ProxyIdList proxies;
-  ProxyIdList unresponsive_proxies;
-  const auto append_if_usable = [&](ProxyId proxy_id) {
-    const std::optional<TrunkId> trunk_id = trunks_.find_trunk(proxy_id, endpoint);
-    if (trunk_id && !is_absent(state, proxy_id)) {
-      append_unique(trunks_.is_unresponsive(*trunk_id) ? unresponsive_proxies : proxies, proxy_id);
+  // The latest holders are the phone's active routes. Older ones come last: the next proxy by
+  // placement is in another zone.
+  const std::size_t active_count =
+      std::min<std::size_t>(state.holders.size(), trunks_.has_standby() ? 2 : 1);
+  ProxyIdList candidates(state.holders.begin(), state.holders.begin() + active_count);
+  for (const ProxyId proxy_id : trunks_.rank_proxies(endpoint, kRouteCount))
+    append_unique(candidates, proxy_id);
+  for (const ProxyId proxy_id : state.holders) append_unique(candidates, proxy_id);
+
+  RankedProxies ranked;
+  ProxyIdList& proxies = ranked.proxies;
+  std::size_t responsive_count = 0;
+  for (const ProxyId proxy_id : candidates) {
+    if (is_absent(state, proxy_id)) continue;
+    switch (trunks_.get_health(proxy_id, endpoint)) {
+      case TrunkHealth::kResponsive:
+        proxies.insert(proxies.begin() + responsive_count++, proxy_id);
+        break;
+      case TrunkHealth::kUnresponsive:
+        proxies.insert(proxies.end() - ranked.backlogged_count, proxy_id);
+        break;
+      case TrunkHealth::kBacklogged:
+        proxies.push_back(proxy_id);
+        ++ranked.backlogged_count;
+        break;
+      case TrunkHealth::kMissing:
+        break;
     }
-  };
-  // Older holders come last: the next proxy by placement is in another zone than the first.
-  if (!state.holders.empty()) append_if_usable(state.holders.front());
-  absl::c_for_each(trunks_.rank_proxies(endpoint, kRouteCount), append_if_usable);
-  absl::c_for_each(state.holders, append_if_usable);
-  proxies.insert(proxies.end(), unresponsive_proxies.begin(), unresponsive_proxies.end());
-  return proxies;
+  }
+  return ranked;
 }
 
 void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoint,
@@ -94,35 +128,43 @@ void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoi
 }
 
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
-  SearchState& search = get_search_state(get_state(now, endpoint));
+  EndpointState& state = get_state(now, endpoint);
+  const IdentityHash identity = state.identity;
+  SearchState& search = get_search_state(state);
   const std::size_t proxy_count = trunks_.get_proxy_count();
   if (now < search.next_search_at || proxy_count == 0) return;
   const bool should_ask_all = proxy_count > kPartialSearchProxyCount && search.search_count > 0;
-  const auto query_count = static_cast<std::int64_t>(
-      should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount));
-  const bool is_speculative = !rank_proxies(now, endpoint).empty();
-  if (is_speculative &&
-      !speculative_limiter_.try_acquire(now, kSpeculativeQueryLimit, query_count)) {
-    return;
-  }
-  search.next_search_at = now + kSearchInterval;
-  search.awaited_absence_count = proxy_count;
-  const PresenceQuery query{endpoint, ++search.search_count};
-
+  const std::size_t query_count =
+      should_ask_all ? proxy_count : std::min(proxy_count, kPartialSearchProxyCount);
+  const bool is_speculative = !rank_proxies(now, endpoint).proxies.empty();
+  if (is_speculative && !speculative_limiter_.try_acquire(now, identity, query_count)) return;
   const bool is_full =
-      should_ask_all && full_search_limiter_.try_acquire(now, kFullSearchQueryLimit, query_count);
+      should_ask_all && full_search_limiter_.try_acquire(now, identity, query_count);
+  search.last_search_at = now;
+  search.next_search_at = now + kSearchInterval;
+  search.awaited_absence_count = 0;
+  search.is_exhaustive = is_full || proxy_count <= kPartialSearchProxyCount;
+
+  const PresenceQuery query{endpoint, ++search.search_count};
   for (const ProxyId proxy_id : is_full
                                     ? trunks_.list_proxies()
                                     : trunks_.rank_proxies(endpoint, kPartialSearchProxyCount)) {
-    trunks_.send_message(proxy_id, endpoint, query);
+    if (trunks_.get_health(proxy_id, endpoint) == TrunkHealth::kMissing) continue;
+    ++search.awaited_absence_count;
+    trunks_.send_message(proxy_id, endpoint, query, identity);
   }
 }
 
-bool EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
-                                    const PresenceReport& report) {
+void EndpointLocator::expedite_search(EndpointState& state) {
+  if (!state.search || state.search->awaited_absence_count != 0) return;
+  state.search->next_search_at = state.search->last_search_at + kMinSearchInterval;
+}
+
+SearchResult EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
+                                            const PresenceReport& report) {
   if (report.is_present) {
     confirm_holder(now, report.endpoint, proxy_id);
-    return false;
+    return SearchResult::kUndecided;
   }
   EndpointState& state = get_state(now, report.endpoint);
   state.erase_holder(proxy_id);
@@ -130,11 +172,28 @@ bool EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
   if (report.query_number == 0) {
     if (search.absent_proxies.empty()) search.absence_expires_at = now + kAbsenceLifetime;
     append_unique(search.absent_proxies, proxy_id);
-    return false;
+    return SearchResult::kUndecided;
   }
-  if (report.query_number != search.search_count || search.awaited_absence_count == 0) return false;
-  return --search.awaited_absence_count == 0 &&
-         now - trunks_.get_last_change_time() >= kMembershipSettlingTime;
+  if (report.query_number != search.search_count || search.awaited_absence_count == 0 ||
+      --search.awaited_absence_count != 0) {
+    return SearchResult::kUndecided;
+  }
+
+  // The next search asks the same proxies, so the messages that wait need not.
+  search.absence_expires_at = search.next_search_at + kAbsenceLifetime / 2;
+  if (search.is_exhaustive) return interpret_absence(now, report.endpoint);
+  if (search.search_count == 1) {
+    search.next_search_at = now;
+    start_search(now, report.endpoint);
+  }
+  return SearchResult::kUndecided;
+}
+
+SearchResult EndpointLocator::interpret_absence(MonotonicTime now, const EndpointId& endpoint) {
+  const RouteLosses losses = trunks_.get_route_losses(now, endpoint);
+  if (losses.is_reconnecting) return SearchResult::kUndecided;
+  if (losses.has_missing_trunk) return SearchResult::kNoTrunk;
+  return losses.may_lack_routes ? SearchResult::kUndecided : SearchResult::kNoFlow;
 }
 
 void EndpointLocator::remove_unused_states(MonotonicTime now) {

@@ -4,8 +4,9 @@
 
 #include <array>
 #include <memory>
+#include <string_view>
 
-#include "base/rate_limiter.h"
+#include "base/fair_pool.h"
 #include "gateway/proxy_trunks.h"
 #include "messaging/message_sender.h"
 
@@ -15,9 +16,11 @@ namespace sigedge::gateway {
 struct SearchState {
   ProxyIdList absent_proxies;  // Recently reported that they have no flow of the endpoint.
   MonotonicTime absence_expires_at;
+  MonotonicTime last_search_at;
   MonotonicTime next_search_at;
   std::uint32_t search_count = 0;
-  std::uint32_t awaited_absence_count = 0;  // Until the latest search proves it unreachable.
+  std::uint32_t awaited_absence_count = 0;  // 0 once the latest search has ended.
+  bool is_exhaustive = false;  // The latest search has asked every proxy that has a trunk.
 };
 
 // What a gateway knows about an endpoint with recent messages. It holds nothing for other phones.
@@ -29,7 +32,20 @@ struct EndpointState {
   MonotonicTime last_used_at;
   RttEstimator rtt;
   std::uint32_t pending_bytes = 0;  // Of downlink messages.
+  bool has_identity = false;
+  IdentityHash identity{};  // Of the endpoint ID, until a proxy has named the identity.
   std::unique_ptr<SearchState> search;
+};
+
+enum class SearchResult : std::uint8_t {
+  kUndecided,
+  kNoFlow,   // No proxy has the endpoint, and no takeover is in progress for it.
+  kNoTrunk,  // No proxy with a trunk has it, and one that may have it has no trunk.
+};
+
+struct RankedProxies {
+  ProxyIdList proxies;               // Best first.
+  std::size_t backlogged_count = 0;  // Of those at the end.
 };
 
 // Finds the proxies through which an endpoint is reachable. Placement is almost always right. When
@@ -37,18 +53,22 @@ struct EndpointState {
 // proxies (I9).
 class EndpointLocator {
  public:
-  explicit EndpointLocator(ProxyTrunks& trunks) : trunks_(trunks) {}
+  explicit EndpointLocator(ProxyTrunks& trunks);
 
   // Creates the state if necessary. The reference is valid until the next call.
   EndpointState& get_state(MonotonicTime now, const EndpointId& endpoint);
   void prefetch_state(const EndpointId& endpoint) const;
+  [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const;
 
-  ProxyIdList rank_proxies(MonotonicTime now, const EndpointId& endpoint);
+  RankedProxies rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);
-  // Returns whether the report proves that no proxy can reach the endpoint.
-  [[nodiscard]] bool handle_report(MonotonicTime now, ProxyId proxy_id,
-                                   const PresenceReport& report);
+  // A new message must not wait for the interval that follows an unsuccessful search.
+  static void expedite_search(EndpointState& state);
+  [[nodiscard]] SearchResult handle_report(MonotonicTime now, ProxyId proxy_id,
+                                           const PresenceReport& report);
+  // Returns what follows if no proxy with a trunk has the endpoint.
+  [[nodiscard]] SearchResult interpret_absence(MonotonicTime now, const EndpointId& endpoint);
 
   // Visits a part of the table on each call.
   void remove_unused_states(MonotonicTime now);
@@ -58,8 +78,8 @@ class EndpointLocator {
   // Segments grow and are swept independently, so that neither stalls the worker.
   std::array<absl::flat_hash_map<EndpointId, EndpointState>, 256> segments_;
   std::size_t sweep_segment_index_ = 0;
-  RateLimiter full_search_limiter_;
-  RateLimiter speculative_limiter_;
+  FairRateLimiter full_search_limiter_;
+  FairRateLimiter speculative_limiter_;
 };
 
 }  // namespace sigedge::gateway

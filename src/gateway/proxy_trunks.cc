@@ -1,56 +1,70 @@
 #include "gateway/proxy_trunks.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "protocol/limits.h"
 
 namespace sigedge::gateway {
+namespace {
 
-void ProxyTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id) { trunks_[trunk_id] = {now}; }
+// A proxy that is running reconnects within this time: the backoff of its channel and a handshake.
+constexpr Duration kReconnectTime = 1s;
+// For proxies of version 1, which report none.
+constexpr ClusterSummary kAssumedCluster{.keepalive_interval = 30s};
+
+}  // namespace
+
+bool ProxyTrunks::Proxy::is_live() const {
+  return !trunks_by_worker.empty() && std::ranges::count(trunks_by_worker, nullptr) == 0;
+}
+
+void ProxyTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id,
+                            std::optional<ProxyId> certified_id) {
+  trunks_.emplace(trunk_id, Trunk{TrunkWriter(output_, trunk_id), now, certified_id});
+}
 
 std::optional<ProxyId> ProxyTrunks::touch_trunk(MonotonicTime now, TrunkId trunk_id) {
-  const auto trunk = trunks_.find(trunk_id);
-  if (trunk == trunks_.end()) return std::nullopt;
-  trunk->second.last_heard_at = now;
-  unresponsive_trunks_.erase(trunk_id);
-  return trunk->second.proxy_id;
+  const auto entry = trunks_.find(trunk_id);
+  if (entry == trunks_.end()) return std::nullopt;
+  Trunk& trunk = entry->second;
+  trunk.last_heard_at = now;
+  trunk.is_unresponsive = false;
+  return trunk.is_identified ? trunk.proxy_id : std::nullopt;
 }
 
 bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& status) {
-  const auto trunk = trunks_.find(trunk_id);
-  if (trunk == trunks_.end() ||
-      trunk->second.proxy_id.value_or(status.proxy_id) != status.proxy_id) {
-    return false;
-  }
-  trunk->second.proxy_id = status.proxy_id;
-  trunk->second.last_answered_at = now;
+  const auto entry = trunks_.find(trunk_id);
+  if (entry == trunks_.end()) return false;
+  Trunk& trunk = entry->second;
+  if (trunk.proxy_id.value_or(status.proxy_id) != status.proxy_id) return false;
+  trunk.proxy_id = status.proxy_id;
+  trunk.live_trunk_count = status.live_trunk_count;
+  min_live_trunk_count_ =
+      std::min(min_live_trunk_count_, status.live_trunk_count.value_or(UINT32_MAX));
+  max_live_trunk_count_ = std::max(max_live_trunk_count_, status.live_trunk_count.value_or(0));
+  if (status.cluster) cluster_ = status.cluster;
+  if (!std::exchange(trunk.is_identified, true)) send_live_proxies(trunk);
 
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
   // deliver a late heartbeat. Every heartbeat reclaims its entry, so the live trunk wins.
   Proxy& proxy = proxies_[status.proxy_id];
+  const bool was_live = proxy.is_live();
   proxy.trunks_by_worker.resize(status.worker_count);
-  if (std::exchange(proxy.trunks_by_worker[status.worker_index], trunk_id) != trunk_id) {
-    proxy.zone = status.zone;
-    placement_.reset();
-    last_change_at_ = now;
-  }
+  const Trunk* previous_trunk = std::exchange(proxy.trunks_by_worker[status.worker_index], &trunk);
+  if (previous_trunk == &trunk) return true;
+
+  proxy.zone = status.zone;
+  placement_.reset();
+  recent_placement_.reset();
+  if (previous_trunk != nullptr) losses_[status.proxy_id] = {proxy.zone, now};
+  if (was_live) broadcast_message(ProxyReport{false, {status.proxy_id}});
+  if (proxy.is_live()) broadcast_message(ProxyReport{true, {status.proxy_id}});
   return true;
 }
 
 void ProxyTrunks::remove_trunk(MonotonicTime now, TrunkId trunk_id) {
-  unresponsive_trunks_.erase(trunk_id);
-  const auto trunk = trunks_.extract(trunk_id);
-  if (!trunk || !trunk.mapped().proxy_id) return;
-  const auto proxy = proxies_.find(*trunk.mapped().proxy_id);
-  if (proxy == proxies_.end()) return;
-
-  last_change_at_ = now;
-  bool has_other_trunk = false;
-  for (std::optional<TrunkId>& entry : proxy->second.trunks_by_worker) {
-    if (entry == trunk_id) entry.reset();
-    has_other_trunk |= entry.has_value();
-  }
-  if (has_other_trunk) return;
-  proxies_.erase(proxy);
-  placement_.reset();
+  if (const auto trunk = trunks_.extract(trunk_id)) detach_trunk(now, trunk.mapped());
 }
 
 void ProxyTrunks::close_trunk(MonotonicTime now, TrunkId trunk_id) {
@@ -59,60 +73,92 @@ void ProxyTrunks::close_trunk(MonotonicTime now, TrunkId trunk_id) {
   output_.close_trunk(trunk_id);
 }
 
-void ProxyTrunks::close_silent_trunks(MonotonicTime now, Duration timeout) {
-  for (auto next = trunks_.begin(); next != trunks_.end();) {
-    const auto [trunk_id, trunk] = *next++;
-    if (now - trunk.last_heard_at > timeout) close_trunk(now, trunk_id);
+void ProxyTrunks::close_all_trunks(MonotonicTime now) {
+  reconnect_deadline_ = now + kReconnectTime;
+  // No proxy has failed, so no trunk remains on which to report a loss.
+  for (const auto& [trunk_id, trunk] : std::exchange(trunks_, {})) {
+    detach_trunk(now, trunk);
+    output_.close_trunk(trunk_id);
   }
+}
+
+void ProxyTrunks::remove_expired(MonotonicTime now) {
+  min_live_trunk_count_ = UINT32_MAX;
+  max_live_trunk_count_ = 0;
+  for (auto next = trunks_.begin(); next != trunks_.end();) {
+    const auto& [trunk_id, trunk] = *next++;
+    if (now - trunk.last_heard_at > timing::kTrunkSilenceTimeout) {
+      close_trunk(now, trunk_id);
+    } else if (trunk.live_trunk_count) {
+      min_live_trunk_count_ = std::min(min_live_trunk_count_, *trunk.live_trunk_count);
+      max_live_trunk_count_ = std::max(max_live_trunk_count_, *trunk.live_trunk_count);
+    }
+  }
+  const Duration settling_time = timing::compute_membership_settling_time(
+      cluster_.value_or(kAssumedCluster).keepalive_interval);
+  const auto has_settled = [&](const auto& loss) {
+    return now - loss.second.lost_at > settling_time;
+  };
+  if (std::erase_if(losses_, has_settled) != 0) recent_placement_.reset();
 }
 
 void ProxyTrunks::report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint) {
   constexpr Duration kMinSilence = 100ms;
-  const std::optional<TrunkId> trunk_id = find_trunk(proxy_id, endpoint);
-  if (trunk_id && now - trunks_.at(*trunk_id).last_heard_at >= kMinSilence) {
-    unresponsive_trunks_.insert(*trunk_id);
-  }
+  Trunk* trunk = find_trunk(proxy_id, endpoint);
+  if (trunk != nullptr && now - trunk->last_heard_at >= kMinSilence) trunk->is_unresponsive = true;
+}
+
+TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint) {
+  Trunk* trunk = find_trunk(proxy_id, endpoint);
+  if (trunk == nullptr) return TrunkHealth::kMissing;
+  if (trunk->writer.has_backlog()) return TrunkHealth::kBacklogged;
+  return trunk->is_unresponsive ? TrunkHealth::kUnresponsive : TrunkHealth::kResponsive;
 }
 
 bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
-                               const TrunkMessage& message) {
-  const std::optional<TrunkId> trunk_id = find_trunk(proxy_id, endpoint);
-  if (!trunk_id) return false;
-  const bool is_sent = output_.encode_and_send(*trunk_id, message);
+                               const TrunkMessage& message, std::optional<IdentityHash> identity) {
+  Trunk* trunk = find_trunk(proxy_id, endpoint);
+  if (trunk == nullptr) return false;
+  const bool is_sent = trunk->writer.send_message(message, identity);
   if (!is_sent) ++overflow_count_;
   return is_sent;
 }
 
+void ProxyTrunks::send_status(TrunkId trunk_id, const GatewayStatus& status) {
+  Trunk& trunk = trunks_.at(trunk_id);
+  if (trunk.writer.send_message(status)) trunk.last_answered_at = trunk.last_heard_at;
+}
+
 void ProxyTrunks::broadcast_message(const TrunkMessage& message) {
-  for (const auto& [trunk_id, trunk] : trunks_) {
-    if (trunk.proxy_id) output_.encode_and_send(trunk_id, message);
+  for (auto& [trunk_id, trunk] : trunks_) {
+    if (trunk.is_identified) trunk.writer.send_message(message);
   }
 }
 
 void ProxyTrunks::answer_delayed_heartbeats(const GatewayStatus& status) {
-  constexpr Duration kMaxAnswerInterval = kTrunkHeartbeatInterval * 3 / 2;
-  for (auto& [trunk_id, trunk] : trunks_) {
-    if (trunk.proxy_id && trunk.last_heard_at - trunk.last_answered_at > kMaxAnswerInterval &&
-        output_.encode_and_send(trunk_id, status)) {
-      trunk.last_answered_at = trunk.last_heard_at;
+  constexpr Duration kMaxAnswerInterval = timing::kTrunkHeartbeatInterval * 3 / 2;
+  for (const auto& [trunk_id, trunk] : trunks_) {
+    if (trunk.is_identified && trunk.last_heard_at - trunk.last_answered_at > kMaxAnswerInterval) {
+      send_status(trunk_id, status);
     }
   }
 }
 
-std::optional<TrunkId> ProxyTrunks::find_trunk(ProxyId proxy_id, const EndpointId& endpoint) const {
-  const auto proxy = proxies_.find(proxy_id);
-  if (proxy == proxies_.end()) return std::nullopt;
-  const auto& trunks = proxy->second.trunks_by_worker;
-  return trunks[select_worker(get_shard(endpoint), trunks.size())];
+bool ProxyTrunks::lacks_gateways(TrunkId trunk_id) const {
+  return min_live_trunk_count_ < max_live_trunk_count_ &&
+         trunks_.at(trunk_id).live_trunk_count.value_or(UINT32_MAX) < max_live_trunk_count_;
+}
+
+bool ProxyTrunks::reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
+                                        const EndpointId& endpoint, TrunkId trunk_id) const {
+  constexpr Duration kMaxSilence = timing::kTrunkHeartbeatInterval * 5 / 4;
+  const Trunk* trunk = find_trunk(proxy_id, endpoint);
+  return trunk != nullptr && now - trunk->last_heard_at <= kMaxSilence &&
+         trunk->live_trunk_count > trunks_.at(trunk_id).live_trunk_count;
 }
 
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {
-  if (!placement_) {
-    std::vector<Placement::Node> nodes;
-    nodes.reserve(proxies_.size());
-    for (const auto& [proxy_id, proxy] : proxies_) nodes.push_back({proxy_id, proxy.zone});
-    placement_.emplace(nodes);
-  }
+  if (!placement_) placement_ = make_placement(/*includes_lost_proxies=*/false);
   return placement_->rank_proxies(endpoint, count);
 }
 
@@ -122,6 +168,76 @@ std::vector<ProxyId> ProxyTrunks::list_proxies() const {
   for (const auto& [proxy_id, proxy] : proxies_) proxy_ids.push_back(proxy_id);
   std::sort(proxy_ids.begin(), proxy_ids.end());  // Hash order would differ between simulations.
   return proxy_ids;
+}
+
+RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& endpoint) {
+  const ClusterSummary cluster = cluster_.value_or(kAssumedCluster);
+  const std::size_t known_count =
+      proxies_.size() + std::ranges::count_if(losses_, [&](const auto& loss) {
+        return !proxies_.contains(loss.first);
+      });
+  // A proxy of which nothing is known may have any endpoint.
+  RouteLosses losses{.has_missing_trunk = proxies_.empty() || known_count < cluster.proxy_count};
+
+  if (!recent_placement_) recent_placement_ = make_placement(/*includes_lost_proxies=*/true);
+  std::size_t loss_count = 0;
+  for (const ProxyId proxy_id : recent_placement_->rank_proxies(endpoint, kRouteCount)) {
+    const auto loss = losses_.find(proxy_id);
+    if (loss != losses_.end()) ++loss_count;
+    if (find_trunk(proxy_id, endpoint) != nullptr) continue;
+    losses.has_missing_trunk = true;
+    losses.is_reconnecting |= loss != losses_.end() && now < loss->second.reconnect_deadline;
+  }
+  losses.is_reconnecting |= (losses.has_missing_trunk || !cluster_) && now < reconnect_deadline_;
+  losses.may_lack_routes = loss_count >= cluster.active_route_count;
+  return losses;
+}
+
+ProxyTrunks::Trunk* ProxyTrunks::find_trunk(ProxyId proxy_id, const EndpointId& endpoint) const {
+  const auto proxy = proxies_.find(proxy_id);
+  if (proxy == proxies_.end()) return nullptr;
+  const std::vector<Trunk*>& trunks = proxy->second.trunks_by_worker;
+  return trunks[select_worker(get_shard(endpoint), trunks.size())];
+}
+
+void ProxyTrunks::detach_trunk(MonotonicTime now, const Trunk& trunk) {
+  const auto entry = trunk.is_identified ? proxies_.find(*trunk.proxy_id) : proxies_.end();
+  if (entry == proxies_.end()) return;
+  Proxy& proxy = entry->second;
+  if (std::ranges::count(proxy.trunks_by_worker, &trunk) == 0) return;
+
+  if (proxy.is_live()) broadcast_message(ProxyReport{false, {entry->first}});
+  const bool was_silent = now - trunk.last_heard_at > timing::kTrunkSilenceTimeout;
+  losses_[entry->first] = {proxy.zone, now, was_silent ? now : now + kReconnectTime};
+  std::ranges::replace(proxy.trunks_by_worker, &trunk, nullptr);
+  if (std::ranges::count(proxy.trunks_by_worker, nullptr) != std::ssize(proxy.trunks_by_worker))
+    return;
+  proxies_.erase(entry);
+  placement_.reset();
+}
+
+void ProxyTrunks::send_live_proxies(Trunk& trunk) {
+  ProxyReport report{.is_live = true};
+  for (const ProxyId proxy_id : list_proxies()) {
+    if (!proxies_.at(proxy_id).is_live()) continue;
+    if (report.proxy_ids.size() == ProxyReport::kMaxProxyCount) {
+      trunk.writer.send_message(report);
+      report.proxy_ids.clear();
+    }
+    report.proxy_ids.push_back(proxy_id);
+  }
+  trunk.writer.send_message(report);
+}
+
+Placement ProxyTrunks::make_placement(bool includes_lost_proxies) const {
+  std::vector<Placement::Node> nodes;
+  nodes.reserve(proxies_.size());
+  for (const auto& [proxy_id, proxy] : proxies_) nodes.push_back({proxy_id, proxy.zone});
+  for (const auto& [proxy_id, loss] : losses_) {
+    if (includes_lost_proxies && !proxies_.contains(proxy_id))
+      nodes.push_back({proxy_id, loss.zone});
+  }
+  return Placement(nodes);
 }
 
 }  // namespace sigedge::gateway

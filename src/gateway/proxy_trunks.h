@@ -4,12 +4,25 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <string>
+#include <vector>
 
 #include "protocol/placement.h"
 #include "protocol/trunk_messages.h"
+#include "protocol/trunk_writer.h"
 
 namespace sigedge::gateway {
+
+// In order of preference.
+enum class TrunkHealth : std::uint8_t { kResponsive, kUnresponsive, kBacklogged, kMissing };
+
+// The recent losses among the proxies that placement gives to an endpoint.
+struct RouteLosses {
+  bool has_missing_trunk = false;
+  bool is_reconnecting = false;  // A missing trunk is likely to open within a second.
+  // The phone may have lost all of its active routes, and not have found new ones yet.
+  bool may_lack_routes = false;
+};
 
 // The proxies that have a live trunk to one gateway worker. This, not etcd, is the gateway's
 // membership: a proxy that can carry a message is in it, whatever the control plane says (I9).
@@ -17,57 +30,89 @@ class ProxyTrunks {
  public:
   explicit ProxyTrunks(TrunkOutput& output) : output_(output) {}
 
-  void add_trunk(MonotonicTime now, TrunkId trunk_id);
+  // `certified_id`, if any, is the only proxy that the trunk may name.
+  void add_trunk(MonotonicTime now, TrunkId trunk_id, std::optional<ProxyId> certified_id = {});
   // Records activity on the trunk. Returns its proxy, or nothing before its first ProxyStatus.
   std::optional<ProxyId> touch_trunk(MonotonicTime now, TrunkId trunk_id);
-  // Returns false if the trunk is unknown, or has named another proxy before.
+  // Returns false if the trunk is unknown, or belongs to another proxy.
   bool identify_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& status);
   void remove_trunk(MonotonicTime now, TrunkId trunk_id);
   void close_trunk(MonotonicTime now, TrunkId trunk_id);
-  void close_silent_trunks(MonotonicTime now, Duration timeout);
+  void close_all_trunks(MonotonicTime now);
+  // Closes silent trunks, and forgets the proxies that phones no longer use.
+  void remove_expired(MonotonicTime now);
 
   // A message for `endpoint` timed out. If the trunk that carried it has been silent as well, the
   // probable cause is the proxy, and the trunk is unresponsive until its next message.
   void report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint);
-  [[nodiscard]] bool is_unresponsive(TrunkId trunk_id) const {
-    return unresponsive_trunks_.contains(trunk_id);
-  }
+  [[nodiscard]] TrunkHealth get_health(ProxyId proxy_id, const EndpointId& endpoint);
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker
-  // has no trunk, or if its queue is full.
-  bool send_message(ProxyId proxy_id, const EndpointId& endpoint, const TrunkMessage& message);
+  // has no trunk, or if its queue, or the share of `identity` in it, is full.
+  bool send_message(ProxyId proxy_id, const EndpointId& endpoint, const TrunkMessage& message,
+                    std::optional<IdentityHash> identity = {});
+  void send_status(TrunkId trunk_id, const GatewayStatus& status);
   void broadcast_message(const TrunkMessage& message);
   // Sends `status` on each trunk that is active although its heartbeat is overdue. That heartbeat
   // is behind a backlog, and the proxy would close the trunk for lack of an answer.
   void answer_delayed_heartbeats(const GatewayStatus& status);
 
-  [[nodiscard]] std::optional<TrunkId> find_trunk(ProxyId proxy_id,
-                                                  const EndpointId& endpoint) const;
+  // Returns whether some proxy worker reaches more gateway workers than that of `trunk_id` does.
+  [[nodiscard]] bool lacks_gateways(TrunkId trunk_id) const;
+  // Returns whether `proxy_id` is such a worker for `endpoint`, and has been heard recently.
+  [[nodiscard]] bool reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
+                                           const EndpointId& endpoint, TrunkId trunk_id) const;
+
   std::vector<ProxyId> rank_proxies(const EndpointId& endpoint, std::size_t count);
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
+  RouteLosses get_route_losses(MonotonicTime now, const EndpointId& endpoint);
 
+  // Returns false only if the proxies have reported that phones keep no standby.
+  [[nodiscard]] bool has_standby() const { return !cluster_ || cluster_->active_route_count > 1; }
   [[nodiscard]] std::size_t get_proxy_count() const { return proxies_.size(); }
   [[nodiscard]] std::size_t get_trunk_count() const { return trunks_.size(); }
   [[nodiscard]] std::uint64_t get_overflow_count() const { return overflow_count_; }
-  [[nodiscard]] MonotonicTime get_last_change_time() const { return last_change_at_; }
 
  private:
   struct Trunk {
+    TrunkWriter writer;
     MonotonicTime last_heard_at;
-    MonotonicTime last_answered_at;
     std::optional<ProxyId> proxy_id;
+    bool is_identified = false;
+    bool is_unresponsive = false;
+    MonotonicTime last_answered_at;
+    std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
   };
   struct Proxy {
+    [[nodiscard]] bool is_live() const;
+
     std::string zone;
-    std::vector<std::optional<TrunkId>> trunks_by_worker;
+    std::vector<Trunk*> trunks_by_worker;  // Null for a worker without a trunk.
   };
+  struct TrunkLoss {
+    std::string zone;
+    MonotonicTime lost_at;
+    MonotonicTime reconnect_deadline;
+  };
+
+  [[nodiscard]] Trunk* find_trunk(ProxyId proxy_id, const EndpointId& endpoint) const;
+  // Removes `trunk` from its proxy, if it is still the trunk of its worker.
+  void detach_trunk(MonotonicTime now, const Trunk& trunk);
+  void send_live_proxies(Trunk& trunk);
+  [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
 
   TrunkOutput& output_;
   std::map<TrunkId, Trunk> trunks_;
-  std::set<TrunkId> unresponsive_trunks_;
-  absl::flat_hash_map<ProxyId, Proxy> proxies_;
-  std::optional<Placement> placement_;  // Rebuilt on first use after `proxies_` has changed.
-  MonotonicTime last_change_at_;
+  absl::flat_hash_map<ProxyId, Proxy> proxies_;  // Each has at least one trunk.
+  std::map<ProxyId, TrunkLoss> losses_;  // The latest of each proxy, until its phones have moved.
+  // Rebuilt on first use after a change. The second also has the proxies in `losses_`.
+  std::optional<Placement> placement_;
+  std::optional<Placement> recent_placement_;
+  std::optional<ClusterSummary> cluster_;
+  MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().
+  // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
+  std::uint32_t min_live_trunk_count_ = UINT32_MAX;
+  std::uint32_t max_live_trunk_count_ = 0;
   std::uint64_t overflow_count_ = 0;
 };
 

@@ -2,26 +2,41 @@
 
 #include <absl/algorithm/container.h>
 
+#include <span>
+#include <utility>
+
 #include "base/overloaded.h"
 #include "protocol/limits.h"
 
 namespace sigedge::gateway {
 namespace {
 
-constexpr std::size_t kMaxPendingDownlinkBytes = std::size_t{1} << 30;
-// One unreachable PBX at 500 messages/s fills this, but not the limit above.
+constexpr ShareLimits kPendingDownlinkLimits{.capacity = std::size_t{1} << 30,
+                                             .max_share = std::size_t{32} << 20};
+// One unreachable PBX at 500 messages/s fills this, but not the share of its identity.
 constexpr std::size_t kMaxPendingBytesPerEndpoint = std::size_t{8} << 20;
 constexpr ReceiverLimits kUplinkLimits{.max_message_count = 8'000'000,
                                        .max_reassembly_bytes = std::size_t{512} << 20,
-                                       .max_reassembly_bytes_per_peer = std::size_t{2} << 20};
+                                       .max_reassembly_bytes_per_peer = std::size_t{8} << 20};
+
+// A phone whose path drops large datagrams learns of a lost message only from a small notice.
+constexpr std::size_t kMinSizeForLossNotice = 400;
+constexpr int kMaxLossNoticeCount = 2;
 
 // The latest time that the wire format can carry.
 constexpr ClusterTime kLatestDeadline{Duration((std::int64_t{1} << 62) - 1)};
 
 constexpr Duration kMaintenanceInterval = 100ms;
-// How long every proxy may need to learn that a gateway has joined, or that it is draining.
-constexpr Duration kJoinPropagationTime = 3s;
-constexpr Duration kDrainPropagationTime = 500ms;
+
+// Returns the earliest deadline of a message that every proxy sends to a gateway that joins `now`.
+ClusterTime compute_join_deadline(ClusterTime now) {
+  return now + timing::kJoinPropagationTime + timing::kSendTimeout;
+}
+
+// Returns the latest deadline of a message that may be sent before a status of `now` has arrived.
+ClusterTime compute_handover_deadline(ClusterTime now) {
+  return now + timing::kDrainPropagationTime + timing::kSendTimeout;
+}
 
 }  // namespace
 
@@ -29,32 +44,44 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWor
     : output_(output),
       trunks_(output),
       locator_(trunks_),
-      sender_(random.generate_u64(), kMaxPendingDownlinkBytes, *this),
+      sender_(random.generate_u64(), SIZE_MAX, *this),
+      pending_bytes_(kPendingDownlinkLimits),
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,
               .worker = worker.value_or(GatewayWorkerId{sender_.get_instance()})} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
-                                                     Bytes&& message) {
-  const std::size_t size = message.size();
-  if (locator_.get_state(now, endpoint).pending_bytes > kMaxPendingBytesPerEndpoint) {
+                                                     Bytes&& message, const SendOptions& options) {
+  advance_time(now);
+  if (message.empty() || message.size() > kMaxMessageSize) return SendError::kInvalidSize;
+  const std::size_t size = message.size() + MessageSender::kPendingMessageOverhead;
+  EndpointState& state = locator_.get_state(now, endpoint);
+  if (state.pending_bytes > kMaxPendingBytesPerEndpoint ||
+      !pending_bytes_.try_acquire(state.identity, size)) {
     return SendError::kQueueFull;
   }
-  auto message_number = sender_.send_message(now, endpoint, std::move(message));
-  if (message_number) locator_.get_state(now, endpoint).pending_bytes += size;
-  return message_number;
+  state.pending_bytes += size;
+  EndpointLocator::expedite_search(state);
+  return sender_.send_message(now, endpoint, std::move(message), options);
+}
+
+bool Relay::cancel_send(const EndpointId& endpoint, std::uint64_t message_number) {
+  const CancelResult result = sender_.cancel_message(endpoint, message_number);
+  if (result.message_size != 0) release_pending_bytes(endpoint, result.message_size);
+  return result.may_be_delivered;
 }
 
 void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
-  if (const std::optional<ProxyId> proxy_id = receiver_.confirm_delivery(key)) {
-    send_frame(key.peer, *proxy_id, AckFrame{key.id});
+  for (const ProxyId proxy_id : receiver_.confirm_delivery(key)) {
+    send_frame(key.peer, proxy_id, AckFrame{key.id});
   }
 }
 
-void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id) {
+void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
+                              std::optional<ProxyId> certified_id) {
   advance_time(now);
-  trunks_.add_trunk(now, trunk_id);
+  trunks_.add_trunk(now, trunk_id, certified_id);
 }
 
 void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
@@ -64,12 +91,17 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
     return trunks_.close_trunk(now, trunk_id);
   }
-  std::visit(
-      Overloaded{[&](const RelayedFrame& relayed) { handle_relayed_frame(*proxy_id, relayed); },
-                 [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
-                 [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
-                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
-      *decoded);
+  std::visit(Overloaded{[&](const RelayedFrame& relayed) {
+                          handle_relayed_frame(trunk_id, *proxy_id, relayed);
+                        },
+                        [&](const RedirectedFrame& redirected) {
+                          handle_relayed_frame(std::nullopt, *proxy_id, redirected.relayed);
+                        },
+                        [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
+                        [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+                        [](const UnknownTrunkMessage& /*ignored*/) {},
+                        [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
+             *decoded);
 }
 
 void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
@@ -92,10 +124,15 @@ void Relay::handle_timeout(MonotonicTime now) {
   advance_time(now);
   if (next_maintenance_at_ <= now) {
     next_maintenance_at_ = now + kMaintenanceInterval;
-    trunks_.close_silent_trunks(now, kTrunkSilenceTimeout);
+    trunks_.remove_expired(now);
     trunks_.answer_delayed_heartbeats(make_status());
     locator_.remove_unused_states(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
+    for (const EndpointId& endpoint : std::exchange(endpoints_without_trunks_, {})) {
+      if (!has_trunk() && locator_.interpret_absence(now, endpoint) == SearchResult::kNoTrunk) {
+        sender_.fail_unsent_messages(endpoint);
+      }
+    }
   }
   sender_.handle_timeout(now);
 }
@@ -104,15 +141,19 @@ MonotonicTime Relay::get_next_deadline() const {
   return std::min(next_maintenance_at_, sender_.get_next_deadline());
 }
 
-void Relay::set_core_reachable(MonotonicTime /*now*/, bool is_reachable) {
-  if (std::exchange(is_core_reachable_, is_reachable) != is_reachable) {
-    trunks_.broadcast_message(make_status());
+void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
+  if (std::exchange(is_core_reachable_, is_reachable) == is_reachable) return;
+  // The copies of older messages stay with the gateway that may have delivered them.
+  if (is_reachable && clock_.is_set()) {
+    status_.min_deadline =
+        std::max(status_.min_deadline, compute_handover_deadline(clock_.get_time(now)));
   }
+  trunks_.broadcast_message(make_status());
 }
 
 void Relay::start_drain(MonotonicTime now) {
   status_.max_deadline =
-      clock_.is_set() ? clock_.get_time(now) + kDrainPropagationTime + kSendTimeout : ClusterTime{};
+      clock_.is_set() ? compute_handover_deadline(clock_.get_time(now)) : ClusterTime{};
   trunks_.broadcast_message(make_status());
 }
 
@@ -121,22 +162,37 @@ RelayStatistics Relay::get_statistics() const {
   statistics.trunk_count = trunks_.get_trunk_count();
   statistics.pending_send_count = sender_.get_pending_count();
   statistics.retransmission_count = sender_.get_retransmission_count();
+  statistics.second_copy_count = sender_.get_second_copy_count();
   statistics.trunk_overflow_count = trunks_.get_overflow_count();
   return statistics;
 }
 
 PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   if (!clock_.is_set()) return {};
-  return {locator_.rank_proxies(now, peer), locator_.get_state(now, peer).rtt,
-          clock_.get_time(now)};
+  // With a standby, no takeover waits for the first timeout, which can exceed a mobile round trip.
+  constexpr Duration kTimeoutWithoutEstimate = 500ms;
+  RankedProxies ranked = locator_.rank_proxies(now, peer);
+  const RttEstimator rtt = locator_.get_state(now, peer).rtt;
+  const bool has_standby = trunks_.has_standby();
+  return {.proxies = std::move(ranked.proxies),
+          .rtt = rtt,
+          .cluster_time = clock_.get_time(now),
+          .is_redundant = has_standby && !congestion_.is_congested(now),
+          .silent_count = ranked.backlogged_count,
+          .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
 void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) {
   ByteArray<kMaxDownlinkFramesSize> buffer;
   ByteWriter encoded(buffer);
   write_frame(encoded, frame);
+  // Only a backlog needs the identity, whose lookup would cost an acknowledgement a cache miss.
+  std::optional<IdentityHash> identity;
+  if (trunks_.get_health(proxy_id, peer) == TrunkHealth::kBacklogged) {
+    identity = locator_.get_state(now_, peer).identity;
+  }
   trunks_.send_message(proxy_id, peer,
-                       RelayedFrame{.endpoint = peer, .frame = encoded.get_written()});
+                       RelayedFrame{.endpoint = peer, .frame = encoded.get_written()}, identity);
 }
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
@@ -144,26 +200,50 @@ void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, Prox
   trunks_.report_timeout(now, proxy_id, peer);
 }
 
-bool Relay::admit_retransmission(MonotonicTime now, int previous_timeout_count) {
-  return retransmission_budget_.try_acquire(now, previous_timeout_count);
+bool Relay::admit_retransmission(MonotonicTime now, const EndpointId& peer,
+                                 int previous_timeout_count) {
+  return retransmission_budget_.try_acquire(now, locator_.get_state(now, peer).identity,
+                                            previous_timeout_count);
+}
+
+void Relay::handle_transmission(const EndpointId& peer, const Transmission& transmission) {
+  if (transmission.kind == TransmissionKind::kFirst) {
+    output_.report_transmission(transmission.message_number, transmission.message);
+  }
+  if (transmission.timeout_count != 0 && transmission.timeout_count <= kMaxLossNoticeCount &&
+      transmission.message.size() >= kMinSizeForLossNotice) {
+    send_frame(peer, transmission.proxy_id, LossNoticeFrame{});
+  }
+}
+
+void Relay::handle_late_ack(MonotonicTime now, const EndpointId& peer) {
+  congestion_.count_late_acknowledgement(now, locator_.get_state(now, peer).identity);
+}
+
+SendOutcome Relay::get_unsent_outcome(const EndpointId& peer) {
+  return trunks_.get_route_losses(now_, peer).has_missing_trunk ? SendOutcome::kNoTrunk
+                                                                : SendOutcome::kTimedOut;
 }
 
 void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
-  locator_.start_search(now, peer);
+  if (has_trunk()) return locator_.start_search(now, peer);
+  endpoints_without_trunks_.insert(peer);
 }
 
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                           Bytes message) {
-  locator_.get_state(now_, peer).pending_bytes -= message.size();
-  if (outcome == SendOutcome::kAcknowledged) retransmission_budget_.count_acknowledgement();
+  release_pending_bytes(peer, message.size());
+  if (outcome == SendOutcome::kAcknowledged) {
+    retransmission_budget_.count_acknowledgement();
+    congestion_.count_acknowledgement();
+  }
   output_.complete_send(message_number, outcome, std::move(message));
 }
 
 // Fencing. After this long a pause, proxies may have sent the queued messages to another gateway.
+// The first call counts as a pause too, since the proxies have yet to connect.
 void Relay::advance_time(MonotonicTime now) {
-  if (now - now_ > kTrunkSilenceTimeout - kTrunkHeartbeatInterval) {
-    trunks_.close_silent_trunks(now, Duration::zero());
-  }
+  if (now - now_ > timing::kPauseThreshold) trunks_.close_all_trunks(now);
   now_ = now;
 }
 
@@ -177,22 +257,30 @@ GatewayStatus Relay::make_status() const {
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   if (!trunks_.identify_trunk(now_, trunk_id, status)) return trunks_.close_trunk(now_, trunk_id);
-  if (!clock_.is_set()) {
-    status_.min_deadline = status.cluster_time + kJoinPropagationTime + kSendTimeout;
-  }
+  if (!clock_.is_set()) status_.min_deadline = compute_join_deadline(status.cluster_time);
+  const ClusterTime previous_time = clock_.is_set() ? clock_.get_time(now_) : ClusterTime{};
   clock_.add_sample(now_, static_cast<std::uint64_t>(status.proxy_id), status.cluster_time);
-  output_.encode_and_send(trunk_id, make_status());
+  if (clock_.get_time(now_) >= previous_time) return trunks_.send_status(trunk_id, make_status());
+
+  // The cluster time has been corrected. Only a trunk can still hold a copy of a forgotten message.
+  trunks_.close_all_trunks(now_);
+  receiver_.reset_forgotten_messages();
+  status_.min_deadline =
+      std::min(status_.min_deadline, compute_join_deadline(clock_.get_time(now_)));
 }
 
-void Relay::handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed) {
+void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_id,
+                                 const RelayedFrame& relayed) {
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
   if (!reader.is_valid()) {
     ++statistics_.rejected_fragment_count;
     return;
   }
-  locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
+  learn_identity(relayed.endpoint, relayed.identity);
+  if (trunk_id) locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
+    if (trunk_id && try_redirect(*trunk_id, relayed, *fragment)) return;
     handle_fragment(proxy_id, relayed, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
@@ -200,16 +288,41 @@ void Relay::handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed) 
   }
 }
 
+// A proxy that lacks a trunk may have selected another gateway than the phone's other proxy does
+// for the other copy. The proxy with more trunks then selects for both
+// (journal/0153-one-cut-trunk.md).
+bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
+                         const FragmentFrame& fragment) {
+  const EndpointId& endpoint = relayed.endpoint;
+  if (!trunks_.lacks_gateways(trunk_id) || !trunks_.has_standby() ||
+      receiver_.is_complete({endpoint, fragment.message_id, fragment.deadline})) {
+    return false;
+  }
+  const ProxyIdList proxies = locator_.rank_proxies(now_, endpoint).proxies;
+  for (const ProxyId proxy_id :
+       std::span(proxies).first(std::min<std::size_t>(proxies.size(), 2))) {
+    if (!trunks_.reaches_more_gateways(now_, proxy_id, endpoint, trunk_id)) continue;
+    trunks_.send_message(proxy_id, endpoint, RedirectedFrame{relayed},
+                         hash_identity(relayed.identity));
+    ++statistics_.redirected_fragment_count;
+    return true;
+  }
+  return false;
+}
+
 void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                             const FragmentFrame& fragment) {
+  const ClusterTime cluster_time = clock_.get_time(now_);
   const FragmentResult result =
-      receiver_.receive_fragment(clock_.get_time(now_), relayed.endpoint, proxy_id, fragment);
+      receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id, fragment);
   if (result.ack) send_frame(relayed.endpoint, proxy_id, *result.ack);
   switch (result.status) {
     case FragmentResult::Status::kComplete:
       output_.deliver_message({{relayed.endpoint, fragment.message_id, fragment.deadline},
                                relayed.identity,
-                               result.get_message()});
+                               result.get_message(),
+                               fragment.deadline - cluster_time,
+                               relayed.flow_created_at});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;
@@ -224,19 +337,41 @@ void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
 
 void Relay::handle_presence(ProxyId proxy_id, const PresenceReport& report) {
   const EndpointId& endpoint = report.endpoint;
+  learn_identity(endpoint, report.identity);
   if (report.is_present && report.query_number == 0) {
     return sender_.skip_route(now_, endpoint, proxy_id);
   }
   const bool was_candidate =
-      report.is_present && absl::c_linear_search(locator_.rank_proxies(now_, endpoint), proxy_id);
-  if (locator_.handle_report(now_, proxy_id, report)) {
+      report.is_present &&
+      absl::c_linear_search(locator_.rank_proxies(now_, endpoint).proxies, proxy_id);
+  const SearchResult result = locator_.handle_report(now_, proxy_id, report);
+  if (result == SearchResult::kNoFlow) {
     sender_.abandon_messages(endpoint);
+  } else if (result == SearchResult::kNoTrunk) {
+    sender_.fail_unsent_messages(endpoint);
   } else if (report.is_present) {
     if (!was_candidate) sender_.retry_route(now_, endpoint, proxy_id);
   } else if (report.query_number == 0) {
+    sender_.count_discarded_copy(endpoint, report.discarded_message_number);
     sender_.skip_route(now_, endpoint, proxy_id);
-    if (locator_.rank_proxies(now_, endpoint).empty()) locator_.start_search(now_, endpoint);
+    if (locator_.rank_proxies(now_, endpoint).proxies.empty())
+      locator_.start_search(now_, endpoint);
   }
+}
+
+void Relay::learn_identity(const EndpointId& endpoint, std::string_view identity) {
+  if (identity.empty()) return;
+  EndpointState& state = locator_.get_state(now_, endpoint);
+  if (std::exchange(state.has_identity, true)) return;
+  const IdentityHash provisional_identity = std::exchange(state.identity, hash_identity(identity));
+  pending_bytes_.transfer_usage(provisional_identity, state.identity);
+}
+
+void Relay::release_pending_bytes(const EndpointId& endpoint, std::size_t message_size) {
+  const std::size_t size = message_size + MessageSender::kPendingMessageOverhead;
+  EndpointState& state = locator_.get_state(now_, endpoint);
+  state.pending_bytes -= size;
+  pending_bytes_.release(state.identity, size);
 }
 
 }  // namespace sigedge::gateway

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string_view>
 
 #include "base/result.h"
+#include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
@@ -17,6 +20,9 @@ struct UplinkMessage {
   MessageKey key;             // key.peer is the sending endpoint.
   std::string_view identity;  // From the phone's certificate.
   ByteView content;
+  Duration time_to_deadline{};
+  // Of the flow that carried the latest fragment. A proxy of version 1 does not report it.
+  std::optional<ClusterTime> flow_created_at;
 };
 
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
@@ -27,12 +33,16 @@ class RelayOutput : public TrunkOutput {
   virtual void deliver_message(const UplinkMessage& message) = 0;
   // Returns ownership of `message`, from which the caller can build a failure response.
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
+  // The first copy of a message is on a trunk. May be called before send_message() returns.
+  virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
 };
 
 struct RelayStatistics {
   std::size_t trunk_count = 0;
   std::size_t pending_send_count = 0;
   std::uint64_t retransmission_count = 0;
+  std::uint64_t second_copy_count = 0;
+  std::uint64_t redirected_fragment_count = 0;
   std::uint64_t duplicate_fragment_count = 0;
   std::uint64_t rejected_fragment_count = 0;  // Expired, inconsistent or over a memory limit.
   std::uint64_t trunk_overflow_count = 0;
@@ -49,13 +59,18 @@ class Relay final : private SenderLink {
 
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
-                                                Bytes&& message);
+                                                Bytes&& message, const SendOptions& options = {});
+  // Stops sending a message, without a call of complete_send(). Returns whether the phone has
+  // received it or still may.
+  bool cancel_send(const EndpointId& endpoint, std::uint64_t message_number);
   // Acknowledges a message that has reached the core (P5).
   void confirm_delivery(MonotonicTime now, const MessageKey& key);
   // Lets the next copy of a message be delivered. Requires that no byte of it was sent to the core.
   void cancel_delivery(const MessageKey& key) { receiver_.cancel_delivery(key); }
 
-  void handle_trunk_open(MonotonicTime now, TrunkId trunk_id);
+  // `certified_id` is the proxy that the peer's certificate names.
+  void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
+                         std::optional<ProxyId> certified_id = {});
   void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
 
@@ -73,14 +88,25 @@ class Relay final : private SenderLink {
   void set_core_reachable(MonotonicTime now, bool is_reachable);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
+  // Call in each iteration that leaves input unread. If that lasts, second copies stop.
+  void report_saturation(MonotonicTime now) { congestion_.report_saturation(now); }
 
+  // Stands for the endpoint alone if no proxy has named its identity recently.
+  [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
+    return locator_.find_identity(endpoint);
+  }
+  [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
   [[nodiscard]] RelayStatistics get_statistics() const;
 
  private:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
-  bool admit_retransmission(MonotonicTime now, int previous_timeout_count) override;
+  bool admit_retransmission(MonotonicTime now, const EndpointId& peer,
+                            int previous_timeout_count) override;
+  void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
+  void handle_late_ack(MonotonicTime now, const EndpointId& peer) override;
+  SendOutcome get_unsent_outcome(const EndpointId& peer) override;
   void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
@@ -88,16 +114,24 @@ class Relay final : private SenderLink {
   void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
-  void handle_relayed_frame(ProxyId proxy_id, const RelayedFrame& relayed);
+  // `trunk_id` is empty if the frame has been redirected, so that `proxy_id` only forwarded it.
+  void handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_id,
+                            const RelayedFrame& relayed);
+  bool try_redirect(TrunkId trunk_id, const RelayedFrame& relayed, const FragmentFrame& fragment);
   void handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                        const FragmentFrame& fragment);
   void handle_presence(ProxyId proxy_id, const PresenceReport& report);
+  void learn_identity(const EndpointId& endpoint, std::string_view identity);
+  void release_pending_bytes(const EndpointId& endpoint, std::size_t message_size);
 
   RelayOutput& output_;
   ProxyTrunks trunks_;
   EndpointLocator locator_;
   MessageSender sender_;
+  FairPool pending_bytes_;
   RetransmissionBudget retransmission_budget_;
+  CongestionDetector congestion_;
+  std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;

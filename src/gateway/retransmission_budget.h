@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fair_pool.h"
 #include "base/time.h"
 
 namespace sigedge::gateway {
@@ -10,28 +11,31 @@ namespace sigedge::gateway {
 // cannot keep a congested path congested (journal/0015-congestion.md).
 class RetransmissionBudget {
  public:
-  void count_acknowledgement() { token_count_ += kTokensPerAcknowledgement; }
+  void count_acknowledgement() {
+    earned_tenths_ += kTenthsPerAcknowledgement;
+    tokens_.add_tokens(earned_tenths_ / 10);
+    earned_tenths_ %= 10;
+  }
 
-  // Each further timeout of a message halves the part of the budget that it may use. Messages for
-  // unreachable phones therefore leave enough for a takeover, which needs one retransmission.
-  [[nodiscard]] bool try_acquire(MonotonicTime now, int previous_timeout_count) {
-    token_count_ = std::min(kCapacity, token_count_ + kTokensPerSecond * (now - refilled_at_) / 1s);
-    refilled_at_ = now;
-    const double reserve = kCapacity - kCapacity / (1 << std::min(previous_timeout_count, 8));
-    if (token_count_ < reserve + 1) return false;
-    --token_count_;
-    return true;
+  // The share limits a few unreachable phones with many messages. For many such phones, each
+  // further timeout of a message halves the part of the budget that it may use, which leaves enough
+  // for a takeover's single retransmission.
+  [[nodiscard]] bool try_acquire(MonotonicTime now, IdentityHash identity,
+                                 int previous_timeout_count) {
+    const std::size_t reserve = kCapacity - (kCapacity >> std::min(previous_timeout_count, 8));
+    return tokens_.count_available_tokens(now) > reserve && tokens_.try_acquire(now, identity);
   }
 
  private:
   // Exceeds what a saturated worker has in flight through one proxy when that proxy fails.
-  static constexpr double kCapacity = 32'768;
+  static constexpr std::size_t kCapacity = 32'768;
+  // What a PBX is sent in 4 s at 500 messages/s.
+  static constexpr std::size_t kMaxShare = 2048;
   // Half of all messages need one retransmission while one of two proxies cannot reach phones.
-  static constexpr double kTokensPerAcknowledgement = 0.7;
-  static constexpr double kTokensPerSecond = 500;
+  static constexpr std::size_t kTenthsPerAcknowledgement = 7;
 
-  double token_count_ = kCapacity;
-  MonotonicTime refilled_at_;
+  FairRateLimiter tokens_{{.rate_per_s = 500, .burst = kCapacity}, kMaxShare};
+  std::size_t earned_tenths_ = 0;  // Of a token.
 };
 
 }  // namespace sigedge::gateway

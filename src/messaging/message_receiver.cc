@@ -1,6 +1,7 @@
 #include "messaging/message_receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/limits.h"
 
@@ -9,8 +10,9 @@ namespace {
 
 using BucketDuration = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
 
-// Bounds how long a message is remembered, and allows for a sender whose cluster time is ahead.
-constexpr Duration kMaxTimeToDeadline = 3 * kSendTimeout;
+// This fraction of the duplicate table is used without shares, which would cost every message a
+// second table lookup.
+constexpr std::size_t kUnsharedMessageDivisor = 4;
 
 ClusterTime get_bucket_end(ClusterTime deadline) {
   return std::chrono::ceil<BucketDuration>(deadline);
@@ -19,9 +21,10 @@ ClusterTime get_bucket_end(ClusterTime deadline) {
 }  // namespace
 
 FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const EndpointId& peer,
-                                                 ProxyId proxy_id, const FragmentFrame& fragment) {
-  if (fragment.deadline <= std::max(now, forgotten_until_) ||
-      fragment.deadline > now + kMaxTimeToDeadline) {
+                                                 ProxyId proxy_id, const FragmentFrame& fragment,
+                                                 std::string_view identity) {
+  if (fragment.deadline <= now || fragment.deadline > now + timing::kMaxTimeToDeadline ||
+      forgotten_messages_.may_contain(fragment.message_id, fragment.deadline)) {
     return {};
   }
   Bucket& bucket = buckets_[get_bucket_end(fragment.deadline)];
@@ -29,33 +32,43 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
 
   if (const auto entry = bucket.complete_messages.find(id);
       entry != bucket.complete_messages.end()) {
-    entry->second.latest_proxy = proxy_id;
+    CompleteMessage& message = entry->second;
+    if (message.latest_proxy != proxy_id) {
+      message.previous_proxy = std::exchange(message.latest_proxy, proxy_id);
+    }
     FragmentResult result{.status = FragmentResult::Status::kDuplicate};
-    if (entry->second.is_delivered && fragment.index + 1 == fragment.count) {
+    if (message.is_delivered && fragment.index + 1 == fragment.count) {
       result.ack = AckFrame{fragment.message_id};
     }
     return result;
   }
 
-  if (message_count_ >= limits_.max_message_count) return {};
   FragmentResult result = fragment.count == 1
                               ? FragmentResult{.status = FragmentResult::Status::kComplete,
                                                .single_fragment = fragment.content}
-                              : reassemble_message(bucket, id, fragment);
+                              : reassemble_message(bucket, id, fragment, identity);
   if (result.status == FragmentResult::Status::kComplete) {
-    bucket.complete_messages.emplace(id, CompleteMessage{proxy_id});
-    ++message_count_;
+    if (!try_count_message(bucket, identity)) return {};
+    bucket.complete_messages.emplace(id, CompleteMessage{proxy_id, proxy_id});
   }
   return result;
 }
 
-std::optional<ProxyId> MessageReceiver::confirm_delivery(const MessageKey& key) {
+bool MessageReceiver::is_complete(const MessageKey& key) const {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
-  if (bucket == buckets_.end()) return std::nullopt;
+  return bucket != buckets_.end() &&
+         bucket->second.complete_messages.contains(PeerMessageId{key.peer, key.id});
+}
+
+ProxyIdList MessageReceiver::confirm_delivery(const MessageKey& key) {
+  const auto bucket = buckets_.find(get_bucket_end(key.deadline));
+  if (bucket == buckets_.end()) return {};
   const auto entry = bucket->second.complete_messages.find(PeerMessageId{key.peer, key.id});
-  if (entry == bucket->second.complete_messages.end()) return std::nullopt;
-  entry->second.is_delivered = true;
-  return entry->second.latest_proxy;
+  if (entry == bucket->second.complete_messages.end()) return {};
+  CompleteMessage& message = entry->second;
+  message.is_delivered = true;
+  if (message.previous_proxy == message.latest_proxy) return {message.latest_proxy};
+  return {message.previous_proxy, message.latest_proxy};
 }
 
 void MessageReceiver::cancel_delivery(const MessageKey& key) {
@@ -67,13 +80,20 @@ void MessageReceiver::cancel_delivery(const MessageKey& key) {
 void MessageReceiver::forget_expired(ClusterTime now) {
   while (!buckets_.empty() && buckets_.begin()->first <= now) {
     const auto& [end, bucket] = *buckets_.begin();
-    forgotten_until_ = end;
-    message_count_ -= bucket.complete_messages.size();
-    for (const auto& [id, reassembly] : bucket.reassemblies) {
-      release_memory(id.first, reassembly.fragment_count);
+    if (limits_.max_sender_count == 0) {
+      forgotten_messages_.add_all_messages(end);
+    } else {
+      for (const auto& [id, message] : bucket.complete_messages) {
+        forgotten_messages_.add_message(id.second, end, limits_.max_sender_count);
+      }
     }
+    message_count_ -= bucket.complete_messages.size();
+    for (const IdentityHash identity : bucket.charged_identities)
+      pools_->messages.release(identity);
+    for (const auto& [id, reassembly] : bucket.reassemblies) release_memory(reassembly);
     buckets_.erase(buckets_.begin());
   }
+  if (buckets_.empty()) pools_.reset();
 }
 
 void MessageReceiver::prefetch_entry(const MessageKey& key) const {
@@ -83,12 +103,15 @@ void MessageReceiver::prefetch_entry(const MessageKey& key) const {
 }
 
 FragmentResult MessageReceiver::reassemble_message(Bucket& bucket, const PeerMessageId& id,
-                                                   const FragmentFrame& fragment) {
+                                                   const FragmentFrame& fragment,
+                                                   std::string_view identity) {
   auto entry = bucket.reassemblies.find(id);
   if (entry == bucket.reassemblies.end()) {
-    if (!reserve_memory(id.first, fragment.count)) return {};
-    Reassembly empty{Bytes(fragment.count * kFragmentSize), fragment.count,
-                     make_fragment_bitmap(fragment.count)};
+    const IdentityHash identity_hash = hash_identity(identity);
+    const std::size_t size = fragment.count * kFragmentSize;
+    if (!get_pools().reassembly_bytes.try_acquire(identity_hash, size)) return {};
+    Reassembly empty{Bytes(size), fragment.count, make_fragment_bitmap(fragment.count),
+                     identity_hash};
     entry = bucket.reassemblies.emplace(id, std::move(empty)).first;
   }
   Reassembly& reassembly = entry->second;
@@ -110,27 +133,33 @@ FragmentResult MessageReceiver::reassemble_message(Bucket& bucket, const PeerMes
   }
   FragmentResult result{.status = FragmentResult::Status::kComplete,
                         .reassembled = std::move(reassembly.content)};
-  release_memory(id.first, fragment.count);
+  release_memory(reassembly);
   bucket.reassemblies.erase(entry);
   return result;
 }
 
-bool MessageReceiver::reserve_memory(const EndpointId& peer, std::size_t fragment_count) {
-  const std::size_t size = fragment_count * kFragmentSize;
-  reassembly_bytes_ += size;
-  const std::size_t peer_bytes = reassembly_bytes_by_peer_[peer] += size;
-  if (reassembly_bytes_ <= limits_.max_reassembly_bytes &&
-      peer_bytes <= limits_.max_reassembly_bytes_per_peer) {
-    return true;
+bool MessageReceiver::try_count_message(Bucket& bucket, std::string_view identity) {
+  if (message_count_ >= limits_.max_message_count / kUnsharedMessageDivisor) {
+    const IdentityHash identity_hash = hash_identity(identity);
+    if (!get_pools().messages.try_acquire(identity_hash)) return false;
+    bucket.charged_identities.push_back(identity_hash);
   }
-  release_memory(peer, fragment_count);
-  return false;
+  ++message_count_;
+  return true;
 }
 
-void MessageReceiver::release_memory(const EndpointId& peer, std::size_t fragment_count) {
-  const std::size_t size = fragment_count * kFragmentSize;
-  reassembly_bytes_ -= size;
-  if ((reassembly_bytes_by_peer_[peer] -= size) == 0) reassembly_bytes_by_peer_.erase(peer);
+void MessageReceiver::release_memory(const Reassembly& reassembly) {
+  pools_->reassembly_bytes.release(reassembly.identity, reassembly.fragment_count * kFragmentSize);
+}
+
+MessageReceiver::Pools& MessageReceiver::get_pools() {
+  if (!pools_) {
+    const std::size_t unshared_count = limits_.max_message_count / kUnsharedMessageDivisor;
+    pools_ = std::make_unique<Pools>(
+        Pools{FairPool({limits_.max_message_count - unshared_count}),
+              FairPool({limits_.max_reassembly_bytes, limits_.max_reassembly_bytes_per_peer})});
+  }
+  return *pools_;
 }
 
 }  // namespace sigedge

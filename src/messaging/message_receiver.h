@@ -3,8 +3,13 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <memory>
 #include <optional>
+#include <string_view>
+#include <vector>
 
+#include "base/fair_pool.h"
+#include "messaging/forgotten_messages.h"
 #include "messaging/message_types.h"
 #include "protocol/frames.h"
 
@@ -13,7 +18,8 @@ namespace sigedge {
 struct ReceiverLimits {
   std::size_t max_message_count = 0;  // Remembered until their deadlines.
   std::size_t max_reassembly_bytes = 0;
-  std::size_t max_reassembly_bytes_per_peer = 0;
+  std::size_t max_reassembly_bytes_per_peer = 0;  // Peers with one identity count as one.
+  std::size_t max_sender_count = 0;               // See ForgottenMessages.
 };
 
 struct FragmentResult {
@@ -35,23 +41,29 @@ struct FragmentResult {
 };
 
 // Reassembles messages and completes each at most once, however late a copy arrives (I8). It
-// remembers a message until its deadline, and rejects every deadline up to the latest that it has
-// forgotten, so that the guarantee survives a cluster time that goes back. Not thread-safe.
+// remembers a message until its deadline, and ForgottenMessages keeps the guarantee if the cluster
+// time then goes back. The fragments of all copies of a message fill one reassembly. Not
+// thread-safe.
 class MessageReceiver {
  public:
   // `limits` must outlive the receiver.
   explicit MessageReceiver(const ReceiverLimits& limits) : limits_(limits) {}
 
+  // The memory for `fragment` counts against the share of `identity`.
   FragmentResult receive_fragment(ClusterTime now, const EndpointId& peer, ProxyId proxy_id,
-                                  const FragmentFrame& fragment);
+                                  const FragmentFrame& fragment, std::string_view identity = {});
+  [[nodiscard]] bool is_complete(const MessageKey& key) const;
 
-  // From now on, copies of the message are acknowledged. Returns the proxy that relayed the latest
-  // copy, through which the caller acknowledges it, or nothing if the message has expired.
-  std::optional<ProxyId> confirm_delivery(const MessageKey& key);
+  // From now on, copies of the message are acknowledged. Returns the latest two proxies that have
+  // relayed it, through which the caller acknowledges it, or none if the message has expired.
+  ProxyIdList confirm_delivery(const MessageKey& key);
   // Forgets a complete message that the caller has discarded, so that a later copy completes it.
   void cancel_delivery(const MessageKey& key);
 
   void forget_expired(ClusterTime now);
+  // For use after the cluster time has stepped back. Requires that no copy of a forgotten message
+  // is still on its way.
+  void reset_forgotten_messages() { forgotten_messages_ = {}; }
   // Starts to load the entry of `key` into the cache.
   void prefetch_entry(const MessageKey& key) const;
 
@@ -60,31 +72,38 @@ class MessageReceiver {
 
   struct CompleteMessage {
     ProxyId latest_proxy{};
+    ProxyId previous_proxy{};  // Equals `latest_proxy` if only one has relayed the message.
     bool is_delivered = false;
   };
   struct Reassembly {
     Bytes content;
     std::uint8_t fragment_count = 0;
     std::uint64_t missing_fragments = 0;
+    IdentityHash identity{};
   };
   // The messages whose deadlines are in one short interval. A bucket is freed as a whole, and is
   // small enough that its growth does not stall the caller.
   struct Bucket {
     absl::flat_hash_map<PeerMessageId, CompleteMessage> complete_messages;
     std::map<PeerMessageId, Reassembly> reassemblies;
+    std::vector<IdentityHash> charged_identities;  // One for each unit held in Pools::messages.
+  };
+  struct Pools {
+    FairPool messages;
+    FairPool reassembly_bytes;
   };
 
   FragmentResult reassemble_message(Bucket& bucket, const PeerMessageId& id,
-                                    const FragmentFrame& fragment);
-  bool reserve_memory(const EndpointId& peer, std::size_t fragment_count);
-  void release_memory(const EndpointId& peer, std::size_t fragment_count);
+                                    const FragmentFrame& fragment, std::string_view identity);
+  bool try_count_message(Bucket& bucket, std::string_view identity);
+  void release_memory(const Reassembly& reassembly);
+  Pools& get_pools();
 
   const ReceiverLimits& limits_;
   std::map<ClusterTime, Bucket> buckets_;  // By the end of their interval.
-  ClusterTime forgotten_until_;
+  ForgottenMessages forgotten_messages_;
   std::size_t message_count_ = 0;
-  std::size_t reassembly_bytes_ = 0;
-  absl::flat_hash_map<EndpointId, std::size_t> reassembly_bytes_by_peer_;
+  std::unique_ptr<Pools> pools_;  // An idle receiver has none.
 };
 
 }  // namespace sigedge

@@ -2,6 +2,9 @@
 
 #include <absl/algorithm/container.h>
 
+#include <span>
+#include <utility>
+
 #include "protocol/limits.h"
 
 namespace sigedge {
@@ -9,8 +12,6 @@ namespace {
 
 // How often a message checks for a route, or for the admission of its retransmission.
 constexpr Duration kPollInterval = 250ms;
-// The approximate memory of a pending message besides its content.
-constexpr std::size_t kPendingMessageOverhead = 256;
 
 std::size_t count_fragments(const Bytes& content) {
   return (content.size() + kFragmentSize - 1) / kFragmentSize;
@@ -18,98 +19,181 @@ std::size_t count_fragments(const Bytes& content) {
 
 // One timeout suggests a failed proxy. A second one more likely means that the next proxy has a
 // queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
-Duration compute_timeout(const RttEstimator& rtt, int timeout_count) {
+Duration compute_timeout(const PeerRoutes& routes, int timeout_count) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
-  return std::max(rtt.get_timeout(timeout_count), timeout_count == 0 ? 0ms : kMinRepeatedTimeout);
+  return std::max(routes.rtt.get_timeout(timeout_count),
+                  timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
+}
+
+// Returns the best of the first `route_count` routes that is not in `tried_proxies`.
+std::optional<ProxyId> find_untried_route(const PeerRoutes& routes, std::size_t route_count,
+                                          const ProxyIdList& tried_proxies) {
+  for (const ProxyId proxy_id : std::span(routes.proxies).first(route_count)) {
+    if (!absl::c_linear_search(tried_proxies, proxy_id)) return proxy_id;
+  }
+  return std::nullopt;
+}
+
+// A silent route may have recovered, so a message tries it at first. Cycling through it later would
+// leave the working route too few attempts within the bound of P2.
+std::size_t count_eligible_routes(const PeerRoutes& routes, int timeout_count) {
+  constexpr int kMaxTimeoutCountForSilentRoute = 2;
+  const std::size_t working_count = routes.proxies.size() - routes.silent_count;
+  const bool is_any_eligible =
+      timeout_count <= kMaxTimeoutCountForSilentRoute || working_count == 0;
+  return is_any_eligible ? routes.proxies.size() : working_count;
+}
+
+// Random loss rarely takes both copies, so several timeouts at once mean congestion or an outage.
+bool is_congested(std::size_t timed_out_count, std::size_t pending_count) {
+  return timed_out_count >= 2 && 4 * timed_out_count >= pending_count;
 }
 
 }  // namespace
 
 Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
                                                              const EndpointId& peer,
-                                                             Bytes&& content) {
+                                                             Bytes&& content,
+                                                             const SendOptions& options) {
   if (content.empty() || content.size() > kMaxMessageSize) return SendError::kInvalidSize;
   if (content.size() + kPendingMessageOverhead > available_bytes_) return SendError::kQueueFull;
   available_bytes_ -= content.size() + kPendingMessageOverhead;
 
   const std::uint64_t number = ++last_number_;
-  PendingMessage& message = messages_[peer][number];
+  PendingMessage& message = peers_[peer].messages[number];
   message.peer = peer;
   message.number = number;
   message.content = std::move(content);
-  message.expires_at = now + kSendTimeout;
+  message.expires_at = now + options.timeout;
+  message.fails_fast = options.fails_fast;
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
-  transmit_message(now, message);
+  transmit_message(now, message, link_.get_routes(now, peer));
   return number;
 }
 
 std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const EndpointId& peer,
                                                   ProxyId proxy_id, const AckFrame& ack) {
-  const auto messages = messages_.find(peer);
-  if (ack.message_id.sender_instance != instance_ || messages == messages_.end())
+  PendingMessage* message = find_message(peer, ack.message_id.number);
+  if (ack.message_id.sender_instance != instance_ || message == nullptr ||
+      !message->first_sent_at) {
     return std::nullopt;
-  const auto entry = messages->second.find(ack.message_id.number);
-  if (entry == messages->second.end()) return std::nullopt;
-  PendingMessage& message = entry->second;
+  }
 
   if (ack.missing_fragments != 0) {
     // The bitmap replaces the previous one, because the receiver may be a different gateway now.
-    message.missing_fragments = ack.missing_fragments;
-    if (message.current_proxy == proxy_id && message.repair_state == RepairState::kNone) {
-      // The last fragment may only have overtaken the missing ones.
-      const Duration reordering_delay = link_.get_routes(now, peer).rtt.get_timeout(0) / 3;
-      message.repair_state = RepairState::kScheduled;
-      set_timer(message, std::min(now + reordering_delay, message.timeout_at));
+    message->missing_fragments = ack.missing_fragments;
+    if (message->repair_state == RepairState::kNone &&
+        absl::c_linear_search(message->current_proxies, proxy_id)) {
+      // The missing fragments may only have been overtaken, or may arrive in the other copy.
+      const PeerRoutes routes = link_.get_routes(now, peer);
+      const Duration reordering_delay = routes.rtt.get_timeout(0) / 3;
+      message->repair_state = RepairState::kScheduled;
+      message->repair_proxy = proxy_id;
+      set_timer(*message, std::min(now + reordering_delay, message->timeout_at));
     }
     return std::nullopt;
   }
 
+  // An ambiguous sample is too high at worst. Without any, a peer whose round trip exceeds the
+  // initial timeout would be sent every message twice.
   std::optional<Duration> rtt;
-  if (message.first_proxy == proxy_id && !message.has_exhausted_routes &&
-      message.repair_state != RepairState::kSent) {
-    rtt = now - message.first_sent_at;
+  if (!message->has_rtt_estimate || absl::c_linear_search(message->sampled_proxies, proxy_id)) {
+    rtt = now - *message->first_sent_at;
   }
-  finish_message(message, SendOutcome::kAcknowledged);
+  if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
+  finish_message(*message, SendOutcome::kAcknowledged);
   return rtt;
 }
 
 template <typename Function>
 void MessageSender::visit_messages(const EndpointId& peer, Function function) {
-  const auto messages = messages_.find(peer);
-  if (messages == messages_.end()) return;
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return;
   // `function` may erase its message, and with the last one the peer's map.
-  auto entry = messages->second.begin();
-  for (std::size_t count = messages->second.size(); count != 0; --count)
-    function((entry++)->second);
+  auto next = entry->second.messages.begin();
+  for (std::size_t count = entry->second.messages.size(); count != 0; --count) {
+    function((next++)->second);
+  }
+}
+
+MessageSender::PendingMessage* MessageSender::find_message(const EndpointId& peer,
+                                                           std::uint64_t number) {
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return nullptr;
+  const auto message = entry->second.messages.find(number);
+  return message == entry->second.messages.end() ? nullptr : &message->second;
 }
 
 void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
-  visit_messages(peer, [&](PendingMessage& message) {
-    if (message.current_proxy != proxy_id) return;
-    message.current_proxy.reset();
-    try_next_route(now, message);
-  });
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return;
+  auto& [messages, copies, timed_out_count] = entry->second;
+  if (!copies) {
+    copies.emplace();
+    for (const auto& [number, message] : messages) {
+      for (const ProxyId current_proxy : message.current_proxies)
+        copies->emplace(current_proxy, number);
+    }
+  }
+
+  for (auto copy = copies->lower_bound({proxy_id, 0});
+       copy != copies->end() && copy->first == proxy_id;) {
+    PendingMessage& message = messages.at(copy->second);
+    remove_current_proxy(message, proxy_id);
+    const PeerRoutes routes = link_.get_routes(now, peer);
+    if (!try_next_routes(now, message, routes) && std::exchange(message.may_reuse_routes, false)) {
+      message.tried_proxies = {proxy_id};
+      message.has_exhausted_routes = true;
+      link_.handle_routes_exhausted(now, peer);
+      try_next_routes(now, message, routes);
+    }
+    if (routes.proxies.empty())
+      set_timer(message, std::min(now + kPollInterval, message.timeout_at));
+    copy = copies->upper_bound({proxy_id, message.number});
+  }
+}
+
+void MessageSender::count_discarded_copy(const EndpointId& peer, std::uint64_t message_number) {
+  if (PendingMessage* message = find_message(peer, message_number)) --message->forwarded_copy_count;
 }
 
 void MessageSender::retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
   visit_messages(peer, [&](PendingMessage& message) {
-    const bool is_using_other_route = message.current_proxy && message.current_proxy != proxy_id;
-    if (is_using_other_route && !message.has_exhausted_routes) return;
+    if (message.has_exhausted_routes) remove_current_proxies(message);
+    if (!remove_current_proxy(message, proxy_id) && !message.current_proxies.empty()) return;
     erase_proxy(message.tried_proxies, proxy_id);
-    try_next_route(now, message);
+    try_next_routes(now, message, link_.get_routes(now, peer));
   });
 }
 
 void MessageSender::restart_messages(MonotonicTime now, const EndpointId& peer) {
   visit_messages(peer, [&](PendingMessage& message) {
+    remove_current_proxies(message);
     message.tried_proxies.clear();
-    try_next_route(now, message);
+    try_next_routes(now, message, link_.get_routes(now, peer));
   });
 }
 
 void MessageSender::abandon_messages(const EndpointId& peer) {
-  visit_messages(
-      peer, [&](PendingMessage& message) { finish_message(message, SendOutcome::kUnreachable); });
+  visit_messages(peer, [&](PendingMessage& message) {
+    finish_message(message, message.forwarded_copy_count == 0 ? SendOutcome::kUnreachable
+                                                              : SendOutcome::kTimedOut);
+  });
+}
+
+void MessageSender::fail_unsent_messages(const EndpointId& peer) {
+  visit_messages(peer, [&](PendingMessage& message) {
+    if (message.fails_fast && message.forwarded_copy_count == 0) {
+      finish_message(message, SendOutcome::kNoTrunk);
+    }
+  });
+}
+
+CancelResult MessageSender::cancel_message(const EndpointId& peer, std::uint64_t message_number) {
+  PendingMessage* message = find_message(peer, message_number);
+  if (message == nullptr) return {};
+  const bool may_be_delivered = message->forwarded_copy_count != 0;
+  return {remove_message(*message).size(), may_be_delivered};
 }
 
 void MessageSender::handle_timeout(MonotonicTime now) {
@@ -117,74 +201,124 @@ void MessageSender::handle_timeout(MonotonicTime now) {
 }
 
 void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& message) {
-  if (now >= message.expires_at) return finish_message(message, SendOutcome::kTimedOut);
+  if (now >= message.expires_at) {
+    return finish_message(message, message.forwarded_copy_count == 0
+                                       ? link_.get_unsent_outcome(message.peer)
+                                       : SendOutcome::kTimedOut);
+  }
 
-  if (message.current_proxy && message.repair_state == RepairState::kScheduled) {
+  if (message.repair_state == RepairState::kScheduled &&
+      absl::c_linear_search(message.current_proxies, message.repair_proxy)) {
     message.repair_state = RepairState::kSent;
+    message.sampled_proxies.clear();
     ++retransmission_count_;
-    const RttEstimator rtt = link_.get_routes(now, message.peer).rtt;
-    set_timer(message, now + compute_timeout(rtt, message.timeout_count));
-    return send_missing_fragments(message);
+    ++message.forwarded_copy_count;
+    set_timer(message,
+              now + compute_timeout(link_.get_routes(now, message.peer), message.timeout_count));
+    return send_missing_fragments(message, message.repair_proxy);
   }
 
-  if (const auto proxy_id = std::exchange(message.current_proxy, std::nullopt)) {
-    link_.handle_route_timeout(now, message.peer, *proxy_id);
+  if (!message.current_proxies.empty() && !std::exchange(message.has_timed_out, true)) {
+    message.has_lost_both_copies = message.current_proxies.size() > 1;
+    ++peers_.at(message.peer).timed_out_count;
   }
-  if (message.first_proxy) {
-    if (!link_.admit_retransmission(now, message.timeout_count)) {
+  for (const ProxyId proxy_id : message.current_proxies) {
+    link_.handle_route_timeout(now, message.peer, proxy_id);
+  }
+  remove_current_proxies(message);
+
+  const PeerRoutes routes = link_.get_routes(now, message.peer);
+  if (message.first_sent_at && !routes.proxies.empty()) {
+    if (!link_.admit_retransmission(now, message.peer, message.timeout_count)) {
       return set_timer(message, now + kPollInterval);
     }
     ++message.timeout_count;
+    message.may_reuse_routes = true;
   }
-  transmit_message(now, message);
+  transmit_message(now, message, routes);
 }
 
-void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message) {
-  if (try_next_route(now, message)) return;
+void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
+                                     const PeerRoutes& routes) {
+  if (try_next_routes(now, message, routes)) return;
   link_.handle_routes_exhausted(now, message.peer);
   if (!message.tried_proxies.empty()) {
     message.tried_proxies.clear();
     message.has_exhausted_routes = true;
-    if (try_next_route(now, message)) return;
+    message.may_reuse_routes = false;
+    if (try_next_routes(now, message, routes)) return;
   }
   set_timer(message, now + kPollInterval);
 }
 
-bool MessageSender::try_next_route(MonotonicTime now, PendingMessage& message) {
-  const PeerRoutes routes = link_.get_routes(now, message.peer);
-  const auto* const proxy_id = absl::c_find_if(routes.proxies, [&](ProxyId candidate) {
-    return !absl::c_linear_search(message.tried_proxies, candidate);
-  });
-  if (proxy_id == routes.proxies.end()) return false;
-
-  if (message.first_proxy) {
-    ++retransmission_count_;
-  } else {
-    message.first_proxy = *proxy_id;
-    message.first_sent_at = now;
-    message.deadline = routes.cluster_time + (message.expires_at - now);
+bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
+                                    const PeerRoutes& routes) {
+  const bool is_first = !message.first_sent_at;
+  if (message.current_proxies.empty()) {
+    const std::optional<ProxyId> proxy_id = find_untried_route(
+        routes, count_eligible_routes(routes, message.timeout_count), message.tried_proxies);
+    if (!proxy_id) return false;
+    if (is_first) {
+      message.first_sent_at = now;
+      message.deadline = routes.cluster_time + (message.expires_at - now);
+      message.has_rtt_estimate = routes.rtt.has_estimate();
+    }
+    message.repair_state = RepairState::kNone;
+    set_timer(message, now + compute_timeout(routes, message.timeout_count));
+    send_copy(message, *proxy_id,
+              is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission);
   }
-  message.current_proxy = *proxy_id;
-  message.tried_proxies.push_back(*proxy_id);
-  message.repair_state = RepairState::kNone;
-  set_timer(message, now + compute_timeout(routes.rtt, message.timeout_count));
-  send_missing_fragments(message);
+
+  if (routes.is_redundant && message.current_proxies.size() == 1 && !message.has_timed_out) {
+    const PeerMessages& peer = peers_.at(message.peer);
+    const std::optional<ProxyId> proxy_id = find_untried_route(
+        routes, routes.proxies.size() - routes.silent_count, message.tried_proxies);
+    if (proxy_id && !is_congested(peer.timed_out_count, peer.messages.size())) {
+      send_copy(message, *proxy_id, TransmissionKind::kSecondCopy);
+    }
+  }
+  if (is_first) message.sampled_proxies = message.current_proxies;
   return true;
 }
 
-void MessageSender::send_missing_fragments(const PendingMessage& message) {
+void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind) {
+  if (kind == TransmissionKind::kRetransmission) ++retransmission_count_;
+  if (kind == TransmissionKind::kSecondCopy) ++second_copy_count_;
+  ++message.forwarded_copy_count;
+  erase_proxy(message.sampled_proxies, proxy_id);
+  message.tried_proxies.push_back(proxy_id);
+  message.current_proxies.push_back(proxy_id);
+  if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
+  link_.handle_transmission(
+      message.peer, {kind, proxy_id, message.number, message.content, message.timeout_count});
+  send_missing_fragments(message, proxy_id);
+}
+
+void MessageSender::send_missing_fragments(const PendingMessage& message, ProxyId proxy_id) {
   const auto count = static_cast<std::uint8_t>(count_fragments(message.content));
   for (std::uint8_t index = 0; index < count; ++index) {
     // The last fragment is always sent, because it elicits the acknowledgement.
     if ((message.missing_fragments >> index & 1) == 0 && index + 1 != count) continue;
     const ByteView remainder = ByteView(message.content).subspan(index * kFragmentSize);
     link_.send_frame(
-        message.peer, *message.current_proxy,
+        message.peer, proxy_id,
         FragmentFrame{.message_id = {instance_, message.number},
                       .deadline = message.deadline,
                       .index = index,
                       .count = count,
                       .content = remainder.first(std::min(remainder.size(), kFragmentSize))});
+  }
+}
+
+bool MessageSender::remove_current_proxy(PendingMessage& message, ProxyId proxy_id) {
+  if (!erase_proxy(message.current_proxies, proxy_id)) return false;
+  if (auto& copies = peers_.at(message.peer).copies) copies->erase({proxy_id, message.number});
+  return true;
+}
+
+void MessageSender::remove_current_proxies(PendingMessage& message) {
+  while (!message.current_proxies.empty()) {
+    remove_current_proxy(message, message.current_proxies.back());
   }
 }
 
@@ -195,15 +329,24 @@ void MessageSender::set_timer(PendingMessage& message, MonotonicTime time) {
 }
 
 void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome) {
+  const EndpointId peer = message.peer;
   const std::uint64_t number = message.number;
-  available_bytes_ += message.content.size() + kPendingMessageOverhead;
-  timers_.erase({message.timeout_at, number});
-  link_.complete_send(message.peer, number, outcome, std::move(message.content));
+  link_.complete_send(peer, number, outcome, remove_message(message));
+}
 
-  const auto messages = messages_.find(message.peer);
-  messages->second.erase(number);
-  if (messages->second.empty()) messages_.erase(messages);
-  if (messages_.empty()) messages_ = {};  // An idle sender holds no memory.
+Bytes MessageSender::remove_message(PendingMessage& message) {
+  const std::uint64_t number = message.number;
+  Bytes content = std::move(message.content);
+  available_bytes_ += content.size() + kPendingMessageOverhead;
+  timers_.erase({message.timeout_at, number});
+
+  const auto peer = peers_.find(message.peer);
+  if (peer->second.copies) remove_current_proxies(message);
+  if (message.has_timed_out) --peer->second.timed_out_count;
+  peer->second.messages.erase(number);
+  if (peer->second.messages.empty()) peers_.erase(peer);
+  if (peers_.empty()) peers_ = {};  // An idle sender holds no memory.
+  return content;
 }
 
 }  // namespace sigedge

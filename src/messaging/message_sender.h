@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include <map>
 #include <optional>
@@ -14,17 +14,30 @@
 
 namespace sigedge {
 
-using ProxyIdList = absl::InlinedVector<ProxyId, 4>;
-
-inline void erase_proxy(ProxyIdList& proxies, ProxyId proxy_id) {
-  proxies.erase(std::remove(proxies.begin(), proxies.end(), proxy_id), proxies.end());
-}
-
 // How a peer can be reached now.
 struct PeerRoutes {
   ProxyIdList proxies;  // Best first. While it is empty, the other fields may have any value.
   RttEstimator rtt;
   ClusterTime cluster_time;
+  bool is_redundant = false;  // A new message may use two routes at once.
+  // Of the proxies at the end of the list that are known not to answer. They get no second copy,
+  // and only a message's first retransmissions.
+  std::size_t silent_count = 0;
+  Duration min_timeout{};
+};
+
+enum class TransmissionKind : std::uint8_t {
+  kFirst,
+  kSecondCopy,  // While another copy is in flight.
+  kRetransmission,
+};
+
+struct Transmission {
+  TransmissionKind kind{};
+  ProxyId proxy_id{};
+  std::uint64_t message_number = 0;
+  ByteView message;
+  int timeout_count = 0;
 };
 
 // What differs between a phone's and a gateway's MessageSender. No method may call back into it.
@@ -37,8 +50,19 @@ class SenderLink {
   virtual void handle_route_timeout(MonotonicTime now, const EndpointId& peer,
                                     ProxyId proxy_id) = 0;
   // Returns false to postpone the retransmission of a message that has timed out.
-  virtual bool admit_retransmission(MonotonicTime /*now*/, int /*previous_timeout_count*/) {
+  virtual bool admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*peer*/,
+                                    int /*previous_timeout_count*/) {
     return true;
+  }
+  // Precedes the send_frame() calls for the fragments of `transmission`.
+  virtual void handle_transmission(const EndpointId& /*peer*/,
+                                   const Transmission& /*transmission*/) {}
+  // A message was acknowledged after both of its copies had timed out. The peer is reachable, so
+  // they were lost or queued.
+  virtual void handle_late_ack(MonotonicTime /*now*/, const EndpointId& /*peer*/) {}
+  // Returns the outcome of an expired message that no proxy has forwarded.
+  virtual SendOutcome get_unsent_outcome(const EndpointId& /*peer*/) {
+    return SendOutcome::kTimedOut;
   }
   // A message has no route, or has timed out on all of them.
   virtual void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) = 0;
@@ -46,32 +70,42 @@ class SenderLink {
                              SendOutcome outcome, Bytes message) = 0;
 };
 
-// Fragments messages and retransmits them until they are acknowledged or kSendTimeout has passed.
-// Each retransmission uses the best route that the message has not tried, which is all there is to
-// a takeover. Only the first timeout is short. Not thread-safe.
+// Fragments messages and retransmits them until they are acknowledged or expire. A message starts
+// on two routes at once, so the failure of one costs no time. Each retransmission uses the best
+// route that the message has not tried, and only the first timeout is short. Not thread-safe.
 class MessageSender {
  public:
+  // The approximate memory of a pending message besides its content.
+  static constexpr std::size_t kPendingMessageOverhead = 384;
+
   // `instance` must be random. `link` must outlive the sender.
   MessageSender(std::uint64_t instance, std::size_t max_pending_bytes, SenderLink& link)
       : link_(link), instance_(instance), available_bytes_(max_pending_bytes) {}
 
   // Moves from `content` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& peer,
-                                                Bytes&& content);
+                                                Bytes&& content, const SendOptions& options = {});
 
-  // Returns a round-trip sample if `ack` completes a message through its first route.
+  // Returns a round-trip sample if `ack` completes a message and answers its first transmission.
   std::optional<Duration> handle_ack(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id,
                                      const AckFrame& ack);
 
   // `proxy_id` cannot reach `peer`: moves its messages to their next untried route at once.
   void skip_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
+  // A proxy has discarded the last fragment of one copy of the message.
+  void count_discarded_copy(const EndpointId& peer, std::uint64_t message_number);
   // `proxy_id` has become usable. Resends at once the messages that it discarded, and those that
   // have no route or have exhausted theirs.
   void retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
   // Resends every message for `peer` at once, starting again from its best route.
   void restart_messages(MonotonicTime now, const EndpointId& peer);
-  // Completes every message for `peer` with SendOutcome::kUnreachable.
+  // Completes every message for `peer`, with SendOutcome::kUnreachable if no proxy forwarded it.
   void abandon_messages(const EndpointId& peer);
+  // Completes with SendOutcome::kNoTrunk the messages for `peer` that have SendOptions::fails_fast,
+  // and that no proxy has forwarded.
+  void fail_unsent_messages(const EndpointId& peer);
+  // Stops sending a message, without a call of complete_send().
+  CancelResult cancel_message(const EndpointId& peer, std::uint64_t message_number);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {
@@ -81,6 +115,7 @@ class MessageSender {
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
   [[nodiscard]] std::size_t get_pending_count() const { return timers_.size(); }
   [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }
+  [[nodiscard]] std::uint64_t get_second_copy_count() const { return second_copy_count_; }
 
  private:
   // A repair resends the fragments that a partial acknowledgement reported missing.
@@ -95,34 +130,57 @@ class MessageSender {
     std::uint64_t missing_fragments = 0;
 
     // Set by the first transmission.
-    std::optional<ProxyId> first_proxy;
-    MonotonicTime first_sent_at;
+    std::optional<MonotonicTime> first_sent_at;
     ClusterTime deadline;
+    ProxyIdList sampled_proxies;  // Those that it used, and no later one did.
 
-    std::optional<ProxyId> current_proxy;  // From which an acknowledgement is expected.
-    ProxyIdList tried_proxies;             // Since it last exhausted its routes.
-    int timeout_count = 0;
-    bool has_exhausted_routes = false;
+    ProxyIdList current_proxies;   // From which an acknowledgement is expected; at most two.
+    ProxyIdList tried_proxies;     // Since it last exhausted its routes.
+    int forwarded_copy_count = 0;  // Of the copies that no proxy is known to have discarded.
+    int timeout_count = 0;         // Of the timeouts that led to a retransmission.
+    ProxyId repair_proxy{};
     RepairState repair_state = RepairState::kNone;  // Of the current transmission.
+    bool fails_fast = false;
+    bool has_rtt_estimate = false;
+    bool has_timed_out = false;
+    bool has_lost_both_copies = false;
+    bool has_exhausted_routes = false;
+    bool may_reuse_routes = false;  // If the current retransmission is skipped.
+  };
+  struct PeerMessages {
+    std::map<std::uint64_t, PendingMessage> messages;
+    // Each message's number under each of its `current_proxies`. Only skip_route() needs this
+    // index, and builds it.
+    std::optional<absl::btree_set<std::pair<ProxyId, std::uint64_t>>> copies;
+    std::size_t timed_out_count = 0;
   };
 
   template <typename Function>
   void visit_messages(const EndpointId& peer, Function function);
+  PendingMessage* find_message(const EndpointId& peer, std::uint64_t number);
 
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
-  // Returns false, and sends nothing, if the message has tried every route.
-  bool try_next_route(MonotonicTime now, PendingMessage& message);
-  void transmit_message(MonotonicTime now, PendingMessage& message);
-  void send_missing_fragments(const PendingMessage& message);
+  void transmit_message(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
+  // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
+  // it has tried every route.
+  bool try_next_routes(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
+  void send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind);
+  void send_missing_fragments(const PendingMessage& message, ProxyId proxy_id);
+  // Returns whether `proxy_id` was one of the message's current proxies.
+  bool remove_current_proxy(PendingMessage& message, ProxyId proxy_id);
+  void remove_current_proxies(PendingMessage& message);
   void set_timer(PendingMessage& message, MonotonicTime time);
   void finish_message(PendingMessage& message, SendOutcome outcome);
+  // Returns the content.
+  Bytes remove_message(PendingMessage& message);
 
   SenderLink& link_;
   std::uint64_t instance_;
   std::size_t available_bytes_;
   std::uint64_t last_number_ = 0;
   std::uint64_t retransmission_count_ = 0;
-  absl::flat_hash_map<EndpointId, std::map<std::uint64_t, PendingMessage>> messages_;
+  std::uint64_t second_copy_count_ = 0;
+  absl::flat_hash_map<EndpointId, PeerMessages> peers_;
   // One entry per message, by its `timeout_at` and number.
   absl::btree_map<std::pair<MonotonicTime, std::uint64_t>, PendingMessage*> timers_;
 };

@@ -1,12 +1,33 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_id.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
+
+using ProxyIdList = absl::InlinedVector<ProxyId, 4>;
+
+// Returns whether `proxies` contained `proxy_id`.
+inline bool erase_proxy(ProxyIdList& proxies, ProxyId proxy_id) {
+  const auto* const entry = std::find(proxies.begin(), proxies.end(), proxy_id);
+  if (entry == proxies.end()) return false;
+  proxies.erase(entry);
+  return true;
+}
+
+struct SendOptions {
+  // No receiver accepts the message after this time. At most timing::kSendTimeout.
+  Duration timeout = timing::kSendTimeout;
+  // The message ends as soon as SendOutcome::kNoTrunk applies, instead of waiting for a trunk.
+  bool fails_fast = false;
+};
 
 // Why a message was refused when it was submitted.
 enum class SendError : std::uint8_t { kInvalidSize, kQueueFull };
@@ -14,8 +35,14 @@ enum class SendError : std::uint8_t { kInvalidSize, kQueueFull };
 // How the transmission of an accepted message ended.
 enum class SendOutcome : std::uint8_t {
   kAcknowledged,  // It was delivered (P5).
-  kTimedOut,      // No acknowledgement within kSendTimeout; it may have been delivered.
-  kUnreachable,   // Every proxy reported that it has no flow for the endpoint.
+  kTimedOut,      // No acknowledgement arrived; it may have been delivered.
+  kUnreachable,   // No proxy forwarded it, and none has a flow for the endpoint.
+  kNoTrunk,       // No proxy forwarded it, and one that may have the endpoint has no trunk.
+};
+
+struct CancelResult {
+  std::size_t message_size = 0;  // 0 if the message was not pending.
+  bool may_be_delivered = true;
 };
 
 // Identifies a received message until its deadline.

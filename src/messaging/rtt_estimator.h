@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
 
@@ -24,7 +25,7 @@ class RttEstimator {
   // Returns the timeout, doubled `backoff_count` times. The cap keeps a takeover within 5 s.
   [[nodiscard]] Duration get_timeout(int backoff_count) const {
     const Duration base = has_estimate() ? estimate_ * 3 / 2 + kJitterMargin : kInitialTimeout;
-    return std::min(base * (1 << std::min(backoff_count, 4)), kMaxTimeout);
+    return std::min(base * (1 << std::min(backoff_count, 4)), timing::kMaxRetransmissionTimeout);
   }
 
  private:
@@ -33,7 +34,6 @@ class RttEstimator {
   static constexpr Duration kInitialTimeout = 250ms;
   // Covers the core's delayed TCP acknowledgement (40 ms), a store read and scheduling delay.
   static constexpr Duration kJitterMargin = 80ms;
-  static constexpr Duration kMaxTimeout = 1s;
   static constexpr Duration kMaxSample = 4s;
 
   CompactDuration estimate_{};

@@ -38,6 +38,7 @@ std::size_t MessageChecker::check_reception(const Host& receiver, std::string_vi
   if (!message.receivers.insert(receiver.get_process_id()).second) {
     throw Violation("I8", "{} output message {} twice", receiver.name, index);
   }
+  check_unsent_outcome(index);
   if (message.receivers.size() > 1 && world_.parameters.has_delivery_bound()) {
     throw Violation("I8", "two gateways output message {}, and neither has failed", index);
   }
@@ -56,7 +57,7 @@ void MessageChecker::record_delivery(std::size_t index) {
 
 void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
   constexpr std::array kOutcomeNames = {"message acknowledged", "message timed out",
-                                        "message unreachable"};
+                                        "message unreachable", "message without trunk"};
   const std::string_view outcome_name = kOutcomeNames[static_cast<std::size_t>(outcome)];
   Message& message = messages_[index];
   world_.count_event(outcome_name);
@@ -68,6 +69,7 @@ void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
   if (outcome == SendOutcome::kAcknowledged && !message.is_delivered) {
     throw Violation("P5", "message {} was acknowledged, but not delivered", index);
   }
+  check_unsent_outcome(index);
 }
 
 void MessageChecker::suspend_downlink_bound(Duration duration) {
@@ -83,6 +85,14 @@ bool MessageChecker::has_pending_deadline() const {
 bool MessageChecker::has_delivery_bound(const Message& message) const {
   return world_.parameters.has_delivery_bound() &&
          (message.is_uplink() || message.sent_at >= downlink_bound_resumes_at_);
+}
+
+// The core sends such a request again through another gateway, so it would execute twice.
+void MessageChecker::check_unsent_outcome(std::size_t index) const {
+  const Message& message = messages_[index];
+  if (message.outcome == SendOutcome::kNoTrunk && !message.receivers.empty()) {
+    throw Violation("I8", "message {} was reported as not sent, but was delivered", index);
+  }
 }
 
 void MessageChecker::check_delivery_deadline(std::size_t index) const {

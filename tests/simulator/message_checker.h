@@ -49,6 +49,7 @@ class MessageChecker {
   };
 
   [[nodiscard]] bool has_delivery_bound(const Message& message) const;
+  void check_unsent_outcome(std::size_t index) const;
   void check_delivery_deadline(std::size_t index) const;
 
   World& world_;

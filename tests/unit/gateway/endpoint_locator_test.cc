@@ -49,8 +49,8 @@ class EndpointLocatorTest : public testing::Test {
   }
 
   void report_absence_from_candidates(const EndpointId& endpoint) {
-    for (const ProxyId proxy_id : locator_.rank_proxies(now_, endpoint)) {
-      EXPECT_FALSE(locator_.handle_report(now_, proxy_id, {endpoint}));
+    for (const ProxyId proxy_id : locator_.rank_proxies(now_, endpoint).proxies) {
+      EXPECT_EQ(locator_.handle_report(now_, proxy_id, {endpoint}), SearchResult::kUndecided);
     }
   }
 

@@ -156,6 +156,7 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     if (relayed == nullptr) return true;
     ByteReader reader(relayed->frame);
     const FrameList frames = read_frames(reader);
+    if (find_frame<LossNoticeFrame>(frames) != nullptr) return true;
     const auto* fragment = find_frame<FragmentFrame>(frames);
     const MessageId id = fragment ? fragment->message_id : find_frame<AckFrame>(frames)->message_id;
     if (fragment != nullptr && id.number > highest_downlink_number_) {

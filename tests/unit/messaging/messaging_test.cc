@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/limits.h"
@@ -15,27 +17,37 @@ constexpr EndpointId kOtherPeer{{2}};
 constexpr std::uint64_t kInstance = 77;
 constexpr ProxyId kPrimary{1};
 constexpr ProxyId kStandby{2};
+constexpr ProxyId kThirdRoute{3};
 constexpr ClusterTime kStartTime{1000s};
 
 class MessageSenderTest : public testing::Test, public SenderLink {
  protected:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& /*peer*/) override {
-    return {.proxies = proxies_, .cluster_time = kStartTime + now.time_since_epoch()};
+    return {.proxies = proxies_,
+            .rtt = rtt_,
+            .cluster_time = kStartTime + now.time_since_epoch(),
+            .is_redundant = is_redundant_,
+            .silent_count = silent_count_};
   }
   void send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) override {
     const auto& fragment = std::get<FragmentFrame>(frame);
-    EXPECT_EQ(fragment.deadline, kStartTime + kSendTimeout);
+    const ClusterTime deadline = kStartTime + submitted_at_.time_since_epoch() + kSendTimeout;
+    EXPECT_EQ(fragment.deadline,
+              deadlines_.emplace(fragment.message_id.number, deadline).first->second);
     sent_.push_back(fmt::format("{} ms, proxy {}, fragment {}", now_.time_since_epoch() / 1ms,
                                 static_cast<int>(proxy_id), fragment.index));
   }
   void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
-  bool admit_retransmission(MonotonicTime, int) override { return admits_retransmissions_; }
+  bool admit_retransmission(MonotonicTime, const EndpointId&, int) override {
+    return admits_retransmissions_;
+  }
   void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}
   void complete_send(const EndpointId&, std::uint64_t, SendOutcome outcome, Bytes) override {
     outcomes_.push_back(outcome);
   }
 
   MessageId send_message(std::size_t size) {
+    submitted_at_ = now_;
     return {kInstance, *sender_.send_message(now_, kPeer, Bytes(size))};
   }
   void advance_time(Duration duration) {
@@ -47,7 +59,12 @@ class MessageSenderTest : public testing::Test, public SenderLink {
   }
 
   MonotonicTime now_;
+  MonotonicTime submitted_at_;
+  std::map<std::uint64_t, ClusterTime> deadlines_;
   ProxyIdList proxies_ = {kPrimary, kStandby};
+  RttEstimator rtt_;
+  bool is_redundant_ = false;
+  std::size_t silent_count_ = 0;
   bool admits_retransmissions_ = true;
   std::vector<std::string> sent_;
   std::vector<SendOutcome> outcomes_;
@@ -96,11 +113,11 @@ TEST_F(MessageSenderTest, PostponesRetransmissionUntilItIsAdmitted) {
 }
 
 TEST_F(MessageSenderTest, AbandonsEveryMessageOfOnePeer) {
-  send_message(1);
+  sender_.count_discarded_copy(kPeer, send_message(1).number);
   send_message(1);
   EXPECT_TRUE(sender_.send_message(now_, kOtherPeer, Bytes(1)));
   sender_.abandon_messages(kPeer);
-  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kUnreachable, SendOutcome::kUnreachable));
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kUnreachable, SendOutcome::kTimedOut));
   EXPECT_EQ(sender_.get_pending_count(), 1);
 }
 
@@ -143,18 +160,85 @@ TEST_F(MessageSenderTest, RefusesInvalidSizeAndFullQueue) {
   EXPECT_TRUE(sender_.send_message(now_, kPeer, Bytes(kMaxMessageSize)));
 }
 
+TEST_F(MessageSenderTest, StopsCyclingThroughSilentRoutes) {
+  proxies_ = {kThirdRoute, kPrimary, kStandby};
+  silent_count_ = 2;
+  send_message(1);
+  advance_time(4s);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 3, fragment 0", "250 ms, proxy 1, fragment 0",
+                                 "950 ms, proxy 2, fragment 0", "1950 ms, proxy 3, fragment 0",
+                                 "2950 ms, proxy 3, fragment 0", "3950 ms, proxy 3, fragment 0"));
+}
+
+TEST_F(MessageSenderTest, SendsNothingForCancelledMessage) {
+  EXPECT_TRUE(sender_.cancel_message(kPeer, send_message(1).number).may_be_delivered);
+  proxies_ = {};
+  EXPECT_FALSE(sender_.cancel_message(kPeer, send_message(1).number).may_be_delivered);
+  EXPECT_EQ(sender_.get_next_deadline(), kNoDeadline);
+  EXPECT_THAT(outcomes_, ElementsAre());
+}
+
+class RedundantSenderTest : public MessageSenderTest {
+ protected:
+  RedundantSenderTest() {
+    proxies_ = {kPrimary, kStandby, kThirdRoute};
+    is_redundant_ = true;
+    rtt_.add_sample(80ms);  // The timeout is 200 ms.
+  }
+};
+
+TEST_F(RedundantSenderTest, CompletesAndSamplesThroughEitherRoute) {
+  const MessageId id = send_message(1);
+  advance_time(90ms);
+  EXPECT_EQ(sender_.handle_ack(now_, kPeer, kStandby, {id}), 90ms);
+  EXPECT_EQ(sender_.handle_ack(now_, kPeer, kPrimary, {id}), std::nullopt);
+  EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "0 ms, proxy 2, fragment 0"));
+  EXPECT_THAT(outcomes_, ElementsAre(SendOutcome::kAcknowledged));
+  EXPECT_EQ(sender_.get_second_copy_count(), 1);
+  EXPECT_EQ(sender_.get_retransmission_count(), 0);
+}
+
+TEST_F(RedundantSenderTest, ReplacesSkippedCopyAtOnce) {
+  send_message(1);
+  sender_.skip_route(now_, kPeer, kPrimary);
+  EXPECT_EQ(sent_.back(), "0 ms, proxy 3, fragment 0");
+  EXPECT_EQ(sender_.get_retransmission_count(), 0);
+}
+
+TEST_F(RedundantSenderTest, RetransmitsOneCopyAndReusesRouteIfThirdOneIsSkipped) {
+  const MessageId id = send_message(1);
+  sent_.clear();
+  advance_time(201ms);
+  sender_.skip_route(now_, kPeer, kThirdRoute);
+  EXPECT_THAT(sent_, ElementsAre("200 ms, proxy 3, fragment 0", "201 ms, proxy 1, fragment 0"));
+  EXPECT_EQ(sender_.handle_ack(now_, kPeer, kPrimary, {id}), std::nullopt);
+}
+
+TEST_F(RedundantSenderTest, MakesNoSecondCopyWhileSeveralMessagesHaveTimedOut) {
+  const MessageId id = send_message(1);
+  send_message(1);
+  advance_time(200ms);
+  send_message(1);
+  EXPECT_EQ(sender_.get_second_copy_count(), 2);
+  sender_.handle_ack(now_, kPeer, kThirdRoute, {id});
+  send_message(1);
+  EXPECT_EQ(sender_.get_second_copy_count(), 3);
+}
+
 class MessageReceiverTest : public testing::Test {
  protected:
   static constexpr ReceiverLimits kLimits{.max_message_count = 10,
                                           .max_reassembly_bytes = 10 * kFragmentSize,
-                                          .max_reassembly_bytes_per_peer = 4 * kFragmentSize};
+                                          .max_reassembly_bytes_per_peer = 4 * kFragmentSize,
+                                          .max_sender_count = 1};
   static constexpr ClusterTime kDeadline = kStartTime + kSendTimeout;
 
   FragmentResult receive_fragment(std::uint64_t number, std::uint8_t index = 0,
                                   std::uint8_t count = 1, const EndpointId& peer = kPeer) {
     content_.assign(index + 1 == count ? 1 : kFragmentSize, index);
     return receiver_.receive_fragment(now_, peer, kPrimary,
-                                      {{kInstance, number}, kDeadline, index, count, content_});
+                                      {{kInstance, number}, kDeadline, index, count, content_},
+                                      to_string(peer));
   }
 
   ClusterTime now_ = kStartTime;
@@ -174,7 +258,8 @@ TEST_F(MessageReceiverTest, AcknowledgesDuplicateOnlyAfterDelivery) {
   EXPECT_EQ(receive_fragment(1).status, Status::kComplete);
   EXPECT_EQ(receive_fragment(1).status, Status::kDuplicate);
   EXPECT_FALSE(receive_fragment(1).ack);
-  EXPECT_EQ(receiver_.confirm_delivery({kPeer, {kInstance, 1}, kDeadline}), kPrimary);
+  EXPECT_THAT(receiver_.confirm_delivery({kPeer, {kInstance, 1}, kDeadline}),
+              ElementsAre(kPrimary));
   EXPECT_EQ(receive_fragment(1).ack.value().missing_fragments, 0);
 }
 
@@ -187,6 +272,35 @@ TEST_F(MessageReceiverTest, RejectsForgottenMessageAfterClockGoesBack) {
   receive_fragment(1);
   receiver_.forget_expired(kDeadline);
   EXPECT_EQ(receive_fragment(1).status, Status::kRejected);
+}
+
+TEST_F(MessageReceiverTest, AcceptsNewMessagesAfterClockGoesBack) {
+  receive_fragment(1);
+  receiver_.forget_expired(kDeadline + 240s);
+  EXPECT_EQ(receive_fragment(2).status, Status::kComplete);
+  const FragmentFrame of_restarted_sender{{kInstance + 1, 1}, kDeadline, 0, 1, content_};
+  EXPECT_EQ(receiver_.receive_fragment(now_, kPeer, kPrimary, of_restarted_sender).status,
+            Status::kComplete);
+
+  // Two senders exceed max_sender_count.
+  receiver_.forget_expired(kDeadline);
+  EXPECT_EQ(receiver_.receive_fragment(now_, kPeer, kPrimary, of_restarted_sender).status,
+            Status::kRejected);
+  EXPECT_EQ(receive_fragment(2).status, Status::kRejected);
+}
+
+TEST_F(MessageReceiverTest, AcknowledgesThroughBothProxies) {
+  receive_fragment(1);
+  receiver_.receive_fragment(now_, kPeer, kStandby, {{kInstance, 1}, kDeadline, 0, 1, content_});
+  EXPECT_THAT(receiver_.confirm_delivery({kPeer, {kInstance, 1}, kDeadline}),
+              ElementsAre(kPrimary, kStandby));
+}
+
+TEST_F(MessageReceiverTest, OneIdentityCannotFillDuplicateTable) {
+  for (std::uint64_t number = 1; number <= kLimits.max_message_count; ++number)
+    receive_fragment(number);
+  EXPECT_EQ(receive_fragment(100).status, Status::kRejected);
+  EXPECT_EQ(receive_fragment(1, 0, 1, kOtherPeer).status, Status::kComplete);
 }
 
 TEST_F(MessageReceiverTest, RejectsPastAndDistantDeadlines) {
