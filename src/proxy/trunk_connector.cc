@@ -15,16 +15,23 @@ TrunkConnector::TrunkConnector(net::EventLoop& loop,
                .max_queued_bytes = kMaxTrunkQueueSize},
       callbacks_(std::move(callbacks)) {}
 
-void TrunkConnector::set_addresses(std::set<SocketAddress> addresses) {
-  addresses_ = std::move(addresses);
-  for (const SocketAddress& address : addresses_) {
-    if (!connections_.contains(address)) connect_gateway(address);
+void TrunkConnector::set_gateways(std::map<SocketAddress, std::string> gateway_names) {
+  gateway_names_ = std::move(gateway_names);
+  for (const auto& [address, name] : gateway_names_) {
+    const auto connection = connections_.find(address);
+    if (connection != connections_.end()) {
+      if (connection->second.gateway_name == name) continue;
+      // Another gateway has taken over the address.
+      const TrunkId trunk_id = connection->second.trunk_id;
+      if (open_trunks_.erase(trunk_id) != 0) callbacks_.on_close(trunk_id);
+    }
+    connect_gateway(address, name);
   }
 }
 
 void TrunkConnector::remove_unlisted_connections() {
   std::erase_if(connections_, [&](const auto& entry) {
-    return !addresses_.contains(entry.first) && !open_trunks_.contains(entry.second.trunk_id);
+    return !gateway_names_.contains(entry.first) && !open_trunks_.contains(entry.second.trunk_id);
   });
 }
 
@@ -50,8 +57,12 @@ void TrunkConnector::close_trunk(TrunkId trunk_id) {
   }
 }
 
-void TrunkConnector::connect_gateway(const SocketAddress& address) {
+void TrunkConnector::connect_gateway(const SocketAddress& address,
+                                     const std::string& gateway_name) {
   Connection& connection = connections_[address];
+  connection.gateway_name = gateway_name;
+  net::ChannelOptions options = options_;
+  options.peer_name = gateway_name;
   net::ChannelCallbacks callbacks;
   callbacks.on_open = [this, &connection, address](const net::CertificateInfo& /*peer*/) {
     connection.trunk_id = ++last_trunk_id_;
@@ -69,7 +80,7 @@ void TrunkConnector::connect_gateway(const SocketAddress& address) {
     callbacks_.on_close(connection.trunk_id);
   };
   connection.channel = std::make_unique<net::ChannelClient>(
-      loop_, address, options_, std::move(callbacks), [address](const Error& reason) {
+      loop_, address, std::move(options), std::move(callbacks), [address](const Error& reason) {
         service::log_warning("cannot open trunk", {{"gateway", address}, {"error", reason}});
       });
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <string>
 
 #include "net/message_channel.h"
 #include "protocol/trunk_messages.h"
@@ -22,9 +23,15 @@ class TrunkConnector {
   TrunkConnector(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
                  TrunkCallbacks callbacks);
 
-  // An open trunk stays until it closes, even if `addresses` lacks it: a gateway that has only lost
-  // its etcd lease still works.
-  void set_addresses(std::set<SocketAddress> addresses);
+  // `gateway_names` has the node name that each trunk address must present. An open trunk stays
+  // until it closes, even if it is not listed: a gateway that has only lost its etcd lease still
+  // works.
+  void set_gateways(std::map<SocketAddress, std::string> gateway_names);
+  void set_addresses(const std::set<SocketAddress>& addresses) {
+    std::map<SocketAddress, std::string> gateway_names;
+    for (const SocketAddress& address : addresses) gateway_names[address];
+    set_gateways(gateway_names);
+  }
   // Stops reconnecting to the addresses that are no longer listed. Call it periodically.
   void remove_unlisted_connections();
 
@@ -37,15 +44,16 @@ class TrunkConnector {
  private:
   struct Connection {
     std::unique_ptr<net::ChannelClient> channel;
+    std::string gateway_name;
     TrunkId trunk_id = 0;
   };
 
-  void connect_gateway(const SocketAddress& address);
+  void connect_gateway(const SocketAddress& address, const std::string& gateway_name);
 
   net::EventLoop& loop_;
   net::ChannelOptions options_;
   TrunkCallbacks callbacks_;
-  std::set<SocketAddress> addresses_;
+  std::map<SocketAddress, std::string> gateway_names_;
   std::map<SocketAddress, Connection> connections_;
   std::map<TrunkId, net::ChannelClient*> open_trunks_;
   TrunkId last_trunk_id_ = 0;
