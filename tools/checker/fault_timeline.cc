@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/limits.h"
+#include "protocol/timing.h"
 
 #include "protocol/trunk_messages.h"
 
@@ -13,13 +14,17 @@ namespace {
 
 // The time that connections get to recover after a fault has ended.
 constexpr Duration kRecoveryTime = 5s;
-// The time after which a failed proxy's lease has expired and the membership is without it.
-constexpr Duration kMembershipUpdateTime = 20s;
+// The time that congestion gets to clear after its cause has ended.
+constexpr Duration kOverloadRecoveryTime = 15s;
+// P2's bounds for the repair of a phone's routes.
+constexpr Duration kCrashRepairTime = 5s;
+constexpr Duration kSilentRepairTime = 10s;
 constexpr std::size_t kWriteQuorum = 2;
 
 // Returns whether one of `intervals`, or the recovery from it, can delay a message sent at `time`.
-bool affects_message(const std::vector<Interval>& intervals, RunTime time) {
-  const Interval window{time - kRecoveryTime, time + kDeliveryBound};
+bool affects_message(const std::vector<Interval>& intervals, RunTime time,
+                     Duration recovery_time = kRecoveryTime) {
+  const Interval window{time - recovery_time, time + kDeliveryBound};
   return absl::c_any_of(intervals, [&](const Interval& other) { return other.overlaps(window); });
 }
 
@@ -33,19 +38,31 @@ bool Fault::stops_service() const {
 
 FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults)
     : topology_(topology), faults_(std::move(faults)) {
-  outages_ = find_intervals([&](RunTime time) { return lacks_route(time); });
-  for (const Interval& outage : outages_) {
-    standby_gaps_.push_back({outage.start, outage.end + get_keepalive_bound()});
-  }
-
-  const auto store_outages = find_intervals([&](RunTime time) { return lacks_replica(time); });
+  const auto find_outages = [&](Role role) {
+    return find_intervals(
+        [&](RunTime time) { return are_all_faulty(role, time, &Fault::stops_service); });
+  };
+  gateway_outages_ = find_outages(Role::kGateway);
+  proxy_outages_ = find_outages(Role::kProxy);
+  store_outages_ = find_intervals([&](RunTime time) { return lacks_replica(time); });
   for (const Fault& fault : faults_) {
-    if (fault.is_failure_of(Role::kProxy)) add_standby_gap(fault, store_outages);
+    if (fault.kind == FaultKind::kOverload) overloads_.push_back(fault.interval);
   }
 
-  const auto gateway_outages = find_intervals(
-      [&](RunTime time) { return are_all_faulty(Role::kGateway, time, &Fault::stops_service); });
-  outages_.insert(outages_.end(), gateway_outages.begin(), gateway_outages.end());
+  repair_outages_ = find_intervals([&](RunTime time) {
+    const NodeCount stopped = count_faulty_nodes(Role::kProxy, time, &Fault::stops_service);
+    return stopped.node_count + topology_.get_open_route_count() >
+           topology_.node_counts[Role::kProxy];
+  });
+  for (const auto* outages : {&gateway_outages_, &store_outages_, &overloads_}) {
+    repair_outages_.insert(repair_outages_.end(), outages->begin(), outages->end());
+  }
+  absl::c_sort(repair_outages_, [](const Interval& left, const Interval& right) {
+    return left.start < right.start;
+  });
+  for (const Fault& fault : faults_) {
+    if (fault.is_failure_of(Role::kProxy)) add_proxy_failure(fault);
+  }
 
   quorum_losses_ = find_intervals([&](RunTime time) {
     const NodeCount stopped = count_faulty_nodes(Role::kStore, time, [&](const Fault& fault) {
@@ -65,8 +82,10 @@ bool FaultTimeline::has_failure(Role role, const Interval& interval) const {
 bool FaultTimeline::can_duplicate_messages(const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     // A trunk that a fault silenced can still time out after the fault has ended.
-    const bool is_silent = fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation;
-    return fault.is_failure_of(Role::kGateway) &&
+    const bool is_overload = fault.kind == FaultKind::kOverload;
+    const bool is_silent =
+        fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation || is_overload;
+    return (fault.is_failure_of(Role::kGateway) || is_overload) &&
            fault.interval.overlaps(
                {interval.start - (is_silent ? kTrunkSilenceTimeout : 0s), interval.end});
   });
@@ -79,10 +98,11 @@ bool FaultTimeline::has_any_fault(const Interval& interval) const {
   });
 }
 
-bool FaultTimeline::is_in_outage(RunTime time) const { return affects_message(outages_, time); }
-
-bool FaultTimeline::is_in_standby_gap(RunTime time) const {
-  return affects_message(standby_gaps_, time);
+std::optional<Exemption> FaultTimeline::find_cluster_exemption(RunTime time) const {
+  if (affects_message(gateway_outages_, time)) return Exemption::kNoGateway;
+  if (affects_message(proxy_outages_, time, /*recovery_time=*/0s)) return Exemption::kNoProxy;
+  if (affects_message(overloads_, time, kOverloadRecoveryTime)) return Exemption::kOverload;
+  return std::nullopt;
 }
 
 bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) const {
@@ -96,10 +116,23 @@ bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) 
 }
 
 std::optional<RunTime> FaultTimeline::find_ongoing_outage() const {
-  for (const Interval& outage : outages_) {
-    if (outage.end >= kNever) return outage.start;
+  for (const auto* outages : {&gateway_outages_, &proxy_outages_}) {
+    if (!outages->empty() && outages->back().end >= kNever) return outages->back().start;
   }
   return std::nullopt;
+}
+
+const ProxyFailure* FaultTimeline::find_proxy_failure(std::size_t proxy_index, RunTime time) const {
+  const auto entry = failures_by_proxy_.find(proxy_index);
+  if (entry == failures_by_proxy_.end()) return nullptr;
+  for (const ProxyFailure& failure : entry->second) {
+    if (failure.interval.end >= time) return &failure;
+  }
+  return nullptr;
+}
+
+RunTime FaultTimeline::compute_keepalive_deadline(RunTime time) const {
+  return postpone_repair({time, time + get_slow_repair_time()});
 }
 
 bool FaultTimeline::lacks_store_quorum(const Interval& interval) const {
@@ -146,15 +179,6 @@ bool FaultTimeline::are_all_faulty(Role role, RunTime time, const FaultFilter& f
   return count_faulty_nodes(role, time, filter).node_count == topology_.node_counts[role];
 }
 
-bool FaultTimeline::lacks_route(RunTime time) const {
-  const NodeCount still_listed = count_faulty_nodes(Role::kProxy, time, [&](const Fault& fault) {
-    return fault.is_failure_of(Role::kProxy) &&
-           time < fault.interval.start + get_route_update_bound();
-  });
-  return can_cover_placement(still_listed) ||
-         are_all_faulty(Role::kProxy, time, &Fault::stops_service);
-}
-
 bool FaultTimeline::lacks_replica(RunTime time) const {
   const NodeCount failed = count_faulty_nodes(
       Role::kStore, time, [](const Fault& fault) { return fault.is_failure_of(Role::kStore); });
@@ -163,38 +187,62 @@ bool FaultTimeline::lacks_replica(RunTime time) const {
          });
 }
 
-bool FaultTimeline::may_lack_standby(const Fault& failure, RunTime lookback_start) const {
-  if (!topology_.has_standby) return true;
-  const Interval lookback{lookback_start, failure.interval.start};
+bool FaultTimeline::has_mass_failure(RunTime time) const {
+  const auto count_proxies = [&](const FaultFilter& filter) {
+    return count_faulty_nodes(Role::kProxy, time, filter).node_count;
+  };
+  const std::size_t proxy_count = topology_.node_counts[Role::kProxy];
+  const std::size_t absent_count =
+      count_proxies([](const Fault& fault) { return fault.kind == FaultKind::kAbsence; });
+  const std::size_t failed_count =
+      count_proxies([](const Fault& fault) { return fault.is_failure_of(Role::kProxy); });
+  if (3 * failed_count >= proxy_count - absent_count) return true;
+
+  // The etcd member tells a zone's loss from the failure of its only proxy.
   const std::size_t zone_count = topology_.zone_count;
-  return absl::c_any_of(faults_, [&](const Fault& other) {
-    if (!other.is_failure_of(Role::kProxy) || other.node == failure.node) return false;
-    if (zone_count > 1 && other.node.index % zone_count == failure.node.index % zone_count) {
-      return false;
+  for (std::size_t zone = 0; zone < zone_count; ++zone) {
+    const auto is_stopped_in_zone = [&](const Fault& fault) {
+      return fault.stops_service() && fault.node.index % zone_count == zone;
+    };
+    if (count_faulty_nodes(Role::kControl, time, is_stopped_in_zone).node_count > 0 &&
+        count_proxies(is_stopped_in_zone) == (proxy_count + zone_count - 1 - zone) / zone_count) {
+      return true;
     }
-    if (!other.interval.overlaps(lookback)) return false;
-    if (other.interval.start >= lookback.start) return true;
-    // Phones have replaced a standby that failed earlier, if there was a proxy to replace it with.
-    const NodeCount stopped =
-        count_faulty_nodes(Role::kProxy, lookback.start, &Fault::stops_service);
-    return stopped.node_count + 1 >= topology_.node_counts[Role::kProxy];
-  });
+  }
+  return false;
 }
 
-// A phone has sent its next keepalive, and retransmitted it to another route, within this time.
-Duration FaultTimeline::get_keepalive_bound() const { return topology_.keepalive_interval + 3s; }
+RunTime FaultTimeline::compute_repair_deadline(const Fault& fault) const {
+  const RunTime start = fault.interval.start;
+  const bool is_silent = fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation;
+  const Interval repair{start, start + (is_silent ? kSilentRepairTime : kCrashRepairTime)};
+  const bool is_invisible_to_gateways = (fault.lost_peers & kCorePeers) == 0;
+  const bool is_slow = is_invisible_to_gateways || absl::c_any_of(faults_, [&](const Fault& other) {
+                         return repair.contains({other.interval.start, other.interval.start}) &&
+                                has_mass_failure(other.interval.start);
+                       });
+  return is_slow ? std::max(repair.end, compute_keepalive_deadline(start))
+                 : postpone_repair(repair);
+}
 
-Duration FaultTimeline::get_route_update_bound() const {
-  return kMembershipUpdateTime + get_keepalive_bound();
+RunTime FaultTimeline::postpone_repair(Interval repair) const {
+  for (const Interval& outage : repair_outages_) {
+    if (outage.overlaps(repair))
+      repair.end = std::max(repair.end, outage.end + get_slow_repair_time());
+  }
+  return repair.end;
+}
+
+Duration FaultTimeline::get_slow_repair_time() const {
+  return topology_.keepalive_interval + kCrashRepairTime;
 }
 
 std::vector<Interval> FaultTimeline::find_intervals(
     const std::function<bool(RunTime)>& condition) const {
   std::set<RunTime> boundaries;
   for (const Fault& fault : faults_) {
-    boundaries.insert({fault.interval.start, fault.interval.start + get_route_update_bound(),
-                       fault.confirmed_interval.start, fault.confirmed_interval.end,
-                       fault.interval.end});
+    boundaries.insert({fault.interval.start, fault.confirmed_interval.start,
+                       fault.confirmed_interval.end, fault.interval.end});
   }
   boundaries.erase(kNever);
 
@@ -211,26 +259,20 @@ std::vector<Interval> FaultTimeline::find_intervals(
   return intervals;
 }
 
-// A new standby needs a keepalive and a replica, so a store outage prolongs the time in which a
-// second failure matters, and the gap itself. Within the gap it stops uplink messages too.
-void FaultTimeline::add_standby_gap(const Fault& failure,
-                                    const std::vector<Interval>& store_outages) {
-  const RunTime start = failure.interval.start;
-  RunTime lookback_start = start - get_keepalive_bound();
-  for (const Interval& outage : store_outages) {
-    if (outage.overlaps({lookback_start, start})) {
-      lookback_start = std::min(lookback_start, outage.start - get_keepalive_bound());
-    }
+void FaultTimeline::add_proxy_failure(const Fault& fault) {
+  std::vector<ProxyFailure>& failures = failures_by_proxy_[fault.node.index];
+  if (failures.empty() || !failures.back().interval.overlaps(fault.interval)) {
+    failures.push_back({fault.interval, fault.interval.start, compute_repair_deadline(fault)});
   }
-  if (!may_lack_standby(failure, lookback_start)) return;
-
-  Interval gap{start, start + get_keepalive_bound()};
-  for (const Interval& outage : store_outages) {
-    if (!outage.overlaps(gap)) continue;
-    outages_.push_back({std::max(start, outage.start), outage.end});
-    gap.end = outage.end + get_keepalive_bound();
-  }
-  standby_gaps_.push_back(gap);
+  ProxyFailure& failure = failures.back();
+  failure.interval.end = std::max(failure.interval.end, fault.interval.end);
+  failure.is_crash |= fault.kind == FaultKind::kCrash;
+  failure.loses_address_hints |= fault.kind == FaultKind::kDiskLoss ||
+                                 failure.interval.end - failure.interval.start >
+                                     timing::compute_idle_timeout(topology_.keepalive_interval);
+  if (fault.kind == FaultKind::kDiskLoss) return;
+  failure.recovery_start =
+      std::max(failure.recovery_start, std::min(fault.interval.end, fault.confirmed_interval.end));
 }
 
 }  // namespace sigedge::checker

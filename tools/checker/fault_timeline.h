@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "checker/run_record.h"
@@ -60,11 +61,24 @@ struct Topology {
   bool has_gateways_in_zones = false;
   bool has_standby = true;
   Duration keepalive_interval = 30s;
+
+  // The number of proxies to which a phone keeps a NAT mapping open.
+  [[nodiscard]] std::size_t get_open_route_count() const { return has_standby ? 2 : 1; }
+};
+
+// A period in which one proxy did not serve, however many faults overlapped in it.
+struct ProxyFailure {
+  Interval interval;
+  RunTime recovery_start = kNever;  // The proxy sent nothing before this time.
+  RunTime repair_deadline{};        // P2: phones that have another route have replaced this one.
+  bool is_crash = false;
+  bool loses_address_hints = false;
 };
 
 // Derives from the injected faults when the conditions of each promise held.
 class FaultTimeline {
  public:
+  // `faults` must be ordered by their start.
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
   [[nodiscard]] bool has_failure(Role role, const Interval& interval) const;
@@ -72,14 +86,20 @@ class FaultTimeline {
   [[nodiscard]] bool can_duplicate_messages(const Interval& interval) const;
   [[nodiscard]] bool has_any_fault(const Interval& interval) const;
 
-  // Returns whether a message scheduled at `time` may have lacked a route, a gateway or its record.
-  [[nodiscard]] bool is_in_outage(RunTime time) const;
-  // Returns whether a phone whose serving proxy failed may have lacked an open NAT mapping.
-  [[nodiscard]] bool is_in_standby_gap(RunTime time) const;
+  // Returns why P2 covers no phone's message that was scheduled at `time`.
+  [[nodiscard]] std::optional<Exemption> find_cluster_exemption(RunTime time) const;
   // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
   [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
   // Returns the start of an outage that has not ended.
   [[nodiscard]] std::optional<RunTime> find_ongoing_outage() const;
+
+  // Returns the proxy's first failure that has not ended before `time`, or nullptr.
+  [[nodiscard]] const ProxyFailure* find_proxy_failure(std::size_t proxy_index, RunTime time) const;
+  // Returns when a phone has repaired its routes if only a keepalive after `time` reveals their
+  // loss.
+  [[nodiscard]] RunTime compute_keepalive_deadline(RunTime time) const;
+  // The intervals in which a proxy may be unable to read a record.
+  [[nodiscard]] const std::vector<Interval>& get_store_outages() const { return store_outages_; }
 
   // Returns whether fewer than 2 stores worked throughout `interval`.
   [[nodiscard]] bool lacks_store_quorum(const Interval& interval) const;
@@ -97,24 +117,30 @@ class FaultTimeline {
   // Counts the nodes of `role` that have, at `time`, a fault that passes `filter`.
   [[nodiscard]] NodeCount count_faulty_nodes(Role role, RunTime time,
                                              const FaultFilter& filter) const;
-  // Returns whether `count` nodes can be all 3 routes of a flow or all 3 replicas of a record.
+  // Returns whether `count` nodes can be all 3 replicas of a record.
   [[nodiscard]] bool can_cover_placement(const NodeCount& count) const;
   [[nodiscard]] bool are_all_faulty(Role role, RunTime time, const FaultFilter& filter) const;
-  [[nodiscard]] bool lacks_route(RunTime time) const;
   [[nodiscard]] bool lacks_replica(RunTime time) const;
-  [[nodiscard]] bool may_lack_standby(const Fault& failure, RunTime lookback_start) const;
-  [[nodiscard]] Duration get_keepalive_bound() const;
-  [[nodiscard]] Duration get_route_update_bound() const;
+  // Returns whether a zone or a third of the proxies has failed.
+  [[nodiscard]] bool has_mass_failure(RunTime time) const;
+  [[nodiscard]] RunTime compute_repair_deadline(const Fault& fault) const;
+  // Returns the end of `repair`, postponed by the outages that interrupt it.
+  [[nodiscard]] RunTime postpone_repair(Interval repair) const;
+  [[nodiscard]] Duration get_slow_repair_time() const;
 
   // Returns the maximal intervals in which `condition` holds.
   [[nodiscard]] std::vector<Interval> find_intervals(
       const std::function<bool(RunTime)>& condition) const;
-  void add_standby_gap(const Fault& failure, const std::vector<Interval>& store_outages);
+  void add_proxy_failure(const Fault& fault);
 
   Topology topology_;
   std::vector<Fault> faults_;
-  std::vector<Interval> outages_;
-  std::vector<Interval> standby_gaps_;
+  std::vector<Interval> gateway_outages_;
+  std::vector<Interval> proxy_outages_;
+  std::vector<Interval> store_outages_;
+  std::vector<Interval> overloads_;
+  std::vector<Interval> repair_outages_;  // No phone can gain a route in these. Ordered by start.
+  std::map<std::size_t, std::vector<ProxyFailure>> failures_by_proxy_;
   std::vector<Interval> quorum_losses_;
 };
 

@@ -3,6 +3,11 @@
 namespace sigedge::checker {
 namespace {
 
+// Per ledger, for violations and for other late or lost messages each.
+constexpr std::size_t kMaxMessageRecordCount = 200;
+// A retransmission timeout exceeds the round-trip time by more than this.
+constexpr Duration kMaxRedundantCopyDelay = 50ms;
+
 std::string describe_message(const SentMessage& message) {
   return fmt::format("{} message of phone {} at {:.3f} s", get_direction_name(message.direction),
                      message.phone_index, to_seconds(message.scheduled_at));
@@ -10,8 +15,12 @@ std::string describe_message(const SentMessage& message) {
 
 }  // namespace
 
-MessageLedger::MessageLedger(std::size_t phone_count, RunRecord& record)
-    : record_(record), phones_(phone_count) {}
+MessageLedger::MessageLedger(std::size_t phone_count, RunRecord& record, RouteLedger& routes,
+                             bool records_all_messages)
+    : record_(record),
+      routes_(routes),
+      records_all_messages_(records_all_messages),
+      phones_(phone_count) {}
 
 MessageIndex MessageLedger::record_send(const SentMessage& message) {
   ++record_.counters[Counter::kMessagesSent];
@@ -47,8 +56,8 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
   }
 }
 
-void MessageLedger::record_acknowledgement(MessageIndex index) {
-  if (Entry* const entry = find_entry(index)) entry->is_acknowledged = true;
+void MessageLedger::record_acknowledgement(MessageIndex index, RunTime now) {
+  if (Entry* const entry = find_entry(index)) entry->acknowledged_at = now;
 }
 
 void MessageLedger::record_rejection(MessageIndex index) {
@@ -59,8 +68,17 @@ void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index
   if (Entry* const entry = find_entry(index)) entry->gateway_index = gateway_index;
 }
 
-void MessageLedger::record_transmission(MessageIndex index) {
-  if (Entry* const entry = find_entry(index)) ++entry->transmission_count;
+void MessageLedger::record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index) {
+  Entry* const entry = find_entry(index);
+  if (entry == nullptr) return;
+  if (entry->transmission_count++ == 0) {
+    entry->transmitted_at = now;
+    entry->first_proxy_index = proxy_index;
+  } else if (proxy_index != entry->first_proxy_index &&
+             now - entry->transmitted_at <=
+                 2 * entry->message.network_delay + kMaxRedundantCopyDelay) {
+    entry->has_redundant_copy = true;
+  }
 }
 
 void MessageLedger::record_exclusion(MessageIndex index) {
@@ -165,25 +183,28 @@ void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timel
   const SentMessage& message = entry.message;
   ++get_bin(entry).sent_count;
   if (entry.delivered_at == kNever) ++get_bin(entry).undelivered_count;
+  const int copy_count = entry.has_redundant_copy ? 2 : 1;
+  record_.counters[Counter::kRedundantCopies] += copy_count - 1;
   if (entry.is_excluded) {
     ++record_.counters[Counter::kMessagesExcluded];
   } else if (entry.delivered_at == kNever) {
     if (entry.takeover_event == kNoEvent) return;
     ++record_.counters[Counter::kUndeliveredTakeoverSamples];
     ++record_.takeover_by_event[entry.takeover_event].undelivered_counts[message.direction];
-  } else if (entry.transmission_count > 1 &&
+  } else if (entry.transmission_count > copy_count &&
              phones_[message.phone_index].last_loss_at < message.scheduled_at &&
              !timeline.has_any_fault(
                  {message.scheduled_at, entry.delivered_at + 2 * message.network_delay})) {
-    record_.counters[Counter::kSpuriousRetransmissions] += entry.transmission_count - 1;
+    record_.counters[Counter::kSpuriousRetransmissions] += entry.transmission_count - copy_count;
   }
 }
 
 void MessageLedger::measure_delay(const Entry& entry) {
-  if (entry.is_excluded) return;
   const SentMessage& message = entry.message;
   const Duration latency = entry.delivered_at - message.scheduled_at;
   const Duration added_delay = latency - message.network_delay;
+  record_.unfiltered_added_delay.add_value(added_delay);
+  if (entry.is_excluded) return;
   record_.latency.add_value(latency);
   record_.added_delay.add_value(added_delay);
   get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
@@ -196,10 +217,13 @@ void MessageLedger::measure_delay(const Entry& entry) {
 void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
   const Duration delay = entry.delivered_at - message.scheduled_at - message.network_delay;
-  if (delay <= kDeliveryBound) return;
+  if (delay <= kDeliveryBound) {
+    if (records_all_messages_) add_message_record(entry, std::nullopt);
+    return;
+  }
 
   const bool is_lost = entry.delivered_at == kNever;
-  if (is_lost && entry.is_acknowledged) {
+  if (is_lost && entry.acknowledged_at != kNever && !entry.is_rejected) {
     record_.add_violation("P5: an acknowledged message was not delivered",
                           describe_message(message));
   }
@@ -208,14 +232,21 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
       !timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at) &&
       !timeline.has_failure(Role::kGateway,
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
-      !timeline.is_in_outage(message.scheduled_at)) {
+      !timeline.find_cluster_exemption(message.scheduled_at)) {
     record_.add_violation("P5: a message was neither delivered nor reported as failed",
                           describe_message(message));
   }
 
+  const auto exemption = entry.is_excluded ? std::nullopt : find_exemption(entry, timeline);
+  const bool is_violation = !entry.is_excluded && !exemption;
+  const std::size_t recorded_count =
+      is_violation ? recorded_violation_count_++ : record_.messages.size();
+  if (records_all_messages_ || recorded_count < kMaxMessageRecordCount)
+    add_message_record(entry, exemption);
+
   if (entry.is_excluded) return;
-  if (is_exempt(entry, timeline)) {
-    ++record_.counters[Counter::kMessagesExempt];
+  if (exemption) {
+    count_exemption(message, *exemption);
   } else if (is_lost) {
     record_.add_violation("P2: a message was not delivered within 12 s",
                           describe_message(message) + (entry.is_rejected ? ", rejected" : ""));
@@ -226,13 +257,41 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   }
 }
 
-bool MessageLedger::is_exempt(const Entry& entry, const FaultTimeline& timeline) const {
+std::optional<Exemption> MessageLedger::find_exemption(const Entry& entry,
+                                                       const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
-  if (timeline.is_in_outage(message.scheduled_at)) return true;
-  if (message.direction == Direction::kUplink) return false;
-  return timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at) ||
-         (phones_[message.phone_index].failure_event != kNoEvent &&
-          timeline.is_in_standby_gap(message.scheduled_at));
+  if (const auto exemption = timeline.find_cluster_exemption(message.scheduled_at))
+    return exemption;
+  if (message.direction == Direction::kDownlink &&
+      timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at)) {
+    return Exemption::kStalledGateway;
+  }
+  return routes_.find_exemption(message.phone_index, message.direction, message.scheduled_at);
+}
+
+void MessageLedger::count_exemption(const SentMessage& message, Exemption exemption) {
+  ++record_.counters[Counter::kMessagesExempt];
+  const bool is_new_phone = exempt_phones_.emplace(exemption, message.phone_index).second;
+  record_.exemptions[std::string(describe_exemption(exemption))].merge_from(
+      {1, is_new_phone ? 1U : 0U, message.scheduled_at, message.scheduled_at});
+}
+
+void MessageLedger::add_message_record(const Entry& entry, std::optional<Exemption> exemption) {
+  const SentMessage& message = entry.message;
+  record_.messages.push_back(
+      {.phone_index = message.phone_index,
+       .size = message.size,
+       .direction = message.direction,
+       .network_delay = message.network_delay,
+       .scheduled_at = message.scheduled_at,
+       .transmitted_at = entry.transmitted_at,
+       .delivered_at = entry.delivered_at,
+       .acknowledged_at = entry.acknowledged_at,
+       .first_proxy_index = entry.first_proxy_index,
+       .transmission_count = entry.transmission_count,
+       .is_rejected = entry.is_rejected,
+       .is_excluded = entry.is_excluded,
+       .exemption = std::string(exemption ? describe_exemption(*exemption) : "")});
 }
 
 }  // namespace sigedge::checker

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <span>
 
-#include "checker/fault_timeline.h"
+#include "checker/route_ledger.h"
 #include "protocol/limits.h"
 
 namespace sigedge::checker {
@@ -28,20 +29,22 @@ class MessageLedger {
  public:
   static constexpr Duration kRetention = kSendTimeout + 2s;
 
-  // `record` must outlive the ledger.
-  MessageLedger(std::size_t phone_count, RunRecord& record);
+  // The references must outlive the ledger. Without `records_all_messages`, `record` gets only the
+  // first late or lost messages.
+  MessageLedger(std::size_t phone_count, RunRecord& record, RouteLedger& routes,
+                bool records_all_messages = false);
 
   MessageIndex record_send(const SentMessage& message);
   // `receiver_id` distinguishes the successive clients of one phone, because I8 is per process.
   void record_delivery(MessageIndex index, RunTime now, std::uint8_t receiver_id = 0);
   // The sending phone was told that the message had been delivered.
-  void record_acknowledgement(MessageIndex index);
+  void record_acknowledgement(MessageIndex index, RunTime now);
   // The sender was told that the message had failed.
   void record_rejection(MessageIndex index);
   // The core wrote the message to a connection.
   void record_gateway(MessageIndex index, std::size_t gateway_index);
   // The message's first fragment entered the access network.
-  void record_transmission(MessageIndex index);
+  void record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index);
   // The access network lost a datagram of the message.
   void record_exclusion(MessageIndex index);
   // The access network lost a datagram of the phone, so a retransmission may be necessary.
@@ -74,12 +77,15 @@ class MessageLedger {
 
   struct Entry {
     SentMessage message;
+    RunTime transmitted_at = kNever;
     RunTime delivered_at = kNever;
+    RunTime acknowledged_at = kNever;
+    std::uint16_t first_proxy_index = 0;
     std::uint16_t takeover_event = kNoEvent;
     std::uint16_t gateway_index = 0;
     std::uint16_t transmission_count = 0;
     std::uint8_t receiver_id = 0;
-    bool is_acknowledged : 1 = false;
+    bool has_redundant_copy : 1 = false;
     bool is_rejected : 1 = false;
     bool is_excluded : 1 = false;
   };
@@ -104,9 +110,16 @@ class MessageLedger {
   void count_message(const Entry& entry, const FaultTimeline& timeline);
   void measure_delay(const Entry& entry);
   void judge_message(const Entry& entry, const FaultTimeline& timeline);
-  [[nodiscard]] bool is_exempt(const Entry& entry, const FaultTimeline& timeline) const;
+  [[nodiscard]] std::optional<Exemption> find_exemption(const Entry& entry,
+                                                        const FaultTimeline& timeline);
+  void count_exemption(const SentMessage& message, Exemption exemption);
+  void add_message_record(const Entry& entry, std::optional<Exemption> exemption);
 
   RunRecord& record_;
+  RouteLedger& routes_;
+  bool records_all_messages_;
+  std::size_t recorded_violation_count_ = 0;
+  absl::flat_hash_set<std::pair<Exemption, std::uint32_t>> exempt_phones_;
   std::vector<PhoneState> phones_;
   std::map<std::size_t, RunTime> failure_times_by_event_;
   std::deque<Entry> entries_;

@@ -14,6 +14,8 @@ struct SummaryRow {
 std::string_view get_outcome_name(const RunResult& result);
 // Returns one line for each violated rule.
 std::vector<std::string> describe_violations(const RunRecord& record);
+// Returns one line for each exemption that covered a message.
+std::vector<std::string> describe_exemptions(const RunRecord& record);
 // CPU time and datagrams are totals; memory and flows are those of the last sampled bin.
 ResourceBin summarize_resources(const std::vector<ResourceBin>& bins);
 // Returns the generator's lag in the bins that overlap the 5 s after the start of `event`.

@@ -92,7 +92,8 @@ std::string format_html_report(const RunDescription& description, const RunResul
 <h1>{0} <span class="{1}">{1}</span></h1>
 <ul>)",
                   escape_html(description.name), get_outcome_name(result), kStyleSheet);
-  for (const auto& lines : {result.record.invalid_reasons, describe_violations(result.record)}) {
+  for (const auto& lines : {result.record.invalid_reasons, describe_violations(result.record),
+                            describe_exemptions(result.record)}) {
     for (const std::string& line : lines) html += fmt::format("<li>{}</li>\n", escape_html(line));
   }
   html += "</ul>\n" + render_table("Summary", summarize_result(description, result));

@@ -39,11 +39,38 @@ Json make_event_array(const RunDescription& description, const RunRecord& record
   for (const auto& [event_index, samples] : record.takeover_by_event) {
     Json& event = events.at(event_index);
     event["takeover_ms"] = make_takeover_object(samples.delays);
+    event["repair_ms"] = make_delay_object(samples.repair_times);
+    event["unrepaired_phones"] = samples.unrepaired_count;
     event["undelivered_takeover_samples"] = {
         {"uplink", samples.undelivered_counts[Direction::kUplink]},
         {"downlink", samples.undelivered_counts[Direction::kDownlink]}};
   }
   return events;
+}
+
+Json make_message_array(const RunRecord& record) {
+  const auto make_time = [](RunTime time) {
+    return time == kNever ? Json() : Json(to_seconds(time));
+  };
+  Json messages = Json::array();
+  for (const MessageRecord& message : record.messages) {
+    messages.push_back(
+        {{"phone", message.phone_index},
+         {"direction", get_direction_name(message.direction)},
+         {"bytes", message.size},
+         {"network_delay_ms", to_milliseconds(message.network_delay)},
+         {"scheduled_s", make_time(message.scheduled_at)},
+         {"transmitted_s", make_time(message.transmitted_at)},
+         {"delivered_s", make_time(message.delivered_at)},
+         {"acknowledged_s", make_time(message.acknowledged_at)},
+         {"first_proxy",
+          message.transmission_count == 0 ? Json() : Json(message.first_proxy_index)},
+         {"transmissions", message.transmission_count},
+         {"rejected", message.is_rejected},
+         {"excluded", message.is_excluded},
+         {"exemption", message.exemption}});
+  }
+  return messages;
 }
 
 Json make_time_series(const RunRecord& record) {
@@ -76,6 +103,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
       {"scenario", description.name},
       {"passed", result.has_passed()},
       {"violations", describe_violations(record)},
+      {"exemptions", describe_exemptions(record)},
       {"invalid_reasons", record.invalid_reasons},
       {"flows", counters[kInitialFlows]},
       {"connect_s", to_seconds(record.connect_duration)},
@@ -96,6 +124,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
         {"excluded", counters[kMessagesExcluded]},
         {"exempt", counters[kMessagesExempt]},
         {"unassigned", counters[kMessagesUnassigned]},
+        {"redundant_copies", counters[kRedundantCopies]},
         {"spurious_retransmissions", counters[kSpuriousRetransmissions]}}},
       {"floods",
        {{"replays", counters[kReplaysSent]},
@@ -105,7 +134,10 @@ std::string format_json_report(const RunDescription& description, const RunResul
         {"stalled_connections", counters[kConnectionsStalled]}}},
       {"latency_ms", make_delay_object(record.latency)},
       {"added_delay_ms", make_delay_object(record.added_delay)},
+      {"unfiltered_added_delay_ms", make_delay_object(record.unfiltered_added_delay)},
       {"takeover_ms", make_takeover_object(result.takeover)},
+      {"repair_ms", make_delay_object(result.repair_times)},
+      {"unrepaired_phones", result.unrepaired_count},
       {"generator_lag_ms", make_delay_object(record.generator_lag)},
       {"proxy", make_resource_object("proxy", {})},
   };
@@ -114,6 +146,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
   }
   report["events"] = make_event_array(description, record);
   report["time_series"] = make_time_series(record);
+  report["message_records"] = make_message_array(record);
   return report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 

@@ -31,6 +31,10 @@ void append_takeover_rows(const RunDescription& description, const RunRecord& re
       }
       rows.push_back({fmt::format("takeover {}", get_direction_name(direction)), delays + suffix});
     }
+    std::string repair = describe_delays(samples.repair_times);
+    if (samples.unrepaired_count > 0)
+      repair += fmt::format(", {} unrepaired", samples.unrepaired_count);
+    rows.push_back({"route repair", repair + suffix});
     rows.push_back({"generator lag", describe_delays(get_event_lag(record, event)) + suffix});
   }
 }
@@ -48,6 +52,18 @@ std::vector<std::string> describe_violations(const RunRecord& record) {
   for (const auto& [rule, violation] : record.violations) {
     lines.push_back(fmt::format("{}: {}", rule, violation.example));
     if (violation.count > 1) lines.back() += fmt::format(" (and {} more)", violation.count - 1);
+  }
+  return lines;
+}
+
+std::vector<std::string> describe_exemptions(const RunRecord& record) {
+  std::vector<std::string> lines;
+  lines.reserve(record.exemptions.size());
+  for (const auto& [reason, exempt] : record.exemptions) {
+    lines.push_back(
+        fmt::format("exempt from P2: {} messages of {} phones from {:.1f} to {:.1f} s, because {}",
+                    exempt.message_count, exempt.phone_count, to_seconds(exempt.first_scheduled_at),
+                    to_seconds(exempt.last_scheduled_at), reason));
   }
   return lines;
 }
@@ -89,10 +105,15 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
                    counters[kMessagesSent], counters[kMessagesSent] - counters[kMessagesDelivered],
                    counters[kMessagesDuplicated], counters[kMessagesExcluded],
                    counters[kMessagesExempt])},
-      {"retransmissions", fmt::format("{} spurious", counters[kSpuriousRetransmissions])},
+      {"retransmissions",
+       fmt::format("{} spurious, apart from {} redundant copies",
+                   counters[kSpuriousRetransmissions], counters[kRedundantCopies])},
       {"latency", describe_delays(record.latency)},
       {"added delay", describe_delays(record.added_delay)},
   };
+  if (counters[kMessagesExcluded] > 0) {
+    rows.push_back({"with none excluded", describe_delays(record.unfiltered_added_delay)});
+  }
   append_takeover_rows(description, record, rows);
   if (result.goodput.overload > 0) {
     rows.push_back(
@@ -119,6 +140,7 @@ std::string format_summary_table(const RunDescription& description, const RunRes
   table += fmt::format("\n{}: {}\n", description.name, get_outcome_name(result));
   for (const std::string& reason : result.record.invalid_reasons) table += "  " + reason + "\n";
   for (const std::string& line : describe_violations(result.record)) table += "  " + line + "\n";
+  for (const std::string& line : describe_exemptions(result.record)) table += "  " + line + "\n";
   return table;
 }
 

@@ -44,6 +44,13 @@ void add_counters(Counters& total, const Counters& addend) {
   }
 }
 
+void ExemptMessages::merge_from(const ExemptMessages& other) {
+  message_count += other.message_count;
+  phone_count += other.phone_count;
+  first_scheduled_at = std::min(first_scheduled_at, other.first_scheduled_at);
+  last_scheduled_at = std::max(last_scheduled_at, other.last_scheduled_at);
+}
+
 RunRecord::RunRecord(Duration duration)
     : duration(duration),
       bin_width(std::chrono::ceil<std::chrono::seconds>(duration / kMaxBinCount)),
@@ -80,15 +87,20 @@ void RunRecord::merge_from(RunRecord other) {
   for (auto& [rule, violation] : other.violations) {
     add_violation(rule, std::move(violation.example), violation.count);
   }
+  for (const auto& [reason, exempt] : other.exemptions) exemptions[reason].merge_from(exempt);
+  append_elements(messages, other.messages);
 
   add_counters(counters, other.counters);
   connect_duration = std::max(connect_duration, other.connect_duration);
   latency.merge_from(other.latency);
   added_delay.merge_from(other.added_delay);
+  unfiltered_added_delay.merge_from(other.unfiltered_added_delay);
   generator_lag.merge_from(other.generator_lag);
   for (const auto& [event_index, samples] : other.takeover_by_event) {
+    TakeoverSamples& total = takeover_by_event[event_index];
+    total.repair_times.merge_from(samples.repair_times);
+    total.unrepaired_count += samples.unrepaired_count;
     for (const Direction direction : kDirections) {
-      TakeoverSamples& total = takeover_by_event[event_index];
       total.delays[direction].merge_from(samples.delays[direction]);
       total.undelivered_counts[direction] += samples.undelivered_counts[direction];
     }

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "checker/exemption.h"
 #include "checker/fingerprints.h"
 #include "checker/histogram.h"
 #include "checker/run_time.h"
@@ -45,6 +47,7 @@ enum class Counter : std::uint8_t {
   kMessagesExcluded,    // The access network lost one of their datagrams.
   kMessagesExempt,      // Late or undelivered while the conditions of P2 did not hold.
   kMessagesUnassigned,  // Not sent, because hardly any phone had a flow.
+  kRedundantCopies,
   kSpuriousRetransmissions,
   kUndeliveredTakeoverSamples,
   kHandshakesEstablished,
@@ -69,6 +72,34 @@ struct Violation {
   std::string example;
 };
 
+// The late or lost messages that one exemption covered.
+struct ExemptMessages {
+  std::uint64_t message_count = 0;
+  std::uint64_t phone_count = 0;
+  RunTime first_scheduled_at = kNever;
+  RunTime last_scheduled_at{};
+
+  // The phones of `other` must be distinct from these.
+  void merge_from(const ExemptMessages& other);
+};
+
+// What happened to one message. A time is kNever if the step did not happen.
+struct MessageRecord {
+  std::uint32_t phone_index = 0;
+  std::uint32_t size = 0;
+  Direction direction = Direction::kUplink;
+  Duration network_delay{};
+  RunTime scheduled_at{};
+  RunTime transmitted_at = kNever;  // When it first entered the access network.
+  RunTime delivered_at = kNever;
+  RunTime acknowledged_at = kNever;  // Uplink only.
+  std::uint16_t first_proxy_index = 0;
+  std::uint16_t transmission_count = 0;
+  bool is_rejected = false;
+  bool is_excluded = false;
+  std::string exemption;
+};
+
 // The time series is coarse, to keep the record of a shard small.
 inline constexpr int kTimeSeriesPrecisionBits = 4;
 
@@ -88,6 +119,8 @@ struct TakeoverSamples {
   PerDirection<Histogram> delays;
   // Not delivered within 12 s, or before the run was abandoned.
   PerDirection<std::uint64_t> undelivered_counts;
+  Histogram repair_times;  // Until a phone that lost a route had all of its open routes again.
+  std::uint64_t unrepaired_count = 0;  // At the end of the run.
 };
 
 // The sum over the processes of one role, for one time bin.
@@ -126,11 +159,14 @@ struct RunRecord {
   std::vector<std::size_t> shard_indexes;
   std::vector<std::string> invalid_reasons;
   std::map<std::string, Violation> violations;
+  std::map<std::string, ExemptMessages> exemptions;  // By describe_exemption().
+  std::vector<MessageRecord> messages;
 
   Counters counters;
   Duration connect_duration{};
-  Histogram latency;      // From the scheduled send to delivery.
-  Histogram added_delay;  // The latency minus the one-way delay of the access network.
+  Histogram latency;                 // From the scheduled send to delivery.
+  Histogram added_delay;             // The latency minus the one-way delay of the access network.
+  Histogram unfiltered_added_delay;  // The same, with no message excluded.
   Histogram generator_lag;
   std::map<std::size_t, TakeoverSamples> takeover_by_event;
   std::vector<TimeBin> bins;

@@ -46,14 +46,22 @@ void from_json(const nlohmann::json& input, Histogram& histogram) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, count, example)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeBin, sent_count, undelivered_count, established_count,
                                    refused_count, overflow_count, added_delay, generator_lag)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TakeoverSamples, delays, undelivered_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TakeoverSamples, delays, undelivered_counts, repair_times,
+                                   unrepaired_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExemptMessages, message_count, phone_count, first_scheduled_at,
+                                   last_scheduled_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MessageRecord, phone_index, size, direction, network_delay,
+                                   scheduled_at, transmitted_at, delivered_at, acknowledged_at,
+                                   first_proxy_index, transmission_count, is_rejected, is_excluded,
+                                   exemption)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceBin, cpu_s, datagrams_received, rss_bytes,
                                    resident_flows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreListing, name, records, max_record_size, write_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, duration, bin_width, shard_count, shard_indexes,
-                                   invalid_reasons, violations, counters, connect_duration, latency,
-                                   added_delay, generator_lag, takeover_by_event, bins,
-                                   resources_by_role, flows_by_required_copies, stores)
+                                   invalid_reasons, violations, exemptions, messages, counters,
+                                   connect_duration, latency, added_delay, unfiltered_added_delay,
+                                   generator_lag, takeover_by_event, bins, resources_by_role,
+                                   flows_by_required_copies, stores)
 
 Bytes encode_run_record(const RunRecord& record) { return nlohmann::json::to_cbor(record); }
 

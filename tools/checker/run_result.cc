@@ -174,6 +174,24 @@ void check_expectations(const Expectations& expected, RunResult& result) {
   check_limit("min_takeover_samples", "the sample count", sample_count,
               expected.min_takeover_samples);
   check_delay("max_p99_ms", "the latency", record.latency.get_quantile(0.99), expected.max_p99);
+  check_delay("max_added_delay_ms", "the added delay", record.unfiltered_added_delay.maximum,
+              expected.max_added_delay);
+  check_delay("max_added_delay_p999_ms", "the added delay",
+              record.unfiltered_added_delay.get_quantile(0.999), expected.max_added_delay_p999);
+  check_delay("max_repair_ms", "the repair time", result.repair_times.maximum, expected.max_repair);
+  if (expected.max_repair) {
+    check_limit("max_repair_ms", "the number of unrepaired phones", result.unrepaired_count, 0);
+  }
+  if (expected.max_duplicated) {
+    check_limit("max_duplicated", "the count", counters[Counter::kMessagesDuplicated],
+                *expected.max_duplicated);
+  }
+  if (expected.max_spurious_percent) {
+    check_limit(
+        "max_spurious_percent", "the share of spurious retransmissions",
+        100.0 * counters[Counter::kSpuriousRetransmissions] / counters[Counter::kMessagesSent],
+        *expected.max_spurious_percent);
+  }
   check_limit("max_rehandshakes", "the count", counters[Counter::kRehandshakes],
               expected.max_rehandshakes);
   if (expected.max_undelivered) {
@@ -214,6 +232,8 @@ RunResult judge_run(const RunDescription& description, RunRecord record) {
   result.stores = check_stores(description, result.record);
   result.goodput = measure_goodput(description, result.record);
   for (const auto& [event_index, samples] : result.record.takeover_by_event) {
+    result.repair_times.merge_from(samples.repair_times);
+    result.unrepaired_count += samples.unrepaired_count;
     for (const Direction direction : kDirections) {
       result.takeover[direction].merge_from(samples.delays[direction]);
     }

@@ -15,6 +15,11 @@ struct Expectations {
   std::optional<Duration> max_takeover;
   std::optional<Duration> max_takeover_p999;
   std::optional<Duration> max_p99;
+  std::optional<Duration> max_added_delay;  // This and the next apply with no message excluded.
+  std::optional<Duration> max_added_delay_p999;
+  std::optional<Duration> max_repair;
+  std::optional<std::uint64_t> max_duplicated;
+  std::optional<double> max_spurious_percent;
   std::uint64_t max_rehandshakes = 0;
   std::optional<std::uint64_t> max_undelivered;
   std::optional<std::uint64_t> max_disconnected_phones;
@@ -56,6 +61,8 @@ struct RunResult {
   StoreSummary stores;
   HandshakeGoodput goodput;
   PerDirection<Histogram> takeover;
+  Histogram repair_times;
+  std::uint64_t unrepaired_count = 0;
 
   [[nodiscard]] bool is_valid() const { return record.invalid_reasons.empty(); }
   [[nodiscard]] bool has_passed() const { return is_valid() && record.violations.empty(); }

@@ -31,14 +31,15 @@ void DatagramInspector::inspect_downlink(const DatagramHeader& header, ByteView 
   if (replays_ && is_original) replays_->check_downlink(header, datagram);
 }
 
-void DatagramInspector::trace_transmission(const SecretKey& flow_secret, ByteView datagram) {
+void DatagramInspector::trace_transmission(const SecretKey& flow_secret, ByteView datagram,
+                                           checker::RunTime now, std::size_t proxy_index) {
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
   const auto* fragment = find_frame<FragmentFrame>(frames);
   if (fragment == nullptr || fragment->index != 0) return;
   if (const std::optional<MessageTag> tag = find_message_tag(to_string_view(fragment->content))) {
     get_slot(fragment->message_id) = {fragment->message_id, tag->message_index};
-    messages_.record_transmission(tag->message_index);
+    messages_.record_transmission(tag->message_index, now, proxy_index);
   }
 }
 

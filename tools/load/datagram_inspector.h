@@ -21,7 +21,8 @@ class DatagramInspector {
   void inspect_downlink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index);
 
   // Counts a transmission of the message whose first fragment `datagram` carries, if any.
-  void trace_transmission(const SecretKey& flow_secret, ByteView datagram);
+  void trace_transmission(const SecretKey& flow_secret, ByteView datagram, checker::RunTime now,
+                          std::size_t proxy_index);
   // Excludes from the delay figures the message of which the lost `datagram` carried a fragment.
   void trace_loss(const SecretKey& flow_secret, ByteView datagram);
 

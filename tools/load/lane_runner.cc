@@ -18,8 +18,6 @@ LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, co
       traffic_(state_, fleet_),
       schedule_(state_.random),
       phone_faults_(state_, handshakes_, fleet_, traffic_, schedule_),
-      timeline_(std::make_shared<checker::FaultTimeline>(context.scenario.topology,
-                                                         std::vector<checker::Fault>())),
       step_timer_(loop, [this] { step_timer_.start_at(run_step(net::read_monotonic_time())); }) {
   if (context.scenario.generator.is_batching()) {
     post_batch({});
@@ -104,6 +102,8 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
 void LaneRunner::handle_proxy_failure(std::size_t event_index, RunTime time,
                                       const std::vector<NodeId>& proxies) {
   state_.messages.record_proxy_failure(event_index, time, fleet_.find_served_phones(proxies));
+  for (const NodeId& proxy : proxies)
+    state_.routes.record_proxy_failure(event_index, time, proxy.index);
 }
 
 void LaneRunner::handle_receipts(const std::vector<Receipt>& receipts) {
@@ -111,7 +111,7 @@ void LaneRunner::handle_receipts(const std::vector<Receipt>& receipts) {
 }
 
 void LaneRunner::set_timeline(std::shared_ptr<const checker::FaultTimeline> timeline) {
-  timeline_ = std::move(timeline);
+  state_.routes.set_timeline(std::move(timeline));
 }
 
 Progress LaneRunner::get_progress() const {
@@ -126,12 +126,13 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
   using enum checker::Counter;
   // Only an abandoned, invalid run ends with messages in flight, and those are not lost.
   if (state_.messages.get_in_flight_count() == 0) {
-    state_.messages.retire_messages(checker::kNever, *timeline_);
+    state_.messages.retire_messages(checker::kNever, state_.routes.get_timeline());
   } else {
-    state_.messages.abandon_messages(*timeline_);
+    state_.messages.abandon_messages(state_.routes.get_timeline());
     state_.record.invalid_reasons.emplace_back("the run was abandoned with messages in flight");
   }
-  state_.flows.finish_run(listed_at, *timeline_);
+  state_.flows.finish_run(listed_at, state_.routes.get_timeline());
+  state_.routes.finish_run(next_lag_sample_time_);
   checker::Counters& counters = state_.record.counters;
   counters[kHandshakesInconclusive] += handshakes_.get_running_count();
   counters[kDisconnectedPhones] = state_.phone_count - fleet_.get_ready_count();
@@ -141,16 +142,20 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
 
 MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   const bool has_started = now >= state_.origin;
-  if (has_started) measure_lag(now);
+  if (has_started) {
+    measure_lag(now);
+    state_.routes.record_recoveries(now - state_.origin);
+  }
 
   fleet_.run_due_work(now);
   if (has_started) {
     const RunTime time = now - state_.origin;
-    fleet_.set_fault_active(timeline_->has_any_fault({time, time}));
+    fleet_.set_fault_active(state_.routes.get_timeline().has_any_fault({time, time}));
     schedule_.run_due_arrivals(time);
     traffic_.send_queued_messages();
     phone_faults_.run_deferred_tasks();
-    state_.messages.retire_messages(time - checker::MessageLedger::kRetention, *timeline_);
+    state_.messages.retire_messages(time - checker::MessageLedger::kRetention,
+                                    state_.routes.get_timeline());
   }
   fleet_.get_network().flush_sockets();
 

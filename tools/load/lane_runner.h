@@ -55,7 +55,6 @@ class LaneRunner {
   TrafficSource traffic_;
   ArrivalSchedule schedule_;
   PhoneFaults phone_faults_;
-  std::shared_ptr<const checker::FaultTimeline> timeline_;
   std::list<StalledConnections> stalled_connections_;
   RunTime next_lag_sample_time_{};
   net::Timer step_timer_;

@@ -23,7 +23,8 @@ struct LaneState {
   SeededRandom random{scenario.seed, lane.index};
   MonotonicTime origin = kNoDeadline;  // Run time 0, once it is known.
   checker::RunRecord record{scenario.duration};
-  checker::MessageLedger messages{phone_count, record};
+  checker::RouteLedger routes{phone_count, scenario.topology, record};
+  checker::MessageLedger messages{phone_count, record, routes, scenario.records_all_messages};
   checker::FlowLedger flows{record};
   DatagramInspector inspector{record, messages, scenario.has_action(Action::kReplayFlood)};
 };

@@ -54,6 +54,8 @@ void define_subcommands(CLI::App& app, CommandOptions& options, Subcommand& sele
   add_report_options(run, options);
   run.add_option("--dir", options.local.directory, "Keep the cluster's files in this directory");
   run.add_option("--sigedge", options.local.sigedge_path, "The sigedge executable under test");
+  run.add_flag("--default-keepalive", options.uses_default_keepalive,
+               "Use the default keepalive interval and NAT timeouts instead of the scenario's");
 
   add_subcommand("validate", execute_validate, "Check a scenario file and print its events");
 
@@ -104,7 +106,8 @@ Result<ExitStatus> run_command_line(int argc, char** argv) {
   define_subcommands(app, options, subcommand);
   try {
     app.parse(argc, argv);
-    const Result<Scenario> scenario = load_scenario(options.scenario_path);
+    const Result<Scenario> scenario =
+        load_scenario(options.scenario_path, options.uses_default_keepalive);
     if (!scenario) return scenario.error();
     prepare_process();
     return subcommand(*scenario, options);

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "checker/datagram_decryption.h"
+#include "client/route_table.h"
 #include "load/test_message.h"
 
 namespace sigedge::load {
@@ -20,6 +21,16 @@ constexpr std::size_t kMinFirstFragmentSize = 250;
 
 std::uint32_t get_phone_index(std::uint32_t timer_index) { return timer_index; }
 std::uint32_t get_phone_index(const Transit& transit) { return transit.phone_index; }
+
+// After a resync, a route is still probing until the proxy has validated the phone's address.
+bool has_answered(const client::Client& client, const SocketAddress& proxy_address) {
+  const client::RouteTable* const routes = client.find_route_table();
+  return routes != nullptr &&
+         std::any_of(routes->begin(), routes->end(), [&](const client::Route& route) {
+           return route.entry.address == proxy_address &&
+                  route.health == client::RouteHealth::kAnswering && !route.is_probing();
+         });
+}
 
 // Tracing decrypts each message once more, to count its transmissions and to exclude it if the
 // access network loses it. During a fault, no retransmission counts as spurious.
@@ -55,6 +66,7 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   client::Client& client = *phones_[phone_index].client;
   call(client);
   timers_.set_deadline(phone_index, client.get_next_deadline());
+  state_.routes.record_routes(phone_index, now_ - state_.origin, get_routes(client));
 
   const client::ClientStatus status = client.get_status();
   if (is_ready(phone_index) &&
@@ -83,6 +95,7 @@ void PhoneFleet::prefetch_clients(const PhoneIndexBatch& phone_indexes) const {
     prefetch_memory(&phones_[index], sizeof(Phone));
     __builtin_prefetch(&serving_proxies_[index]);
     timers_.prefetch_timer(index);
+    state_.routes.prefetch_phone(index);
   }
   for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_flow();
   for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_routes();
@@ -194,6 +207,7 @@ void PhoneFleet::close_phone(std::uint32_t phone_index) {
   call_client(phone_index, [](client::Client& client) { client.close_flow(); });
   timers_.set_deadline(phone_index, kNoDeadline);
   set_offline(phone_index, true);
+  state_.routes.forget_routes(phone_index);
 }
 
 void PhoneFleet::rebind_phone(std::uint32_t phone_index) {
@@ -215,6 +229,7 @@ void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
   Phone& phone = phones_[phone_index];
   owners_by_flow_.erase(std::exchange(phone.flow, {}).key);
   if (phone.previous_flow) owners_by_flow_.erase(std::exchange(phone.previous_flow, {})->key);
+  state_.routes.forget_routes(phone_index);
   ++phone.client_generation;
   phone.is_rehandshaking = false;
   phone.is_withdrawn = false;
@@ -312,8 +327,20 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
     on_untracked_send_complete(current_index_, message_number, outcome);
   }
   if (entry && outcome == SendOutcome::kAcknowledged) {
-    state_.messages.record_acknowledgement(entry.mapped());
+    state_.messages.record_acknowledgement(entry.mapped(), now_ - state_.origin);
   }
+}
+
+checker::PhoneRoutes PhoneFleet::get_routes(const client::Client& client) const {
+  checker::PhoneRoutes routes;
+  const client::RouteTable* const table = client.find_route_table();
+  if (table == nullptr) return routes;
+  for (const client::Route& route : *table) {
+    if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
+      routes.add_route(*proxy_index, route.health == client::RouteHealth::kAnswering);
+    }
+  }
+  return routes;
 }
 
 void PhoneFleet::start_client(std::uint32_t phone_index) {
@@ -394,7 +421,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
   if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
     const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
     state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
-                                        transit.datagram);
+                                        transit.datagram, now - state_.origin, transit.proxy_index);
   }
   if (network_.generate_loss(now, transit.phone_index)) {
     record_loss(now, transit);
@@ -411,12 +438,20 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
       phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
   if (decision == NatDecision::kLostMapping) record_loss(now, transit);
   if (decision != NatDecision::kPass) return;
+  bool is_accepted = false;
   call_client(transit.phone_index, [&](client::Client& client) {
-    client.handle_datagram(now_, transit.datagram, Transport::kUdp);
+    is_accepted = !client.handle_datagram(now_, transit.datagram, Transport::kUdp);
   });
+  if (is_accepted &&
+      has_answered(*phone.client, state_.context.proxy_addresses[transit.proxy_index])) {
+    const RunTime time = now_ - state_.origin;
+    state_.routes.record_answer(transit.phone_index, time, transit.proxy_index,
+                                time - phone.nat.get_one_way_delay());
+  }
 }
 
 void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
+  state_.routes.record_datagram_loss(transit.phone_index);
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {

@@ -134,6 +134,11 @@ checker::Expectations read_expectations(const ConfigValue& table) {
       .max_takeover = read_optional_duration(table["max_takeover_ms"]),
       .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
       .max_p99 = read_optional_duration(table["max_p99_ms"]),
+      .max_added_delay = read_optional_duration(table["max_added_delay_ms"]),
+      .max_added_delay_p999 = read_optional_duration(table["max_added_delay_p999_ms"]),
+      .max_repair = read_optional_duration(table["max_repair_ms"]),
+      .max_duplicated = read_optional_count(table["max_duplicated"]),
+      .max_spurious_percent = read_optional_number(table["max_spurious_percent"]),
       .max_rehandshakes = read_optional_count(table["max_rehandshakes"]).value_or(0),
       .max_undelivered = read_optional_count(table["max_undelivered"]),
       .max_disconnected_phones = read_optional_count(table["max_disconnected_phones"]),
@@ -150,13 +155,14 @@ bool Scenario::has_action(Action action) const {
   return absl::c_any_of(events, [&](const Event& event) { return event.action == action; });
 }
 
-Result<Scenario> load_scenario(const std::string& path) {
+Result<Scenario> load_scenario(const std::string& path, bool uses_default_keepalive) {
   const Result<std::string> text = net::read_text_file(path);
   if (!text) return text.error();
-  return parse_scenario(*text, path);
+  return parse_scenario(*text, path, uses_default_keepalive);
 }
 
-Result<Scenario> parse_scenario(std::string_view text, const std::string& path) {
+Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
+                                bool uses_default_keepalive) {
   Scenario scenario{.name = std::filesystem::path(path).stem()};
   const Result<> result = service::read_config_text(text, path, [&](const ConfigValue& root) {
     const ConfigValue run = root["run"];
@@ -164,12 +170,19 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path) 
     scenario.duration = run["duration_s"].read_duration(100ms, 7 * 24h);
     scenario.max_generator_lag =
         run["max_generator_lag_ms"].read_duration(1ms, 1s, scenario.max_generator_lag);
+    scenario.records_all_messages = run["record_messages"].read_boolean(false);
     read_cluster_settings(root["cluster"], scenario);
     read_phone_settings(root["phones"], scenario);
     read_traffic_settings(root["traffic"], scenario);
     read_generator_settings(root["generator"], scenario.generator);
     read_events(root, scenario);
     scenario.expectations = read_expectations(root["expect"]);
+    const auto max_undelivered =
+        read_optional_count(root["expect"]["default_keepalive"]["max_undelivered"]);
+    if (!uses_default_keepalive) return;
+    scenario.topology.keepalive_interval = checker::Topology().keepalive_interval;
+    scenario.phones.nat_timeout = PhoneSettings().nat_timeout;
+    if (max_undelivered) scenario.expectations.max_undelivered = max_undelivered;
   });
   if (!result) return result.error();
   return scenario;

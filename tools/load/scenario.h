@@ -133,6 +133,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   Duration duration{};
   Duration max_generator_lag = 100ms;
+  bool records_all_messages = false;
   checker::Topology topology;
   ClusterSettings cluster;
   PhoneSettings phones;
@@ -144,8 +145,10 @@ struct Scenario {
   [[nodiscard]] bool has_action(Action action) const;
 };
 
-Result<Scenario> load_scenario(const std::string& path);
-Result<Scenario> parse_scenario(std::string_view text, const std::string& path);
+// `uses_default_keepalive` replaces the file's keepalive interval and NAT timeouts by the defaults.
+Result<Scenario> load_scenario(const std::string& path, bool uses_default_keepalive = false);
+Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
+                                bool uses_default_keepalive = false);
 
 checker::RunDescription describe_scenario(const Scenario& scenario);
 

@@ -6,6 +6,7 @@
 #include "checker/message_ledger.h"
 #include "checker/nonce_checker.h"
 #include "checker/report.h"
+#include "unit/checker/test_faults.h"
 
 namespace sigedge::checker {
 namespace {
@@ -17,19 +18,6 @@ using testing::Not;
 using testing::StartsWith;
 
 constexpr Duration kRunDuration = 300s;
-
-Topology make_topology(bool has_standby = true) {
-  Topology topology{.has_standby = has_standby};
-  topology.node_counts[Role::kProxy] = 6;
-  topology.node_counts[Role::kStore] = 3;
-  topology.node_counts[Role::kGateway] = 2;
-  return topology;
-}
-
-Fault make_fault(Role role, std::size_t index, Interval interval,
-                 FaultKind kind = FaultKind::kCrash) {
-  return {{role, index}, kind, interval, kAllPeers, interval};
-}
 
 TEST(HistogramTest, OverstatesQuantilesByLessThanOnePercent) {
   Histogram histogram;
@@ -56,41 +44,17 @@ TEST(FaultTimelineTest, LossOfOneZoneExemptsNothing) {
   const FaultTimeline timeline(
       make_topology(), {make_fault(Role::kProxy, 0, {50s}), make_fault(Role::kProxy, 3, {50s}),
                         make_fault(Role::kStore, 0, {50s}), make_fault(Role::kGateway, 0, {50s})});
-  EXPECT_FALSE(timeline.is_in_outage(50s));
-  EXPECT_FALSE(timeline.is_in_standby_gap(50s));
+  EXPECT_FALSE(timeline.find_cluster_exemption(50s));
   EXPECT_FALSE(timeline.is_gateway_stalled(0, 50s));
   EXPECT_FALSE(timeline.lacks_store_quorum({60s, 61s}));
-}
-
-TEST(FaultTimelineTest, SecondFailureOpensStandbyGapOnlyWithinKeepaliveInterval) {
-  const Fault first = make_fault(Role::kProxy, 0, {10s});
-  const FaultTimeline close(make_topology(), {first, make_fault(Role::kProxy, 1, {30s})});
-  EXPECT_FALSE(close.is_in_standby_gap(15s));
-  EXPECT_TRUE(close.is_in_standby_gap(55s));
-  EXPECT_FALSE(close.is_in_standby_gap(70s));
-  EXPECT_FALSE(close.is_in_outage(31s));
-  const FaultTimeline distant(make_topology(), {first, make_fault(Role::kProxy, 1, {50s})});
-  EXPECT_FALSE(distant.is_in_standby_gap(51s));
-}
-
-TEST(FaultTimelineTest, StoreOutageStopsOnlyColdTakeover) {
-  std::vector<Fault> faults = {make_fault(Role::kProxy, 0, {30s})};
-  for (std::size_t index = 0; index < 3; ++index) {
-    faults.push_back(make_fault(Role::kStore, index, {10s, 40s}));
-  }
-  EXPECT_FALSE(FaultTimeline(make_topology(), faults).is_in_outage(31s));
-  const FaultTimeline cold(make_topology(/*has_standby=*/false), faults);
-  EXPECT_FALSE(cold.is_in_outage(15s));
-  EXPECT_TRUE(cold.is_in_outage(31s));
-  EXPECT_FALSE(cold.is_in_outage(46s));
 }
 
 TEST(FaultTimelineTest, OutageNeedsAllGatewaysDownAtOnce) {
   const FaultTimeline timeline(make_topology(), {make_fault(Role::kGateway, 0, {10s, 11s}),
                                                  make_fault(Role::kGateway, 1, {12s}),
                                                  make_fault(Role::kGateway, 0, {60s})});
-  EXPECT_FALSE(timeline.is_in_outage(11s));
-  EXPECT_TRUE(timeline.is_in_outage(61s));
+  EXPECT_FALSE(timeline.find_cluster_exemption(11s));
+  EXPECT_EQ(timeline.find_cluster_exemption(61s), Exemption::kNoGateway);
   EXPECT_EQ(timeline.find_ongoing_outage(), 60s);
 }
 
@@ -115,7 +79,8 @@ class MessageLedgerTest : public testing::Test {
   }
 
   RunRecord record{kRunDuration};
-  MessageLedger ledger{4, record};
+  RouteLedger routes{4, make_topology(), record};
+  MessageLedger ledger{4, record, routes};
 };
 
 TEST_F(MessageLedgerTest, BoundsDelayWithoutNetworkDelay) {
@@ -145,9 +110,11 @@ TEST_F(MessageLedgerTest, AbandonedRunKeepsTakeoverSamplesAndCountsThoseInFlight
 TEST_F(MessageLedgerTest, ExclusionDoesNotCoverFalseAcknowledgement) {
   const MessageIndex index = send_message(1s);
   ledger.record_exclusion(index);
-  ledger.record_acknowledgement(index);
+  ledger.record_acknowledgement(index, 2s);
   EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P5")));
   EXPECT_EQ(record.counters[Counter::kMessagesExcluded], 1);
+  ASSERT_EQ(record.messages.size(), 1);
+  EXPECT_EQ(record.messages[0].acknowledged_at, 2s);
 }
 
 TEST_F(MessageLedgerTest, AllowsDuplicateOnlyDuringGatewayFailureAlsoAfterRetirement) {
@@ -187,13 +154,33 @@ TEST_F(MessageLedgerTest, SamplesMessagesInFlightAndFirstWithinFiveSeconds) {
 TEST_F(MessageLedgerTest, RetransmissionIsSpuriousOnlyWithoutLoss) {
   for (const std::uint32_t phone_index : {0, 1}) {
     const MessageIndex index = send_message(1s, phone_index);
-    ledger.record_transmission(index);
+    ledger.record_transmission(index, 1s, 0);
     ledger.record_delivery(index, 1025ms);
-    ledger.record_transmission(index);
+    ledger.record_transmission(index, 1155ms, 1);
   }
   ledger.record_datagram_loss(1, 1050ms);
   finish_run();
   EXPECT_EQ(record.counters[Counter::kSpuriousRetransmissions], 1);
+}
+
+TEST_F(MessageLedgerTest, OnlyOnePromptCopyOnAnotherRouteIsRedundant) {
+  for (const std::vector<int>& proxy_indexes : {std::vector{0, 1}, {0, 0}, {0, 1, 2}}) {
+    const MessageIndex index = send_message(1s);
+    for (const int proxy_index : proxy_indexes) ledger.record_transmission(index, 1s, proxy_index);
+    ledger.record_delivery(index, 1025ms);
+  }
+  finish_run();
+  EXPECT_EQ(record.counters[Counter::kRedundantCopies], 2);
+  EXPECT_EQ(record.counters[Counter::kSpuriousRetransmissions], 2);
+}
+
+TEST_F(MessageLedgerTest, UnfilteredDelayHasExcludedMessages) {
+  const MessageIndex index = send_message(1s);
+  ledger.record_exclusion(index);
+  ledger.record_delivery(index, 1325ms);
+  finish_run();
+  EXPECT_EQ(record.added_delay.get_count(), 0);
+  EXPECT_EQ(record.unfiltered_added_delay.maximum, 300ms);
 }
 
 TEST(NonceCheckerTest, DistinguishesNetworkDuplicateFromReuse) {
