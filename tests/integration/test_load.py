@@ -120,6 +120,23 @@ def test_outage_that_never_ends_is_violation(tmp_path):
     report = run_scenario(write_scenario(tmp_path, event, duration_s=1), expected_status=1)
     assert report["messages"]["undelivered"] > 0
     assert report["violations"][0].startswith("P2")
+    assert any("every proxy had failed" in text for text in report["exemptions"])
+
+
+def test_failure_in_every_zone_does_not_excuse_total_outage(tmp_path):
+    events = ", ".join(f'{{at_s = 0, action = "kill", target = "proxy:{n}"}}' for n in range(3))
+    scenario = write_scenario(tmp_path, f"event = [{events}]", duration_s=3, zone_count=3)
+    scenario.write_text(scenario.read_text().replace("proxies = 3", "proxies = 9"))
+    command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario]
+    with ChildProcess(command, tmp_path / "load.log") as generator:
+        generator.wait_for_log("kill proxy:2")
+        # The scenario does not declare the failure of the other proxies.
+        for pid in Path(f"/proc/{generator.pid}/task/{generator.pid}/children").read_text().split():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if "proxy" in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+                    os.kill(int(pid), signal.SIGSTOP)
+        assert generator.wait(timeout=60) == 1
+        assert "P2: a message was not delivered" in generator.read_log()
 
 
 def test_run_with_stalled_generator_is_invalid(tmp_path):
