@@ -14,7 +14,7 @@ cluster::PlanOptions make_plan_options(const Scenario& scenario,
   options.stores = make_role_options(Role::kStore, settings.store_worker_count);
   options.gateways = make_role_options(Role::kGateway, settings.gateway_worker_count);
   options.control_count = options.zone_count = scenario.topology.zone_count;
-  options.core_address = core_address;
+  options.core_addresses = {to_string(core_address)};
   options.core_transport = Transport::kTcp;
   options.standby_keepalive = scenario.topology.has_standby;
   options.keepalive_interval = scenario.topology.keepalive_interval;
