@@ -101,11 +101,11 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
         proxies.insert(proxies.begin() + responsive_count++, proxy_id);
         break;
       case TrunkHealth::kUnresponsive:
-        proxies.insert(proxies.end() - ranked.backlogged_count, proxy_id);
+        proxies.insert(proxies.end() - ranked.congested_count, proxy_id);
         break;
-      case TrunkHealth::kBacklogged:
+      case TrunkHealth::kCongested:
         proxies.push_back(proxy_id);
-        ++ranked.backlogged_count;
+        ++ranked.congested_count;
         break;
       case TrunkHealth::kMissing:
         break;

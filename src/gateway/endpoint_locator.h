@@ -44,8 +44,8 @@ enum class SearchResult : std::uint8_t {
 };
 
 struct RankedProxies {
-  ProxyIdList proxies;               // Best first.
-  std::size_t backlogged_count = 0;  // Of those at the end.
+  ProxyIdList proxies;              // Best first.
+  std::size_t congested_count = 0;  // Of those at the end.
 };
 
 // Finds the proxies through which an endpoint is reachable. Placement is almost always right. When

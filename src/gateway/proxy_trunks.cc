@@ -39,6 +39,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   Trunk& trunk = entry->second;
   if (trunk.proxy_id.value_or(status.proxy_id) != status.proxy_id) return false;
   trunk.proxy_id = status.proxy_id;
+  trunk.is_busy = status.is_busy;
   trunk.live_trunk_count = status.live_trunk_count;
   min_live_trunk_count_ =
       std::min(min_live_trunk_count_, status.live_trunk_count.value_or(UINT32_MAX));
@@ -111,7 +112,7 @@ void ProxyTrunks::report_timeout(MonotonicTime now, ProxyId proxy_id, const Endp
 TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint) {
   Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return TrunkHealth::kMissing;
-  if (trunk->writer.has_backlog()) return TrunkHealth::kBacklogged;
+  if (trunk->is_busy || trunk->writer.has_backlog()) return TrunkHealth::kCongested;
   return trunk->is_unresponsive ? TrunkHealth::kUnresponsive : TrunkHealth::kResponsive;
 }
 

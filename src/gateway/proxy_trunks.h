@@ -14,7 +14,12 @@
 namespace sigedge::gateway {
 
 // In order of preference.
-enum class TrunkHealth : std::uint8_t { kResponsive, kUnresponsive, kBacklogged, kMissing };
+enum class TrunkHealth : std::uint8_t {
+  kResponsive,
+  kUnresponsive,
+  kCongested,  // Its queue has a backlog, or its proxy worker is busy.
+  kMissing,
+};
 
 // The recent losses among the proxies that placement gives to an endpoint.
 struct RouteLosses {
@@ -80,6 +85,7 @@ class ProxyTrunks {
     std::optional<ProxyId> proxy_id;
     bool is_identified = false;
     bool is_unresponsive = false;
+    bool is_busy = false;
     MonotonicTime last_answered_at;
     std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
   };

@@ -178,7 +178,7 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
           .is_redundant = has_standby && !congestion_.is_congested(now),
-          .silent_count = ranked.backlogged_count,
+          .silent_count = ranked.congested_count,
           .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
@@ -188,7 +188,7 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
   write_frame(encoded, frame);
   // Only a backlog needs the identity, whose lookup would cost an acknowledgement a cache miss.
   std::optional<IdentityHash> identity;
-  if (trunks_.get_health(proxy_id, peer) == TrunkHealth::kBacklogged) {
+  if (trunks_.get_health(proxy_id, peer) == TrunkHealth::kCongested) {
     identity = locator_.get_state(now_, peer).identity;
   }
   trunks_.send_message(proxy_id, peer,
@@ -264,7 +264,7 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
 
   // The cluster time has been corrected. Only a trunk can still hold a copy of a forgotten message.
   trunks_.close_all_trunks(now_);
-  receiver_.reset_forgotten_messages();
+  receiver_.handle_clock_correction(clock_.get_time(now_));
   status_.min_deadline =
       std::min(status_.min_deadline, compute_join_deadline(clock_.get_time(now_)));
 }
@@ -313,8 +313,8 @@ bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
 void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                             const FragmentFrame& fragment) {
   const ClusterTime cluster_time = clock_.get_time(now_);
-  const FragmentResult result =
-      receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id, fragment);
+  const FragmentResult result = receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id,
+                                                           fragment, relayed.identity);
   if (result.ack) send_frame(relayed.endpoint, proxy_id, *result.ack);
   switch (result.status) {
     case FragmentResult::Status::kComplete:

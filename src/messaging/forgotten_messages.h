@@ -19,6 +19,11 @@ class ForgottenMessages {
     common_deadline_ = std::max(common_deadline_, deadline);
   }
 
+  // Undoes add_all_messages() for the deadlines after `deadline`.
+  void limit_common_deadline(ClusterTime deadline) {
+    common_deadline_ = std::min(common_deadline_, deadline);
+  }
+
   // Beyond `max_sender_count` senders, treats the least recent one as in add_all_messages().
   void add_message(const MessageId& id, ClusterTime deadline, std::size_t max_sender_count) {
     const auto sender = std::find_if(

@@ -61,9 +61,11 @@ class MessageReceiver {
   void cancel_delivery(const MessageKey& key);
 
   void forget_expired(ClusterTime now);
-  // For use after the cluster time has stepped back. Requires that no copy of a forgotten message
-  // is still on its way.
-  void reset_forgotten_messages() { forgotten_messages_ = {}; }
+  // The cluster time has stepped back to `now`: accepts the messages that are sent from now on.
+  // Requires that no copy of a message that was dated by the previous time is still on its way.
+  void handle_clock_correction(ClusterTime now) {
+    forgotten_messages_.limit_common_deadline(now + timing::kSendTimeout);
+  }
   // Starts to load the entry of `key` into the cache.
   void prefetch_entry(const MessageKey& key) const;
 

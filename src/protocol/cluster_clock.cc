@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
+
 namespace sigedge {
 namespace {
 
 constexpr int kSlewDivisor = 10;
 constexpr Duration kStepThreshold = 2s;
+// Outlasts every message in flight, and the time that a frozen source needs to correct its clock.
+constexpr Duration kStepBackDelay = 2 * timing::kSendTimeout;
 constexpr Duration kSampleLifetime = 30s;
 // A median of more sources is no more accurate, and a gateway has thousands of them.
 constexpr std::size_t kMaxSourceCount = 15;
@@ -33,6 +37,12 @@ void ClusterClock::add_sample(MonotonicTime now, std::uint64_t source_id, Cluste
   // A clock that is far behind, as after a frozen virtual machine, would expire every message that
   // it dates for as long as it slews.
   if (target_offset_ - *offset_ > kStepThreshold) offset_ = target_offset_;
+
+  const bool is_far_ahead = *offset_ - target_offset_ > kStepThreshold;
+  step_back_at_ = is_far_ahead ? std::min(step_back_at_, now + kStepBackDelay) : kNoDeadline;
+  if (now < step_back_at_) return;
+  offset_ = target_offset_;
+  step_back_at_ = kNoDeadline;
 }
 
 ClusterTime ClusterClock::get_time(MonotonicTime now) const {

@@ -19,6 +19,7 @@ enum class ExtensionType : std::uint8_t {
   kFlowCreationTime = 0x03,
   kIdentity = 0x04,
   kDiscardedMessage = 0x05,
+  kBusy = 0x06,
 };
 
 struct TrunkBodyWriter {
@@ -81,6 +82,7 @@ struct TrunkExtensionWriter {
       write_header(ExtensionType::kLiveTrunkCount, 4);
       writer.write_u32(*status.live_trunk_count);
     }
+    if (status.is_busy) write_header(ExtensionType::kBusy, 0);
   }
   void operator()(const RelayedFrame& relayed) const {
     if (!relayed.flow_created_at) return;
@@ -110,6 +112,8 @@ struct TrunkExtensionReader {
       status.cluster = ClusterSummary{value.read_u32(), value.read_u8(), read_milliseconds(value)};
     } else if (type == ExtensionType::kLiveTrunkCount) {
       status.live_trunk_count = value.read_u32();
+    } else if (type == ExtensionType::kBusy) {
+      status.is_busy = true;
     }
   }
   void operator()(RelayedFrame& relayed) const {

@@ -54,6 +54,7 @@ struct ProxyStatus {
   // Version 2.
   std::optional<ClusterSummary> cluster;
   std::optional<std::uint32_t> live_trunk_count;  // Of this proxy worker.
+  bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
 };
 
 struct GatewayWorkerId {

@@ -55,12 +55,14 @@ void GatewayTrunks::close_all_trunks() {
 }
 
 void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
+  const bool has_changed = own_status.is_busy != own_status_.is_busy;
   set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
     if (now - trunk.last_heard_at > kTrunkSilenceTimeout) {
       silent_trunk_ids.push_back(trunk.id);
-    } else if (trunk.next_heartbeat_at <= now && trunk.writer.send_message(own_status_)) {
+    } else if ((has_changed || trunk.next_heartbeat_at <= now) &&
+               trunk.writer.send_message(own_status_)) {
       trunk.next_heartbeat_at = now + kTrunkHeartbeatInterval;
     }
   }

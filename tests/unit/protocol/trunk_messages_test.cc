@@ -1,0 +1,125 @@
+#include "protocol/trunk_messages.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "protocol/trunk_writer.h"
+
+namespace sigedge {
+namespace {
+
+constexpr EndpointId kTrunkEndpoint{{0xe1}};
+constexpr ByteArray<2> kTrunkFrame{0xf1, 0xf2};
+constexpr ClusterTime kTrunkTime{Duration(0x0102)};
+
+// `hex` may contain spaces, and "E" for kTrunkEndpoint.
+Bytes parse_trunk_hex(std::string hex) {
+  std::erase(hex, ' ');
+  if (const std::size_t index = hex.find('E'); index != std::string::npos) {
+    hex.replace(index, 1, to_string(kTrunkEndpoint));
+  }
+  return decode_hex(hex).value();
+}
+
+Bytes encode_for_version(const TrunkMessage& message, TrunkVersion version) {
+  TrunkMessageBuffer buffer;
+  return copy_bytes(encode_trunk_message(message, buffer, version));
+}
+
+// `version_1_header` is empty for a message that version 1 lacks.
+void expect_encodings(const TrunkMessage& message, const std::string& version_1_header,
+                      const std::string& version_2_header, const std::string& body) {
+  const Bytes version_1 =
+      version_1_header.empty() ? Bytes() : parse_trunk_hex(version_1_header + body);
+  const Bytes version_2 = parse_trunk_hex(version_2_header + body);
+  EXPECT_EQ(encode_for_version(message, TrunkVersion::kVersion1), version_1);
+  EXPECT_EQ(encode_for_version(message, TrunkVersion::kVersion2), version_2);
+  for (const Bytes& encoding : {version_1, version_2}) {
+    if (encoding.empty()) continue;
+    EXPECT_EQ(encode_for_version(decode_trunk_message(encoding).value(), TrunkVersion::kVersion2),
+              encoding);
+  }
+}
+
+TEST(TrunkFormatTest, EncodesStatuses) {
+  expect_encodings(
+      ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s}, 6, true}, "11",
+      "91 0013 01 09 00000018 02 00007530 02 04 00000006 06 00",
+      "0000000000000009 0001 0002 0000000000000102 61");
+  expect_encodings(GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}}, "12", "12",
+                   "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
+}
+
+TEST(TrunkFormatTest, EncodesFrames) {
+  const RelayedFrame relayed{kTrunkEndpoint, "ab", kTrunkFrame, kTrunkTime};
+  expect_encodings(relayed, "13", "93 000a 03 08 0000000000000102", "E 02 6162 f1f2");
+  expect_encodings(RedirectedFrame{relayed}, "", "96 000a 03 08 0000000000000102",
+                   "E 02 6162 f1f2");
+  expect_encodings(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame}, "13", "13", "E 00 f1f2");
+}
+
+TEST(TrunkFormatTest, EncodesQueriesAndReports) {
+  expect_encodings(PresenceQuery{kTrunkEndpoint, 5}, "14", "14", "E 00000005");
+  expect_encodings(PresenceReport{kTrunkEndpoint, 5, true, "ab"}, "15", "95 0004 04 02 6162",
+                   "E 00000005 01");
+  expect_encodings(PresenceReport{.endpoint = kTrunkEndpoint, .discarded_message_number = 3}, "15",
+                   "95 000a 05 08 0000000000000003", "E 00000000 00");
+  expect_encodings(ProxyReport{true, {ProxyId{1}, ProxyId{2}}}, "", "17",
+                   "01 0000000000000001 0000000000000002");
+}
+
+TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {
+  const Bytes encoding = parse_trunk_hex("93 000f 7f 02 aaaa 03 09 0000000000000102 bb E 00 f1f2");
+  EXPECT_EQ(encode_for_version(decode_trunk_message(encoding).value(), TrunkVersion::kVersion2),
+            parse_trunk_hex("93 000a 03 08 0000000000000102 E 00 f1f2"));
+}
+
+TEST(TrunkFormatTest, AcceptsUnknownMessageType) {
+  for (const char* hex : {"7f", "7f aabb", "ff 0002 7f 00 aa"}) {
+    EXPECT_TRUE(std::holds_alternative<UnknownTrunkMessage>(
+        decode_trunk_message(parse_trunk_hex(hex)).value()))
+        << hex;
+  }
+}
+
+TEST(TrunkFormatTest, RejectsMalformedMessage) {
+  for (const char* hex :
+       {"", "14 E 000000", "14 E 00000005 00", "94 0000 E 00000005", "94 ffff E 00000005",
+        "94 0002 7f 01 E 00000005", "93 0003 03 01 00 E 00", "17 01 00"}) {
+    EXPECT_FALSE(decode_trunk_message(parse_trunk_hex(hex))) << hex;
+  }
+}
+
+class TrunkWriterTest : public testing::Test, public TrunkOutput {
+ protected:
+  bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
+    queued_byte_count_ += message.size();
+    return true;
+  }
+  void close_trunk(TrunkId /*trunk_id*/) override {}
+  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const override {
+    return queued_byte_count_;
+  }
+
+  bool send_frame(std::uint64_t identity) {
+    return writer_.send_message(RelayedFrame{.frame = frame_}, IdentityHash{identity});
+  }
+
+  std::size_t queued_byte_count_ = 0;
+  Bytes frame_ = Bytes(1000);
+  TrunkWriter writer_{*this, 1};
+};
+
+TEST_F(TrunkWriterTest, LimitsOneIdentityInBacklogUntilQueueDrains) {
+  while (queued_byte_count_ < kMaxTrunkQueueSize && send_frame(1)) {
+  }
+  EXPECT_LT(queued_byte_count_, kMaxTrunkQueueSize / 10);
+  EXPECT_TRUE(send_frame(2));
+  EXPECT_TRUE(writer_.send_message(GatewayStatus{}));
+  queued_byte_count_ /= 2;
+  EXPECT_TRUE(send_frame(1));
+}
+
+}  // namespace
+}  // namespace sigedge
