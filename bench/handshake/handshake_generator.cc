@@ -4,6 +4,7 @@
 
 #include "client/handshake_driver.h"
 #include "crypto/system_random.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
 namespace {
@@ -39,7 +40,7 @@ void offer_handshakes(const SocketAddress& address, client::HandshakeOptions opt
     }
     loop.run_once(1ms);
   }
-  loop.run_until([&] { return drivers.empty(); }, client::HandshakeDriver::kHandshakeTimeout);
+  loop.run_until([&] { return drivers.empty(); }, timing::kHandshakeTimeout);
   fmt::print("offered={} established={} refused={} cpu_us={}\n", offered_count, established_count,
              refused_count, std::clock());
 }

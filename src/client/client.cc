@@ -12,13 +12,16 @@ constexpr EndpointId kGatewayPeer{};
 constexpr std::size_t kMaxPendingSendBytes = std::size_t{16} << 20;
 constexpr ReceiverLimits kReceiverLimits{.max_message_count = 100'000,
                                          .max_reassembly_bytes = std::size_t{16} << 20,
-                                         .max_reassembly_bytes_per_peer = std::size_t{16} << 20};
+                                         .max_reassembly_bytes_per_peer = std::size_t{16} << 20,
+                                         .max_sender_count = 1024};
 
 constexpr Duration kPreviousFlowLifetime = 5s;
 constexpr Duration kMinHandshakeDelay = 100ms;
 constexpr Duration kMaxHandshakeBackoff = 20s;
 // The verdict is not authenticated, so a forged hint must not disable the phone for long.
 constexpr Duration kMaxRetryHint = 60s;
+// Allows three keepalives on each route of a silent flow, and a slow read of its record.
+constexpr Duration kSilentFlowRetryTime = 4s;
 
 }  // namespace
 
@@ -39,14 +42,14 @@ Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes m
 }
 
 std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView datagram,
-                                                  Transport transport) {
+                                                  ArrivalPath path) {
   const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
   if (!header || header->direction != Direction::kDownlink) return DropReason::kMalformed;
 
   for (Flow* flow : {current_flow_.get(), next_flow_.get(), previous_flow_.get()}) {
     if (flow == nullptr || flow->get_id() != header->flow_id) continue;
     PlaintextBuffer buffer;
-    const auto received = flow->receive_datagram(now, *header, datagram, transport, buffer);
+    const auto received = flow->receive_datagram(now, *header, datagram, path, buffer);
     if (!received) return received.error();
     handle_frames(now, *flow, *received);
     if (flow == next_flow_.get() && flow->is_connected()) promote_next_flow(now);
@@ -59,7 +62,11 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
                                       const SecretKey& secret) {
   handshake_failure_count_ = 0;
   handshake_allowed_at_ = now + kMinHandshakeDelay;
-  next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_);
+  const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
+  next_flow_ = std::make_unique<Flow>(
+      now, grant, secret, options_, random_, output_,
+      get_ip_version(addresses[(handshake_address_number_ - 1) % addresses.size()]));
+  if (current_flow_) next_flow_->inherit_interval(*current_flow_);
   if (!current_flow_) promote_next_flow(now);
 }
 
@@ -72,6 +79,17 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   const Duration delay =
       retry_after ? std::clamp(*retry_after, kMinHandshakeDelay, kMaxRetryHint) : backoff;
   handshake_allowed_at_ = now + random_.generate_duration(delay, delay * 3 / 2);
+
+  if (!retry_after) admitted_at_ = {};
+  const Flow* flow = get_newest_flow();
+  if (flow != nullptr && flow->get_silence_deadline() <= admitted_at_) retry_silent_flow(now);
+}
+
+void Client::handle_admission(MonotonicTime now) {
+  admitted_at_ = now;
+  handshake_allowed_at_ = now;
+  retry_silent_flow(now);
+  --handshake_address_number_;  // The handshake goes to the proxy that would admit it.
 }
 
 void Client::handle_network_change(MonotonicTime now) {
@@ -138,11 +156,14 @@ const RouteTable* Client::find_route_table() const {
 }
 
 PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
+  transmission_time_ = now;
   return current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
 }
 
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {
-  if (current_flow_) current_flow_->send_frame(proxy_id, frame);
+  if (!current_flow_) return;
+  current_flow_->send_frame(proxy_id, frame);
+  current_flow_->expect_ack(transmission_time_, proxy_id);
 }
 
 void Client::handle_route_timeout(MonotonicTime now, const EndpointId& /*peer*/, ProxyId proxy_id) {
@@ -150,7 +171,9 @@ void Client::handle_route_timeout(MonotonicTime now, const EndpointId& /*peer*/,
 }
 
 void Client::handle_routes_exhausted(MonotonicTime now, const EndpointId& /*peer*/) {
-  if (current_flow_) current_flow_->discover_route(now);
+  if (!current_flow_) return;
+  current_flow_->discover_route(now);
+  current_flow_->suspect_mtu(now);
 }
 
 void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_number,
@@ -160,7 +183,9 @@ void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_num
 
 void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received) {
   const ProxyId proxy_id = received.proxy_id;
-  if (received.has_changed_epoch) sender_.retry_route(now, kGatewayPeer, proxy_id);
+  if (received.has_changed_epoch || received.has_recovered) {
+    sender_.retry_route(now, kGatewayPeer, proxy_id);
+  }
   for (const Frame& frame : received.frames) {
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);
@@ -201,16 +226,30 @@ void Client::start_handshake(MonotonicTime now) {
       .proxy_address = addresses[handshake_address_number_++ % addresses.size()],
       .reason = HandshakeReason::kInitial};
   if (const Flow* flow = get_newest_flow()) {
-    const bool is_silent = flow->get_silence_deadline() <= now;
-    request.reason = is_silent ? HandshakeReason::kSilence : HandshakeReason::kRenewal;
-    // Priority is for flows that work. After a mass outage it would cover every phone.
-    if (!is_silent) request.preamble = flow->make_preamble(now);
+    const MonotonicTime silence_deadline = flow->get_silence_deadline();
+    if (silence_deadline > now) {
+      // Priority is for flows that work. After a mass outage it would cover every phone.
+      request.reason = HandshakeReason::kRenewal;
+      request.preamble = flow->make_preamble(now);
+    } else {
+      request.reason = silence_deadline <= admitted_at_ ? HandshakeReason::kSilence
+                                                        : HandshakeReason::kAdmissionCheck;
+    }
   }
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);
 }
 
-const Flow* Client::get_newest_flow() const {
+// Silence usually means that the network was down, and the flow's record is then intact. If phones
+// handshook as soon as a proxy is reachable, the end of an outage would be a handshake storm.
+void Client::retry_silent_flow(MonotonicTime now) {
+  Flow* flow = get_newest_flow();
+  if (flow == nullptr || flow->get_silence_deadline() > now) return;
+  flow->retry_routes(now, handshake_address_number_ - 1);
+  handshake_allowed_at_ = std::max(handshake_allowed_at_, now + kSilentFlowRetryTime);
+}
+
+Flow* Client::get_newest_flow() const {
   return next_flow_ ? next_flow_.get() : current_flow_.get();
 }
 

@@ -30,11 +30,13 @@ class Client final : private SenderLink {
 
   // Returns why the datagram was dropped, or nothing if it was accepted.
   std::optional<DropReason> handle_datagram(MonotonicTime now, ByteView datagram,
-                                            Transport transport = Transport::kUdp);
+                                            ArrivalPath path = {});
 
   void handle_handshake_success(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret);
   // `retry_after` is the proxy's hint, if it gave one.
   void handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after);
+  // The verdict of a HandshakeReason::kAdmissionCheck admitted the phone.
+  void handle_admission(MonotonicTime now);
 
   // Call after the local address changed or the device woke: contacts the routes at once.
   void handle_network_change(MonotonicTime now);
@@ -58,6 +60,9 @@ class Client final : private SenderLink {
   [[nodiscard]] std::uint64_t get_retransmission_count() const {
     return sender_.get_retransmission_count();
   }
+  [[nodiscard]] std::uint64_t get_second_copy_count() const {
+    return sender_.get_second_copy_count();
+  }
 
  private:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
@@ -72,7 +77,8 @@ class Client final : private SenderLink {
                        const FragmentFrame& fragment);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);
-  [[nodiscard]] const Flow* get_newest_flow() const;
+  void retry_silent_flow(MonotonicTime now);
+  [[nodiscard]] Flow* get_newest_flow() const;
   [[nodiscard]] MonotonicTime get_handshake_deadline() const;
 
   const ClientOptions& options_;
@@ -88,6 +94,9 @@ class Client final : private SenderLink {
   MonotonicTime handshake_allowed_at_{};
   std::uint32_t handshake_address_number_;
   std::uint32_t handshake_failure_count_ = 0;
+  // When an admission check last succeeded, unless a proxy has been unreachable since.
+  MonotonicTime admitted_at_{};
+  MonotonicTime transmission_time_;  // Of the frames that `sender_` is sending.
 
   MessageSender sender_;
   MessageReceiver receiver_;

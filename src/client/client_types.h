@@ -1,28 +1,47 @@
 // The options, effects and status of a Client.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/socket_address.h"
+#include "client/nat64.h"
 #include "messaging/message_types.h"
 #include "protocol/handshake_messages.h"
 #include "protocol/transport.h"
 
 namespace sigedge::client {
 
+enum class IpVersion : std::uint8_t { kIpv4, kIpv6 };
+
+inline IpVersion get_ip_version(const SocketAddress& address) {
+  return address.ip.is_ipv4() ? IpVersion::kIpv4 : IpVersion::kIpv6;
+}
+
+// How a datagram arrived.
+struct ArrivalPath {
+  Transport transport = Transport::kUdp;
+  std::optional<IpVersion> ip_version;  // Optional if the phone uses only one IP version.
+};
+
 struct ClientOptions {
   // Where handshakes go, and datagrams when every route is dead. Must not be empty.
   std::vector<SocketAddress> proxy_addresses;
-  // Whether to carry datagrams over TCP while no route answers on UDP.
+  // Whether to carry datagrams over TCP while no route answers on UDP, or while the path MTU is
+  // too small.
   bool has_tcp_fallback = true;
   // A new handshake starts after every route has been silent for 1 to 1.5 times this long.
   Duration silence_timeout = 60s;
+  std::optional<Nat64Prefix> nat64_prefix;  // Of the current network, if it is known.
 };
 
 enum class HandshakeReason : std::uint8_t {
   kInitial,  // The client has no flow: it just started, or slept past its flow's lifetime.
   kRenewal,  // The flow has passed half of its lifetime.
   kSilence,  // No route has answered for ClientOptions::silence_timeout.
+  // Precedes kSilence. It ends at the verdict, and if that admits the phone, the result is
+  // Client::handle_admission().
+  kAdmissionCheck,
 };
 
 struct HandshakeRequest {
@@ -40,7 +59,8 @@ class ClientOutput {
   // For Transport::kTcp, uses or opens one connection per destination and flow ID.
   virtual void send_datagram(const SocketAddress& destination, Transport transport,
                              ByteView datagram) = 0;
-  // Must lead to one call of handle_handshake_success() or handle_handshake_failure().
+  // Must lead to one call of handle_handshake_success(), handle_handshake_failure() or
+  // handle_admission().
   virtual void start_handshake(const HandshakeRequest& request) = 0;
   // The message is acknowledged to the gateway after this call.
   virtual void deliver_message(ByteView message) = 0;

@@ -1,208 +1,147 @@
 #include "client/connection.h"
 
-#include <deque>
-
-#include "client/handshake_driver.h"
+#include "client/network_monitor.h"
 #include "client/proxy_resolver.h"
-#include "client/tcp_carrier.h"
+#include "client/tcp_streams.h"
 #include "client/udp_carrier.h"
 #include "crypto/system_random.h"
 
 namespace sigedge::client {
-namespace {
 
-// After a return to UDP, downlink datagrams still arrive over TCP until the new path is validated.
-constexpr Duration kUnusedStreamTimeout = 3s;
-constexpr RateLimit kStreamRecoveryLimit{.rate_per_s = 1, .burst = 3};
-
-auto get_reported_fields(const ClientStatus& status) {
-  return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
-                  status.answering_route_count);
-}
-
-}  // namespace
-
-// The Client must not be called from its own output, so its effects are queued here, and
-// flush_effects() performs them at the end of the loop iteration.
-class Connection::State final : public ClientOutput, public std::enable_shared_from_this<State> {
+// Passes input to the Session, and performs its events at the end of the loop iteration.
+class Connection::State final : public std::enable_shared_from_this<State> {
  public:
   State(net::EventLoop& loop, ConnectionOptions options, ConnectionCallbacks callbacks,
         ProxyResolver resolver, std::vector<SocketAddress> proxy_addresses)
       : loop_(loop),
         callbacks_(std::move(callbacks)),
-        handshake_options_(std::move(options.handshake)),
         resolver_(std::move(resolver)),
-        client_options_{.proxy_addresses = std::move(proxy_addresses),
-                        .has_tcp_fallback = options.has_tcp_fallback,
-                        .silence_timeout = options.silence_timeout},
-        udp_carrier_(loop, std::bind_front(&State::handle_datagram, this, Transport::kUdp)),
-        tcp_carrier_(
-            loop, {.on_datagram = std::bind_front(&State::handle_datagram, this, Transport::kTcp),
-                   .on_connection_loss = [this] { handle_stream_loss(); }}),
+        udp_carrier_(loop,
+                     [this](ByteView datagram, IpVersion ip_version) {
+                       session_.handle_datagram(start_input(), datagram, ip_version);
+                     }),
+        tcp_streams_(loop, {.on_data =
+                                [this](StreamId stream_id, ByteView data) {
+                                  session_.handle_stream_data(start_input(), stream_id, data);
+                                },
+                            .on_close =
+                                [this](StreamId stream_id, const Error& reason) {
+                                  session_.handle_stream_close(start_input(), stream_id,
+                                                               reason.message);
+                                }}),
         timer_(loop, [this] { handle_timeout(); }),
-        flush_task_(loop, [this] { flush_effects(); }),
-        client_(std::make_unique<Client>(client_options_, get_system_random(), *this)) {
+        flush_task_(loop, [this] { flush_events(); }),
+        session_({.proxy_addresses = std::move(proxy_addresses),
+                  .has_tcp_fallback = options.has_tcp_fallback,
+                  .silence_timeout = options.silence_timeout},
+                 std::move(options.handshake), get_system_random()) {
     timer_.start_after({});
-  }
-
-  void send_datagram(const SocketAddress& destination, Transport transport,
-                     ByteView datagram) override {
-    datagrams_.push_back({destination, transport, copy_bytes(datagram)});
-  }
-
-  void start_handshake(const HandshakeRequest& request) override {
-    handshake_.emplace(loop_, request.proxy_address, handshake_options_, request.preamble,
-                       std::bind_front(&State::handle_handshake_result, this));
-  }
-
-  void deliver_message(ByteView message) override {
-    queue_callback(callbacks_.on_message, copy_bytes(message));
-  }
-
-  void complete_send(std::uint64_t message_number, SendOutcome outcome) override {
-    queue_callback(callbacks_.on_send_complete, message_number, outcome);
   }
 
  private:
   friend class Connection;
 
-  struct OutgoingDatagram {
-    SocketAddress destination;
-    Transport transport;
-    Bytes bytes;
-  };
-
-  void handle_datagram(Transport transport, ByteView datagram) {
-    ++counters_.received_datagrams;
-    const auto drop_reason =
-        client_->handle_datagram(net::read_monotonic_time(), datagram, transport);
-    if (drop_reason) ++counters_.dropped_datagrams[static_cast<std::size_t>(*drop_reason)];
+  // Returns the time for a call of the Session, and schedules the events that it will cause.
+  MonotonicTime start_input() {
     flush_task_.schedule();
+    return net::read_monotonic_time();
   }
 
   void handle_timeout() {
-    if (auto addresses = resolver_.take_refreshed_addresses()) {
-      client_options_.proxy_addresses = *std::move(addresses);
+    if (std::optional<ProxyResolver::Refresh> refresh = resolver_.take_refresh()) {
+      if (!refresh->addresses.empty()) session_.set_proxy_addresses(std::move(refresh->addresses));
+      if (refresh->nat64_prefix) session_.set_nat64_prefix(refresh->nat64_prefix);
     }
-    client_->handle_timeout(net::read_monotonic_time());
-    flush_task_.schedule();
+    session_.handle_timeout(start_input());
   }
 
-  void handle_handshake_result(const HandshakeResult& result) {
-    const MonotonicTime now = net::read_monotonic_time();
-    handshake_.reset();
-    flush_task_.schedule();
-    if (result) {
-      ++counters_.established_handshakes;
-      last_handshake_failure_.reset();
-      keepalive_interval_ = result->grant.keepalive.interval;
-      client_->handle_handshake_success(now, result->grant, result->secret);
-      return;
-    }
-    const HandshakeFailure& failure = result.error();
-    ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);
-    last_handshake_failure_ = failure;
-    queue_callback(callbacks_.on_handshake_failure, failure);
-    if (!failure.retry_after) resolver_.start_refresh(now);
-    client_->handle_handshake_failure(now, failure.retry_after);
-  }
-
-  void handle_stream_loss() {
-    if (client_->get_status().transport == Transport::kTcp &&
-        stream_recovery_limiter_.try_acquire(net::read_monotonic_time(), kStreamRecoveryLimit)) {
-      contact_routes();
-    }
-  }
-
-  void replace_sockets() {
-    const MonotonicTime now = net::read_monotonic_time();
+  void handle_network_change() {
     udp_carrier_.close_sockets();
-    tcp_carrier_.close_connections();
-    resolver_.start_refresh(now);
-    if (handshake_) {
-      handshake_.reset();
-      client_->handle_handshake_failure(now, std::nullopt);
-    }
+    session_.set_nat64_prefix({});
+    session_.handle_network_change(start_input());
   }
 
-  void contact_routes() {
-    client_->handle_network_change(net::read_monotonic_time());
-    flush_task_.schedule();
-  }
-
-  template <typename Callback, typename... Arguments>
-  void queue_callback(const Callback& callback, Arguments... arguments) {
-    if (!callback) return;
-    pending_callbacks_.emplace_back(std::bind_front(std::cref(callback), std::move(arguments)...));
-  }
-
-  // Messages reach the application before the datagrams that acknowledge them are sent (P5).
-  void flush_effects() {
+  void flush_events() {
     const auto self = shared_from_this();  // A callback may destroy the Connection.
-    if (is_closed_) return;
-    update_status();
-    while (!pending_callbacks_.empty()) {
-      const net::Task callback = std::move(pending_callbacks_.front());
-      pending_callbacks_.pop_front();
-      callback();
-      if (is_closed_) return;
+    while (!is_closed_ && perform_next_event()) {
     }
-    send_datagrams();
-    timer_.start_at(client_->get_next_deadline());
+    if (!is_closed_) timer_.start_at(session_.get_next_deadline());
   }
 
-  void update_status() {
-    const ClientStatus status = client_->get_status();
-    tcp_carrier_.set_idle_timeout(kUnusedStreamTimeout +
-                                  (status.transport == Transport::kTcp ? keepalive_interval_ : 0s));
-    if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
-    reported_status_ = status;
-    if (status.connectivity == Connectivity::kInterrupted) {
-      resolver_.start_refresh(net::read_monotonic_time());
-    }
-    queue_callback(callbacks_.on_status_change, status);
+  bool perform_next_event() {
+    const std::optional<SessionEvent> event = session_.take_event();
+    if (event)
+      std::visit([this](const auto& typed_event) { this->perform_event(typed_event); }, *event);
+    return event.has_value();
   }
 
-  void send_datagrams() {
-    for (const auto& [destination, transport, bytes] : datagrams_) {
-      const bool is_sent = transport == Transport::kUdp
-                               ? udp_carrier_.send_datagram(destination, bytes)
-                               : tcp_carrier_.send_datagram(destination, bytes);
-      ++(is_sent ? counters_.sent_datagrams : counters_.unsent_datagrams);
+  void perform_event(const MessageReceived& event) const {
+    if (callbacks_.on_message) callbacks_.on_message(event.message);
+  }
+
+  void perform_event(const SendCompleted& event) const {
+    if (callbacks_.on_send_complete)
+      callbacks_.on_send_complete(event.message_number, event.outcome);
+  }
+
+  void perform_event(const StatusChanged& event) {
+    if (event.status.connectivity == Connectivity::kConnected)
+      monitor_path(event.status.serving_address);
+    if (callbacks_.on_status_change) callbacks_.on_status_change(event.status);
+  }
+
+  void monitor_path(const SocketAddress& destination) {
+    if (!monitor_) {
+      monitor_.emplace(loop_, NetworkMonitor::Callbacks{
+                                  .on_source_change = [this] { handle_network_change(); },
+                                  .on_resume = [this] { session_.handle_wake(start_input()); }});
     }
-    datagrams_.clear();
+    monitor_->set_destination(destination);
+  }
+
+  void perform_event(const HandshakeFailure& failure) const {
+    if (callbacks_.on_handshake_failure) callbacks_.on_handshake_failure(failure);
+  }
+
+  void perform_event(const SendDatagram& event) {
+    if (udp_carrier_.send_datagram(event.destination, event.datagram)) return;
+    session_.count_unsent_datagram();
+    if (udp_carrier_.lacks_ipv4_route() && !is_closed_) perform_event(ResolveNames{});
+  }
+
+  void perform_event(const OpenStream& event) {
+    const Result<> result = tcp_streams_.open_stream(event);
+    if (!result && !is_closed_) {
+      session_.handle_stream_close(net::read_monotonic_time(), event.stream_id,
+                                   result.error().message);
+    }
+  }
+
+  void perform_event(const WriteStream& event) { tcp_streams_.write_stream(event); }
+
+  void perform_event(const CloseStream& event) { tcp_streams_.close_stream(event.stream_id); }
+
+  void perform_event(const ResolveNames& /*event*/) {
+    resolver_.start_refresh(net::read_monotonic_time(), udp_carrier_.lacks_ipv4_route());
   }
 
   void close_flow() {
     if (std::exchange(is_closed_, true)) return;
-    // The queued datagrams may acknowledge messages that will now never be delivered.
-    if (!pending_callbacks_.empty()) datagrams_.clear();
-    client_->close_flow();
-    send_datagrams();
+    session_.close_flow();
+    while (perform_next_event()) {
+    }
   }
 
   net::EventLoop& loop_;
   ConnectionCallbacks callbacks_;
-  HandshakeOptions handshake_options_;
   ProxyResolver resolver_;
-  ClientOptions client_options_;
   UdpCarrier udp_carrier_;
-  TcpCarrier tcp_carrier_;
-  RateLimiter stream_recovery_limiter_;
-  std::optional<HandshakeDriver> handshake_;
+  TcpStreams tcp_streams_;
+  std::optional<NetworkMonitor> monitor_;
   net::Timer timer_;
   net::DeferredTask flush_task_;
-
-  // Both hold only the effects of one loop iteration.
-  std::deque<net::Task> pending_callbacks_;
-  std::vector<OutgoingDatagram> datagrams_;
-
-  Duration keepalive_interval_{};
-  ClientStatus reported_status_;
-  ConnectionCounters counters_;
-  std::optional<HandshakeFailure> last_handshake_failure_;
   bool is_closed_ = false;
-  std::unique_ptr<Client> client_;
+  Session session_;
 };
 
 Result<std::unique_ptr<Connection>> Connection::open(net::EventLoop& loop,
@@ -227,28 +166,25 @@ void Connection::close_flow() { state_->close_flow(); }
 
 void Connection::abandon_flow() {
   state_->is_closed_ = true;
-  // Abseil's containers cannot be destroyed after one of their allocations has failed.
-  if (Client* const client = state_->client_.release()) client->erase_keys();
+  state_->session_.abandon_flow();
 }
 
 Result<std::uint64_t, SendError> Connection::send_message(Bytes message) {
-  state_->flush_task_.schedule();
-  return state_->client_->send_message(net::read_monotonic_time(), std::move(message));
+  return state_->session_.send_message(state_->start_input(), std::move(message));
 }
 
-void Connection::handle_network_change() {
-  state_->replace_sockets();
-  state_->contact_routes();
+void Connection::handle_network_change() { state_->handle_network_change(); }
+
+void Connection::handle_wake() { state_->session_.handle_wake(state_->start_input()); }
+
+ClientStatus Connection::get_status() const { return state_->session_.get_status(); }
+
+const ConnectionCounters& Connection::get_counters() const {
+  return state_->session_.get_counters();
 }
-
-void Connection::handle_wake() { state_->contact_routes(); }
-
-ClientStatus Connection::get_status() const { return state_->client_->get_status(); }
-
-const ConnectionCounters& Connection::get_counters() const { return state_->counters_; }
 
 const std::optional<HandshakeFailure>& Connection::get_last_handshake_failure() const {
-  return state_->last_handshake_failure_;
+  return state_->session_.get_last_handshake_failure();
 }
 
 }  // namespace sigedge::client

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
-#include "client/client.h"
-#include "client/handshake.h"
+#include "client/session.h"
 #include "net/event_loop.h"
 
 namespace sigedge::client {
@@ -30,17 +28,8 @@ struct ConnectionCallbacks {
   std::function<void(const HandshakeFailure& failure)> on_handshake_failure;
 };
 
-struct ConnectionCounters {
-  std::uint64_t established_handshakes = 0;
-  std::uint64_t refused_handshakes = 0;  // With a retry hint.
-  std::uint64_t failed_handshakes = 0;
-  std::uint64_t sent_datagrams = 0;
-  std::uint64_t unsent_datagrams = 0;  // The network was unreachable, or a send queue was full.
-  std::uint64_t received_datagrams = 0;
-  std::array<std::uint64_t, kDropReasonNames.size()> dropped_datagrams{};  // Indexed by DropReason.
-};
-
-// A Client on real sockets. The rules in net/event_loop.h apply. To embed it in another event loop,
+// A Session on Linux sockets. It notices address changes and resumes from suspend by itself.
+// The rules in net/event_loop.h apply. To embed it in another event loop,
 // call EventLoop::run_once() whenever EventLoop::get_descriptor() is readable.
 class Connection {
  public:

@@ -2,9 +2,13 @@
 
 #include "base/overloaded.h"
 #include "protocol/limits.h"
+#include "protocol/timing.h"
 
 namespace sigedge::client {
 namespace {
+
+// A verdict takes two round trips and no public-key work.
+constexpr Duration kVerdictTimeout = 3s;
 
 HandshakeFailure describe_denial(FlowDenial denial) {
   switch (denial) {
@@ -35,9 +39,15 @@ std::unique_ptr<net::TlsEngine> create_tls_session(const net::TlsContext& contex
   return std::make_unique<net::TlsSession>(context, net::TlsSide::kClient, std::move(options));
 }
 
+HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress& proxy_address) {
+  failure.message =
+      fmt::format("handshake with {} failed: {}", to_string(proxy_address), failure.message);
+  return failure;
+}
+
 Handshake::Handshake(HandshakeOptions options, const Preamble& preamble)
     : options_(std::move(options)), unsent_preamble_(copy_bytes(encode_preamble(preamble))) {
-  if (!options_.waits_for_verdict) start_tls_session();
+  if (!options_.waits_for_verdict && !options_.stops_at_verdict) start_tls_session();
 }
 
 std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
@@ -53,6 +63,9 @@ std::optional<HandshakeResult> Handshake::handle_input(ByteView input) {
                                           encode_hex(verdict_bytes_), kAlpnProtocol)};
     }
     if (!verdict->is_admitted) return describe_refusal(verdict->retry_after);
+    if (options_.stops_at_verdict) {
+      return HandshakeFailure{.message = "stopped at the verdict", .was_admitted = true};
+    }
     if (!tls_session_) start_tls_session();
   }
 
@@ -70,6 +83,19 @@ Bytes Handshake::take_output() {
     tls_session_->clear_output();
   }
   return output;
+}
+
+Duration Handshake::get_timeout() const {
+  return has_verdict() ? timing::kHandshakeTimeout : kVerdictTimeout;
+}
+
+HandshakeFailure Handshake::make_timeout_failure() const {
+  return make_failure(fmt::format("no {} within {} ms", has_verdict() ? "flow response" : "verdict",
+                                  get_timeout() / 1ms));
+}
+
+HandshakeFailure Handshake::make_failure(std::string_view reason) const {
+  return {.message = std::string(reason), .was_admitted = has_verdict()};
 }
 
 void Handshake::start_tls_session() {

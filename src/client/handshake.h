@@ -26,6 +26,8 @@ struct HandshakeOptions {
   // Sends the ClientHello only once admitted. That adds a round trip, but a refusal then costs the
   // phone no public-key work either.
   bool waits_for_verdict = false;
+  // For HandshakeReason::kAdmissionCheck: sends no ClientHello, and fails at the verdict.
+  bool stops_at_verdict = false;
   TlsEngineFactory create_tls_engine = create_tls_session;
 };
 
@@ -41,6 +43,9 @@ struct HandshakeFailure {
   bool was_admitted = false;            // If not, the proxy has written no record.
 };
 
+// Returns `failure` with a message that names the proxy.
+HandshakeFailure add_proxy_address(HandshakeFailure failure, const SocketAddress& proxy_address);
+
 using HandshakeResult = Result<HandshakeSuccess, HandshakeFailure>;
 
 // The phone's side of protocol/handshake_messages.h. It performs no I/O. After each call, including
@@ -55,6 +60,11 @@ class Handshake {
   Bytes take_output();
 
   [[nodiscard]] bool has_verdict() const { return verdict_bytes_.size() == Verdict::kSize; }
+  // Counts from the start, and grows when the verdict arrives.
+  [[nodiscard]] Duration get_timeout() const;
+  [[nodiscard]] HandshakeFailure make_timeout_failure() const;
+  // For a connection that has ended without a result.
+  [[nodiscard]] HandshakeFailure make_failure(std::string_view reason) const;
 
  private:
   void start_tls_session();

@@ -1,5 +1,7 @@
 #include "client/handshake_driver.h"
 
+#include "protocol/timing.h"
+
 namespace sigedge::client {
 namespace {
 
@@ -16,19 +18,21 @@ HandshakeDriver::HandshakeDriver(net::EventLoop& loop, const SocketAddress& prox
     : proxy_address_(proxy_address),
       on_result_(std::move(on_result)),
       handshake_(std::move(options), preamble),
-      timer_(loop, [this] { handle_timeout(); }) {
+      timer_(loop, [this] { report_result(handshake_.make_timeout_failure()); }) {
   const auto on_data = [this](ByteView data) {
     if (!result_) handle_data(data);
     return data.size();
   };
-  const auto on_close = [this](const Error& reason) { report_result(reason.message); };
+  const auto on_close = [this](const Error& reason) {
+    report_result(handshake_.make_failure(reason.message));
+  };
   stream_.emplace(loop, proxy_address,
                   net::TcpStreamCallbacks{.on_data = on_data, .on_close = on_close},
-                  net::TcpStreamOptions{.connect_timeout = kHandshakeTimeout,
+                  net::TcpStreamOptions{.connect_timeout = timing::kHandshakeTimeout,
                                         .source_ip = source_ip,
                                         .delays_acknowledgements = true});
   stream_->write(handshake_.take_output());
-  timer_.start_at(started_at_ + kVerdictTimeout);
+  timer_.start_at(started_at_ + handshake_.get_timeout());
 }
 
 void HandshakeDriver::handle_data(ByteView data) {
@@ -36,27 +40,14 @@ void HandshakeDriver::handle_data(ByteView data) {
   if (const Bytes output = handshake_.take_output(); !output.empty()) stream_->write(output);
   if (result_) {
     timer_.start_after(kPeerCloseTimeout);
-  } else if (handshake_.has_verdict()) {
-    timer_.start_at(started_at_ + kHandshakeTimeout);
+  } else {
+    timer_.start_at(started_at_ + handshake_.get_timeout());
   }
 }
 
-void HandshakeDriver::handle_timeout() {
-  report_result(handshake_.has_verdict()
-                    ? fmt::format("no flow response within {} ms", kHandshakeTimeout / 1ms)
-                    : fmt::format("no verdict within {} ms", kVerdictTimeout / 1ms));
-}
-
-void HandshakeDriver::report_result(std::string_view reason) {
-  HandshakeResult result = result_ ? *std::move(result_)
-                                   : HandshakeFailure{.message = std::string(reason),
-                                                      .was_admitted = handshake_.has_verdict()};
-  if (!result) {
-    HandshakeFailure failure = result.error();
-    failure.message =
-        fmt::format("handshake with {} failed: {}", to_string(proxy_address_), failure.message);
-    result = std::move(failure);
-  }
+void HandshakeDriver::report_result(const HandshakeFailure& failure) {
+  HandshakeResult result = result_ ? *std::move(result_) : failure;
+  if (!result) result = add_proxy_address(result.error(), proxy_address_);
   timer_.cancel();
   stream_.reset();
   // The callback may destroy this driver.

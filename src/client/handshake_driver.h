@@ -10,10 +10,6 @@ namespace sigedge::client {
 // Runs one Handshake over TCP, with timeouts. The rules in net/event_loop.h apply.
 class HandshakeDriver {
  public:
-  // Both count from the start. A verdict takes two round trips and no public-key work.
-  static constexpr Duration kVerdictTimeout = 3s;
-  static constexpr Duration kHandshakeTimeout = 10s;
-
   using ResultCallback = std::function<void(const HandshakeResult&)>;
 
   // Invokes `on_result` once, after closing the socket.
@@ -23,9 +19,8 @@ class HandshakeDriver {
 
  private:
   void handle_data(ByteView data);
-  void handle_timeout();
-  // Reports the Handshake's result, or a failure with `reason` if it has none.
-  void report_result(std::string_view reason);
+  // Reports the Handshake's result, or `failure` if it has none.
+  void report_result(const HandshakeFailure& failure);
 
   SocketAddress proxy_address_;
   ResultCallback on_result_;

@@ -7,6 +7,18 @@
 #include "net/socket.h"
 
 namespace sigedge::client {
+namespace {
+
+std::optional<Nat64Prefix> discover_nat64_prefix() {
+  const auto addresses = net::resolve_addresses(fmt::format("{}:0", kNat64DiscoveryName));
+  if (!addresses) return std::nullopt;
+  for (const SocketAddress& address : *addresses) {
+    if (const auto prefix = find_nat64_prefix(address.ip)) return prefix;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 Result<ProxyResolver::Addresses> ProxyResolver::resolve_names() const {
   Addresses addresses;
@@ -22,15 +34,20 @@ Result<ProxyResolver::Addresses> ProxyResolver::resolve_names() const {
   return addresses;
 }
 
-void ProxyResolver::start_refresh(MonotonicTime now) {
+void ProxyResolver::start_refresh(MonotonicTime now, bool discovers_nat64) {
   const auto is_literal = [](const std::string& name) {
     return static_cast<bool>(parse_socket_address(name));
   };
-  if (refresh_.valid() || std::all_of(names_.begin(), names_.end(), is_literal) ||
+  if (refresh_.valid() ||
+      (!discovers_nat64 && std::all_of(names_.begin(), names_.end(), is_literal)) ||
       !refresh_limiter_.try_acquire(now, {.rate_per_s = 1, .burst = 1})) {
     return;
   }
-  std::packaged_task task([names = names_] { return ProxyResolver(names).resolve_names(); });
+  std::packaged_task task([names = names_, discovers_nat64] {
+    const Result<Addresses> addresses = ProxyResolver(names).resolve_names();
+    return Refresh{addresses ? *addresses : Addresses{},
+                   discovers_nat64 ? discover_nat64_prefix() : std::nullopt};
+  });
   refresh_ = task.get_future();
   try {
     // A lookup cannot be cancelled, and closing a connection must not wait for it.
@@ -40,11 +57,9 @@ void ProxyResolver::start_refresh(MonotonicTime now) {
   }
 }
 
-std::optional<ProxyResolver::Addresses> ProxyResolver::take_refreshed_addresses() {
+std::optional<ProxyResolver::Refresh> ProxyResolver::take_refresh() {
   if (!refresh_.valid() || refresh_.wait_for(0s) != std::future_status::ready) return std::nullopt;
-  Result<Addresses> addresses = refresh_.get();
-  if (!addresses) return std::nullopt;
-  return *std::move(addresses);
+  return refresh_.get();
 }
 
 }  // namespace sigedge::client

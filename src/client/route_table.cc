@@ -1,6 +1,7 @@
 #include "client/route_table.h"
 
 #include <algorithm>
+#include <span>
 
 namespace sigedge::client {
 namespace {
@@ -8,6 +9,32 @@ namespace {
 constexpr std::ptrdiff_t kMaxUnlistedRouteCount = 3;
 
 bool is_healthier(const Route& left, const Route& right) { return left.health < right.health; }
+
+// In order of preference.
+enum class MessageRank : std::uint8_t {
+  kAnswering,
+  kBusy,
+  kUntried,
+  kSuspect,
+  kInactive,  // A datagram would cost its proxy a store read.
+  kUnavailable,
+  kUnresponsive,
+  kSilent,
+};
+
+MessageRank rank_route(MonotonicTime now, const Route& route, bool is_connected) {
+  switch (route.health) {
+    case RouteHealth::kAnswering:
+      return now < route.busy_until ? MessageRank::kBusy : MessageRank::kAnswering;
+    case RouteHealth::kUntried:
+      return is_connected && !route.is_probing() ? MessageRank::kInactive : MessageRank::kUntried;
+    case RouteHealth::kSuspect:
+      return route.is_unresponsive ? MessageRank::kUnresponsive : MessageRank::kSuspect;
+    case RouteHealth::kSilent:
+      break;
+  }
+  return route.is_unresponsive ? MessageRank::kSilent : MessageRank::kUnavailable;
+}
 
 }  // namespace
 
@@ -29,15 +56,24 @@ const Route* RouteTable::get_preferred_route() const {
   return routes_.empty() ? nullptr : &*std::min_element(begin(), end(), is_healthier);
 }
 
-ProxyIdList RouteTable::rank_proxies() const {
-  ProxyIdList proxies;
-  for (const RouteHealth health : {RouteHealth::kAnswering, RouteHealth::kUntried,
-                                   RouteHealth::kSuspect, RouteHealth::kSilent}) {
-    for (const Route& route : routes_) {
-      if (route.health == health) proxies.push_back(route.entry.proxy_id);
-    }
+PeerRoutes RouteTable::rank_routes(MonotonicTime now) const {
+  const bool is_connected = count_routes(RouteHealth::kAnswering) != 0;
+  // The pointers keep the order of the table within a rank.
+  absl::InlinedVector<std::pair<MessageRank, const Route*>, 4> ranked;
+  for (const Route& route : routes_)
+    ranked.emplace_back(rank_route(now, route, is_connected), &route);
+  std::sort(ranked.begin(), ranked.end());
+
+  PeerRoutes routes;
+  for (const auto& [rank, route] : ranked) {
+    routes.proxies.push_back(route->entry.proxy_id);
+    if (rank >= MessageRank::kUnresponsive) ++routes.silent_count;
   }
-  return proxies;
+  if (!ranked.empty()) routes.rtt = ranked[0].second->rtt;
+  routes.is_redundant = is_connected && ranked.size() > 1 &&
+                        ranked[1].first < MessageRank::kInactive &&
+                        now >= ranked[1].second->busy_until;
+  return routes;
 }
 
 std::size_t RouteTable::count_routes(RouteHealth health) const {
@@ -57,6 +93,9 @@ void RouteTable::apply_route_list(const RouteList& routes) {
       route.entry.epoch = entry.epoch;
       route.min_echo = 0;
     }
+    if (route.entry.address.ip.is_ipv4() != entry.address.ip.is_ipv4()) {
+      route.alternate_address = route.entry.address;
+    }
     route.entry.address = entry.address;
     route.is_listed = true;
     merged.routes_.push_back(route);
@@ -68,6 +107,27 @@ void RouteTable::apply_route_list(const RouteList& routes) {
   }
   routes_ = merged.routes_;  // A copy has no spare capacity.
   limit_unlisted_routes();
+}
+
+void RouteTable::apply_alternate_routes(const RouteList& routes) {
+  for (const RouteEntry& entry : routes.entries) {
+    Route* const route = find_route(entry.proxy_id);
+    if (route != nullptr && route->entry.address.ip.is_ipv4() != entry.address.ip.is_ipv4()) {
+      route->alternate_address = entry.address;
+    }
+  }
+}
+
+ProxyIdList RouteTable::find_promoted_silent_routes(const RouteList& routes) const {
+  ProxyIdList proxies;
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    if (routes_[index].health != RouteHealth::kSilent) continue;
+    const ProxyId proxy_id = routes_[index].entry.proxy_id;
+    const auto preceding = std::span(routes.entries).first(std::min(index, routes.entries.size()));
+    if (std::ranges::count(preceding, proxy_id, &RouteEntry::proxy_id) != 0)
+      proxies.push_back(proxy_id);
+  }
+  return proxies;
 }
 
 Route& RouteTable::add_unlisted_route(const RouteEntry& entry) {

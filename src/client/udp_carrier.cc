@@ -12,7 +12,7 @@ constexpr int kUdpBufferSize = 1 << 20;
 }  // namespace
 
 // With one spare byte, a truncated datagram is still too large, and is dropped as malformed.
-UdpCarrier::UdpCarrier(net::EventLoop& loop, std::function<void(ByteView)> on_datagram)
+UdpCarrier::UdpCarrier(net::EventLoop& loop, DatagramCallback on_datagram)
     : loop_(loop),
       on_datagram_(std::move(on_datagram)),
       receiver_(kMaxDatagramSize + 1, kUdpBatchSize) {}
@@ -28,13 +28,15 @@ bool UdpCarrier::send_datagram(const SocketAddress& destination, ByteView datagr
     entry.emplace(*std::move(socket));
     const auto on_readable = [this, &entry](net::IoEvents) {
       for (const auto& received : receiver_.receive_batch(entry->socket)) {
-        on_datagram_(received.payload);
+        on_datagram_(received.payload, get_ip_version(received.source));
       }
     };
     entry->watcher.emplace(loop_, entry->socket.get_descriptor(), net::IoEvents{.readable = true},
                            on_readable);
   }
-  return entry->socket.send_datagram(destination, datagram) == 0;
+  const int error_number = entry->socket.send_datagram(destination, datagram);
+  if (is_ipv4) lacks_ipv4_route_ = error_number == ENETUNREACH || error_number == EHOSTUNREACH;
+  return error_number == 0;
 }
 
 void UdpCarrier::close_sockets() {

@@ -55,6 +55,7 @@ struct FrameBodyWriter {
     write_route_list(writer, frame.routes);
   }
   void operator()(const LossNoticeFrame& /*frame*/) const {}
+  void operator()(const BusyFrame& frame) const { write_milliseconds(writer, frame.duration); }
 };
 
 FragmentFrame read_fragment(ByteReader& body) {
@@ -123,6 +124,9 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       break;
     case LossNoticeFrame::kType:
       frames.emplace_back(LossNoticeFrame{});
+      break;
+    case BusyFrame::kType:
+      frames.emplace_back(BusyFrame{read_milliseconds(body)});
       break;
     default:
       body.read_remaining();

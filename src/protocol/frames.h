@@ -124,10 +124,17 @@ struct LossNoticeFrame {
   static constexpr std::uint8_t kType = 0x0f;
 };
 
+// Downlink: the proxy is overloaded, and may not answer routine keepalives for `duration`.
+struct BusyFrame {
+  static constexpr std::uint8_t kType = 0x10;
+
+  Duration duration{};  // Sent in milliseconds.
+};
+
 using Frame = std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame,
                            RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame,
                            PathResponseFrame, CloseFrame, RouteAlertFrame, KeepalivePolicyFrame,
-                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame>;
+                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame, BusyFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

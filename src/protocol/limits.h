@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "crypto/aead.h"
+#include "protocol/timing.h"
 
 namespace sigedge {
 
@@ -28,8 +29,7 @@ inline constexpr std::size_t kMaxFragmentCount = 64;
 inline constexpr std::size_t kMaxApplicationMessageSize = 65'536;
 // The largest message on the wire. The excess holds the SIP headers that agent and gateway add.
 inline constexpr std::size_t kMaxMessageSize = kFragmentSize * kMaxFragmentCount;
-// A sender abandons a message this long after it was submitted.
-inline constexpr Duration kSendTimeout = 10s;
+using timing::kSendTimeout;
 
 inline constexpr std::size_t kRouteCount = 3;
 

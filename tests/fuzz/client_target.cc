@@ -51,6 +51,7 @@ class ClientHarness final : client::ClientOutput {
   void finish_handshake(MonotonicTime now) {
     if (!std::exchange(is_handshake_running_, false)) return;
     if (generator_.generate_index(8) == 7) return client_.handle_handshake_failure(now, {});
+    if (generator_.generate_index(8) == 7) return client_.handle_admission(now);
     const FlowGrant grant{
         .flow_id = {{++flow_number_}},
         .issued_at = generator_.generate_cluster_time(),
@@ -73,7 +74,10 @@ class ClientHarness final : client::ClientOutput {
         generator_.generate_index(8) == 7 ? generator_.generate_number() : ++sequence_number_};
     const std::uint64_t echo = last_sent_.sequence_number - generator_.generate_index(4) + 1;
     const Bytes datagram = generator_.generate_datagram(header, echo);
-    client_.handle_datagram(now, datagram, generator_.generate_transport());
+    client_.handle_datagram(
+        now, datagram,
+        {generator_.generate_transport(),
+         generator_.generate_index(8) == 7 ? client::IpVersion::kIpv6 : client::IpVersion::kIpv4});
   }
 
   void send_datagram(const SocketAddress& /*destination*/, Transport /*transport*/,

@@ -103,7 +103,7 @@ Bytes ValueGenerator::generate_trunk_message() {
 }
 
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(17)) {
+  switch (generate_index(18)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -133,6 +133,8 @@ Frame ValueGenerator::generate_frame() {
       return AlternateRoutesFrame{generate_routes()};
     case LossNoticeFrame::kType:
       return LossNoticeFrame{};
+    case BusyFrame::kType:
+      return BusyFrame{1ms * (1 << generate_index(20))};
     default:
       return generate_fragment();
   }

@@ -3,96 +3,21 @@
 import asyncio
 import contextlib
 import dataclasses
-import os
-import threading
 import time
 
 import pytest
 
 import sigedge
 from harness.forking import check_no_replay_drops, run_in_child_process
-from harness.sip_message import SipMessage, make_request
-from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
+from harness.python_phone import PythonPhone, make_config
+from harness.sip_message import SipMessage
 from harness.waiting import wait_until
-
-
-@contextlib.contextmanager
-def run_event_loop_thread():
-    with contextlib.closing(asyncio.new_event_loop()) as loop:
-        thread = threading.Thread(target=loop.run_forever)
-        thread.start()
-        try:
-            yield loop
-        finally:
-            loop.call_soon_threadsafe(loop.stop)
-            thread.join()
-
-
-def make_config(cluster):
-    return sigedge.Config(
-        proxy_addresses=[proxy.address for proxy in cluster.proxies],
-        service_name=cluster.service_name,
-        authority_path=cluster.credential_directory / "node-ca.crt",
-        certificate_path=cluster.credential_directory / "phone.crt",
-        key_path=cluster.credential_directory / "phone.key",
-        instance_id=os.urandom(16),
-    )
-
-
-class Phone:
-    """A blocking wrapper of a client that is registered with a scripted TCP core."""
-
-    def __init__(self, cluster, cleanup):
-        self.cluster = cluster
-        self.loop = cleanup.enter_context(run_event_loop_thread())
-        gateway = Peer(cluster.gateways[0].address, "tcp")
-        self.core = cleanup.enter_context(SipSocket(cluster.core_address, gateway))
-        self.client = self.run_coroutine(sigedge.Client(make_config(cluster)).__aenter__())
-        cleanup.callback(lambda: self.run_coroutine(self.client.__aexit__()))
-        self.wait_for_standby()
-        register = self.make_request("REGISTER", ["Contact: <sip:phone@python.invalid>"])
-        path = complete_transaction(self, self.core, register).get_value("Path")
-        self.binding = Binding("sip:phone@python.invalid", path)
-
-    def run_coroutine(self, coroutine):
-        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(timeout=40)
-
-    def make_request(self, method="MESSAGE", headers=()):
-        return make_request(method, "sip:sigedge.test", "TCP python.invalid", headers)
-
-    def send_message(self, message, peer=None):
-        self.run_coroutine(self.client.send_message(message.data))
-
-    def receive_message(self, like):
-        """Unlike SipSocket, this skips no message, so a duplicate delivery fails the test."""
-        message = SipMessage(self.run_coroutine(self.client.receive_message()))
-        assert message.get_value("Call-ID") == like.get_value("Call-ID")
-        return message
-
-    def check_uplink(self, size=1000):
-        request = self.make_request().pad_to_size(size)
-        assert complete_transaction(self, self.core, request).body == request.body
-
-    def check_downlink(self, size=1000):
-        request = self.binding.make_request(self.core).pad_to_size(size)
-        self.core.send_message(request)
-        received_request = self.receive_message(like=request)
-        assert received_request.body == request.body
-        self.send_message(received_request.make_response())
-        assert self.core.receive_message(like=request).status_code == 200
-
-    def wait_for_standby(self):
-        wait_until(lambda: len(self.client.answering_addresses) >= 2, "two routes answer")
-
-    def get_serving_proxy(self):
-        address = wait_until(lambda: self.client.answering_addresses, "a route answers")[0]
-        return next(proxy for proxy in self.cluster.proxies if proxy.address == address)
 
 
 @pytest.fixture
 def connect_phone():
     with contextlib.ExitStack() as cleanup:
-        yield lambda cluster: Phone(cluster, cleanup)
+        yield lambda cluster: PythonPhone(cluster, cleanup)
 
 
 @pytest.fixture(scope="module")
@@ -166,7 +91,7 @@ def test_client_rejects_proxy_with_unexpected_name_or_authority(shared_cluster):
         wait_until(lambda: expected_error in read_connect_error(config), expected_error)
 
 
-@pytest.mark.parametrize("check_direction", [Phone.check_uplink, Phone.check_downlink])
+@pytest.mark.parametrize("check_direction", [PythonPhone.check_uplink, PythonPhone.check_downlink])
 def test_standby_takes_over_without_a_handshake(start_cluster, connect_phone, check_direction):
     cluster = start_cluster(core_transport="tcp")
     phone = connect_phone(cluster)

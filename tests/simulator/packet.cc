@@ -32,6 +32,7 @@ struct FrameDescriber {
   std::string operator()(const MtuProbeFrame& /*frame*/) const { return "mtu_probe"; }
   std::string operator()(const AlternateRoutesFrame& /*frame*/) const { return "alternate_routes"; }
   std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
+  std::string operator()(const BusyFrame& /*frame*/) const { return "busy"; }
 };
 
 }  // namespace

@@ -3,7 +3,7 @@
 namespace sigedge::simulator {
 namespace {
 
-// As client::HandshakeDriver::kVerdictTimeout, which detects a dead proxy.
+// As client::Handshake's timeout for the verdict, which detects a dead proxy.
 constexpr Duration kHandshakeTimeout = 3s;
 // The TCP and TLS handshakes take two round trips, and the flow request follows.
 constexpr int kOneWayTripsPerRequest = 5;
@@ -41,7 +41,7 @@ std::size_t PhoneProcess::send_message(std::size_t size) {
 void PhoneProcess::receive_packet(const Packet& packet) {
   world_.trace_packet("received", packet);
   const std::optional<DropReason> drop_reason =
-      client_.handle_datagram(host_.read_clock(), packet.datagram->bytes, packet.path.transport);
+      client_.handle_datagram(host_.read_clock(), packet.datagram->bytes, {packet.path.transport});
   if (drop_reason) {
     world_.trace_packet(kDropReasonNames[static_cast<std::size_t>(*drop_reason)], packet);
   } else {
@@ -72,6 +72,10 @@ void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
   const Duration delay = world_.access_network.get_link(host_).one_way_delay;
   const std::uint64_t number = handshake_number_;
   host_.post_task(kHandshakeTimeout, [this, number] { finish_handshake(number, {}); });
+  if (request.reason == client::HandshakeReason::kAdmissionCheck) {
+    return host_.post_task(4 * delay,
+                           [this, number, &proxy] { finish_admission_check(number, proxy); });
+  }
   // These two can outlive this process, so they use `this` only in a task of the same process.
   const auto send_result = [=, this, &phone = host_, &proxy,
                             process_id = host_.get_process_id()](const HandshakeResult& result) {
@@ -95,6 +99,16 @@ void PhoneProcess::deliver_message(ByteView message) {
 
 void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outcome) {
   world_.message_checker.check_completion(message_indexes_.at(message_number), outcome);
+}
+
+void PhoneProcess::finish_admission_check(std::uint64_t handshake_number, Host& proxy) {
+  if (handshake_number != handshake_number_ || !proxy.is_running() || !host_.can_send_to(proxy) ||
+      !proxy.can_send_to(host_)) {
+    return;
+  }
+  ++handshake_number_;
+  client_.handle_admission(host_.read_clock());
+  update_timer();
 }
 
 void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const HandshakeResult& result) {

@@ -31,6 +31,7 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   void deliver_message(ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  void finish_admission_check(std::uint64_t handshake_number, Host& proxy);
   void finish_handshake(std::uint64_t handshake_number, const HandshakeResult& result);
   void update_timer() { timer_.set_deadline(client_.get_next_deadline()); }
 

@@ -15,6 +15,7 @@ from sigedge.handshake import (
     HandshakeDeniedError,
     HandshakeError,
     RetryAfterError,
+    check_admission,
     create_tls_context,
     encode_renewal_preamble,
     request_flow,
@@ -22,7 +23,7 @@ from sigedge.handshake import (
 from sigedge.messages import MessageReceiver, MessageSender
 from sigedge.route import Route, RouteState
 from sigedge.transport import UdpTransport
-from sigedge.wire import Address, ProtocolError
+from sigedge.wire import Address, ProtocolError, is_ipv6_address
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +32,7 @@ INITIAL_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 60
 FLOW_CHECK_INTERVAL_S = 0.5
 FLOW_OVERLAP_S = 5
+SILENT_FLOW_RETRY_S = 4
 
 
 class Client:
@@ -106,7 +108,7 @@ class Client:
     def notify_network_change(self) -> None:
         """Call this when the local address has changed or the device has woken."""
         for flow in self._flows:
-            flow.probe_active_routes()
+            flow.handle_network_change()
 
     @property
     def route_addresses(self) -> list[Address]:
@@ -132,19 +134,23 @@ class Client:
         flows = [flow for flow in self._flows if flow.first_answer_time is not None] or self._flows
         return flows[0].rank_routes() if flows else []
 
-    def _handle_datagram(self, data: bytes) -> None:
+    def _handle_datagram(self, data: bytes, is_ipv6: bool) -> None:
         try:
             datagram = parse_downlink_datagram(data)
             for flow in self._flows:
-                if flow.grant.flow_id == datagram.flow_id and flow.handle_datagram(datagram):
-                    return
+                if flow.grant.flow_id == datagram.flow_id:
+                    if flow.handle_datagram(datagram, is_ipv6):
+                        return
         except ProtocolError as error:
             logger.debug("dropped a datagram: %s", error)
         self.dropped_datagram_count += 1
 
     async def _open_flow(self, address: Address) -> None:
         preamble = NEW_FLOW_PREAMBLE
-        if self._flows and not self._flows[0].is_expired():
+        if self._flows and self._flows[0].is_silent():
+            if await self._recover_flow(self._flows[0], address):
+                return
+        elif self._flows and not self._flows[0].is_expired():
             preamble = encode_renewal_preamble(self._flows[0].grant, self._clock.get_time())
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             grant, cipher = await request_flow(self._config, self._tls_context, address, preamble)
@@ -152,9 +158,20 @@ class Client:
         self._clock.set_time(grant.issue_time)
         flow = Flow(
             grant, cipher, self._addresses,
-            self._clock, self._transport, self._sender, self._receiver,
+            self._clock, self._transport, self._sender, self._receiver, is_ipv6_address(address),
         )
+        if self._flows and self._flows[0].interval.max_interval_s == flow.interval.max_interval_s:
+            flow.interval = self._flows[0].interval
+        self._sender.has_standby = grant.standby
         self._flows.insert(0, flow)
+
+    async def _recover_flow(self, flow: Flow, address: Address) -> bool:
+        """Try a silent flow once `address` is reachable. After an outage, its record is intact."""
+        await check_admission(address)
+        if flow in self._flows:
+            flow.retry_routes(address)
+            await asyncio.sleep(SILENT_FLOW_RETRY_S)
+        return flow in self._flows and not flow.is_silent()
 
     async def _open_flow_with_retries(self) -> None:
         backoff_s = INITIAL_RETRY_DELAY_S

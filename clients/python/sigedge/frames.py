@@ -22,6 +22,10 @@ class FrameType(IntEnum):
     PATH_CHALLENGE = 0x08
     PATH_RESPONSE = 0x09
     CLOSE = 0x0A
+    ROUTE_ALERT = 0x0B
+    KEEPALIVE_POLICY = 0x0C
+    ALTERNATE_ROUTES = 0x0E
+    BUSY = 0x10
 
 
 MessageId = tuple[int, int]  # Sender instance and message number.
@@ -65,7 +69,30 @@ class PathChallenge:
     address_changed: bool
 
 
-DownlinkFrame = Fragment | Ack | KeepaliveReply | RouteList | Unavailable | Resync | PathChallenge
+@dataclass(frozen=True)
+class RouteAlert:
+    proxy_id: int
+
+
+@dataclass(frozen=True)
+class KeepalivePolicy:
+    min_interval_ms: int
+
+
+@dataclass(frozen=True)
+class AlternateRoutes:
+    route_list: RouteList
+
+
+@dataclass(frozen=True)
+class Busy:
+    duration_ms: int
+
+
+DownlinkFrame = (
+    Fragment | Ack | KeepaliveReply | RouteList | Unavailable | Resync | PathChallenge
+    | RouteAlert | KeepalivePolicy | AlternateRoutes | Busy
+)
 
 
 def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
@@ -85,6 +112,10 @@ def encode_ack(ack: Ack) -> bytes:
 
 def encode_keepalive(timestamp: int, membership_digest: int) -> bytes:
     return encode_frame(FrameType.KEEPALIVE, struct.pack("!II", timestamp, membership_digest))
+
+
+def encode_policy_request(interval_ms: int) -> bytes:
+    return encode_frame(FrameType.KEEPALIVE_POLICY, struct.pack("!I", interval_ms))
 
 
 def decode_downlink_plaintext(plaintext: bytes) -> tuple[int, list[DownlinkFrame]]:
@@ -119,6 +150,14 @@ def _decode_frame(frame_type: int, body: Reader) -> DownlinkFrame | None:
             frame = Resync(body.read_integer(8))
         case FrameType.PATH_CHALLENGE:
             frame = PathChallenge(body.read_bytes(8), body.read_flag())
+        case FrameType.ROUTE_ALERT:
+            frame = RouteAlert(body.read_integer(8))
+        case FrameType.KEEPALIVE_POLICY:
+            frame = KeepalivePolicy(body.read_bounded_integer("min_interval_ms", 4, 1, 2**32 - 1))
+        case FrameType.ALTERNATE_ROUTES:
+            frame = AlternateRoutes(body.read_route_list())
+        case FrameType.BUSY:
+            frame = Busy(body.read_integer(4))
         case _:
             return None
     body.check_end()

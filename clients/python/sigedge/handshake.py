@@ -8,7 +8,7 @@ import contextlib
 import hmac
 import ipaddress
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -152,16 +152,30 @@ async def request_flow(
     config: Config, context: SSL.Context, address: Address, preamble: bytes
 ) -> tuple[Grant, FlowCipher]:
     """Make one handshake with the proxy at `address`, or raise OSError."""
+    async with _open_admitted_connection(address, preamble) as (reader, writer):
+        stream = _TlsStream(context, reader, writer)
+        await stream.authenticate_proxy(config.service_name)
+        grant = decode_response(await stream.send_request(CIPHER_SUITE + config.instance_id))
+        return grant, FlowCipher(grant.flow_id, stream.export_flow_secret(grant.flow_id))
+
+
+async def check_admission(address: Address) -> None:
+    """Raise OSError unless the proxy at `address` is reachable and would admit a handshake."""
+    async with _open_admitted_connection(address, NEW_FLOW_PREAMBLE):
+        pass
+
+
+@contextlib.asynccontextmanager
+async def _open_admitted_connection(
+    address: Address, preamble: bytes
+) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
     async with asyncio.timeout(VERDICT_TIMEOUT_S) as verdict_timeout:
         reader, writer = await asyncio.open_connection(*address)
     try:
         writer.write(preamble)
         async with asyncio.timeout_at(verdict_timeout.when()):
             check_verdict(await reader.readexactly(VERDICT_SIZE))
-        stream = _TlsStream(context, reader, writer)
-        await stream.authenticate_proxy(config.service_name)
-        grant = decode_response(await stream.send_request(CIPHER_SUITE + config.instance_id))
-        return grant, FlowCipher(grant.flow_id, stream.export_flow_secret(grant.flow_id))
+        yield reader, writer
     except (SSL.Error, ProtocolError, EOFError) as error:
         raise HandshakeError(f"{type(error).__name__}: {error}") from error
     finally:

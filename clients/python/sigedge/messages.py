@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 
 from sigedge.clock import SECOND, ClusterClock
 from sigedge.frames import FRAGMENT_SIZE, Ack, Fragment, MessageId, encode_fragment
-from sigedge.route import INITIAL_TIMEOUT_S, MAX_TIMEOUT_S, Route
+from sigedge.route import INITIAL_TIMEOUT_S, MAX_TIMEOUT_S, Route, RouteState
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
@@ -20,18 +20,21 @@ MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reasse
 MAX_INCOMPLETE_MESSAGES = 64
 MAX_QUEUED_MESSAGES = 256
 MAX_REMEMBERED_MESSAGES = 65536
+MAX_REMEMBERED_SENDERS = 1024
 
 
 @dataclass
 class _OutgoingMessage:
     frames: list[bytes]
     missing_bitmap: int
-    route: Route | None = None
+    routes: set[Route] = field(default_factory=set)  # Of the current transmission.
+    has_timed_out: bool = False
     can_fast_retransmit: bool = False
     wakeup: asyncio.Event = field(default_factory=asyncio.Event)
 
     def send_fragments(self, route: Route) -> None:
-        self.route = route
+        self.routes.add(route)
+        route.expect_ack()
         for index, frame in enumerate(self.frames):
             if self.missing_bitmap >> index & 1 or index == len(self.frames) - 1:
                 route.send_frames(frame)
@@ -41,6 +44,7 @@ class MessageSender:
     def __init__(self, clock: ClusterClock, rank_routes: Callable[[], list[Route]]) -> None:
         self._clock = clock
         self._rank_routes = rank_routes
+        self.has_standby = True
         self._instance = secrets.randbits(64)
         self._message_numbers = itertools.count(1)
         self._messages: dict[MessageId, _OutgoingMessage] = {}
@@ -81,10 +85,23 @@ class MessageSender:
             message.send_fragments(route)
 
     def resend_messages(self, route: Route) -> None:
-        """End the timeout of each message that was last sent through `route`."""
+        """End the timeout of each message whose only copy in flight used `route`."""
         for message in self._messages.values():
-            if message.route is route:
+            if message.routes == {route}:
                 message.wakeup.set()
+            message.routes.discard(route)
+
+    def _find_second_route(self, routes: list[Route]) -> Route | None:
+        """Return the other active route, unless timeouts suggest congestion."""
+        timeout_count = sum(message.has_timed_out for message in self._messages.values())
+        is_congested = timeout_count >= max(2, len(self._messages) / 4)
+        if is_congested or not self.has_standby or routes[0].state is not RouteState.ANSWERING:
+            return None
+        for route in routes[1:]:
+            is_active = route.is_probing and route.state is not RouteState.SILENT
+            if is_active or route.state is RouteState.ANSWERING:
+                return None if route.is_busy else route
+        return None
 
     async def _transmit_message(self, message: _OutgoingMessage) -> None:
         tried_routes: set[Route] = set()
@@ -95,13 +112,19 @@ class MessageSender:
             if not (routes := self._rank_routes()):
                 await asyncio.sleep(INITIAL_TIMEOUT_S)
                 continue
+            routes = [route for route in routes if not route.is_unresponsive] or routes
             if tried_routes.issuperset(routes):
                 tried_routes.clear()
             route = next(route for route in routes if route not in tried_routes)
             tried_routes.add(route)
             message.wakeup.clear()
             message.can_fast_retransmit = True
+            message.routes.clear()
             message.send_fragments(route)
+            if route is routes[0] and not message.has_timed_out:
+                if second_route := self._find_second_route(routes):
+                    tried_routes.add(second_route)
+                    message.send_fragments(second_route)
             timeout_s = min(routes[0].timeout_s * backoff_factor, MAX_TIMEOUT_S)
             if backoff_factor > 1:
                 timeout_s = max(timeout_s, MIN_REPEATED_TIMEOUT_S)
@@ -110,7 +133,8 @@ class MessageSender:
                     await message.wakeup.wait()
             except TimeoutError:
                 backoff_factor *= 2
-                if route in self._rank_routes():
+                message.has_timed_out = True
+                for route in message.routes.intersection(self._rank_routes()):
                     route.mark_suspect()
                     route.start_probe()
 
@@ -130,6 +154,28 @@ class _IncompleteMessage:
     chunks: list[bytes]  # Empty for a missing fragment.
 
 
+class _ForgottenMessages:
+    """Rejects a late copy after the cluster time has stepped back, and admits new messages."""
+
+    def __init__(self) -> None:
+        # The highest number and deadline of each sender instance, least recently updated first.
+        self._senders: dict[int, tuple[int, int]] = {}
+        self._evicted_deadline = 0
+
+    def add_message(self, message_id: MessageId, deadline: int) -> None:
+        instance, number = message_id
+        max_number, max_deadline = self._senders.pop(instance, (0, 0))
+        self._senders[instance] = max(number, max_number), max(deadline, max_deadline)
+        if len(self._senders) > MAX_REMEMBERED_SENDERS:
+            _, evicted_deadline = self._senders.pop(next(iter(self._senders)))
+            self._evicted_deadline = max(self._evicted_deadline, evicted_deadline)
+
+    def may_contain(self, message_id: MessageId, deadline: int) -> bool:
+        instance, number = message_id
+        max_number, max_deadline = self._senders.get(instance, (0, 0))
+        return deadline <= max(self._evicted_deadline, max_deadline if number <= max_number else 0)
+
+
 class MessageReceiver:
     def __init__(self, clock: ClusterClock) -> None:
         self.dropped_fragment_count = 0
@@ -137,7 +183,7 @@ class MessageReceiver:
         self._incomplete_messages: dict[MessageId, _IncompleteMessage] = {}
         self._delivered_ids: set[MessageId] = set()
         self._deadline_heap: list[tuple[int, MessageId]] = []
-        self._latest_forgotten_deadline = 0
+        self._forgotten_messages = _ForgottenMessages()
         self._queue = deque[bytes]()
         self._wakeup = asyncio.Event()
         self._is_closed = False
@@ -183,7 +229,8 @@ class MessageReceiver:
 
     def _is_acceptable(self, fragment: Fragment, now: int) -> bool:
         max_deadline = now + MAX_DEADLINE_DISTANCE_S * SECOND
-        if not max(now, self._latest_forgotten_deadline) < fragment.deadline <= max_deadline:
+        is_forgotten = self._forgotten_messages.may_contain(fragment.message_id, fragment.deadline)
+        if is_forgotten or not now < fragment.deadline <= max_deadline:
             return False
         if fragment.message_id in self._delivered_ids:
             return True
@@ -197,6 +244,7 @@ class MessageReceiver:
 
     def _forget_messages(self, now: int) -> None:
         while self._deadline_heap and self._deadline_heap[0][0] <= now:
-            self._latest_forgotten_deadline, message_id = heapq.heappop(self._deadline_heap)
+            deadline, message_id = heapq.heappop(self._deadline_heap)
+            self._forgotten_messages.add_message(message_id, deadline)
             self._incomplete_messages.pop(message_id, None)
             self._delivered_ids.discard(message_id)

@@ -6,7 +6,7 @@ import socket
 from collections.abc import Callable
 
 from sigedge.datagram import MAX_DATAGRAM_SIZE
-from sigedge.wire import Address
+from sigedge.wire import Address, is_ipv6_address
 
 logger = logging.getLogger(__name__)
 
@@ -14,7 +14,8 @@ logger = logging.getLogger(__name__)
 class UdpTransport:
     """One unconnected socket per address family. A socket error is treated as datagram loss."""
 
-    def __init__(self, handle_datagram: Callable[[bytes], None]) -> None:
+    def __init__(self, handle_datagram: Callable[[bytes, bool], None]) -> None:
+        """`handle_datagram` receives each datagram, and whether it arrived over IPv6."""
         self._handle_datagram = handle_datagram
         self._sockets: dict[socket.AddressFamily, socket.socket] = {}
 
@@ -25,7 +26,7 @@ class UdpTransport:
             udp_socket.close()
 
     def send_datagram(self, datagram: bytes, address: Address) -> None:
-        family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+        family = socket.AF_INET6 if is_ipv6_address(address) else socket.AF_INET
         try:
             if family not in self._sockets:
                 udp_socket = self._sockets[family] = socket.socket(family, socket.SOCK_DGRAM)
@@ -41,4 +42,4 @@ class UdpTransport:
         except OSError as error:
             logger.debug("cannot receive a datagram: %s", error)
         else:
-            self._handle_datagram(datagram)
+            self._handle_datagram(datagram, udp_socket.family == socket.AF_INET6)

@@ -178,3 +178,37 @@ async def test_partial_ack_resends_missing_and_last_fragments_once_per_timeout()
         sender.handle_ack(Ack(message_id, missing_bitmap), route)
     await send_task
     assert calls[4:] == [calls[1], calls[3]]
+
+
+def test_new_message_is_accepted_after_the_clock_steps_back():
+    clock = create_clock()
+    receiver = messages.MessageReceiver(clock)
+    for number, cluster_time in enumerate([T, T + 2 * SECOND, T - 240 * SECOND], start=1):
+        clock.get_time.return_value = cluster_time
+        assert receiver.handle_fragment(Fragment((7, number), cluster_time + SECOND, 0, 1, b"x"))
+
+
+@run_in_event_loop
+async def test_first_transmission_uses_both_answering_routes_and_no_other():
+    states = [RouteState.ANSWERING, RouteState.ANSWERING, RouteState.UNTRIED]
+    routes = [
+        mock.Mock(timeout_s=60, state=state, is_unresponsive=False, is_busy=False)
+        for state in states
+    ]
+    sender = messages.MessageSender(create_clock(), lambda: routes)
+    send_task = asyncio.create_task(sender.send_message(b"x"))
+    await asyncio.sleep(0)
+    assert [route.send_frames.call_count for route in routes] == [1, 1, 0]
+    send_task.cancel()
+
+
+@run_in_event_loop
+async def test_alerted_route_is_unused_until_it_answers():
+    fixture = FlowFixture()
+    routes = encode_frame(FrameType.ROUTES, encode_route_list(2, OTHER_PROXY_EPOCH))
+    fixture.deliver_frames(OLD_EPOCH, 1, REPLY + routes)
+    fixture.deliver_frames(OTHER_PROXY_EPOCH, 1, REPLY)
+    fixture.deliver_frames(OLD_EPOCH, 2, encode_frame(FrameType.ROUTE_ALERT, struct.pack("!Q", 2)))
+    assert fixture.get_answering_ids() == [1]
+    fixture.deliver_frames(OTHER_PROXY_EPOCH, 2, REPLY)
+    assert fixture.get_answering_ids() == [2, 1]

@@ -38,8 +38,8 @@ TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
     DatagramBuffer datagram_buffer;
     PlaintextBuffer buffer;
     const ByteView datagram = sealer.seal_datagram(key, {}, epoch, plaintext, datagram_buffer);
-    ASSERT_TRUE(flow.receive_datagram(now, decode_datagram_header(datagram).value(), datagram,
-                                      Transport::kUdp, buffer));
+    ASSERT_TRUE(
+        flow.receive_datagram(now, decode_datagram_header(datagram).value(), datagram, {}, buffer));
     flow.handle_timeout(now);
   }
   EXPECT_TRUE(output.has_used_tcp);

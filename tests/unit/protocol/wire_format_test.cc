@@ -7,7 +7,6 @@
 #include "protocol/datagram_stream.h"
 #include "protocol/frames.h"
 #include "protocol/renewal_proof.h"
-#include "protocol/trunk_messages.h"
 
 namespace sigedge {
 namespace {
@@ -76,6 +75,17 @@ TEST(TestVectorTest, DatagramsMatch) {
           {0x0102030405060708, 1}, kVectorTime + 10s, 0, 1, to_byte_view("hello")}}));
 }
 
+TEST(TestVectorTest, OptionalFramesMatch) {
+  EXPECT_EQ(encode_frames({RouteAlertFrame{ProxyId{2}}, KeepalivePolicyFrame{10s},
+                           LossNoticeFrame{}, BusyFrame{60s}}),
+            read_vector("optional_frames"));
+}
+
+TEST(FrameSizeTest, MtuProbeFillsADatagram) {
+  EXPECT_EQ(encode_frames({make_mtu_probe(Direction::kUplink)}).size(), kMaxPlaintextSize);
+  EXPECT_EQ(encode_frames({make_mtu_probe(Direction::kDownlink)}).size(), kMaxDownlinkFramesSize);
+}
+
 TEST(TestVectorTest, HandshakeMessagesMatch) {
   const auto flow_id = read_vector_id<FlowId>("flow_id");
   const RenewalKey renewal_key(read_vector("renewal_key"));
@@ -123,21 +133,6 @@ RC_GTEST_PROP(HandshakeMessageTest, AcceptsOnlyCanonicalEncodings, ()) {
   check(copy_bytes(encode_flow_request({})), decode_flow_request, encode_flow_request);
 }
 
-RC_GTEST_PROP(TrunkMessageTest, AcceptsOnlyCanonicalEncodings, ()) {
-  const Bytes frame = encode_frames({AckFrame{{1, 2}, 3}});
-  for (const TrunkMessage& message : std::initializer_list<TrunkMessage>{
-           ProxyStatus{ProxyId{1}, 1, 2, kVectorTime, "zone"}, GatewayStatus{1, {}, kVectorTime},
-           RelayedFrame{{}, "alice", frame}, PresenceQuery{{}, 7}, PresenceReport{{}, 7, true}}) {
-    TrunkMessageBuffer buffer;
-    const Bytes valid = copy_bytes(encode_trunk_message(message, buffer));
-    RC_ASSERT(decode_trunk_message(valid).has_value());
-    const Bytes bytes = generate_mutation(valid);
-    if (const auto decoded = decode_trunk_message(bytes)) {
-      RC_ASSERT(copy_bytes(encode_trunk_message(*decoded, buffer)) == bytes);
-    }
-  }
-}
-
 RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_value, bool flag)) {
   const Bytes content(small_value % kFragmentSize + 1, 0x55);
   for (const FrameList& frames : std::initializer_list<FrameList>{
@@ -146,6 +141,9 @@ RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_v
             CloseFrame{}},
            {KeepaliveReplyFrame{small_value, kVectorTime, flag}, UnavailableFrame{},
             RoutesFrame{{small_value, {{ProxyId{value}}}}}, PathChallengeFrame{value, flag}},
+           {RouteAlertFrame{ProxyId{value}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{},
+            AlternateRoutesFrame{{small_value, {{ProxyId{value}}}}}},
+           {MtuProbeFrame{content}, BusyFrame{1ms * small_value}},
            {ResyncFrame{ProxyId{value}}}}) {
     const Bytes bytes = encode_frames(frames);
     ByteReader reader(bytes);

@@ -1,0 +1,56 @@
+// The part of Flow that follows the cluster's clock.
+
+#include <algorithm>
+
+#include "client/flow.h"
+
+namespace sigedge::client {
+namespace {
+
+// A slower reply was withheld or queued, and would distort the cluster time.
+constexpr Duration kMaxClockSampleRtt = 2s;
+// Exceeds the time that a proxy needs to correct a frozen clock from the stores' samples.
+constexpr Duration kMinClockStepDelay = 20s;
+
+}  // namespace
+
+ClusterTime Flow::get_cluster_time(MonotonicTime now) const {
+  return ClusterTime(now.time_since_epoch() + cluster_time_offset_);
+}
+
+MonotonicTime Flow::to_monotonic_time(ClusterTime time) const {
+  return MonotonicTime(time.time_since_epoch() - cluster_time_offset_);
+}
+
+void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt) {
+  if (rtt > kMaxClockSampleRtt) return;
+  const Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
+  const bool was_behind = route.is_clock_behind;
+  route.is_clock_behind = offset < cluster_time_offset_ - kMaxClockSampleRtt;
+  if (route.is_clock_behind) {
+    if (!is_step_back_confirmed(now)) {
+      if (!was_behind) probe_answering_routes(now);
+      return;
+    }
+    for (Route& other : routes_) other.is_clock_behind = false;
+  }
+  cluster_time_offset_ = offset;
+  offset_sampled_at_ = now;
+  has_resynced_ = false;
+}
+
+// One proxy whose clock has frozen would make this phone date its messages in the past. A large
+// step back therefore needs a second proxy, a restart of the only one that answers, or two
+// intervals in which no reply has supported the current offset.
+bool Flow::is_step_back_confirmed(MonotonicTime now) const {
+  const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
+    return route.is_clock_behind && route.is_loaded && !route.is_unresponsive;
+  });
+  const bool has_other_source = std::ranges::any_of(routes_, [](const Route& route) {
+    return !route.is_clock_behind && route.health == RouteHealth::kAnswering;
+  });
+  return behind_count >= 2 || (has_resynced_ && !has_other_source) ||
+         now - offset_sampled_at_ >= std::max(2 * interval_.get_max_interval(), kMinClockStepDelay);
+}
+
+}  // namespace sigedge::client

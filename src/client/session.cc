@@ -1,0 +1,249 @@
+#include "client/session.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "protocol/datagram.h"
+#include "protocol/datagram_stream.h"
+#include "protocol/timing.h"
+
+namespace sigedge::client {
+namespace {
+
+// After a return to UDP, downlink datagrams still arrive over TCP until the new path is validated.
+constexpr Duration kUnusedStreamTimeout = 3s;
+// TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers
+// as soon as the network does.
+constexpr Duration kStreamStallTimeout = 3s;
+constexpr RateLimit kStreamRecoveryLimit{.rate_per_s = 1, .burst = 3};
+// Every path carries segments of this size, also one that drops larger ones without an ICMP error.
+constexpr int kSafeSegmentSize = 536;
+// A timer that is this late shows that the device or the process was suspended.
+constexpr Duration kMinSuspendTime = 5s;
+
+auto get_reported_fields(const ClientStatus& status) {
+  return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
+                  status.answering_route_count);
+}
+
+}  // namespace
+
+Session::Session(ClientOptions options, HandshakeOptions handshake_options, RandomSource& random)
+    : options_(std::move(options)),
+      handshake_options_(std::move(handshake_options)),
+      client_(std::make_unique<Client>(options_, random, static_cast<ClientOutput&>(*this))) {}
+
+Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
+  now_ = now;
+  return client_->send_message(now, std::move(message));
+}
+
+void Session::handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version) {
+  now_ = now;
+  receive_datagram(datagram, {Transport::kUdp, ip_version});
+}
+
+void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView data) {
+  now_ = now;
+  if (handshake_ && handshake_->stream_id == stream_id) return advance_handshake(data);
+  const auto entry = streams_.find(stream_id);
+  if (entry == streams_.end()) return;
+  DatagramStream& stream = entry->second;
+  ByteWriter(stream.input).write_bytes(data);
+  const std::size_t consumed_size = consume_framed_datagrams(stream.input, [&](ByteView datagram) {
+    stream.has_received = true;
+    receive_datagram(datagram, {Transport::kTcp, get_ip_version(stream.destination)});
+  });
+  stream.input = copy_bytes(ByteView(stream.input).subspan(consumed_size));
+}
+
+void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::string_view reason) {
+  now_ = now;
+  if (handshake_ && handshake_->stream_id == stream_id) {
+    return finish_handshake(handshake_->state.make_failure(reason));
+  }
+  const auto stream = streams_.extract(stream_id);
+  if (stream.empty()) return;
+  driver_events_.emplace_back(CloseStream{stream_id});
+  // Its proxy cannot reach the phone any more.
+  if (stream.mapped().has_received && get_status().transport == Transport::kTcp &&
+      stream_recovery_limiter_.try_acquire(now, kStreamRecoveryLimit)) {
+    client_->handle_network_change(now);
+  }
+}
+
+void Session::count_unsent_datagram() {
+  --counters_.sent_datagrams;
+  ++counters_.unsent_datagrams;
+}
+
+void Session::handle_timeout(MonotonicTime now) {
+  const bool was_suspended = now - kMinSuspendTime > std::max(get_next_deadline(), now_);
+  now_ = now;
+  if (get_handshake_deadline() <= now) finish_handshake(handshake_->state.make_timeout_failure());
+  close_streams_unused_since(now - get_stream_idle_timeout());
+  if (was_suspended) client_->handle_network_change(now);
+  client_->handle_timeout(now);
+}
+
+MonotonicTime Session::get_next_deadline() const {
+  MonotonicTime deadline = std::min(client_->get_next_deadline(), get_handshake_deadline());
+  for (const auto& [stream_id, stream] : streams_) {
+    deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
+  }
+  return deadline;
+}
+
+void Session::handle_network_change(MonotonicTime now) {
+  close_streams_unused_since(now);
+  if (handshake_) {
+    driver_events_.emplace_back(CloseStream{handshake_->stream_id});
+    handshake_.reset();
+    client_->handle_handshake_failure(now, std::nullopt);
+  }
+  handle_wake(now);
+  driver_events_.emplace_back(ResolveNames{});
+}
+
+void Session::handle_wake(MonotonicTime now) {
+  now_ = now;
+  client_->handle_network_change(now);
+}
+
+void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
+  SIGEDGE_CHECK(!addresses.empty());
+  options_.proxy_addresses = std::move(addresses);
+}
+
+void Session::close_flow() {
+  is_closed_ = true;
+  // The queued datagrams may acknowledge messages that will now never be delivered.
+  if (!application_events_.empty()) driver_events_.clear();
+  application_events_.clear();
+  client_->close_flow();
+}
+
+void Session::abandon_flow() {
+  // Abseil's containers cannot be destroyed after one of their allocations has failed.
+  if (Client* const client = client_.release()) client->erase_keys();
+}
+
+std::optional<SessionEvent> Session::take_event() {
+  if (!is_closed_) update_status();
+  std::deque<SessionEvent>& events =
+      application_events_.empty() ? driver_events_ : application_events_;
+  if (events.empty()) return std::nullopt;
+  std::optional<SessionEvent> event = std::move(events.front());
+  events.pop_front();
+  return event;
+}
+
+void Session::send_datagram(const SocketAddress& destination, Transport transport,
+                            ByteView datagram) {
+  ++counters_.sent_datagrams;
+  if (transport == Transport::kUdp) {
+    driver_events_.emplace_back(SendDatagram{destination, copy_bytes(datagram)});
+    return;
+  }
+  const FlowId flow_id{copy_prefix<FlowId::kSize>(datagram.subspan(kDatagramFlowIdOffset))};
+  const StreamId stream_id = find_or_open_stream(destination, flow_id);
+  streams_.at(stream_id).last_sent_at = now_;
+  FramedDatagramBuffer buffer;
+  driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(frame_datagram(datagram, buffer))});
+}
+
+void Session::start_handshake(const HandshakeRequest& request) {
+  HandshakeOptions options = handshake_options_;
+  options.stops_at_verdict = request.reason == HandshakeReason::kAdmissionCheck;
+  handshake_.emplace(RunningHandshake{++last_stream_id_, request, now_,
+                                      Handshake(std::move(options), request.preamble)});
+  const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
+  driver_events_.emplace_back(OpenStream{last_stream_id_, request.proxy_address,
+                                         suspects_mtu ? kSafeSegmentSize : 0,
+                                         timing::kHandshakeTimeout});
+  driver_events_.emplace_back(WriteStream{last_stream_id_, handshake_->state.take_output()});
+}
+
+void Session::deliver_message(ByteView message) {
+  application_events_.emplace_back(MessageReceived{copy_bytes(message)});
+}
+
+void Session::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  application_events_.emplace_back(SendCompleted{message_number, outcome});
+}
+
+void Session::receive_datagram(ByteView datagram, ArrivalPath path) {
+  ++counters_.received_datagrams;
+  const auto drop_reason = client_->handle_datagram(now_, datagram, path);
+  if (drop_reason) ++counters_.dropped_datagrams[static_cast<std::size_t>(*drop_reason)];
+}
+
+StreamId Session::find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id) {
+  for (const auto& [stream_id, stream] : streams_) {
+    if (stream.destination == destination && stream.flow_id == flow_id) return stream_id;
+  }
+  const StreamId stream_id = ++last_stream_id_;
+  streams_.emplace(stream_id, DatagramStream{destination, flow_id});
+  const Preamble preamble{.purpose = ConnectionPurpose::kDatagramStream, .flow_id = flow_id};
+  driver_events_.emplace_back(
+      OpenStream{stream_id, destination, kSafeSegmentSize, kStreamStallTimeout});
+  driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(encode_preamble(preamble))});
+  return stream_id;
+}
+
+void Session::close_streams_unused_since(MonotonicTime time) {
+  std::erase_if(streams_, [&](const auto& entry) {
+    if (entry.second.last_sent_at > time) return false;
+    driver_events_.emplace_back(CloseStream{entry.first});
+    return true;
+  });
+}
+
+void Session::advance_handshake(ByteView input) {
+  const std::optional<HandshakeResult> result = handshake_->state.handle_input(input);
+  if (Bytes output = handshake_->state.take_output(); !output.empty()) {
+    driver_events_.emplace_back(WriteStream{handshake_->stream_id, std::move(output)});
+  }
+  if (result) finish_handshake(*result);
+}
+
+void Session::finish_handshake(const HandshakeResult& result) {
+  const HandshakeRequest request = handshake_->request;
+  driver_events_.emplace_back(CloseStream{handshake_->stream_id});
+  handshake_.reset();
+  if (result) {
+    ++counters_.established_handshakes;
+    last_handshake_failure_.reset();
+    keepalive_interval_ = result->grant.keepalive.interval;
+    return client_->handle_handshake_success(now_, result->grant, result->secret);
+  }
+  if (request.reason == HandshakeReason::kAdmissionCheck && result.error().was_admitted) {
+    return client_->handle_admission(now_);
+  }
+  const HandshakeFailure failure = add_proxy_address(result.error(), request.proxy_address);
+  ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);
+  last_handshake_failure_ = failure;
+  application_events_.emplace_back(failure);
+  if (!failure.retry_after) driver_events_.emplace_back(ResolveNames{});
+  client_->handle_handshake_failure(now_, failure.retry_after);
+}
+
+void Session::update_status() {
+  const ClientStatus status = get_status();
+  if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
+  reported_status_ = status;
+  if (status.connectivity == Connectivity::kInterrupted)
+    driver_events_.emplace_back(ResolveNames{});
+  application_events_.emplace_back(StatusChanged{status});
+}
+
+Duration Session::get_stream_idle_timeout() const {
+  return kUnusedStreamTimeout +
+         (reported_status_.transport == Transport::kTcp ? keepalive_interval_ : 0s);
+}
+
+MonotonicTime Session::get_handshake_deadline() const {
+  return handshake_ ? handshake_->started_at + handshake_->state.get_timeout() : kNoDeadline;
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/rate_limiter.h"
+#include "client/client.h"
+#include "client/session_events.h"
+
+namespace sigedge::client {
+
+struct ConnectionCounters {
+  std::uint64_t established_handshakes = 0;
+  std::uint64_t refused_handshakes = 0;  // With a retry hint.
+  std::uint64_t failed_handshakes = 0;
+  std::uint64_t sent_datagrams = 0;
+  std::uint64_t unsent_datagrams = 0;  // The network was unreachable, or a send queue was full.
+  std::uint64_t received_datagrams = 0;
+  std::array<std::uint64_t, kDropReasonNames.size()> dropped_datagrams{};  // Indexed by DropReason.
+};
+
+// A Client with its TLS handshakes and its TCP fallback: bytes and time in, events and the next
+// deadline out. It opens no socket and reads no clock. After any other call, call take_event()
+// until it returns nothing. `now` must not decrease, and must advance during suspend. Not
+// thread-safe.
+class Session final : private ClientOutput {
+ public:
+  // `random` must outlive the Session. The first handle_timeout() starts a handshake.
+  Session(ClientOptions options, HandshakeOptions handshake_options, RandomSource& random);
+
+  // Returns the number that SendCompleted will report. Without a flow, the message is queued.
+  Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message);
+
+  void handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version);
+  // Both ignore a stream that the Session has closed.
+  void handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView data);
+  void handle_stream_close(MonotonicTime now, StreamId stream_id, std::string_view reason);
+  // The driver could not send a datagram.
+  void count_unsent_datagram();
+
+  void handle_timeout(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  // The local address changed: closes all streams and contacts the routes at once.
+  void handle_network_change(MonotonicTime now);
+  // The device resumed from suspend, so its NAT mappings may have expired.
+  void handle_wake(MonotonicTime now);
+  // `addresses` must not be empty.
+  void set_proxy_addresses(std::vector<SocketAddress> addresses);
+  void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
+    options_.nat64_prefix = prefix;
+  }
+
+  // Tells the proxies to release the flow. Afterwards only take_event() may be called, and it
+  // returns no event for the application.
+  void close_flow();
+  // Sends and allocates nothing, and is safe after an exception. It leaks the pending messages.
+  // Afterwards the Session may only be destroyed.
+  void abandon_flow();
+
+  // A message precedes the datagram that acknowledges it (P5).
+  std::optional<SessionEvent> take_event();
+
+  [[nodiscard]] ClientStatus get_status() const { return client_->get_status(); }
+  [[nodiscard]] const ConnectionCounters& get_counters() const { return counters_; }
+  // Empty unless the most recent handshake failed.
+  [[nodiscard]] const std::optional<HandshakeFailure>& get_last_handshake_failure() const {
+    return last_handshake_failure_;
+  }
+
+ private:
+  struct RunningHandshake {
+    StreamId stream_id;
+    HandshakeRequest request;
+    MonotonicTime started_at;
+    Handshake state;
+  };
+
+  // Carries one flow's datagrams to one proxy (protocol/handshake_messages.h).
+  struct DatagramStream {
+    SocketAddress destination;
+    FlowId flow_id;
+    MonotonicTime last_sent_at;
+    bool has_received = false;
+    Bytes input;  // The start of the next datagram.
+  };
+
+  void send_datagram(const SocketAddress& destination, Transport transport,
+                     ByteView datagram) override;
+  void start_handshake(const HandshakeRequest& request) override;
+  void deliver_message(ByteView message) override;
+  void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
+
+  void receive_datagram(ByteView datagram, ArrivalPath path);
+  StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
+  void close_streams_unused_since(MonotonicTime time);
+  void advance_handshake(ByteView input);
+  void finish_handshake(const HandshakeResult& result);
+  void update_status();
+  [[nodiscard]] Duration get_stream_idle_timeout() const;
+  [[nodiscard]] MonotonicTime get_handshake_deadline() const;
+
+  ClientOptions options_;
+  HandshakeOptions handshake_options_;
+  MonotonicTime now_;
+  std::deque<SessionEvent> application_events_;
+  std::deque<SessionEvent> driver_events_;
+
+  StreamId last_stream_id_ = 0;
+  std::optional<RunningHandshake> handshake_;
+  std::map<StreamId, DatagramStream> streams_;
+  RateLimiter stream_recovery_limiter_;
+  Duration keepalive_interval_{};
+
+  ClientStatus reported_status_;
+  ConnectionCounters counters_;
+  std::optional<HandshakeFailure> last_handshake_failure_;
+  bool is_closed_ = false;
+  std::unique_ptr<Client> client_;
+};
+
+}  // namespace sigedge::client

@@ -1,0 +1,57 @@
+// What a Session reports to the application, and what it asks of its driver.
+#pragma once
+
+#include <variant>
+
+#include "client/client_types.h"
+#include "client/handshake.h"
+
+namespace sigedge::client {
+
+struct MessageReceived {
+  Bytes message;
+};
+
+struct SendCompleted {
+  std::uint64_t message_number = 0;
+  SendOutcome outcome{};
+};
+
+// The connectivity, transport, flow, serving proxy or answering route count changed.
+struct StatusChanged {
+  ClientStatus status;
+};
+
+// Identifies a TCP connection. Never 0, and never reused.
+using StreamId = std::uint64_t;
+
+// From one UDP socket per IP version.
+struct SendDatagram {
+  SocketAddress destination;
+  Bytes datagram;
+};
+
+struct OpenStream {
+  StreamId stream_id = 0;
+  SocketAddress destination;
+  int max_segment_size = 0;  // TCP_MAXSEG, unless 0.
+  Duration stall_timeout{};  // TCP_USER_TIMEOUT.
+};
+
+// Can precede the completion of the connection.
+struct WriteStream {
+  StreamId stream_id = 0;
+  Bytes data;
+};
+
+struct CloseStream {
+  StreamId stream_id = 0;
+};
+
+// The configured names, and the NAT64 prefix, may have changed.
+struct ResolveNames {};
+
+using SessionEvent = std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
+                                  SendDatagram, OpenStream, WriteStream, CloseStream, ResolveNames>;
+
+}  // namespace sigedge::client

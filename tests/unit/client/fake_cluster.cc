@@ -1,0 +1,184 @@
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+
+FakeCluster::FakeCluster() {
+  options.proxy_addresses.clear();
+  for (std::uint8_t number = 1; number <= 4; ++number) {
+    proxies.push_back({.id = ProxyId{number},
+                       .ipv4_address = {IpAddress::from_ipv4({192, 0, 2, number}), 7400},
+                       .ipv6_address = {{{0x20, 0x01, 0x0d, 0xb8, number}}, 7400},
+                       .epoch = {{number}}});
+    options.proxy_addresses.push_back(proxies.back().ipv4_address);
+  }
+}
+
+void FakeCluster::connect_phone() {
+  run_timers();
+  run_until([&] { return get_status().answering_route_count != 0 && !get_status().is_probing; });
+}
+
+Duration FakeCluster::run_until(const std::function<bool()>& condition, Duration timeout) {
+  Duration elapsed{};
+  for (; elapsed < timeout && !condition(); elapsed += 10ms) run_for(10ms);
+  return elapsed;
+}
+
+Duration FakeCluster::send_message(std::size_t size) {
+  const std::uint64_t number = *client_.send_message(get_time(), Bytes(size));
+  run_timers();
+  return run_until([&] { return acknowledged_number_ == number; }, kSendTimeout);
+}
+
+void FakeCluster::send_unprompted(const Proxy& proxy, const FrameList& frames) {
+  send_downlink(proxy, {mapping_number}, proxy.highest_sequence_number, frames);
+}
+
+void FakeCluster::notify_network_change() {
+  client_.handle_network_change(get_time());
+  run_timers();
+}
+
+void FakeCluster::restart_proxy(Proxy& proxy) {
+  ++proxy.epoch.bytes.back();
+  proxy.is_running = true;
+  proxy.validated_path.reset();
+  proxy.highest_sequence_number = 0;
+}
+
+bool FakeCluster::can_reach_phone(const Proxy& proxy) const {
+  const std::optional<SourcePath>& path = proxy.validated_path;
+  return path && path->mapping_number == mapping_number &&
+         (path->ip_version == IpVersion::kIpv4 ? has_ipv4 : has_ipv6);
+}
+
+RouteList FakeCluster::make_route_list(IpVersion ip_version) const {
+  RouteList routes{.membership_digest = 1};
+  for (const int index : listed_indexes) {
+    const Proxy& proxy = proxies[index];
+    const bool is_ipv6 = is_dual_stack && ip_version == IpVersion::kIpv6;
+    routes.entries.push_back(
+        {proxy.id, is_ipv6 ? proxy.ipv6_address : proxy.ipv4_address, proxy.epoch});
+  }
+  return routes;
+}
+
+void FakeCluster::send_datagram(const SocketAddress& destination, Transport transport,
+                                ByteView datagram) {
+  if (get_time() - std::exchange(last_sent_at_, get_time()) > nat_timeout) ++mapping_number;
+  if (datagram.size() == kMaxDatagramSize) ++mtu_probe_count;
+  if (transport == Transport::kTcp ? !has_tcp : datagram.size() > max_uplink_size) return;
+  const SourcePath source{mapping_number, transport, get_ip_version(destination)};
+  scheduler_.schedule_task(kRtt / 2, [=, this, bytes = copy_bytes(datagram)] {
+    if (Proxy* proxy = find_reachable_proxy(destination)) answer_datagram(*proxy, source, bytes);
+  });
+}
+
+void FakeCluster::start_handshake(const HandshakeRequest& request) {
+  scheduler_.schedule_task(2 * kRtt, [this, request] {
+    if (find_reachable_proxy(request.proxy_address) == nullptr) {
+      client_.handle_handshake_failure(get_time(), {});
+    } else if (request.reason == HandshakeReason::kAdmissionCheck) {
+      client_.handle_admission(get_time());
+    } else {
+      flow_id_.bytes[0] = ++handshake_count;
+      for (Proxy& proxy : proxies) proxy.has_record = true;
+      const FlowGrant grant{.flow_id = flow_id_,
+                            .issued_at = get_cluster_time(),
+                            .expires_at = get_cluster_time() + kMaxFlowLifetime,
+                            .keepalive = keepalive_policy,
+                            .routes = make_route_list(get_ip_version(request.proxy_address))};
+      client_.handle_handshake_success(get_time(), grant, {});
+    }
+    run_timers();
+  });
+}
+
+void FakeCluster::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  if (outcome == SendOutcome::kAcknowledged) acknowledged_number_ = message_number;
+}
+
+void FakeCluster::run_timers() {
+  client_.handle_timeout(get_time());
+  const MonotonicTime deadline = client_.get_next_deadline();
+  if (deadline == kNoDeadline || std::exchange(timer_deadline_, deadline) == deadline) return;
+  scheduler_.schedule_task(deadline - get_time(), [this] { run_timers(); });
+}
+
+void FakeCluster::answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram) {
+  const DatagramHeader header = decode_datagram_header(datagram).value();
+  if (!proxy.has_record || header.flow_id != flow_id_) return;
+  if (header.epoch != proxy.epoch) {
+    return send_downlink(proxy, source, header.sequence_number, {ResyncFrame{proxy.id}});
+  }
+  PlaintextBuffer buffer;
+  const AeadKey key = derive_traffic_key({}, Direction::kUplink, flow_id_, header.epoch);
+  ByteReader reader(open_datagram(key, datagram, buffer).value());
+  proxy.highest_sequence_number = header.sequence_number;
+  const FrameList reply = answer_frames(proxy, source, read_frames(reader));
+  if (!reply.empty()) send_downlink(proxy, source, header.sequence_number, reply);
+}
+
+FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
+                                     const FrameList& frames) {
+  if (find_frame<MtuProbeFrame>(frames) != nullptr && !proxy.is_version_1) {
+    return {make_mtu_probe(Direction::kDownlink)};
+  }
+  if (find_frame<CloseFrame>(frames) != nullptr) {
+    proxy.validated_path.reset();
+    return {};
+  }
+
+  FrameList reply;
+  if (find_frame<PathResponseFrame>(frames) != nullptr) proxy.validated_path = source;
+  const bool is_validated = proxy.validated_path == source;
+  if (!is_validated) reply.emplace_back(PathChallengeFrame{1, proxy.validated_path.has_value()});
+  if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
+    ++proxy.keepalive_count;
+    reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
+                                           get_cluster_time() + proxy.clock_error, is_validated});
+  }
+  if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
+    ++proxy.fragment_count;
+    latest_message_deadline = fragment->deadline;
+    if (proxy.has_gateway && is_gateway_acknowledging)
+      reply.emplace_back(AckFrame{fragment->message_id});
+  }
+  if (!proxy.has_gateway) {
+    reply.emplace_back(UnavailableFrame{});
+  } else if (is_validated && !proxy.is_version_1 &&
+             find_frame<KeepalivePolicyFrame>(frames) != nullptr) {
+    reply.emplace_back(KeepalivePolicyFrame{10s});
+    const bool is_ipv4 = source.ip_version == IpVersion::kIpv4;
+    reply.emplace_back(
+        AlternateRoutesFrame{make_route_list(is_ipv4 ? IpVersion::kIpv6 : IpVersion::kIpv4)});
+  }
+  return reply;
+}
+
+void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
+                                const FrameList& frames) {
+  Bytes plaintext;
+  ByteWriter writer(plaintext);
+  writer.write_u64(echo);
+  for (const Frame& frame : frames) write_frame(writer, frame);
+  DatagramBuffer buffer;
+  const AeadKey key = derive_traffic_key({}, Direction::kDownlink, flow_id_, proxy.epoch);
+  const ByteView datagram = sealer_.seal_datagram(key, flow_id_, proxy.epoch, plaintext, buffer);
+  if (path.transport == Transport::kUdp && datagram.size() > max_downlink_size) return;
+  scheduler_.schedule_task(kRtt / 2, [this, path, bytes = copy_bytes(datagram)] {
+    client_.handle_datagram(get_time(), bytes, {path.transport, path.ip_version});
+    run_timers();
+  });
+}
+
+FakeCluster::Proxy* FakeCluster::find_reachable_proxy(const SocketAddress& address) {
+  if (!(address.ip.is_ipv4() ? has_ipv4 : has_ipv6)) return nullptr;
+  for (Proxy& proxy : proxies) {
+    if (proxy.is_running && (proxy.ipv4_address == address || proxy.ipv6_address == address))
+      return &proxy;
+  }
+  return nullptr;
+}
+
+}  // namespace sigedge::client

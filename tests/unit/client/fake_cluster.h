@@ -1,0 +1,108 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "client/client.h"
+#include "protocol/datagram.h"
+#include "simulator/scheduler.h"
+#include "simulator/seeded_random.h"
+
+namespace sigedge::client {
+
+// One production Client in simulated time, with a model of its network and of four proxies. Its
+// route list has the first three.
+class FakeCluster : private ClientOutput {
+ public:
+  static constexpr Duration kRtt = 200ms;
+
+  struct SourcePath {
+    int mapping_number = 0;
+    Transport transport{};
+    IpVersion ip_version{};
+
+    friend bool operator==(const SourcePath&, const SourcePath&) = default;
+  };
+
+  struct Proxy {
+    ProxyId id{};
+    SocketAddress ipv4_address;
+    SocketAddress ipv6_address;
+    Epoch epoch;
+    bool is_running = true;
+    bool has_record = true;
+    bool has_gateway = true;
+    bool is_version_1 = false;  // Skips KeepalivePolicyFrame and MtuProbeFrame.
+    Duration clock_error{};
+    std::optional<SourcePath> validated_path;
+    std::uint64_t highest_sequence_number = 0;
+    int keepalive_count = 0;
+    int fragment_count = 0;
+  };
+
+  FakeCluster();
+
+  // Runs until both active routes answer.
+  void connect_phone();
+  void run_for(Duration duration) { scheduler_.run_for(duration); }
+  // Returns the elapsed time, which is `timeout` if `condition` never held.
+  Duration run_until(const std::function<bool()>& condition, Duration timeout = 5min);
+  // Returns the time until the message was acknowledged.
+  Duration send_message(std::size_t size = 500);
+  void send_unprompted(const Proxy& proxy, const FrameList& frames);
+  void notify_network_change();
+  static void restart_proxy(Proxy& proxy);
+
+  // Returns whether a datagram from `proxy` would reach the phone.
+  [[nodiscard]] bool can_reach_phone(const Proxy& proxy) const;
+  [[nodiscard]] RouteList make_route_list(IpVersion ip_version) const;
+  [[nodiscard]] ClientStatus get_status() const { return client_.get_status(); }
+
+  ClientOptions options{.proxy_addresses = {{}}};
+  std::deque<Proxy> proxies;
+  std::vector<int> listed_indexes{0, 1, 2};
+  bool is_dual_stack = false;
+  KeepalivePolicy keepalive_policy;
+  bool is_gateway_acknowledging = true;
+
+  bool has_ipv4 = true;
+  bool has_ipv6 = true;
+  bool has_tcp = true;
+  std::size_t max_uplink_size = kMaxDatagramSize;  // On UDP.
+  std::size_t max_downlink_size = kMaxDatagramSize;
+  Duration nat_timeout = 1h;
+  int mapping_number = 0;  // Counts the changes of the phone's public address.
+
+  int handshake_count = 0;
+  int mtu_probe_count = 0;
+  ClusterTime latest_message_deadline;
+  [[nodiscard]] ClusterTime get_cluster_time() const {
+    return ClusterTime(scheduler_.get_time() + 24h);
+  }
+
+ private:
+  void send_datagram(const SocketAddress& destination, Transport transport,
+                     ByteView datagram) override;
+  void start_handshake(const HandshakeRequest& request) override;
+  void deliver_message(ByteView /*message*/) override {}
+  void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
+
+  void run_timers();
+  void answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram);
+  FrameList answer_frames(Proxy& proxy, const SourcePath& source, const FrameList& frames);
+  void send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,
+                     const FrameList& frames);
+  Proxy* find_reachable_proxy(const SocketAddress& address);
+  [[nodiscard]] MonotonicTime get_time() const { return MonotonicTime(scheduler_.get_time() + 1h); }
+
+  simulator::Scheduler scheduler_{false};
+  simulator::SeededRandom random_{1};
+  DatagramSealer sealer_{Direction::kDownlink, 1};
+  FlowId flow_id_;
+  MonotonicTime timer_deadline_;
+  MonotonicTime last_sent_at_ = get_time();
+  std::uint64_t acknowledged_number_ = 0;
+  Client client_{options, random_, *this};
+};
+
+}  // namespace sigedge::client
