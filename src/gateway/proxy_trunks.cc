@@ -152,7 +152,8 @@ bool ProxyTrunks::lacks_gateways(TrunkId trunk_id) const {
 
 bool ProxyTrunks::reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
                                         const EndpointId& endpoint, TrunkId trunk_id) const {
-  constexpr Duration kMaxSilence = timing::kTrunkHeartbeatInterval * 5 / 4;
+  // A proxy that failed together with the missing gateway has been silent for longer than this.
+  constexpr Duration kMaxSilence = timing::kPauseThreshold * 7 / 8;
   const Trunk* trunk = find_trunk(proxy_id, endpoint);
   return trunk != nullptr && now - trunk->last_heard_at <= kMaxSilence &&
          trunk->live_trunk_count > trunks_.at(trunk_id).live_trunk_count;

@@ -243,8 +243,12 @@ void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, 
 // Fencing. After this long a pause, proxies may have sent the queued messages to another gateway.
 // The first call counts as a pause too, since the proxies have yet to connect.
 void Relay::advance_time(MonotonicTime now) {
-  if (now - now_ > timing::kPauseThreshold) trunks_.close_all_trunks(now);
-  now_ = now;
+  const Duration pause = now - std::exchange(now_, now);
+  if (pause > timing::kPauseThreshold) trunks_.close_all_trunks(now);
+  // By now they all have, and the remaining copies of those messages must follow.
+  if (pause > timing::kTrunkSilenceTimeout && clock_.is_set()) {
+    status_.min_deadline = compute_join_deadline(clock_.get_time(now));
+  }
 }
 
 GatewayStatus Relay::make_status() const {
@@ -264,9 +268,8 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
 
   // The cluster time has been corrected. Only a trunk can still hold a copy of a forgotten message.
   trunks_.close_all_trunks(now_);
+  status_.min_deadline = compute_join_deadline(clock_.get_time(now_));
   receiver_.handle_clock_correction(clock_.get_time(now_));
-  status_.min_deadline =
-      std::min(status_.min_deadline, compute_join_deadline(clock_.get_time(now_)));
 }
 
 void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_id,

@@ -1,5 +1,7 @@
 #include "protocol/trunk_writer.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 namespace sigedge {
@@ -17,9 +19,20 @@ bool TrunkWriter::send_message(const TrunkMessage& message, std::optional<Identi
   TrunkMessageBuffer buffer;
   const ByteView encoding = encode_trunk_message(message, buffer, version_);
   if (encoding.empty()) return false;
-  if (identity && has_backlog() && !backlog_->try_acquire(*identity, encoding.size())) return false;
+  std::optional<std::size_t> hash;
+  if (identity && has_backlog()) {
+    hash = absl::Hash<std::string_view>()(to_string_view(encoding));
+    if (backlog_->hashes.contains(*hash)) return true;
+    if (!backlog_->pool.try_acquire(*identity, encoding.size())) return false;
+  }
+  if (!output_->send_trunk_message(trunk_id_, encoding)) return false;
+  written_byte_count_ += encoding.size();
   max_queued_byte_count_ += encoding.size();
-  return output_->send_trunk_message(trunk_id_, encoding);
+  if (hash) {
+    backlog_->hashes.insert(*hash);
+    backlog_->entries.push_back({*hash, written_byte_count_});
+  }
+  return true;
 }
 
 bool TrunkWriter::has_backlog() {
@@ -29,9 +42,15 @@ bool TrunkWriter::has_backlog() {
     backlog_.reset();
     return false;
   }
-  if (!backlog_) backlog_ = std::make_unique<FifoFairPool>(kTrunkBacklogLimits);
-  const std::size_t usage = backlog_->get_total_usage();
-  backlog_->release_oldest(usage - std::min(usage, max_queued_byte_count_));
+  if (!backlog_) backlog_ = std::make_unique<Backlog>(Backlog{FifoFairPool(kTrunkBacklogLimits)});
+  auto& [pool, entries, hashes] = *backlog_;
+  const std::size_t usage = pool.get_total_usage();
+  pool.release_oldest(usage - std::min(usage, max_queued_byte_count_));
+  while (!entries.empty() &&
+         entries.front().end_offset + max_queued_byte_count_ <= written_byte_count_) {
+    hashes.erase(entries.front().hash);
+    entries.pop_front();
+  }
   return true;
 }
 

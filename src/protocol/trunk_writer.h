@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -8,8 +11,9 @@
 
 namespace sigedge {
 
-// The sending side of one trunk: it encodes for the negotiated version, and gives each identity a
-// share of the queue once that has a backlog.
+// The sending side of one trunk: it encodes for the negotiated version. Once the queue has a
+// backlog, each identity has a share of it, and retransmissions do not queue up behind their
+// originals.
 class TrunkWriter {
  public:
   // `output` must outlive the writer.
@@ -23,11 +27,23 @@ class TrunkWriter {
   [[nodiscard]] bool has_backlog();
 
  private:
+  struct Backlog {
+    struct Entry {
+      std::size_t hash;
+      std::uint64_t end_offset;  // In the bytes that `written_byte_count_` counts.
+    };
+
+    FifoFairPool pool;
+    std::deque<Entry> entries;
+    absl::flat_hash_set<std::size_t> hashes;  // Of `entries`.
+  };
+
   TrunkOutput* output_;
   TrunkId trunk_id_;
   TrunkVersion version_;
+  std::uint64_t written_byte_count_ = 0;
   std::size_t max_queued_byte_count_ = 0;  // An upper bound, which saves most queries.
-  std::unique_ptr<FifoFairPool> backlog_;  // Null without a backlog.
+  std::unique_ptr<Backlog> backlog_;       // Null without a backlog.
 };
 
 }  // namespace sigedge

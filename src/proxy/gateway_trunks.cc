@@ -83,6 +83,12 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
   return false;
 }
 
+bool GatewayTrunks::has_backlog(TrunkId trunk_id) {
+  return std::any_of(trunks_.begin(), trunks_.end(), [&](Trunk& trunk) {
+    return trunk.id == trunk_id && trunk.writer.has_backlog();
+  });
+}
+
 void GatewayTrunks::forward_frame(const RedirectedFrame& redirected) {
   ByteReader reader(redirected.relayed.frame);
   const FrameList frames = read_frames(reader);

@@ -27,6 +27,8 @@ class GatewayTrunks {
   // Returns false if the message was dropped. A RelayedFrame counts against its identity's share of
   // the trunk's queue.
   bool send_message(TrunkId trunk_id, const TrunkMessage& message);
+  // Returns whether the gateway of `trunk_id` has fallen behind in reading it.
+  [[nodiscard]] bool has_backlog(TrunkId trunk_id);
   // Passes a fragment to the gateway that select_trunk() returns for it.
   void forward_frame(const RedirectedFrame& redirected);
 

@@ -34,10 +34,23 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     double uplink = 0;
     double downlink = 0;
   };
-  struct Trunk {
+  // The proxy's end.
+  struct Trunk final : TrunkOutput {
+    bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
+      if (queued_bytes + message.size() > kMaxTrunkQueueSize) return false;
+      queued_bytes += message.size();
+      queue.push_back(copy_bytes(message));
+      return true;
+    }
+    void close_trunk(TrunkId /*trunk_id*/) override {}
+    [[nodiscard]] std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const override {
+      return queued_bytes;
+    }
+
     std::deque<Bytes> queue;
     std::size_t queued_bytes = 0;
     MonotonicTime last_status_at;
+    TrunkWriter writer{*this, 0};
   };
   struct DownlinkFrame {
     MonotonicTime arrives_at;
@@ -54,8 +67,9 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
       ByteArray<kMaxPlaintextSize> buffer;
       ByteWriter writer(buffer);
       write_frame(writer, frame);
-      test.queue_trunk_message(select_worker(get_shard(endpoint), kTrunkCount),
-                               RelayedFrame{endpoint, "phone", writer.get_written()});
+      test.queue_trunk_message(
+          select_worker(get_shard(endpoint), kTrunkCount),
+          RelayedFrame{endpoint, to_string_view(endpoint.bytes), writer.get_written()});
     }
     void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
     void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}
@@ -94,12 +108,9 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
   const EndpointId& select_endpoint() { return endpoints_[selection_count_++ % kPhoneCount]; }
 
   void queue_trunk_message(TrunkId trunk_id, const TrunkMessage& message) {
-    Trunk& trunk = trunks_[trunk_id];
-    TrunkMessageBuffer buffer;
-    const ByteView encoded = encode_trunk_message(message, buffer);
-    if (trunk.queued_bytes + encoded.size() > kMaxTrunkQueueSize) return;
-    trunk.queued_bytes += encoded.size();
-    trunk.queue.push_back(copy_bytes(encoded));
+    const auto* relayed = std::get_if<RelayedFrame>(&message);
+    trunks_[trunk_id].writer.send_message(
+        message, relayed ? std::optional(hash_identity(relayed->identity)) : std::nullopt);
   }
 
   void run_phones_and_proxy() {

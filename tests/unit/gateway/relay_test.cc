@@ -330,7 +330,7 @@ TEST_F(RelayTest, RedirectsCopyFromProxyThatLacksTrunkWhileOtherProxyIsAlive) {
   EXPECT_EQ(standby.redirected_frame_count, 1);
 
   standby.is_paused = true;
-  advance_time(1300ms);
+  advance_time(1800ms);
   send_frame(phone, phone.holders[0], make_fragment(2));
   EXPECT_EQ(delivery_count_, 1);
 }

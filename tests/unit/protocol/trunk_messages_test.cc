@@ -103,10 +103,12 @@ class TrunkWriterTest : public testing::Test, public TrunkOutput {
   }
 
   bool send_frame(std::uint64_t identity) {
+    ByteWriter(MutableByteView(frame_)).write_u64(++frame_number_);
     return writer_.send_message(RelayedFrame{.frame = frame_}, IdentityHash{identity});
   }
 
   std::size_t queued_byte_count_ = 0;
+  std::uint64_t frame_number_ = 0;
   Bytes frame_ = Bytes(1000);
   TrunkWriter writer_{*this, 1};
 };
@@ -119,6 +121,17 @@ TEST_F(TrunkWriterTest, LimitsOneIdentityInBacklogUntilQueueDrains) {
   EXPECT_TRUE(writer_.send_message(GatewayStatus{}));
   queued_byte_count_ /= 2;
   EXPECT_TRUE(send_frame(1));
+}
+
+TEST_F(TrunkWriterTest, OmitsFrameOnlyWhileIdenticalOneWaitsInBacklog) {
+  for (std::uint64_t identity = 0; identity < 5000; ++identity) send_frame(identity);
+  queued_byte_count_ /= 2;
+  for (const auto& [number, is_waiting] : {std::pair(4000, true), std::pair(2000, false)}) {
+    const std::size_t previous_count = queued_byte_count_;
+    frame_number_ = number;
+    EXPECT_TRUE(send_frame(1));
+    EXPECT_EQ(queued_byte_count_ == previous_count, is_waiting);
+  }
 }
 
 }  // namespace
