@@ -13,6 +13,7 @@
 #include "cli/table.h"
 #include "cluster/config_files.h"
 #include "cluster/operations.h"
+#include "cluster/upgrade.h"
 #include "net/file.h"
 #include "net/socket.h"
 
@@ -257,6 +258,15 @@ Result<> execute_node(const Plan& plan, const std::string& name,
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
 }
 
+Result<> upgrade_cluster(Plan& plan) {
+  const Result<bool> has_changed = cluster::upgrade_plan(plan);
+  if (!has_changed) return has_changed.error();
+  fmt::print("{}\n", *has_changed
+                         ? "The plan is upgraded. Export it, and restart the nodes one at a time."
+                         : "The plan is up to date.");
+  return {};
+}
+
 Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
   std::optional<cluster::Host> host;
   if (!arguments.host.empty()) {
@@ -266,7 +276,10 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
     if (!resolved) return resolved.error();
     host = *resolved;
   }
-  const Result<Node> node = cluster::activate_node(plan, arguments.target, host);
+  const Result<Node> node =
+      cluster::activate_node(plan, arguments.target, host, [](const std::string& key) {
+        fmt::print(stderr, "Warning: {} differs among the other nodes, and was not copied.\n", key);
+      });
   if (!node) return node.error();
   print_nodes({&*node});
   notify_supervisor(plan.directory);

@@ -31,6 +31,8 @@ Result<> run_planned_cluster(const cluster::Plan& plan, const cluster::Superviso
 Result<> execute_node(const cluster::Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options);
 
+Result<> upgrade_cluster(cluster::Plan& plan);
+
 Result<> add_member(cluster::Plan& plan, const MembershipArguments& arguments);
 Result<> drain_member(cluster::Plan& plan, const MembershipArguments& arguments);
 

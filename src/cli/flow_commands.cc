@@ -4,7 +4,6 @@
 
 #include "cli/table.h"
 #include "cluster/operations.h"
-#include "net/clock.h"
 #include "service/key_ring_file.h"
 #include "store/record_listing.h"
 
@@ -34,11 +33,12 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
   if (!map) return map.error();
   if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
-  const ClusterTime now = net::read_wall_time();
+  const Result<ClusterTime> now = cluster::read_cluster_time(admin);
+  if (!now) return now.error();
   std::map<FlowId, FlowRecord> records;
   const auto visit_record = [&](const SealedRecord& sealed) {
     const std::optional<FlowRecord> record = open_record(**key_ring, sealed);
-    if (record && record->identity == identity && record->expires_at > now) {
+    if (record && record->identity == identity && record->expires_at > *now) {
       records.emplace(record->flow_id, *record);
     }
   };
@@ -59,7 +59,7 @@ Result<> show_flows(const cluster::Plan& plan, const std::string& identity) {
   const auto records = find_flow_records(plan, state->admin, identity);
   if (!records) return records.error();
 
-  const bool is_revoked = state->revocations.is_revoked(identity, net::read_wall_time());
+  const bool is_revoked = state->revocations.is_blocked(identity);
   fmt::print("{} is {}revoked. Unexpired flow records: {}\n", identity, is_revoked ? "" : "not ",
              records->size());
   Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
@@ -71,29 +71,6 @@ Result<> show_flows(const cluster::Plan& plan, const std::string& identity) {
   }
   if (!records->empty()) print_table(table);
   return {};
-}
-
-Result<> revoke_identity(const cluster::Plan& plan, const std::string& identity) {
-  Result<IdentityState> state = read_identity_state(plan, identity);
-  if (!state) return state.error();
-  Result<> written = state->admin.control.write_revocation(identity, ClusterTime::max());
-  if (written) fmt::print("{} is revoked.\n", identity);
-  return written;
-}
-
-Result<> restore_identity(const cluster::Plan& plan, const std::string& identity) {
-  Result<IdentityState> state = read_identity_state(plan, identity);
-  if (!state) return state.error();
-  // A restoration invalidates every earlier flow, so repeating it would end valid ones.
-  const ClusterTime now = net::read_wall_time();
-  if (!state->revocations.is_revoked(identity, now)) {
-    return make_error("identity is {}, expected a revoked identity", identity);
-  }
-  Result<> written = state->admin.control.write_revocation(identity, now);
-  if (written) {
-    fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", identity);
-  }
-  return written;
 }
 
 }  // namespace sigedge::cli

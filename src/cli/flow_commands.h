@@ -1,4 +1,4 @@
-// sigedge flow.
+// sigedge flow show.
 #pragma once
 
 #include "cluster/plan.h"
@@ -6,7 +6,5 @@
 namespace sigedge::cli {
 
 Result<> show_flows(const cluster::Plan& plan, const std::string& identity);
-Result<> revoke_identity(const cluster::Plan& plan, const std::string& identity);
-Result<> restore_identity(const cluster::Plan& plan, const std::string& identity);
 
 }  // namespace sigedge::cli

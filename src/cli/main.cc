@@ -9,8 +9,10 @@
 #include "cli/credential_commands.h"
 #include "cli/flow_commands.h"
 #include "cli/node_commands.h"
+#include "cli/revocation_commands.h"
 #include "cli/status_command.h"
 #include "cluster/operations.h"
+#include "crypto/aead_support.h"
 #include "service/version.h"
 
 namespace sigedge::cli {
@@ -58,6 +60,7 @@ class CommandLine {
   void add_cluster_commands();
   CLI::Option* add_plan_options(CLI::App& command);
   void add_operation_commands();
+  void add_revocation_commands();
   void add_certificate_commands();
   void add_key_commands();
 
@@ -73,7 +76,7 @@ class CommandLine {
   std::string directory_;
   std::string output_directory_;
   std::string node_name_;
-  std::string identity_;
+  RevocationArguments revocation_;
   std::string key_ring_path_;
   KeyId key_id_ = 0;
   std::uint16_t base_port_ = kDefaultBasePort;
@@ -115,6 +118,7 @@ CommandLine::CommandLine() {
   add_node_commands();
   add_cluster_commands();
   add_operation_commands();
+  add_revocation_commands();
   add_certificate_commands();
   add_key_commands();
   root_.footer(
@@ -134,7 +138,8 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", root_.help());
     return kUsageStatus;
   }
-  const Result<> result = selected_action_();
+  Result<> result = check_aead_support();
+  if (result) result = selected_action_();
   if (!result) fmt::print(stderr, "sigedge: {}\n", result.error().message);
   return result ? 0 : kFailureStatus;
 }
@@ -313,8 +318,11 @@ void CommandLine::add_cluster_commands() {
       [this](cluster::Plan& source) { return execute_node(source, node_name_, supervisor_); });
   add_text_option(exec, "node", "ROLE:INDEX", node_name_, "The node")->required();
   add_plan_command(
-      group, {"init", "Publish the first partition map, if `cluster up` is not used"},
+      group, {"init", "Publish the first partition map, and any revocations that etcd lacks"},
       [](cluster::Plan& source) { return cluster::publish_initial_partition_map(source); });
+  add_plan_command(group,
+                   {"upgrade", "Add signed records and per-role keys to a plan of release 0.1.0"},
+                   upgrade_cluster);
 }
 
 void CommandLine::add_operation_commands() {
@@ -349,18 +357,36 @@ void CommandLine::add_operation_commands() {
     add_seconds_option(*command, "--timeout-s", membership_.timeout,
                        "Timeout without progress (default 300)");
   }
+}
+
+void CommandLine::add_revocation_commands() {
+  CLI::App& exclude = add_plan_command(
+      root_, {"exclude", "Close a stolen node's connections and reject it for ever", "gateway:1"},
+      [this](cluster::Plan& plan) { return exclude_member(plan, revocation_); });
+  add_text_option(exclude, "node", "ROLE:INDEX", revocation_.target, "The node")->required();
 
   CLI::App& flow = add_group("flow", "Inspect or revoke a phone's flows");
-  const auto add_flow_command = [&](const char* name, const char* description, auto function) {
-    CLI::App& command = add_plan_command(
-        flow, {name, description, "sip:alice@example.com"},
-        [this, function](cluster::Plan& plan) { return function(plan, identity_); });
-    add_text_option(command, "identity", "TEXT", identity_, "As in the phone's certificate")
+  const auto add_flow_command = [&](const char* name, const char* description,
+                                    const PlanAction& action) -> CLI::App& {
+    CLI::App& command =
+        add_plan_command(flow, {name, description, "sip:alice@example.com"}, action);
+    add_text_option(command, "identity", "TEXT", revocation_.target,
+                    "As in the phone's certificate, or as the core sees it")
         ->required();
+    return command;
   };
-  add_flow_command("show", "List an identity's unexpired flows", show_flows);
-  add_flow_command("revoke", "End an identity's flows and refuse its handshakes", revoke_identity);
-  add_flow_command("restore", "Let a revoked identity establish new flows", restore_identity);
+  add_flow_command("show", "List an identity's unexpired flows",
+                   [this](cluster::Plan& plan) { return show_flows(plan, revocation_.target); });
+  CLI::App& revoke =
+      add_flow_command("revoke", "End an identity's flows and refuse its handshakes",
+                       [this](cluster::Plan& plan) { return revoke_phone(plan, revocation_); });
+  CLI::App& restore =
+      add_flow_command("restore", "Let a revoked identity establish new flows",
+                       [this](cluster::Plan& plan) { return restore_phone(plan, revocation_); });
+  for (CLI::App* command : {&exclude, &revoke, &restore}) {
+    add_seconds_option(*command, "--timeout-s", revocation_.timeout,
+                       "Timeout for every node to confirm (default 15)");
+  }
 }
 
 void CommandLine::add_certificate_commands() {

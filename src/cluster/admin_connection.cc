@@ -1,24 +1,42 @@
 #include "cluster/admin_connection.h"
 
+#include "service/secret_file.h"
+#include "store/store_client.h"
+
 namespace sigedge::cluster {
 
 Result<AdminConnection> open_admin_connection(const Plan& plan,
                                               const std::string& credential_name) {
+  const std::string key_path = plan.get_credential_path(credential_name + ".key");
+  if (const Result<> mode = service::check_secret_file_mode(key_path); !mode) return mode.error();
   const auto context =
       net::TlsContext::load({.certificate = plan.get_credential_path(credential_name + ".crt"),
-                             .key = plan.get_credential_path(credential_name + ".key"),
+                             .key = key_path,
                              .authority = plan.get_credential_path("node-ca.crt")});
   if (!context) return context.error();
-  return AdminConnection{
-      *context, control::ControlAdmin({.endpoints = plan.get_addresses(Role::kControl)}, *context)};
+  std::set<std::string> excluded_names;
+  for (const Node& node : plan.nodes) {
+    if (node.is_excluded) excluded_names.insert(node.name);
+  }
+  (*context)->exclude_nodes(std::move(excluded_names));
+
+  control::AdminFiles files;
+  if ((*context)->get_certificate_info().role == Role::kAdmin) {
+    files = {plan.get_credential_path(kSigningKeyFileName),
+             plan.get_credential_path(kAdminRecordFileName)};
+  }
+  const service::ControlConfig config{.endpoints = plan.get_addresses(Role::kControl),
+                                      .admin_public_key = plan.admin_public_key};
+  return AdminConnection{*context, control::ControlAdmin(config, *context, std::move(files))};
 }
 
 Result<> publish_initial_partition_map(const Plan& plan, const std::string& credential_name) {
   Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
   if (!admin) return admin.error();
-  const Result<std::optional<PartitionMap>> existing_map = admin->control.read_partition_map();
-  if (!existing_map) return existing_map.error();
-  if (*existing_map) return {};
+  if (const auto digest = admin->control.synchronize_records(); !digest) return digest.error();
+  const Result<bool> has_map = admin->control.has_partition_map();
+  if (!has_map) return has_map.error();
+  if (*has_map) return {};
 
   std::vector<StoreNode> stores;
   for (const Node& node : plan.nodes) {
@@ -26,6 +44,20 @@ Result<> publish_initial_partition_map(const Plan& plan, const std::string& cred
   }
   const Result<PartitionMap> map = make_initial_partition_map(stores);
   return map ? admin->control.write_partition_map(*map) : map.error();
+}
+
+Result<ClusterTime> read_cluster_time(AdminConnection& admin) {
+  constexpr Duration kTimeout = 10s;
+  const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
+  if (!map) return map.error();
+  if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
+  net::EventLoop loop;
+  store::StoreClient client(loop, admin.tls_context);
+  client.set_map(std::make_shared<const PartitionMap>(**map));
+  if (!loop.run_until([&] { return client.get_clock().is_set(); }, kTimeout)) {
+    return make_error("cannot read the cluster time: no store answered within {} s", kTimeout / 1s);
+  }
+  return client.get_clock().get_time(net::read_monotonic_time());
 }
 
 StoreNode make_store_node(const Node& node) {

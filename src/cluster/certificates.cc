@@ -10,6 +10,7 @@
 #include "base/socket_address.h"
 #include "crypto/openssl_pointer.h"
 #include "net/file.h"
+#include "service/secret_file.h"
 
 namespace sigedge::cluster {
 namespace {
@@ -40,7 +41,7 @@ auto decode_pem(std::string_view pem, auto read_object) {
   return read_object(input.get(), nullptr, refuse_password, nullptr);
 }
 
-std::string encode_pem(auto write_object, auto... arguments) {
+std::string encode_object(auto write_object, auto... arguments) {
   const BioPointer output(BIO_new(BIO_s_mem()));
   SIGEDGE_CHECK(write_object(output.get(), arguments...) == 1);
   char* data = nullptr;
@@ -55,7 +56,7 @@ KeyPointer generate_key() {
 }
 
 std::string encode_private_key(const KeyPointer& key) {
-  return encode_pem(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  return encode_object(PEM_write_bio_PrivateKey, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
 }
 
 // Builds the extension from objects: in OpenSSL's text syntax, a comma would start another name.
@@ -127,7 +128,7 @@ Result<std::string> sign_certificate(const CertificateProfile& profile, EVP_PKEY
       add_alternative_names(certificate, profile) &&
       X509_sign(certificate, issuer_key, EVP_sha256()) > 0;
   if (!is_signed) return make_openssl_error("sign certificate");
-  return encode_pem(PEM_write_bio_X509, certificate);
+  return encode_object(PEM_write_bio_X509, certificate);
 }
 
 std::string get_certificate_path(const std::filesystem::path& path_prefix) {
@@ -184,7 +185,7 @@ Result<Authority> Authority::parse(const Credential& credential) {
   while (
       CertificatePointer certificate{PEM_read_bio_X509(chain.get(), nullptr, nullptr, nullptr)}) {
     if (X509_self_signed(certificate.get(), 0) != 1) {
-      state->intermediates_pem += encode_pem(PEM_write_bio_X509, certificate.get());
+      state->intermediates_pem += encode_object(PEM_write_bio_X509, certificate.get());
     }
     if (!state->certificate) state->certificate = std::move(certificate);
   }
@@ -208,6 +209,8 @@ Result<Authority> Authority::parse(const Credential& credential) {
 Result<Authority> Authority::load(const std::filesystem::path& path_prefix) {
   const Result<std::string> certificate = net::read_text_file(get_certificate_path(path_prefix));
   if (!certificate) return certificate.error();
+  if (const Result<> mode = service::check_secret_file_mode(get_key_path(path_prefix)); !mode)
+    return mode.error();
   const Result<std::string> key = net::read_text_file(get_key_path(path_prefix));
   if (!key) return key.error();
   Result<Authority> authority = parse({*certificate, *key});
@@ -249,6 +252,28 @@ Result<std::string> Authority::sign_request(std::string_view request_pem,
                       EVP_PKEY_get_bits(key));
   }
   return state_->certify_key(key, profile);
+}
+
+Result<std::string> Authority::sign_revocation_list(
+    const std::vector<std::string>& certificate_pems) const {
+  const OpensslPointer<X509_CRL, X509_CRL_free> list(X509_CRL_new());
+  const OpensslPointer<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
+  for (const std::string& pem : certificate_pems) {
+    const CertificatePointer certificate(decode_pem(pem, PEM_read_bio_X509));
+    if (!certificate) return make_openssl_error("parse the certificate to revoke");
+    X509_REVOKED* const entry = X509_REVOKED_new();
+    SIGEDGE_CHECK(X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate.get())) &&
+                  X509_REVOKED_set_revocationDate(entry, now.get()) &&
+                  X509_CRL_add0_revoked(list.get(), entry));
+  }
+  const X509* const issuer = state_->certificate.get();
+  const bool is_signed = X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
+                         X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(issuer)) &&
+                         X509_CRL_set1_lastUpdate(list.get(), now.get()) &&
+                         X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(issuer)) &&
+                         X509_CRL_sign(list.get(), state_->key.get(), EVP_sha256()) > 0;
+  if (!is_signed) return make_openssl_error("sign the certificate revocation list");
+  return encode_object(i2d_X509_CRL_bio, list.get());
 }
 
 Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,

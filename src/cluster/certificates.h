@@ -56,6 +56,9 @@ class Authority {
   // Certifies the key of a PKCS #10 request. Names and extensions come only from `profile`.
   [[nodiscard]] Result<std::string> sign_request(std::string_view request_pem,
                                                  const CertificateProfile& profile) const;
+  // Returns a certificate revocation list in DER.
+  [[nodiscard]] Result<std::string> sign_revocation_list(
+      const std::vector<std::string>& certificate_pems) const;
 
  private:
   struct State;

@@ -15,9 +15,6 @@ constexpr std::string_view kAgentTarget = "agent";
 // An agent needs only one live proxy, from which it learns its routes.
 constexpr std::size_t kMaxAgentProxyCount = 12;
 
-// Maps a dotted TOML key to a TOML value, or an etcd flag to its value.
-using Settings = std::map<std::string, std::string>;
-
 struct Override {
   std::string target;
   std::string key;
@@ -110,16 +107,7 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
 }
 
 Result<> write_toml_file(const std::filesystem::path& path, const Settings& settings) {
-  std::map<std::string, std::string> lines_by_heading;
-  for (const auto& [key, value] : settings) {
-    const std::size_t name_index = key.rfind('.') + 1;  // 0 for a top-level key.
-    const std::string heading =
-        name_index == 0 ? "" : fmt::format("\n[{}]\n", key.substr(0, name_index - 1));
-    lines_by_heading[heading] += fmt::format("{} = {}\n", key.substr(name_index), value);
-  }
-  std::string text;
-  for (const auto& [heading, lines] : lines_by_heading) text += heading + lines;
-  return net::write_file_atomically(path, text, 0644, net::IfExists::kFail);
+  return net::write_file_atomically(path, format_toml(settings), 0644, net::IfExists::kFail);
 }
 
 std::string make_https_url(const SocketAddress& address) { return "https://" + to_string(address); }
@@ -139,14 +127,36 @@ Result<> validate_overrides(const Plan& plan) {
   return {};
 }
 
-Result<> write_node_config(const Plan& plan, const Node& node) {
+std::string format_toml(const Settings& settings) {
+  std::map<std::string, std::string> lines_by_heading;
+  for (const auto& [key, value] : settings) {
+    const std::size_t name_index = key.rfind('.') + 1;  // 0 for a top-level key.
+    const std::string heading =
+        name_index == 0 ? "" : fmt::format("\n[{}]\n", key.substr(0, name_index - 1));
+    lines_by_heading[heading] += fmt::format("{} = {}\n", key.substr(name_index), value);
+  }
+  std::string text;
+  for (const auto& [heading, lines] : lines_by_heading) text += heading + lines;
+  return text;
+}
+
+Settings make_cluster_settings(const Plan& plan, const Node& node) {
+  if (!plan.admin_public_key) return {};
+  Settings settings = {{"admin_public_key", format_value(encode_hex(*plan.admin_public_key))},
+                       {"state_directory", format_path(plan, plan.get_config_path(node),
+                                                       plan.get_state_directory(node))}};
+  if (node.role == Role::kStore) settings["cluster_id"] = format_value(plan.cluster_id);
+  return settings;
+}
+
+Settings make_node_settings(const Plan& plan, const Node& node) {
   const std::filesystem::path path = plan.get_config_path(node);
   Settings settings = make_tls_settings(plan, path, node.get_file_stem());
   settings["name"] = format_value(node.name);
   settings["zone"] = format_value(node.get_zone_name());
   settings["admin_address"] = format_value(node.admin_address);
   settings["control.endpoints"] = format_value(plan.get_addresses(Role::kControl));
-  settings["state_directory"] = format_path(plan, path, plan.get_state_directory(node));
+  settings.merge(make_cluster_settings(plan, node));
   if (node.role != Role::kStore) {
     settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role));
   }
@@ -154,7 +164,11 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);
   if (node.role == Role::kGateway) add_gateway_settings(plan, node, settings);
   apply_overrides(plan, node, settings);
-  return write_toml_file(path, settings);
+  return settings;
+}
+
+Result<> write_node_config(const Plan& plan, const Node& node) {
+  return write_toml_file(plan.get_config_path(node), make_node_settings(plan, node));
 }
 
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path) {
@@ -192,6 +206,10 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node)
     flags[prefix + "key-file"] = plan.get_credential_path(node.get_file_stem() + ".key");
     flags[prefix + "trusted-ca-file"] = plan.get_credential_path("node-ca.crt");
     flags[prefix + "client-cert-auth"] = "true";
+  }
+  if (const auto path = plan.get_credential_path(kNodeRevocationListFileName);
+      std::filesystem::exists(path)) {
+    flags["client-crl-file"] = flags["peer-crl-file"] = path;
   }
   if (members.size() == 1) {
     // A single member loses no election, but waits for up to one timeout before its first.

@@ -1,6 +1,8 @@
 // The configuration of each planned process.
 #pragma once
 
+#include <map>
+
 #include "cluster/plan.h"
 
 namespace sigedge::cluster {
@@ -10,7 +12,13 @@ inline constexpr std::string_view kAgentConfigFileName = "agent.toml";
 // Checks the form and target of each override. The process that reads its key checks the rest.
 Result<> validate_overrides(const Plan& plan);
 
-// `node` is a proxy, store or gateway.
+// Maps a dotted TOML key to a TOML value, or an etcd flag to its value.
+using Settings = std::map<std::string, std::string>;
+std::string format_toml(const Settings& settings);
+
+// In these three, `node` is a proxy, store or gateway. The first returns only top-level keys.
+Settings make_cluster_settings(const Plan& plan, const Node& node);
+Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path);
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node);

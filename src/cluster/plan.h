@@ -18,7 +18,6 @@
 #include "base/time.h"
 #include "crypto/signature.h"
 #include "net/certificate.h"
-#include "net/file_descriptor.h"
 #include "protocol/transport.h"
 
 namespace sigedge::cluster {
@@ -101,6 +100,8 @@ struct Node {
 
 inline constexpr std::string_view kKeyRingFileName = "cluster-keys.toml";
 inline constexpr std::string_view kSigningKeyFileName = "admin-signing-key.toml";
+inline constexpr std::string_view kAdminRecordFileName = "admin-records";
+inline constexpr std::string_view kNodeRevocationListFileName = "node-ca.crl";
 
 class PortReservation;
 
@@ -141,8 +142,6 @@ Result<> create_key_ring(const std::string& path);
 Result<> create_cluster_identity(Plan& plan);
 // Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it.
 Result<> update_plan(Plan& plan, const std::function<Result<>()>& change);
-// Excludes other commands' changes to the plan's files until the result is destroyed.
-Result<net::FileDescriptor> lock_plan(const Plan& plan);
 // Replaces the key and certificate of every node and of the admin.
 Result<> renew_node_credentials(const Plan& plan);
 // Returns the files and subdirectories of `directory` that belong to a plan.
@@ -153,7 +152,11 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
 
 // Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
 // ROLE selects the first spare, or else a new node. A new node runs on `host` if that is given.
-Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host);
+// It inherits the edits in the files of its role; `report_differing_key` receives each other key.
+Result<Node> activate_node(
+    Plan& plan, std::string_view target, const std::optional<Host>& host,
+    const std::function<void(const std::string&)>& report_differing_key = [](const std::string&) {
+    });
 // Makes the node `name` a spare.
 Result<> deactivate_node(Plan& plan, std::string_view name);
 

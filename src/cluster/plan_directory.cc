@@ -1,17 +1,15 @@
 // Creates, changes and copies the files of a plan.
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
 #include <functional>
 #include <set>
 
 #include "cluster/certificates.h"
-#include "cluster/config_files.h"
+#include "cluster/config_edits.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
 #include "net/socket.h"
 #include "protocol/partition_map.h"
+#include "service/directory_lock.h"
 #include "service/key_ring_file.h"
 
 namespace sigedge::cluster {
@@ -127,6 +125,12 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
     required_host = &*entry;
     if (Result<> valid = validate_hosts(plan.options); !valid) return valid;
   }
+  // An invalid file must fail the command before the new node has files.
+  for (const Node& peer : plan.nodes) {
+    if (peer.role != role || peer.is_spare) continue;
+    if (const auto parsed = read_config_string(plan, peer, "name", ""); !parsed)
+      return parsed.error();
+  }
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
   const Result<> appended = append_node(plan, role, /*is_spare=*/false, required_host);
@@ -154,16 +158,8 @@ Result<> create_cluster_identity(Plan& plan) {
   return {};
 }
 
-Result<net::FileDescriptor> lock_plan(const Plan& plan) {
-  net::FileDescriptor lock(::open(plan.directory.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
-    return make_error("cannot lock {}: {}", plan.directory.string(), net::describe_errno(errno));
-  }
-  return lock;
-}
-
 Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
-  const Result<net::FileDescriptor> lock = lock_plan(plan);
+  const Result<net::FileDescriptor> lock = service::lock_directory(plan.directory);
   if (!lock) return lock.error();
   Result<Plan> stored = load_plan(plan.directory);
   if (!stored) return stored.error();
@@ -181,6 +177,7 @@ Result<> renew_node_credentials(const Plan& plan) {
                              plan.get_credential_path("admin"), net::IfExists::kReplace);
   for (const Node& node : plan.nodes) {
     if (!result) break;
+    if (node.is_excluded) continue;
     result = authority->issue_files(make_planned_profile(plan, node),
                                     plan.get_credential_path(node.get_file_stem()),
                                     net::IfExists::kReplace);
@@ -224,9 +221,14 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   std::set<fs::path> paths = {plan.directory / kPlanFileName,
                               plan.get_credential_path("node-ca.crt")};
   for (const Node* node : *nodes) {
+    if (node->is_excluded) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
     if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));
+    if (const fs::path path = plan.get_credential_path(kNodeRevocationListFileName);
+        node->role == Role::kControl && fs::exists(path)) {
+      paths.insert(path);
+    }
     if (node->role == Role::kProxy) paths.insert(plan.get_credential_path("phone-ca.crt"));
     if (node->role == Role::kProxy || node->role == Role::kGateway) {
       paths.insert(plan.get_key_ring_path(node->role));
@@ -249,7 +251,8 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   return {};
 }
 
-Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host) {
+Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host,
+                           const std::function<void(const std::string&)>& report_differing_key) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
   if (!role || *role == Role::kControl) {
     return make_error("node is {:?}, expected a proxy, store or gateway", target);
@@ -261,6 +264,7 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
              (planned.is_spare && !planned.is_excluded && to_string(planned.role) == target &&
               (!host || host->name == planned.host_name));
     });
+    const bool was_active = node != plan.nodes.end() && !node->is_spare;
     if (node == plan.nodes.end()) {
       if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
       node = std::prev(plan.nodes.end());
@@ -270,6 +274,11 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
     }
     if (host && host->name != node->host_name) {
       return make_error("host is {}, expected {} for {}", host->name, node->host_name, node->name);
+    }
+    if (!was_active) {
+      const auto differing_keys = inherit_config_edits(plan, *node);
+      if (!differing_keys) return differing_keys.error();
+      std::ranges::for_each(*differing_keys, report_differing_key);
     }
     node->is_spare = false;
     ++node->activation_count;

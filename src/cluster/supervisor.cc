@@ -26,6 +26,15 @@ std::string read_log_excerpt(const std::filesystem::path& log_path) {
                      log->substr(log->size() - std::min(log->size(), kLogExcerptSize)));
 }
 
+// Returns the name of a credential on this host that may sign the partition map.
+std::optional<std::string> find_map_signer(const Plan& plan,
+                                           const std::vector<const Node*>& nodes) {
+  if (std::filesystem::exists(plan.get_credential_path("admin.key"))) return "admin";
+  const auto store = std::ranges::find_if(
+      nodes, [](const Node* node) { return node->role == Role::kStore && !node->is_spare; });
+  return store != nodes.end() ? std::optional((*store)->get_file_stem()) : std::nullopt;
+}
+
 // A proxy that has not yet seen the others would give the first phones incomplete route lists.
 Result<> check_proxy_views(std::vector<const Node*> nodes) {
   std::erase_if(nodes,
@@ -103,9 +112,8 @@ Result<> Supervisor::start_cluster() {
   // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
   Result<> result = prepare_directories();
   if (result) result = start_roles_and_wait({Role::kControl});
-  if (result) {
-    result = poll_while_running(
-        [&] { return publish_initial_partition_map(plan_, nodes->front()->get_file_stem()); });
+  if (const std::optional<std::string> signer = find_map_signer(plan_, *nodes); result && signer) {
+    result = poll_while_running([&] { return publish_initial_partition_map(plan_, *signer); });
   }
   if (result) result = start_roles_and_wait({Role::kStore});
   if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});

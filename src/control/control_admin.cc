@@ -1,22 +1,44 @@
 #include "control/control_admin.h"
 
+#include <algorithm>
+#include <filesystem>
+
+#include "control/admin_records.h"
 #include "control/key_layout.h"
 #include "control/partition_map_storage.h"
+#include "service/directory_lock.h"
+#include "service/key_ring_file.h"
 
 namespace sigedge::control {
+namespace {
+
+constexpr std::array kRegisteredRoles = {net::NodeRole::kProxy, net::NodeRole::kGateway,
+                                         net::NodeRole::kStore};
+
+// The time also orders a write after any that both etcd and the durable copy have lost.
+std::uint64_t make_next_version(std::uint64_t version) {
+  return std::max<std::uint64_t>(net::read_wall_time().time_since_epoch().count(), version + 1);
+}
+
+}  // namespace
 
 struct ControlAdmin::State {
-  State(const service::ControlConfig& config, std::shared_ptr<const net::TlsContext> tls_context)
-      : keys{config.prefix}, etcd(loop, config.endpoints, std::move(tls_context)) {}
+  State(const service::ControlConfig& config, std::shared_ptr<const net::TlsContext> tls_context,
+        AdminFiles admin_files)
+      : keys{config.prefix},
+        files(std::move(admin_files)),
+        verifier{config.admin_public_key, tls_context},
+        records(config.admin_public_key),
+        etcd(loop, config.endpoints, std::move(tls_context)) {}
 
-  // Calls start_operation(client, callback), and returns the argument of `callback`.
+  // Calls start_operation(callback), and returns the argument of `callback`.
   template <typename T>
   Result<T> run_operation(const auto& start_operation) {
     // Notices a connection that closed since the last call: its TLS alert, then its FIN.
     loop.run_once();
     loop.run_once();
     std::optional<Result<T>> outcome;
-    start_operation(etcd, [&](Result<T> result) {
+    start_operation([&](Result<T> result) {
       outcome = std::move(result);
       loop.stop();
     });
@@ -26,7 +48,23 @@ struct ControlAdmin::State {
 
   Result<EtcdResponse> send_request(const EtcdRequest& request) {
     return run_operation<EtcdResponse>(
-        [&](EtcdClient& client, auto callback) { client.send_request(request, callback); });
+        [&](auto callback) { etcd.send_request(request, callback); });
+  }
+
+  Result<> send_write_request(const EtcdRequest& request) {
+    const Result<EtcdResponse> response = send_request(request);
+    return response ? Result<>() : response.error();
+  }
+
+  // Returns the entries by the rest of their keys.
+  Result<std::map<std::string, KeyValue>> list_entries(const std::string& prefix) {
+    const auto response =
+        run_operation<EtcdResponse>([&](auto callback) { etcd.list_prefix(prefix, callback); });
+    if (!response) return response.error();
+    std::map<std::string, KeyValue> entries;
+    for (const KeyValue& entry : response->entries)
+      entries[entry.key.substr(prefix.size())] = entry;
+    return entries;
   }
 
   // An absent key has revision 0 and an empty value.
@@ -36,88 +74,257 @@ struct ControlAdmin::State {
     return response->entries.empty() ? KeyValue{key} : response->entries.front();
   }
 
+  Result<LeaseId> read_node_lease(net::NodeRole role, std::string_view name) {
+    const Result<KeyValue> entry = read_entry(keys.get_node_prefix(role).append(name));
+    if (!entry) return entry.error();
+    const Result<NodeRecord> record = verify_node_record(verifier, role, name, entry->value);
+    if (!record || record->has_exited) {
+      return make_error("no {} named \"{}\" is registered", to_string(role), name);
+    }
+    return entry->lease;
+  }
+
+  [[nodiscard]] Result<std::string> sign_value(std::string_view name,
+                                               const std::string& object) const {
+    if (!verifier.requires_signatures()) return object;
+    const Result<SecretKey> key = service::read_secret_key_file(files.signing_key_path);
+    if (!key) return key.error();
+    if (derive_public_key(*key) != verifier.admin_public_key) {
+      return make_error("{} does not match admin_public_key", files.signing_key_path);
+    }
+    return sign_admin_value(*key, name, object);
+  }
+
+  // Merges the durable copy and etcd into `target`, and returns the entries that etcd lacks.
+  Result<std::vector<KeyValue>> read_records(AdminRecords& target) {
+    if (!files.record_path.empty()) {
+      const auto file_values = read_value_file(files.record_path);
+      if (!file_values) return file_values.error();
+      saved_values = file_values->value_or(NamedValues());
+    }
+    auto entries = list_entries(keys.get_shared_prefix());
+    if (!entries) return entries.error();
+    // Nodes ignore invalid values too.
+    for (const auto& [name, value] : saved_values) std::ignore = target.merge_value(name, value);
+    for (const auto& [name, entry] : *entries) std::ignore = target.merge_value(name, entry.value);
+
+    std::vector<KeyValue> missing_entries;
+    for (const auto& [name, value] : target.get_values()) {
+      const KeyValue& stored = (*entries)[name];
+      if (stored.value == value) continue;
+      missing_entries.push_back({.key = keys.get_shared_prefix() + name,
+                                 .value = value,
+                                 .mod_revision = stored.mod_revision});
+    }
+    return missing_entries;
+  }
+
+  Result<> write_missing_records() {
+    for (bool has_conflict = true; std::exchange(has_conflict, false);) {
+      const Result<std::vector<KeyValue>> missing_entries = read_records(records);
+      if (!missing_entries) return missing_entries.error();
+      for (const KeyValue& entry : *missing_entries) {
+        const Result<EtcdResponse> response = send_request(make_compare_and_swap_request(entry));
+        if (!response) return response.error();
+        has_conflict |= !response->has_succeeded;
+      }
+    }
+    if (files.record_path.empty() || records.get_values() == saved_values) return {};
+    return write_value_file(files.record_path, records.get_values());
+  }
+
+  Result<> add_record(const std::string& name, const std::string& object) {
+    const Result<std::string> value = sign_value(name, object);
+    if (!value) return value.error();
+    if (const Result<bool> merged = records.merge_value(name, *value); !merged)
+      return merged.error();
+    if (records.get_values().at(name) == *value) return {};
+    return make_error("cannot supersede the stored {}; run `sigedge cluster upgrade`", name);
+  }
+
+  // Signs and publishes the objects that the optional `make_objects` derives from the current
+  // `records`. Other commands that use the same durable copy wait.
+  Result<> update_records(const std::function<NamedValues()>& make_objects) {
+    const Result<net::FileDescriptor> lock =
+        files.record_path.empty()
+            ? net::FileDescriptor()
+            : service::lock_directory(std::filesystem::path(files.record_path).parent_path());
+    if (!lock) return lock.error();
+    if (make_objects) {
+      if (const auto result = read_records(records); !result) return result.error();
+      for (const auto& [name, object] : make_objects()) {
+        if (Result<> result = add_record(name, object); !result) return result;
+      }
+    }
+    return write_missing_records();
+  }
+
   KeyLayout keys;
+  AdminFiles files;
+  ValueVerifier verifier;
+  AdminRecords records;
+  NamedValues saved_values;  // Of the durable copy, as of read_records().
   net::EventLoop loop;
   EtcdClient etcd;
 };
 
 ControlAdmin::ControlAdmin(const service::ControlConfig& config,
-                           std::shared_ptr<const net::TlsContext> tls_context)
-    : state_(std::make_unique<State>(config, std::move(tls_context))) {}
+                           std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files)
+    : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {}
 
 ControlAdmin::ControlAdmin(ControlAdmin&&) noexcept = default;
 ControlAdmin::~ControlAdmin() = default;
 
 Result<std::vector<NodeRecord>> ControlAdmin::read_nodes() {
   std::vector<NodeRecord> nodes;
-  for (const auto role : {net::NodeRole::kProxy, net::NodeRole::kGateway, net::NodeRole::kStore}) {
-    const auto response =
-        state_->send_request(make_list_request(state_->keys.get_node_prefix(role)));
-    if (!response) return response.error();
-    for (const KeyValue& entry : response->entries) {
-      if (entry.value.empty()) continue;
-      Result<NodeRecord> record = decode_node_record(entry.value);
-      if (!record) return make_error("etcd key {}: {}", entry.key, record.error().message);
-      nodes.push_back(*std::move(record));
+  for (const net::NodeRole role : kRegisteredRoles) {
+    const auto entries = state_->list_entries(state_->keys.get_node_prefix(role));
+    if (!entries) return entries.error();
+    for (const auto& [name, entry] : *entries) {
+      Result<NodeRecord> record = verify_node_record(state_->verifier, role, name, entry.value);
+      if (record && !record->has_exited) nodes.push_back(*std::move(record));
     }
   }
   return nodes;
 }
 
 Result<> ControlAdmin::request_drain(net::NodeRole role, std::string_view name) {
-  const auto registration = state_->read_entry(state_->keys.get_node_prefix(role).append(name));
-  if (!registration) return registration.error();
-  if (registration->value.empty()) {
-    return make_error("no {} named \"{}\" is registered", to_string(role), name);
+  const Result<LeaseId> lease = state_->read_node_lease(role, name);
+  if (!lease) return lease.error();
+  const std::string key = state_->keys.get_drain_key(role, name);
+  const Result<std::string> value = state_->sign_value(key, encode_drain_request(*lease));
+  if (!value) return value.error();
+  return state_->send_write_request(make_put_request({key, *value, *lease}));
+}
+
+Result<std::vector<std::string>> ControlAdmin::claim_drain(net::NodeRole role,
+                                                           std::string_view name) {
+  const Result<LeaseId> lease = state_->read_node_lease(role, name);
+  if (!lease) return lease.error();
+  const std::string prefix = state_->keys.get_drain_claim_prefix(role);
+  // A repeated claim keeps its revision.
+  const Result<> written = state_->send_write_request(
+      make_put_if_different_request({prefix + std::string(name), "claimed", *lease}));
+  if (!written) return written.error();
+  auto claims = state_->list_entries(prefix);
+  if (!claims) return claims.error();
+  auto registrations = state_->list_entries(state_->keys.get_node_prefix(role));
+  if (!registrations) return registrations.error();
+
+  const Revision own_revision = (*claims)[std::string(name)].mod_revision;
+  if (own_revision == 0) return make_error("the claim to drain {} was removed", name);
+  std::vector<std::string> earlier_names;
+  for (const auto& [claimed_name, claim] : *claims) {
+    if (claim.mod_revision < own_revision && claim.lease == (*registrations)[claimed_name].lease) {
+      earlier_names.push_back(claimed_name);
+    }
   }
-  const auto response = state_->send_request(
-      make_put_request({state_->keys.get_drain_key(role, name), "", registration->lease}));
-  return response ? Result<>() : response.error();
+  return earlier_names;
+}
+
+Result<> ControlAdmin::release_drain_claim(net::NodeRole role, std::string_view name) {
+  return state_->send_write_request(
+      make_delete_request(state_->keys.get_drain_claim_prefix(role).append(name)));
+}
+
+Result<bool> ControlAdmin::has_partition_map() {
+  const Result<KeyValue> entry = state_->read_entry(state_->keys.get_partition_map_key());
+  if (!entry) return entry.error();
+  return entry->mod_revision != 0;
 }
 
 Result<std::optional<PartitionMap>> ControlAdmin::read_partition_map() {
   const Result<KeyValue> entry = state_->read_entry(state_->keys.get_partition_map_key());
   if (!entry) return entry.error();
   if (entry->mod_revision == 0) return std::optional<PartitionMap>();
-  Result<PartitionMap> map = decode_stored_partition_map(entry->value);
-  if (!map) return map.error();
+  Result<PartitionMap> map = decode_stored_partition_map(state_->verifier, entry->value);
+  if (!map) return make_error("etcd key {}: {}", entry->key, map.error().message);
   return std::optional(*std::move(map));
 }
 
 Result<> ControlAdmin::write_partition_map(const PartitionMap& map) {
-  return state_->run_operation<void>([&](EtcdClient& client, auto callback) {
-    swap_partition_map(client, state_->keys.get_partition_map_key(), map, callback);
-  });
+  PartitionMapWrite write{state_->keys.get_partition_map_key(), map};
+  if (state_->verifier.requires_signatures() && !state_->files.signing_key_path.empty()) {
+    const Result<std::string> store_list =
+        state_->sign_value(kStoreListName, encode_store_list_record({map.version, map.nodes}));
+    if (!store_list) return store_list.error();
+    write.other_entries.push_back(
+        {state_->keys.get_shared_prefix().append(kStoreListName), *store_list});
+  }
+  return state_->run_operation<void>(
+      [&](auto callback) { swap_partition_map(state_->etcd, state_->verifier, write, callback); });
 }
 
 Result<Revocations> ControlAdmin::read_revocations() {
-  const std::string prefix = state_->keys.get_revocation_prefix();
-  const Result<EtcdResponse> response = state_->send_request(make_list_request(prefix));
-  if (!response) return response.error();
-  Revocations revocations;
-  for (const KeyValue& entry : response->entries) {
-    const Result<RevocationRecord> record = decode_revocation_record(entry.value);
-    if (!record) return make_error("etcd key {}: {}", entry.key, record.error().message);
-    revocations.revoked_until[entry.key.substr(prefix.size())] = record->revoked_until;
-  }
-  return revocations;
+  if (const auto result = state_->read_records(state_->records); !result) return result.error();
+  return state_->records.make_revocations();
 }
 
-Result<> ControlAdmin::write_revocation(std::string_view identity, ClusterTime revoked_until) {
-  while (true) {
-    Result<KeyValue> entry =
-        state_->read_entry(state_->keys.get_revocation_prefix().append(identity));
-    if (!entry) return entry.error();
-    // The time also orders this write after any that a restore removed from etcd.
-    std::uint64_t version = net::read_wall_time().time_since_epoch().count();
-    if (const auto stored = decode_revocation_record(entry->value)) {
-      version = std::max(version, stored->version + 1);
+Result<> ControlAdmin::update_revocation(const std::string& identity,
+                                         const std::function<void(RevocationRecord&)>& change) {
+  return state_->update_records([&] {
+    std::map<std::string, RevocationRecord> records_by_spelling = {{identity, {}}};
+    const std::string canonical_identity = canonicalize_identity(identity);
+    for (const auto& [spelling, record] : state_->records.get_revocation_records()) {
+      if (canonicalize_identity(spelling) == canonical_identity)
+        records_by_spelling[spelling] = record;
     }
-    entry->value = encode_revocation_record({version, revoked_until});
-    const auto response = state_->send_request(make_compare_and_swap_request(*entry));
-    if (!response) return response.error();
-    if (response->has_succeeded) return {};
+    NamedValues objects;
+    for (auto& [spelling, record] : records_by_spelling) {
+      change(record);
+      record.version = make_next_version(record.version);
+      objects[std::string(kRevocationPrefix) + spelling] = encode_revocation_record(record);
+    }
+    return objects;
+  });
+}
+
+Result<> ControlAdmin::write_revocation(const std::string& identity, ClusterTime revoked_until) {
+  return update_revocation(identity,
+                           [&](RevocationRecord& record) { record.revoked_until = revoked_until; });
+}
+
+Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
+  if (!state_->verifier.requires_signatures()) {
+    return Error{"the plan has no admin_public_key; run `sigedge cluster upgrade` first"};
   }
+  return state_->update_records([&] {
+    return NamedValues{{std::string(kExclusionPrefix).append(node_name), R"({"excluded":true})"}};
+  });
+}
+
+Result<std::uint64_t> ControlAdmin::synchronize_records() {
+  if (const Result<> result = state_->update_records(nullptr); !result) return result.error();
+  return state_->records.get_digest();
+}
+
+Result<> ControlAdmin::sign_existing_records() {
+  for (const net::NodeRole role : kRegisteredRoles) {
+    const auto entries = state_->list_entries(state_->keys.get_node_prefix(role));
+    if (!entries) return entries.error();
+    for (const auto& [name, entry] : *entries) {
+      if (!entry.value.empty() && !has_signature(entry.value)) {
+        return make_error(
+            "{} does not sign its registration, expected every node to run this release", name);
+      }
+    }
+  }
+  const Result<KeyValue> map_entry = state_->read_entry(state_->keys.get_partition_map_key());
+  if (!map_entry) return map_entry.error();
+  if (const auto map = decode_stored_partition_map(ValueVerifier(), map_entry->value)) {
+    if (Result<> written = write_partition_map(*map); !written) return written;
+  }
+
+  AdminRecords unverified_records(std::nullopt);
+  if (const auto result = state_->read_records(unverified_records); !result) return result.error();
+  return state_->update_records([&] {
+    NamedValues objects;
+    for (auto [identity, record] : unverified_records.get_revocation_records()) {
+      record.version = make_next_version(0);
+      objects[std::string(kRevocationPrefix) + identity] = encode_revocation_record(record);
+    }
+    return objects;
+  });
 }
 
 }  // namespace sigedge::control

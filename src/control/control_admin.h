@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -10,26 +11,49 @@
 
 namespace sigedge::control {
 
+struct AdminFiles {
+  // The private key of `admin_public_key`. It is read when a record must be signed.
+  std::string signing_key_path;
+  // If not empty, a durable copy of the administrator's records.
+  std::string record_path;
+};
+
 // Blocking access to the control plane, for commands. Each call tries every etcd member once.
 class ControlAdmin {
  public:
   ControlAdmin(const service::ControlConfig& config,
-               std::shared_ptr<const net::TlsContext> tls_context);
+               std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files = {});
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 
-  // Returns the nodes that hold a lease.
+  // Returns the nodes that hold a lease, and whose registration other nodes would accept.
   Result<std::vector<NodeRecord>> read_nodes();
   // Fails if no such node is registered.
   Result<> request_drain(net::NodeRole role, std::string_view name);
+  // Records the intent to drain a registered node, until its process exits. Returns the other nodes
+  // of `role` that were claimed earlier.
+  Result<std::vector<std::string>> claim_drain(net::NodeRole role, std::string_view name);
+  Result<> release_drain_claim(net::NodeRole role, std::string_view name);
 
+  // Also true for a map whose signature is invalid, which the stores then replace.
+  Result<bool> has_partition_map();
   Result<std::optional<PartitionMap>> read_partition_map();
-  // As in ControlClient.
+  // As in ControlClient. With a signing key, it also authorizes the stores of `map`.
   Result<> write_partition_map(const PartitionMap& map);
 
   Result<Revocations> read_revocations();
-  // Pass ClusterTime::max() to revoke `identity`, and the current time to restore it.
-  Result<> write_revocation(std::string_view identity, ClusterTime revoked_until);
+  // Applies `change` to the record of `identity`, and to those of its other spellings.
+  Result<> update_revocation(const std::string& identity,
+                             const std::function<void(RevocationRecord&)>& change);
+  // Pass ClusterTime::max() to revoke `identity`, and the cluster time to restore it.
+  Result<> write_revocation(const std::string& identity, ClusterTime revoked_until);
+  Result<> write_exclusion(std::string_view node_name);
+  // Completes etcd and the durable copy from each other. Returns the digest of the records.
+  Result<std::uint64_t> synchronize_records();
+
+  // Signs the revocations and the partition map of a cluster that has run without
+  // `admin_public_key`. Fails if a registered node is too old to sign its registration.
+  Result<> sign_existing_records();
 
  private:
   struct State;

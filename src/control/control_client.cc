@@ -3,55 +3,29 @@
 #include <list>
 
 #include "control/key_layout.h"
-#include "control/member_tracker.h"
+#include "control/member_watch.h"
 #include "control/partition_map_storage.h"
+#include "control/partition_map_watch.h"
 #include "control/registration.h"
-#include "control/versioned_values.h"
+#include "service/log.h"
 #include "service/version.h"
 
 namespace sigedge::control {
 namespace {
 
-// Feeds a MemberTracker from a mirror and a timer.
-class MemberWatch {
- public:
-  MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, std::string prefix, Duration lease_ttl,
-              std::function<void(const MemberTracker&)> on_change)
-      : mirror_(mirror),
-        prefix_(std::move(prefix)),
-        on_change_(std::move(on_change)),
-        tracker_(lease_ttl),
-        removal_timer_(loop, [this] {
-          // Without a watch, the member may have registered again unnoticed.
-          if (mirror_.is_watching()) update_members();
-        }) {
-    mirror.subscribe([this] { update_members(); });
-  }
-
- private:
-  void update_members() {
-    tracker_.restart_grace_periods(mirror_.get_watch_start_time());
-    const bool has_changed =
-        tracker_.update_members(net::read_monotonic_time(), mirror_.get_values(prefix_));
-    removal_timer_.start_at(tracker_.get_next_deadline());
-    if (std::exchange(is_first_update_, false) || has_changed) on_change_(tracker_);
-  }
-
-  PrefixMirror& mirror_;
-  std::string prefix_;
-  std::function<void(const MemberTracker&)> on_change_;
-  MemberTracker tracker_;
-  bool is_first_update_ = true;
-  net::Timer removal_timer_;
-};
+constexpr Duration kMaintenanceInterval = 1s;
 
 }  // namespace
 
 struct ControlClient::State : std::enable_shared_from_this<State> {
   State(net::EventLoop& loop, service::NodeConfig node_config,
-        std::shared_ptr<const net::TlsContext> tls_context)
+        const std::shared_ptr<net::TlsContext>& tls_context)
       : config(std::move(node_config)),
-        etcd(loop, config.control.endpoints, std::move(tls_context)) {}
+        verifier{config.control.admin_public_key, tls_context},
+        etcd(loop, config.control.endpoints, tls_context),
+        record_watch(etcd, shared_mirror, files, config, tls_context) {
+    maintenance_timer.start_periodic(kMaintenanceInterval);
+  }
 
   // The caller's callbacks run from the top of the loop, so that they may destroy the client.
   void post_callback(auto callback, auto... arguments) {
@@ -75,13 +49,45 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   void watch_members(PrefixMirror& mirror, net::NodeRole role,
                      ViewCallback<std::vector<T>> callback) {
     member_watches.emplace_back(
-        etcd.get_loop(), mirror, keys.get_node_prefix(role), config.control.lease_ttl,
+        etcd.get_loop(), mirror, files, record_watch, verifier, config.control, role,
         [this, callback = std::move(callback)](const MemberTracker& tracker) {
           post_callback(callback, std::make_shared<const std::vector<T>>(tracker.get_members<T>()));
         });
   }
 
+  std::string sign_own_record() {
+    own_record->sequence = std::max<std::uint64_t>(
+        own_record->sequence + 1, net::read_wall_time().time_since_epoch().count());
+    signing_serial = verifier.tls_context->get_certificate_info().serial;
+    return sign_node_record(*verifier.tls_context, *own_record);
+  }
+
+  void watch_own_registration() {
+    PrefixMirror& mirror = config.role == net::NodeRole::kProxy ? proxy_mirror : shared_mirror;
+    mirror.subscribe([this, &mirror, key = keys.get_node_prefix(config.role) + config.name] {
+      if (!registration.check_stored_entry(mirror.find_entry(key))) return;
+      ++conflict_count;
+      service::log_error("another process has registered with this node's name",
+                         {{"name", config.name}});
+    });
+  }
+
+  void run_maintenance() {
+    if (config.role == net::NodeRole::kProxy && !std::exchange(has_restored_views, true)) {
+      for (MemberWatch& watch : member_watches) watch.restore_saved_members();
+      if (map_watch) map_watch->restore_saved_map();
+    }
+    if (own_record && signing_serial != verifier.tls_context->get_certificate_info().serial) {
+      registration.set_value(sign_own_record());
+    }
+    if (!map_watch) return;
+    if (config.role == net::NodeRole::kStore) map_watch->renew_signature();
+    if (const PartitionMap* map = map_watch->find_latest_map()) record_watch.poll_stores(*map);
+  }
+
   service::NodeConfig config;
+  ValueVerifier verifier;
+  StateFiles files{config.state_directory};
   KeyLayout keys{config.control.prefix};
   EtcdClient etcd;
   Registration registration{etcd, keys.get_node_prefix(config.role) + config.name,
@@ -91,9 +97,15 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   PrefixMirror proxy_mirror{etcd, keys.get_node_prefix(net::NodeRole::kProxy),
                             PrefixMirror::BurstPolicy::kSuspendOnBurst};
 
+  AdminRecordWatch record_watch;
   std::list<MemberWatch> member_watches;
-  std::optional<VersionedValues<RevocationRecord>> revocations;
-  std::optional<VersionedValues<PartitionMap>> partition_maps;
+  std::optional<PartitionMapWatch> map_watch;
+  bool has_restored_views = false;
+  net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
+
+  std::optional<NodeRecord> own_record;  // While registered.
+  std::string signing_serial;            // Of the certificate that signed `own_record`.
+  std::uint64_t conflict_count = 0;
   Revision consumed_drain_revision = 0;
   std::optional<net::Timer> unregister_timer;
 
@@ -105,7 +117,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
 };
 
 ControlClient::ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
-                             std::shared_ptr<const net::TlsContext> tls_context)
+                             std::shared_ptr<net::TlsContext> tls_context)
     : state_(std::make_shared<State>(loop, config, std::move(tls_context))) {}
 
 ControlClient::~ControlClient() = default;
@@ -121,15 +133,26 @@ void ControlClient::allocate_generation(std::function<void(std::uint32_t)> callb
 }
 
 void ControlClient::register_member(Member member) {
-  state_->registration.set_value(encode_node_record(
-      {std::move(member), state_->config.admin_address, service::get_version()}));
+  if (!state_->own_record) {
+    state_->own_record = {.admin_address = state_->config.admin_address,
+                          .version = service::get_version()};
+    state_->watch_own_registration();
+  }
+  state_->own_record->member = std::move(member);
+  state_->registration.set_value(state_->sign_own_record());
 }
 
 void ControlClient::unregister_member(net::Task callback) {
   net::Timer& timer =
       state_->unregister_timer.emplace(state_->etcd.get_loop(), std::move(callback));
   timer.start_after(1s);
-  state_->registration.withdraw_value([&timer] {
+  std::string final_value;
+  if (state_->own_record && state_->verifier.requires_signatures()) {
+    state_->own_record->has_exited = true;
+    final_value = state_->sign_own_record();
+  }
+  state_->own_record.reset();
+  state_->registration.withdraw_value(std::move(final_value), [&timer] {
     if (timer.is_armed()) timer.start_after(0s);
   });
 }
@@ -139,11 +162,19 @@ bool ControlClient::has_registered() const { return state_->registration.has_wri
 bool ControlClient::is_connected() const { return state_->etcd.is_connected(); }
 
 void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
-  service::Gauge& gauge =
+  service::Gauge& connected =
       metrics.add_gauge("sigedge_control_connected", "Whether etcd answered the latest request.");
-  metrics.add_scrape_hook([&gauge, weak_state = std::weak_ptr(state_)] {
+  service::Gauge& digest = metrics.add_gauge(
+      kRecordDigestMetric,
+      "Hash of the revocations, exclusions and store list that the node has applied.");
+  service::Counter& conflicts = metrics.add_counter(
+      "sigedge_name_conflicts_total", "Registrations of this node's name by another process.");
+  metrics.add_scrape_hook([&, weak_state = std::weak_ptr(state_)] {
     const auto state = weak_state.lock();
-    gauge.set_value(state && state->etcd.is_connected());
+    connected.set_value(state && state->etcd.is_connected());
+    if (!state) return;
+    digest.set_value(state->record_watch.get_saved_digest());
+    conflicts.set_total(state->conflict_count);
   });
 }
 
@@ -156,35 +187,40 @@ void ControlClient::watch_gateways(ViewCallback<std::vector<GatewayMember>> call
 }
 
 void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
-  SIGEDGE_CHECK(!state_->revocations);
-  state_->revocations.emplace(state_->etcd, state_->shared_mirror,
-                              state_->keys.get_revocation_prefix(), decode_revocation_record,
-                              [this, callback = std::move(callback)](const auto& entries) {
-                                const auto view = std::make_shared<Revocations>();
-                                for (const auto& [identity, entry] : entries) {
-                                  view->revoked_until.emplace(identity, entry.value.revoked_until);
-                                }
-                                state_->post_callback(callback, view);
-                              });
+  const auto publish_view = [&state = *state_, callback = std::move(callback)] {
+    state.post_callback(callback, std::make_shared<const Revocations>(
+                                      state.record_watch.get_records().make_revocations()));
+  };
+  state_->record_watch.subscribe(publish_view);
+  if (state_->record_watch.is_current() || state_->config.role != net::NodeRole::kProxy)
+    publish_view();
 }
 
 void ControlClient::watch_partition_map(ViewCallback<PartitionMap> callback) {
-  SIGEDGE_CHECK(!state_->partition_maps);
-  state_->partition_maps.emplace(
-      state_->etcd, state_->shared_mirror, state_->keys.get_partition_map_key(),
-      decode_stored_partition_map, [this, callback = std::move(callback)](const auto& entries) {
-        state_->post_callback(callback, entries.empty() ? nullptr
-                                                        : std::make_shared<PartitionMap>(
-                                                              entries.begin()->second.value));
+  SIGEDGE_CHECK(!state_->map_watch);
+  state_->map_watch.emplace(
+      state_->etcd, state_->shared_mirror, state_->files, state_->record_watch.get_records(),
+      state_->verifier, state_->keys.get_partition_map_key(),
+      [this, callback = std::move(callback)](std::shared_ptr<const PartitionMap> map) {
+        state_->post_callback(callback, std::move(map));
       });
 }
 
 void ControlClient::write_partition_map(const PartitionMap& map,
                                         std::function<void(Result<>)> callback) {
-  swap_partition_map(state_->etcd, state_->keys.get_partition_map_key(), map,
+  swap_partition_map(state_->etcd, state_->verifier, {state_->keys.get_partition_map_key(), map},
                      [this, callback = std::move(callback)](Result<> result) {
                        state_->post_callback(callback, std::move(result));
                      });
+}
+
+Result<> ControlClient::check_store_changes(const PartitionMap& current,
+                                            const PartitionMap& next) const {
+  return state_->record_watch.get_records().check_store_changes(current, next);
+}
+
+std::shared_ptr<const RecordServer> ControlClient::get_record_server() const {
+  return state_->record_watch.get_server();
 }
 
 // A request has the lease of the process that it addresses, so a later process ignores it.
@@ -197,6 +233,11 @@ void ControlClient::watch_drain_request(net::Task callback) {
       return;
     }
     state.consumed_drain_revision = request->mod_revision;
+    const Result<std::string> object = state.verifier.verify_admin_value(key, request->value);
+    if (state.verifier.requires_signatures() &&
+        (!object || *object != encode_drain_request(request->lease))) {
+      return service::log_warning("drain request ignored: not signed for this process");
+    }
     state.retry_request(make_delete_request(key),
                         [&state, callback](const EtcdResponse&) { state.post_callback(callback); });
   });

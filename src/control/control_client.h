@@ -12,19 +12,23 @@
 
 namespace sigedge::control {
 
+class RecordServer;
+
 template <typename View>
 using ViewCallback = std::function<void(std::shared_ptr<const View>)>;
 
-// A node's connection to the control plane. It follows the rules in net/event_loop.h, starts no
-// thread, fails over between etcd members, and retries for as long as it exists.
+// A node's connection to the control plane. It follows the rules in net/event_loop.h,
+// fails over between etcd members, and retries for as long as it exists.
 //
 // Each watch_...() method may be called once. Its callback receives an immutable view once etcd has
 // answered, and again after changes, which are coalesced. While etcd is down it is not invoked, so
-// the last view stays in force.
+// the last view stays in force. If etcd is silent for the first second, a proxy receives the views
+// that its previous process saved in `state_directory`.
 class ControlClient {
  public:
+  // Excludes nodes from `tls_context` as the administrator's records say.
   ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
-                std::shared_ptr<const net::TlsContext> tls_context);
+                std::shared_ptr<net::TlsContext> tls_context);
   ControlClient(const ControlClient&) = delete;
   ControlClient& operator=(const ControlClient&) = delete;
   ~ControlClient();
@@ -42,8 +46,7 @@ class ControlClient {
   [[nodiscard]] bool has_registered() const;
   // Whether the latest request to etcd was answered.
   [[nodiscard]] bool is_connected() const;
-  // Exports is_connected() as sigedge_control_connected. `metrics` must be scraped on the same
-  // loop.
+  // `metrics` must be scraped on the same loop.
   void add_metrics(service::MetricsRegistry& metrics);
 
   // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it
@@ -53,7 +56,8 @@ class ControlClient {
   void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
 
   // These two views never go back to an older state. If an etcd restore loses a change, the
-  // watchers write it again.
+  // watchers write it again. While etcd is unavailable, a node that also watches the partition map
+  // gets revocations from the stores. A proxy's first view waits for etcd or a store.
   void watch_revocations(ViewCallback<Revocations> callback);
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);
@@ -61,6 +65,11 @@ class ControlClient {
   // Compare-and-swap: writes `map` if there is no map or the stored version is less than
   // `map.version`. Makes one attempt; after an error, the watch shows the outcome.
   void write_partition_map(const PartitionMap& map, std::function<void(Result<>)> callback);
+  // Fails if `next` adds, changes or removes a store of `current` without the administrator's
+  // signature.
+  Result<> check_store_changes(const PartitionMap& current, const PartitionMap& next) const;
+  // For a store's channels with kRecordAlpn.
+  [[nodiscard]] std::shared_ptr<const RecordServer> get_record_server() const;
 
   // Invokes `callback` when `sigedge drain` names this node, after deleting the request.
   void watch_drain_request(net::Task callback);

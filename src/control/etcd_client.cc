@@ -1,5 +1,7 @@
 #include "control/etcd_client.h"
 
+#include <algorithm>
+
 #include "crypto/system_random.h"
 
 namespace sigedge::control {
@@ -25,6 +27,24 @@ EtcdClient::EtcdClient(net::EventLoop& loop, std::vector<SocketAddress> members,
 void EtcdClient::send_request(EtcdRequest request, ResponseCallback callback) {
   queue_.push_back({std::move(request), std::move(callback)});
   if (queue_.size() == 1) start_request();
+}
+
+void EtcdClient::list_prefix(const std::string& prefix, ResponseCallback callback) {
+  list_next_page(prefix, std::make_shared<EtcdResponse>(), std::move(callback));
+}
+
+void EtcdClient::list_next_page(const std::string& prefix,
+                                const std::shared_ptr<EtcdResponse>& list,
+                                ResponseCallback callback) {
+  const std::string previous_key = list->entries.empty() ? "" : list->entries.back().key;
+  send_request(make_list_request(prefix, list->revision, 0, previous_key),
+               [this, prefix, list, callback = std::move(callback)](Result<EtcdResponse> page) {
+                 if (!page) return callback(page.error());
+                 if (list->revision == 0) list->revision = page->revision;
+                 std::ranges::move(page->entries, std::back_inserter(list->entries));
+                 if (page->has_more) return list_next_page(prefix, list, callback);
+                 callback(std::move(*list));
+               });
 }
 
 std::unique_ptr<EtcdConnection> EtcdClient::open_connection(
@@ -59,7 +79,9 @@ void EtcdClient::handle_progress(const service::ParsedHttpMessage& response) {
   if (queue_.empty()) return handle_member_failure({"response without a request"});
   if (!response.is_complete) return timer_.start_after(kMaxResponseTimeout);
   Result<EtcdResponse> result = parse_etcd_response(response.body);
-  const bool is_rejected = response.status == 400 || response.status == 404;
+  // Every member would give these answers. 429 means a full database or too many requests.
+  const bool is_rejected =
+      response.status == 400 || response.status == 404 || response.status == 429;
   if (!result && !is_rejected) return handle_member_failure(result.error());
   is_connected_ = true;
   response_timeout_ = kMinResponseTimeout;

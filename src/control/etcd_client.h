@@ -19,6 +19,8 @@ class EtcdClient {
   // error and is_connected() holds, etcd rejected the request. Each caller has one request
   // outstanding, which bounds the queue.
   void send_request(EtcdRequest request, ResponseCallback callback);
+  // Reads every entry under `prefix` as of one revision, a page at a time.
+  void list_prefix(const std::string& prefix, ResponseCallback callback);
 
   // Opens another connection to the current member, for a watch.
   [[nodiscard]] std::unique_ptr<EtcdConnection> open_connection(
@@ -38,6 +40,8 @@ class EtcdClient {
     std::size_t failure_count = 0;
   };
 
+  void list_next_page(const std::string& prefix, const std::shared_ptr<EtcdResponse>& list,
+                      ResponseCallback callback);
   void start_request();
   void finish_request(Result<EtcdResponse> result);
   void handle_progress(const service::ParsedHttpMessage& response);

@@ -5,6 +5,7 @@ namespace sigedge::control {
 EtcdConnection::EtcdConnection(net::EventLoop& loop, const SocketAddress& address,
                                const net::TlsContext& tls_context, Callbacks callbacks)
     : address_(address),
+      tls_context_(tls_context),
       callbacks_(std::move(callbacks)),
       session_(tls_context, net::TlsSide::kClient, {.peer_roles = {net::NodeRole::kControl}}),
       stream_(loop, address,
@@ -36,6 +37,8 @@ void EtcdConnection::flush_request() {
 void EtcdConnection::handle_ciphertext(ByteView ciphertext) {
   Bytes plaintext;
   Result<> result = session_.process_input(ciphertext, plaintext);
+  if (result && session_.is_established())
+    result = session_.verify_peer_again(tls_context_, net::read_wall_time());
   flush_request();
   if (result) result = parser_->parse_input(plaintext);
   const Callbacks callbacks = callbacks_;  // Either may destroy this object.

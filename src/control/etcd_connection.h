@@ -19,6 +19,7 @@ class EtcdConnection {
     std::function<void(const Error& reason)> on_failure;
   };
 
+  // `tls_context` must outlive the connection.
   EtcdConnection(net::EventLoop& loop, const SocketAddress& address,
                  const net::TlsContext& tls_context, Callbacks callbacks);
 
@@ -29,6 +30,7 @@ class EtcdConnection {
   void flush_request();
 
   SocketAddress address_;
+  const net::TlsContext& tls_context_;
   Callbacks callbacks_;
   std::string unsent_request_;
   std::optional<service::HttpParser> parser_;

@@ -9,6 +9,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr int kListPageSize = 1000;
+
 json encode_key(const std::string& key) { return {{"key", absl::Base64Escape(key)}}; }
 
 json encode_prefix_range(const std::string& prefix) {
@@ -40,10 +42,13 @@ json encode_lease_equality(const KeyValue& entry) {
 
 // `branch` is "success" or "failure".
 EtcdRequest make_conditional_put(const std::vector<json>& comparisons, const char* branch,
-                                 const KeyValue& entry) {
+                                 const KeyValue& entry,
+                                 const std::vector<KeyValue>& other_entries = {}) {
   json transaction;
   transaction["compare"] = comparisons;
   transaction[branch][0]["request_put"] = encode_put(entry);
+  for (const KeyValue& other : other_entries)
+    transaction[branch].push_back({{"request_put", encode_put(other)}});
   return {"/v3/kv/txn", transaction.dump()};
 }
 
@@ -71,6 +76,7 @@ KeyValue decode_key_value(const json& object) {
 EtcdResponse decode_response(json& object) {
   EtcdResponse response{.revision = decode_integer(object.at("header"), "revision"),
                         .key_count = static_cast<std::size_t>(decode_integer(object, "count")),
+                        .has_more = object.value("more", false),
                         .has_succeeded = object.value("succeeded", false),
                         .lease = decode_integer(object, "ID"),
                         .is_lease_alive = decode_integer(object, "TTL") > 0,
@@ -90,8 +96,10 @@ EtcdRequest make_get_request(const std::string& key) {
 }
 
 EtcdRequest make_list_request(const std::string& prefix, Revision revision,
-                              Revision min_mod_revision) {
+                              Revision min_mod_revision, const std::string& previous_key) {
   json range = encode_prefix_range(prefix);
+  if (!previous_key.empty()) range.update(encode_key(previous_key + '\0'));
+  range["limit"] = std::to_string(kListPageSize);
   range["revision"] = std::to_string(revision);
   range["min_mod_revision"] = std::to_string(min_mod_revision);
   return {"/v3/kv/range", range.dump()};
@@ -109,10 +117,11 @@ EtcdRequest make_put_request(const KeyValue& entry) {
   return {"/v3/kv/put", put.dump()};
 }
 
-EtcdRequest make_compare_and_swap_request(const KeyValue& entry) {
+EtcdRequest make_compare_and_swap_request(const KeyValue& entry,
+                                          const std::vector<KeyValue>& other_entries) {
   return make_conditional_put(
       {encode_equality(entry, "MOD", "mod_revision", std::to_string(entry.mod_revision))},
-      "success", entry);
+      "success", entry, other_entries);
 }
 
 EtcdRequest make_put_if_different_request(const KeyValue& entry) {
@@ -146,6 +155,8 @@ Result<EtcdResponse> parse_etcd_response(std::string_view text) {
       const json& error = document["error"];
       return Error{error.is_string() ? error.get<std::string>() : error.value("message", "")};
     }
+    // The form of an error since etcd 3.6.
+    if (document.contains("code")) return Error{document.value("message", "")};
     return decode_response(document.contains("result") ? document["result"] : document);
   } catch (const std::exception& exception) {
     return make_error("malformed etcd response: {}", exception.what());

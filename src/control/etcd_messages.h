@@ -34,6 +34,7 @@ struct EtcdResponse {
   // A range's entries, a watch's events, or the entry that a put replaced.
   std::vector<KeyValue> entries;
   std::size_t key_count = 0;   // Of a range, before its revision filter.
+  bool has_more = false;       // The range continues after `entries`.
   bool has_succeeded = false;  // A transaction's comparisons held.
   LeaseId lease = 0;
   bool is_lease_alive = false;
@@ -41,14 +42,17 @@ struct EtcdResponse {
 };
 
 EtcdRequest make_get_request(const std::string& key);
-// Lists `prefix` as of `revision` (0 is the latest), omitting entries below `min_mod_revision`.
+// Lists one page of `prefix` as of `revision` (0 is the latest), omitting entries below
+// `min_mod_revision`. The page starts after `previous_key` unless that is empty.
 EtcdRequest make_list_request(const std::string& prefix, Revision revision = 0,
-                              Revision min_mod_revision = 0);
+                              Revision min_mod_revision = 0, const std::string& previous_key = {});
 EtcdRequest make_watch_request(const std::string& prefix, Revision start_revision);
 
 EtcdRequest make_put_request(const KeyValue& entry);
 // Writes only if the key's revision is `entry.mod_revision`, which is 0 for an absent key.
-EtcdRequest make_compare_and_swap_request(const KeyValue& entry);
+// `other_entries` are written in the same transaction.
+EtcdRequest make_compare_and_swap_request(const KeyValue& entry,
+                                          const std::vector<KeyValue>& other_entries = {});
 // Writes only if the value or lease differs, so that a repetition causes no watch event.
 EtcdRequest make_put_if_different_request(const KeyValue& entry);
 // Writes only if the key already has `entry.lease`.

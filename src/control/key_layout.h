@@ -16,17 +16,16 @@ struct KeyLayout {
   [[nodiscard]] std::string get_partition_map_key() const {
     return get_shared_prefix() + "partition-map";
   }
-  // Followed by a phone's identity.
-  [[nodiscard]] std::string get_revocation_prefix() const {
-    return get_shared_prefix() + "revocation/";
-  }
-  // Followed by a node's name. An empty value marks a node that exited cleanly.
+  // Followed by a node's name.
   [[nodiscard]] std::string get_node_prefix(net::NodeRole role) const {
     return fmt::format("{}{}/", role == net::NodeRole::kProxy ? root : get_shared_prefix(),
                        to_string(role));
   }
   [[nodiscard]] std::string get_drain_key(net::NodeRole role, std::string_view name) const {
     return fmt::format("{}drain/{}/{}", get_shared_prefix(), to_string(role), name);
+  }
+  [[nodiscard]] std::string get_drain_claim_prefix(net::NodeRole role) const {
+    return fmt::format("{}drain-claim/{}/", root, to_string(role));
   }
 };
 

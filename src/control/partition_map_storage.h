@@ -1,14 +1,28 @@
+// In etcd, a partition map is a signed JSON object, or in a cluster without `admin_public_key` the
+// bare result of encode_partition_map().
 #pragma once
 
 #include "control/etcd_client.h"
+#include "control/signed_values.h"
 #include "protocol/partition_map.h"
 
 namespace sigedge::control {
 
-Result<PartitionMap> decode_stored_partition_map(std::string_view encoded);
+std::string sign_partition_map(const net::TlsContext& tls_context, const PartitionMap& map);
+// The signer must be a store or an administrator.
+Result<PartitionMap> decode_stored_partition_map(const ValueVerifier& verifier,
+                                                 std::string_view value);
 
-// Writes `map` under `key` unless the stored map has the same or a later version.
-void swap_partition_map(EtcdClient& client, const std::string& key, const PartitionMap& map,
+struct PartitionMapWrite {
+  std::string key;
+  PartitionMap map;
+  std::vector<KeyValue> other_entries;  // Written in the same transaction.
+};
+
+// Writes the map unless another valid one with the same or a later version is stored. `verifier`
+// must outlive `client`'s requests.
+void swap_partition_map(EtcdClient& client, const ValueVerifier& verifier,
+                        const PartitionMapWrite& write,
                         const std::function<void(Result<>)>& callback);
 
 }  // namespace sigedge::control

@@ -59,7 +59,7 @@ void PrefixMirror::synchronize() {
 }
 
 void PrefixMirror::list_entries() {
-  client_.send_request(make_list_request(prefix_), [this](Result<EtcdResponse> response) {
+  client_.list_prefix(prefix_, [this](Result<EtcdResponse> response) {
     if (!response) return restart_after_failure(response.error());
     entries_.clear();
     apply_events(std::move(response->entries));

@@ -11,6 +11,10 @@ namespace {
 
 using nlohmann::json;
 
+constexpr std::string_view kSignedRegistrationName = "registration";
+// No clock gives a higher version. One that does occur counts as 0, so that it can be superseded.
+constexpr std::uint64_t kMaxRevocationVersion = std::uint64_t{1} << 62;
+
 std::vector<std::string> encode_addresses(const std::vector<SocketAddress>& addresses) {
   std::vector<std::string> texts;
   texts.reserve(addresses.size());
@@ -106,6 +110,8 @@ std::string encode_node_record(const NodeRecord& record) {
   object["name"] = record.get_name();
   object["admin_address"] = to_string(record.admin_address);
   object["version"] = record.version;
+  object["sequence"] = record.sequence;
+  if (record.has_exited) object["exited"] = true;
   return object.dump();
 }
 
@@ -115,27 +121,79 @@ Result<NodeRecord> decode_node_record(std::string_view text) {
     NodeRecord record{decode_member(object)};
     record.admin_address = decode_address(object.at("admin_address"));
     record.version = object.at("version");
+    if (object.contains("sequence"))
+      record.sequence = decode_integer<std::uint64_t>(object, "sequence");
+    record.has_exited = object.value("exited", false);
     return record;
   } catch (const std::exception& exception) {
     return make_error("malformed node record: {}", exception.what());
   }
 }
 
+std::string sign_node_record(const net::TlsContext& tls_context, const NodeRecord& record) {
+  return sign_node_value(tls_context, kSignedRegistrationName, encode_node_record(record));
+}
+
+Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRole role,
+                                      std::string_view name, std::string_view value) {
+  if (name.empty()) return Error{"node name is empty"};
+  const Result<std::string> object =
+      verifier.verify_node_value(kSignedRegistrationName, value, {role}, name);
+  if (!object) return object.error();
+  Result<NodeRecord> record = decode_node_record(*object);
+  if (record && (record->get_role() != role || record->get_name() != name)) {
+    return make_error("record is for {} {}, expected {} {}", to_string(record->get_role()),
+                      record->get_name(), to_string(role), name);
+  }
+  return record;
+}
+
 std::string encode_revocation_record(const RevocationRecord& record) {
-  return json{{"version", record.version},
-              {"revoked_until_us", record.revoked_until.time_since_epoch().count()}}
-      .dump();
+  json object{{"version", record.version},
+              {"revoked_until_us", record.revoked_until.time_since_epoch().count()}};
+  if (!record.serials.empty()) object["serials"] = record.serials;
+  return object.dump();
 }
 
 Result<RevocationRecord> decode_revocation_record(std::string_view text) {
   try {
     const json object = json::parse(text);
+    const auto version = decode_integer<std::uint64_t>(object, "version");
     return RevocationRecord{
-        decode_integer<std::uint64_t>(object, "version"),
-        ClusterTime(Duration(decode_integer<std::int64_t>(object, "revoked_until_us")))};
+        version <= kMaxRevocationVersion ? version : 0,
+        ClusterTime(Duration(decode_integer<std::int64_t>(object, "revoked_until_us"))),
+        object.value("serials", std::set<std::string>())};
   } catch (const std::exception& exception) {
     return make_error("malformed revocation record: {}", exception.what());
   }
 }
+
+std::string encode_store_list_record(const StoreListRecord& record) {
+  json stores = json::array();
+  for (const StoreNode& store : record.stores) {
+    stores.push_back({{"name", store.name},
+                      {"zone", store.zone},
+                      {"address", to_string(store.address)},
+                      {"state", store.state}});
+  }
+  return json{{"version", record.version}, {"stores", stores}}.dump();
+}
+
+Result<StoreListRecord> decode_store_list_record(std::string_view text) {
+  try {
+    const json object = json::parse(text);
+    StoreListRecord record{decode_integer<std::uint64_t>(object, "version")};
+    for (const json& store : object.at("stores")) {
+      record.stores.push_back(
+          {store.at("name"), store.at("zone"), decode_address(store.at("address")),
+           static_cast<StoreState>(decode_integer<std::uint32_t>(store, "state"))});
+    }
+    return record;
+  } catch (const std::exception& exception) {
+    return make_error("malformed store list: {}", exception.what());
+  }
+}
+
+std::string encode_drain_request(std::int64_t lease) { return json{{"lease", lease}}.dump(); }
 
 }  // namespace sigedge::control

@@ -2,11 +2,14 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 
+#include "control/signed_values.h"
 #include "net/certificate.h"
 #include "protocol/membership.h"
+#include "protocol/partition_map.h"
 
 namespace sigedge::control {
 
@@ -24,7 +27,10 @@ using Member = std::variant<ProxyMember, GatewayMember, StoreRegistration>;
 struct NodeRecord {
   Member member;
   SocketAddress admin_address;
-  std::string version;  // Of the software.
+  std::string version;         // Of the software.
+  std::uint64_t sequence = 0;  // Orders one node's records: the Unix time in microseconds.
+  // Without `admin_public_key`, an empty value marks a clean exit instead.
+  bool has_exited = false;
 
   [[nodiscard]] net::NodeRole get_role() const;
   [[nodiscard]] const std::string& get_name() const;
@@ -32,13 +38,30 @@ struct NodeRecord {
 
 std::string encode_node_record(const NodeRecord& record);
 Result<NodeRecord> decode_node_record(std::string_view text);
+std::string sign_node_record(const net::TlsContext& tls_context, const NodeRecord& record);
+// Accepts only a record of the node `name`, signed by that node.
+Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRole role,
+                                      std::string_view name, std::string_view value);
 
 struct RevocationRecord {
   std::uint64_t version = 0;  // Increases with each write for one identity.
   ClusterTime revoked_until;
+  std::set<std::string> serials;  // Of revoked certificates.
 };
 
 std::string encode_revocation_record(const RevocationRecord& record);
 Result<RevocationRecord> decode_revocation_record(std::string_view text);
+
+// The stores of the latest partition map that an administrator wrote.
+struct StoreListRecord {
+  std::uint64_t version = 0;  // Of that map.
+  std::vector<StoreNode> stores;
+};
+
+std::string encode_store_list_record(const StoreListRecord& record);
+Result<StoreListRecord> decode_store_list_record(std::string_view text);
+
+// `lease` is that of the process to drain, so that a signed request cannot be used again.
+std::string encode_drain_request(std::int64_t lease);
 
 }  // namespace sigedge::control

@@ -19,10 +19,26 @@ void Registration::set_value(std::string value) {
   send_next_request();
 }
 
-void Registration::withdraw_value(const net::Task& callback) {
+void Registration::withdraw_value(std::string final_value, const net::Task& callback) {
   entry_.value.clear();
   if (entry_.lease == 0) return callback();
-  client_.send_request(make_put_if_leased_request(entry_), [callback](const auto&) { callback(); });
+  client_.send_request(
+      make_put_if_leased_request({entry_.key, std::move(final_value), entry_.lease}),
+      [callback](const auto&) { callback(); });
+}
+
+bool Registration::check_stored_entry(const KeyValue* stored) {
+  if (!has_written_ ||
+      (stored != nullptr && stored->value == entry_.value && stored->lease == entry_.lease)) {
+    return false;
+  }
+  needs_write_ = true;
+  if (stored == nullptr || stored->value == entry_.value || stored->lease == entry_.lease ||
+      stored->mod_revision <= checked_revision_) {
+    return false;
+  }
+  checked_revision_ = stored->mod_revision;
+  return true;
 }
 
 void Registration::send_next_request() {
@@ -41,8 +57,9 @@ void Registration::send_next_request() {
                        std::max(now + lease_ttl_ / 3, net::read_monotonic_time() + 100ms);
                  });
   } else if (std::exchange(needs_write_, false)) {
-    send_request(make_put_if_different_request(entry_), [this](const EtcdResponse&) {
+    send_request(make_put_if_different_request(entry_), [this](const EtcdResponse& response) {
       has_written_ = true;
+      checked_revision_ = response.revision;
       backoff_.reset();
     });
   } else {

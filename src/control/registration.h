@@ -11,9 +11,12 @@ class Registration {
   Registration(EtcdClient& client, std::string key, Duration lease_ttl);
 
   void set_value(std::string value);
-  // Empties the value and stops renewing the lease. Deleting the key instead would look like a
+  // Writes `final_value` and stops renewing the lease. Deleting the key instead would look like a
   // lease expiry to watchers. Makes one attempt, and then invokes `callback`.
-  void withdraw_value(const net::Task& callback);
+  void withdraw_value(std::string final_value, const net::Task& callback);
+  // `stored` is what a watch shows for the key, or null. If it is not the value, the next renewal
+  // writes the value again. Returns true once for each write by another process.
+  bool check_stored_entry(const KeyValue* stored);
 
   [[nodiscard]] bool has_written() const { return has_written_; }
   [[nodiscard]] LeaseId get_lease() const { return entry_.lease; }
@@ -27,6 +30,7 @@ class Registration {
   KeyValue entry_;
   bool needs_write_ = true;
   bool has_written_ = false;
+  Revision checked_revision_ = 0;  // Of the last write, or of the last that was reported.
   bool is_request_pending_ = false;
   std::uint64_t renewal_count_ = 0;
   MonotonicTime next_renewal_time_;

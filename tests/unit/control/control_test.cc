@@ -38,7 +38,8 @@ class MemberTrackerTest : public testing::Test {
     return names;
   }
 
-  MemberTracker tracker_{10s};
+  MemberTracker tracker_{
+      10s, [](std::string_view, std::string_view encoded) { return decode_node_record(encoded); }};
 };
 
 TEST_F(MemberTrackerTest, RemovesExitedMemberAtOnceAndExpiredMemberAfterGracePeriod) {

@@ -1,0 +1,150 @@
+#include "cluster/config_edits.h"
+
+#include <absl/strings/str_replace.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "net/file.h"
+
+namespace sigedge::cluster {
+namespace {
+
+constexpr std::array kNodeSpecificKeys = {"name",
+                                          "zone",
+                                          "admin_address",
+                                          "listen_address",
+                                          "advertised_addresses",
+                                          "data_directory",
+                                          "state_directory",
+                                          "tls.certificate",
+                                          "tls.key",
+                                          "sip.listen_address",
+                                          "trunk.listen_address",
+                                          "trunk.advertised_address"};
+
+Result<toml::table> parse_toml_text(const Result<std::string>& text, const std::string& path) {
+  if (!text) return text.error();
+  try {
+    return toml::parse(*text);
+  } catch (const toml::parse_error& error) {
+    return make_error("cannot load {}: line {}: {}", path, error.source().begin.line,
+                      error.description());
+  }
+}
+
+void flatten_toml_table(const toml::table& table, const std::string& key_prefix,
+                        Settings& settings) {
+  for (const auto& [name, value] : table) {
+    const std::string key = key_prefix + std::string(name.str());
+    if (const toml::table* const child = value.as_table()) {
+      flatten_toml_table(*child, key + ".", settings);
+    } else {
+      settings[key] =
+          (std::ostringstream() << toml::toml_formatter(value, toml::format_flags::none)).str();
+    }
+  }
+}
+
+// Equal values have equal text in the result.
+Result<Settings> parse_settings(const Result<std::string>& text, const std::string& path) {
+  const Result<toml::table> table = parse_toml_text(text, path);
+  if (!table) return table.error();
+  Settings settings;
+  flatten_toml_table(*table, "", settings);
+  return settings;
+}
+
+// Returns an empty string for an absent key.
+std::string get_setting(const Settings& settings, const std::string& key) {
+  const auto entry = settings.find(key);
+  return entry != settings.end() ? entry->second : "";
+}
+
+struct EditedConfig {
+  Settings settings;
+  std::set<std::string> edited_keys;  // Added, changed or removed.
+};
+
+Result<EditedConfig> read_edited_config(const Plan& plan, const Node& node) {
+  const std::string path = plan.get_config_path(node);
+  const Result<Settings> stored = parse_settings(net::read_text_file(path), path);
+  if (!stored) return stored.error();
+  const Result<Settings> generated =
+      parse_settings(format_toml(make_node_settings(plan, node)), path);
+  if (!generated) return generated.error();
+  EditedConfig config{*stored};
+  for (const Settings* settings : {&*stored, &*generated}) {
+    for (const auto& [key, value] : *settings) {
+      if (get_setting(*stored, key) != get_setting(*generated, key)) config.edited_keys.insert(key);
+    }
+  }
+  return config;
+}
+
+}  // namespace
+
+Result<std::string> read_config_string(const Plan& plan, const Node& node, std::string_view key,
+                                       std::string_view default_value) {
+  const std::string path = plan.get_config_path(node);
+  const Result<toml::table> table = parse_toml_text(net::read_text_file(path), path);
+  if (!table) return table.error();
+  return std::string(table->at_path(key).value_or(default_value));
+}
+
+Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const Node& node) {
+  std::vector<Settings> peer_settings;
+  std::set<std::string> keys;
+  for (const Node& peer : plan.nodes) {
+    if (peer.role != node.role || peer.is_spare || peer.name == node.name) continue;
+    Result<EditedConfig> peer_config = read_edited_config(plan, peer);
+    if (!peer_config) return peer_config.error();
+    keys.merge(peer_config->edited_keys);
+    peer_settings.push_back(std::move(peer_config->settings));
+  }
+  const Result<EditedConfig> config = read_edited_config(plan, node);
+  if (!config) return config.error();
+  for (const std::string& key : config->edited_keys) keys.erase(key);
+  for (const char* key : kNodeSpecificKeys) keys.erase(key);
+
+  Settings settings = config->settings;
+  std::vector<std::string> differing_keys;
+  for (const std::string& key : keys) {
+    const std::string value = get_setting(peer_settings.front(), key);
+    if (std::ranges::any_of(
+            peer_settings, [&](const Settings& peer) { return get_setting(peer, key) != value; })) {
+      differing_keys.push_back(key);
+    } else if (value.empty()) {
+      settings.erase(key);
+    } else {
+      settings[key] = value;
+    }
+  }
+  if (settings != config->settings) {
+    const Result<> written = net::write_file_atomically(
+        plan.get_config_path(node), format_toml(settings), 0644, net::IfExists::kReplace);
+    if (!written) return written.error();
+  }
+  return differing_keys;
+}
+
+Result<> upgrade_config_file(const Plan& plan, const Node& node) {
+  const std::string path = plan.get_config_path(node);
+  Result<std::string> text = net::read_text_file(path);
+  const Result<Settings> stored = parse_settings(text, path);
+  if (!stored) return stored.error();
+  Settings missing = make_cluster_settings(plan, node);
+  std::erase_if(missing, [&](const auto& setting) { return stored->contains(setting.first); });
+  if (node.role != Role::kStore) {
+    const std::string role_file_name = plan.get_key_ring_path(node.role).filename();
+    absl::StrReplaceAll(
+        {{fmt::format("/credentials/{}", kKeyRingFileName), "/credentials/" + role_file_name}},
+        &*text);
+  }
+  return net::write_file_atomically(path, format_toml(missing) + *text, 0644,
+                                    net::IfExists::kReplace);
+}
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,20 @@
+// Reads and keeps what an operator has edited in a plan's config/.
+#pragma once
+
+#include "cluster/config_files.h"
+
+namespace sigedge::cluster {
+
+// Returns the string at the dotted `key` of the file of `node`, or else `default_value`.
+Result<std::string> read_config_string(const Plan& plan, const Node& node, std::string_view key,
+                                       std::string_view default_value);
+
+// Applies to the file of `node` each edit that all other active nodes of its role share, except
+// their own addresses and files. Returns the keys whose values differ among those nodes.
+Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const Node& node);
+
+// Gives a file of release 0.1.0 the keys of make_cluster_settings() and its role's key ring. The
+// rest of the text stays as it is.
+Result<> upgrade_config_file(const Plan& plan, const Node& node);
+
+}  // namespace sigedge::cluster

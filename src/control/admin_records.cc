@@ -1,0 +1,100 @@
+#include "control/admin_records.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/byte_io.h"
+
+namespace sigedge::control {
+namespace {
+
+std::uint64_t hash_named_value(std::string_view name, std::string_view value) {
+  const Digest digest = compute_sha256({compute_sha256({to_byte_view(name)}), to_byte_view(value)});
+  return ByteReader(digest).read_u64();
+}
+
+}  // namespace
+
+Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view value) {
+  // An exclusion cannot be undone, so an unverified one never counts.
+  const bool is_exclusion = name.starts_with(kExclusionPrefix) && verifier_.requires_signatures();
+  if (!is_exclusion && !name.starts_with(kRevocationPrefix) && name != kStoreListName) return false;
+  if (const auto known = values_.find(name); known != values_.end() && known->second == value) {
+    return false;
+  }
+  const Result<std::string> object = verifier_.verify_admin_value(name, value);
+  if (!object) return object.error();
+
+  if (is_exclusion) {
+    excluded_names_.emplace(name.substr(kExclusionPrefix.size()));
+    return replace_value(name, value, 0, 0);
+  }
+  if (name == kStoreListName) {
+    Result<StoreListRecord> record = decode_store_list_record(*object);
+    if (!record) return record.error();
+    if (!replace_value(name, value, record->version, store_list_.version)) return false;
+    store_list_ = *std::move(record);
+    return true;
+  }
+  Result<RevocationRecord> record = decode_revocation_record(*object);
+  if (!record) return record.error();
+  RevocationRecord& known = revocation_records_[std::string(name.substr(kRevocationPrefix.size()))];
+  if (!replace_value(name, value, record->version, known.version)) return false;
+  known = *std::move(record);
+  return true;
+}
+
+bool AdminRecords::replace_value(std::string_view name, std::string_view value,
+                                 std::uint64_t version, std::uint64_t known_version) {
+  const auto [known, is_new] = values_.try_emplace(std::string(name));
+  if (!is_new) {
+    // The order is total, so that all nodes choose the same value.
+    const std::string_view known_value = known->second;
+    if (std::tuple(has_signature(value), version, value) <
+        std::tuple(has_signature(known_value), known_version, known_value)) {
+      return false;
+    }
+    hash_sum_ -= hash_named_value(name, known_value);
+  }
+  hash_sum_ += hash_named_value(name, value);
+  known->second = value;
+  return true;
+}
+
+std::uint64_t AdminRecords::get_digest() const { return hash_sum_ >> 16; }
+
+Revocations AdminRecords::make_revocations() const {
+  Revocations revocations;
+  for (const auto& [spelling, record] : revocation_records_) {
+    const std::string identity = canonicalize_identity(spelling);
+    ClusterTime& revoked_until = revocations.revoked_until[identity];
+    revoked_until = std::max(revoked_until, record.revoked_until);
+    for (const std::string& serial : record.serials)
+      revocations.revoked_serials[identity].insert(serial);
+  }
+  return revocations;
+}
+
+Result<> AdminRecords::check_store_changes(const PartitionMap& current,
+                                           const PartitionMap& next) const {
+  if (!verifier_.requires_signatures()) return {};
+  const auto is_listed = [&](const StoreNode& store) {
+    return std::ranges::count(store_list_.stores, store) != 0;
+  };
+  for (const StoreNode& store : next.nodes) {
+    if (std::ranges::count(current.nodes, store) == 0 && !is_listed(store)) {
+      return make_error("map {} changes {} without the administrator's signature", next.version,
+                        store.name);
+    }
+  }
+  for (const StoreNode& store : current.nodes) {
+    const bool is_delisted = store_list_.version > current.version && !is_listed(store);
+    if (store.state == StoreState::kActive && !next.find_node(store.name) && !is_delisted) {
+      return make_error("map {} removes {} without the administrator's signature", next.version,
+                        store.name);
+    }
+  }
+  return {};
+}
+
+}  // namespace sigedge::control

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "control/admin_record_watch.h"
+#include "control/member_tracker.h"
+
+namespace sigedge::control {
+
+// Feeds a MemberTracker with the verified registrations of one role, and saves its members.
+class MemberWatch {
+ public:
+  MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, StateFiles& files,
+              AdminRecordWatch& records, const ValueVerifier& verifier,
+              const service::ControlConfig& config, net::NodeRole role,
+              std::function<void(const MemberTracker&)> on_change);
+
+  // Reports the members of the previous process, unless etcd has answered.
+  void restore_saved_members();
+
+ private:
+  void update_members();
+  void publish_members();
+
+  PrefixMirror& mirror_;
+  StateFiles& files_;
+  const AdminRecords& records_;
+  const ValueVerifier& verifier_;
+  std::string prefix_;
+  std::string file_name_;
+  std::function<void(const MemberTracker&)> on_change_;
+  MemberTracker tracker_;
+  bool has_published_ = false;
+  net::Timer update_timer_;
+};
+
+}  // namespace sigedge::control

@@ -1,0 +1,91 @@
+#include "control/value_file.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "net/file.h"
+#include "net/socket.h"
+#include "service/log.h"
+
+namespace sigedge::control {
+
+std::string encode_named_values(const NamedValues& values) {
+  std::string text;
+  for (const auto& [name, value] : values) {
+    text += fmt::format("{}\t{}\n", absl::CEscape(name), absl::CEscape(value));
+  }
+  return text;
+}
+
+Result<NamedValues> decode_named_values(std::string_view text) {
+  NamedValues values;
+  for (const absl::string_view line : absl::StrSplit(absl::string_view(text.data(), text.size()),
+                                                     absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
+    const std::size_t tab_index = line.find('\t');
+    std::string name;
+    std::string value;
+    if (tab_index == absl::string_view::npos ||
+        !absl::CUnescape(line.substr(0, tab_index), &name) ||
+        !absl::CUnescape(line.substr(tab_index + 1), &value)) {
+      return make_error("entry {} is malformed, expected a name, a tab and a value",
+                        values.size() + 1);
+    }
+    values[name] = std::move(value);
+  }
+  return values;
+}
+
+// The number of revocations has no limit, so neither has the size of the file.
+Result<std::optional<NamedValues>> read_value_file(const std::string& path) {
+  const std::ifstream file(path);
+  if (!file && errno == ENOENT) return std::optional<NamedValues>();
+  if (!file) return make_error("cannot read {}: {}", path, net::describe_errno(errno));
+  std::ostringstream text;
+  text << file.rdbuf();
+  Result<NamedValues> values = decode_named_values(text.view());
+  if (!values) return make_error("cannot load {}: {}", path, values.error().message);
+  return std::optional(*std::move(values));
+}
+
+Result<> write_value_file(const std::string& path, const NamedValues& values) {
+  return net::write_file_atomically(path, encode_named_values(values), 0600,
+                                    net::IfExists::kReplace);
+}
+
+StateFiles::StateFiles(std::string directory) : directory_(std::move(directory)) {
+  if (!directory_.empty()) thread_.emplace("state-files");
+}
+
+std::optional<NamedValues> StateFiles::read_values(const std::string& file_name) const {
+  if (!thread_) return std::nullopt;
+  Result<std::optional<NamedValues>> values = read_value_file(directory_ + "/" + file_name);
+  if (values) return *std::move(values);
+  service::log_error("state file ignored", {{"error", values.error()}});
+  return std::nullopt;
+}
+
+void StateFiles::write_values(const std::string& file_name, NamedValues values,
+                              net::Task on_finished) {
+  if (!thread_) return on_finished();
+  const std::lock_guard lock(mutex_);
+  if (!pending_writes_.contains(file_name)) {
+    thread_->get_loop().post([this, file_name] { finish_write(file_name); });
+  }
+  pending_writes_[file_name] = {std::move(values), std::move(on_finished)};
+}
+
+void StateFiles::finish_write(const std::string& file_name) {
+  std::unique_lock lock(mutex_);
+  const PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
+  lock.unlock();
+  if (const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
+      !result) {
+    service::log_error("state file not saved", {{"error", result.error()}});
+  }
+  write.on_finished();
+}
+
+}  // namespace sigedge::control

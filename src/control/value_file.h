@@ -1,0 +1,49 @@
+// Copies of etcd values, as text with one escaped name, a tab and an escaped value on each line.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "net/loop_thread.h"
+
+namespace sigedge::control {
+
+using NamedValues = std::map<std::string, std::string, std::less<>>;
+
+std::string encode_named_values(const NamedValues& values);
+Result<NamedValues> decode_named_values(std::string_view text);
+
+// Returns nothing if the file does not exist.
+Result<std::optional<NamedValues>> read_value_file(const std::string& path);
+Result<> write_value_file(const std::string& path, const NamedValues& values);
+
+// A node's files in its `state_directory`. A thread writes them, so that a slow disk cannot block
+// the main loop. Errors are logged.
+class StateFiles {
+ public:
+  // With an empty `directory` there are no files.
+  explicit StateFiles(std::string directory);
+
+  [[nodiscard]] std::optional<NamedValues> read_values(const std::string& file_name) const;
+  // `on_finished` runs on any thread, unless a later write of the file supersedes this one.
+  void write_values(
+      const std::string& file_name, NamedValues values, net::Task on_finished = [] {});
+
+ private:
+  struct PendingWrite {
+    NamedValues values;
+    net::Task on_finished;
+  };
+
+  void finish_write(const std::string& file_name);
+
+  std::string directory_;
+  std::mutex mutex_;
+  std::map<std::string, PendingWrite> pending_writes_;
+  std::optional<net::LoopThread> thread_;
+};
+
+}  // namespace sigedge::control
