@@ -14,6 +14,7 @@ WatchdogSec=60")
 endforeach()
 add_systemd_unit(control "etcd member" "cluster exec control:%i --dir /etc/sigedge" "")
 
+install(PROGRAMS systemd/assign-credentials DESTINATION libexec/sigedge COMPONENT server)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sigedge.conf COMPONENT server)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME sigedge.conf COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)

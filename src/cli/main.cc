@@ -383,6 +383,10 @@ void CommandLine::add_revocation_commands() {
   CLI::App& restore =
       add_flow_command("restore", "Let a revoked identity establish new flows",
                        [this](cluster::Plan& plan) { return restore_phone(plan, revocation_); });
+  for (CLI::App* command : {&revoke, &restore}) {
+    add_text_option(*command, "--serial", "HEX", revocation_.serial,
+                    "Only the certificate with this serial number");
+  }
   for (CLI::App* command : {&exclude, &revoke, &restore}) {
     add_seconds_option(*command, "--timeout-s", revocation_.timeout,
                        "Timeout for every node to confirm (default 15)");

@@ -49,6 +49,36 @@ Result<> confirm_records(const cluster::Plan& plan, control::ControlAdmin& contr
   return {};
 }
 
+// Applies `change` to the record of each of `aliases`, and waits until the nodes confirm it.
+Result<> update_revocations(const cluster::Plan& plan, const std::set<std::string>& aliases,
+                            Duration timeout,
+                            const std::function<void(control::RevocationRecord&)>& change) {
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  if (!admin) return admin.error();
+  for (const std::string& alias : aliases) {
+    if (Result<> written = admin->control.update_revocation(alias, change); !written)
+      return written;
+  }
+  return confirm_records(plan, admin->control, timeout);
+}
+
+Result<> update_certificate_revocation(const cluster::Plan& plan,
+                                       const RevocationArguments& arguments, bool is_revoked) {
+  const Result<std::string> serial = net::parse_serial_number(*arguments.serial);
+  if (!serial) return serial.error();
+  const auto aliases = list_identity_aliases(plan, arguments.target);
+  if (!aliases) return aliases.error();
+  Result<> result =
+      update_revocations(plan, *aliases, arguments.timeout, [&](control::RevocationRecord& record) {
+        record.serials.erase(*serial);
+        if (is_revoked) record.serials.insert(*serial);
+      });
+  if (result)
+    fmt::print("Certificate {} of {} is {}revoked.\n", *serial, arguments.target,
+               is_revoked ? "" : "not ");
+  return result;
+}
+
 void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node) {
   const std::filesystem::path list_path =
       plan.get_credential_path(cluster::kNodeRevocationListFileName);
@@ -73,20 +103,18 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
 }  // namespace
 
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
+  if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/true);
   const auto aliases = list_identity_aliases(plan, arguments.target);
   if (!aliases) return aliases.error();
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
-  if (!admin) return admin.error();
-  for (const std::string& alias : *aliases) {
-    if (Result<> written = admin->control.write_revocation(alias, ClusterTime::max()); !written)
-      return written;
-  }
-  Result<> confirmed = confirm_records(plan, admin->control, arguments.timeout);
+  Result<> confirmed = update_revocations(
+      plan, *aliases, arguments.timeout,
+      [](control::RevocationRecord& record) { record.revoked_until = ClusterTime::max(); });
   if (confirmed) fmt::print("{} is revoked.\n", arguments.target);
   return confirmed;
 }
 
 Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
+  if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/false);
   auto aliases = list_identity_aliases(plan, arguments.target);
   if (!aliases) return aliases.error();
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
@@ -101,10 +129,9 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
                 [&](const std::string& alias) { return !revocations->is_revoked(alias, *now); });
   if (aliases->empty())
     return make_error("identity is {}, expected a revoked identity", arguments.target);
-  for (const std::string& alias : *aliases) {
-    if (Result<> written = admin->control.write_revocation(alias, *now); !written) return written;
-  }
-  Result<> confirmed = confirm_records(plan, admin->control, arguments.timeout);
+  Result<> confirmed =
+      update_revocations(plan, *aliases, arguments.timeout,
+                         [&](control::RevocationRecord& record) { record.revoked_until = *now; });
   if (confirmed)
     fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", arguments.target);
   return confirmed;

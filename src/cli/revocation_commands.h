@@ -6,7 +6,8 @@
 namespace sigedge::cli {
 
 struct RevocationArguments {
-  std::string target;  // A phone's identity, or a node's name.
+  std::string target;                 // A phone's identity, or a node's name.
+  std::optional<std::string> serial;  // Selects one certificate of the identity.
   Duration timeout = cluster::kDefaultConfirmationTimeout;
 };
 

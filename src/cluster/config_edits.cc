@@ -42,8 +42,9 @@ void flatten_toml_table(const toml::table& table, const std::string& key_prefix,
     if (const toml::table* const child = value.as_table()) {
       flatten_toml_table(*child, key + ".", settings);
     } else {
-      settings[key] =
-          (std::ostringstream() << toml::toml_formatter(value, toml::format_flags::none)).str();
+      std::ostringstream text;
+      text << toml::toml_formatter(value, toml::format_flags::none);
+      settings[key] = text.str();
     }
   }
 }

@@ -67,7 +67,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
     mirror.subscribe([this, &mirror, key = keys.get_node_prefix(config.role) + config.name] {
       if (!registration.check_stored_entry(mirror.find_entry(key))) return;
       ++conflict_count;
-      service::log_error("another process has registered with this node's name",
+      service::log_error("another process has registered with the same name",
                          {{"name", config.name}});
     });
   }

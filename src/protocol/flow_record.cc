@@ -29,6 +29,23 @@ auto make_associated_data(const SealedRecord& sealed) {
   return associated_data;
 }
 
+// Release 0.1.0 ignores these 12 bytes. It writes an epoch, whose generation is never 0.
+void write_certificate_fields(ByteWriter& writer, const FlowRecord& record) {
+  writer.write_u32(0);
+  writer.write_u32(
+      std::min<std::int64_t>(record.certificate_expires_at.time_since_epoch() / 1s, UINT32_MAX));
+  writer.write_u32(record.certificate_tag);
+}
+
+void read_certificate_fields(ByteReader& reader, FlowRecord& record) {
+  const std::uint32_t generation = reader.read_u32();
+  const std::chrono::seconds expiry_time(reader.read_u32());
+  const std::uint32_t tag = reader.read_u32();
+  if (generation != 0) return;
+  record.certificate_expires_at = ClusterTime(expiry_time);
+  record.certificate_tag = tag;
+}
+
 }  // namespace
 
 Result<> validate_identity(std::string_view identity) {
@@ -49,7 +66,7 @@ SealedRecord seal_record(const KeyRing& key_ring, const FlowRecord& record, Rand
   plaintext.write_bytes(record.secret.get_bytes());
   plaintext.write_bytes(record.instance.bytes);
   plaintext.write_bytes(record.service.bytes);
-  plaintext.write_bytes(record.issuing_epoch.bytes);
+  write_certificate_fields(plaintext, record);
   plaintext.write_time(record.created_at);
   plaintext.write_bytes(to_byte_view(record.identity));
 
@@ -94,9 +111,9 @@ std::optional<FlowRecord> open_record(const KeyRing& key_ring, const SealedRecor
   FlowRecord record{.flow_id = sealed.flow_id,
                     .instance = InstanceId::read_from(reader),
                     .service = ServiceId::read_from(reader),
-                    .issuing_epoch = Epoch::read_from(reader),
-                    .created_at = reader.read_time(),
                     .expires_at = sealed.expires_at};
+  read_certificate_fields(reader, record);
+  record.created_at = reader.read_time();
   if (!reader.is_valid() || suite != kSuiteAes128GcmSha256) return std::nullopt;
   record.secret = SecretKey(secret);
   record.identity = to_string_view(reader.read_remaining());

@@ -20,6 +20,9 @@ struct FlowRecord {
   Epoch issuing_epoch;
   ClusterTime created_at;
   ClusterTime expires_at;
+  // Both are zero in a record that release 0.1.0 wrote.
+  ClusterTime certificate_expires_at;  // In whole seconds.
+  std::uint32_t certificate_tag = 0;   // From make_certificate_tag().
 };
 
 // A FlowRecord as stores see it.

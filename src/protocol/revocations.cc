@@ -2,8 +2,11 @@
 
 #include <absl/strings/ascii.h>
 
-#include "base/bytes.h"
+#include <algorithm>
+
+#include "base/byte_io.h"
 #include "base/phone_uri.h"
+#include "crypto/hash.h"
 
 namespace sigedge {
 namespace {
@@ -50,6 +53,22 @@ std::string canonicalize_identity(std::string_view identity) {
   }
   return (user.empty() ? "sip:" : decode_uri_escapes(user)) +
          convert_to_lower_case(host.substr(0, host.find_first_of(";?")));
+}
+
+std::uint32_t make_certificate_tag(std::string_view serial) {
+  const Digest digest = compute_sha256({to_byte_view(serial)});
+  return ByteReader(digest).read_u32() | 1;
+}
+
+bool Revocations::is_revoked(std::string_view identity, ClusterTime flow_created_at,
+                             std::uint32_t certificate_tag) const {
+  if (is_revoked(identity, flow_created_at)) return true;
+  if (revoked_serials.empty()) return false;
+  const auto entry = revoked_serials.find(canonicalize_identity(identity));
+  return entry != revoked_serials.end() &&
+         std::ranges::any_of(entry->second, [&](const std::string& serial) {
+           return certificate_tag == 0 || certificate_tag == make_certificate_tag(serial);
+         });
 }
 
 bool Revocations::is_revoked(std::string_view identity, ClusterTime flow_created_at) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <set>
 #include <string>
@@ -15,15 +16,22 @@ namespace sigedge {
 // "bob@example.org".
 std::string canonicalize_identity(std::string_view identity);
 
+// Returns the nonzero hash by which a flow remembers its certificate's serial number.
+std::uint32_t make_certificate_tag(std::string_view serial);
+
 // The phones that an administrator has revoked. The keys are canonical identities; the methods
 // accept any spelling.
 struct Revocations {
   // Flows of an identity that were created before its entry's time are invalid. The time is
   // ClusterTime::max() while the identity is revoked, and afterwards when it was restored.
   std::map<std::string, ClusterTime, std::less<>> revoked_until;
-  // The serial numbers, as in net::CertificateInfo, of certificates that may establish no flow.
+  // The serial numbers, as in net::CertificateInfo, of revoked certificates.
   std::map<std::string, std::set<std::string>, std::less<>> revoked_serials;
 
+  // A `certificate_tag` of 0 is unknown, and matches every revoked certificate of `identity`.
+  [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at,
+                                std::uint32_t certificate_tag) const;
+  // Ignores `revoked_serials`.
   [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at) const;
   // Whether all flows of `identity` are invalid, whenever they were created.
   [[nodiscard]] bool is_blocked(std::string_view identity) const;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 
 #include "net/clock.h"
@@ -18,6 +19,12 @@ std::int64_t read_resident_bytes() {
   return resident_page_count * getpagesize();
 }
 
+// Returns 0 if no descriptor is free for the directory itself.
+std::ptrdiff_t count_open_descriptors() {
+  std::error_code error;
+  return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd", error));
+}
+
 }  // namespace
 
 void add_process_metrics(MetricsRegistry& metrics, MetricLabels build_info_labels) {
@@ -29,7 +36,9 @@ void add_process_metrics(MetricsRegistry& metrics, MetricLabels build_info_label
   Gauge& cpu_time =
       metrics.add_fractional_counter("process_cpu_seconds_total", "User and system CPU time.");
   Gauge& memory = metrics.add_gauge("process_resident_memory_bytes", "Resident memory size.");
-  metrics.add_scrape_hook([&cpu_time, &memory] {
+  Gauge& descriptors = metrics.add_gauge("process_open_fds", "Open file descriptors.");
+  metrics.add_scrape_hook([&cpu_time, &memory, &descriptors] {
+    descriptors.set_value(count_open_descriptors());
     cpu_time.set_value(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
     memory.set_value(read_resident_bytes());
   });

@@ -1,5 +1,6 @@
 #include "control/etcd_messages.h"
 #include "control/records.h"
+#include "control/value_file.h"
 #include "fuzz/fixtures.h"
 #include "fuzz/fuzz_target.h"
 #include "service/http_parser.h"
@@ -11,6 +12,9 @@ void test_control_json(ByteView input) {
   const std::string_view text = to_string_view(input);
   check_round_trip(text, control::decode_node_record, control::encode_node_record);
   check_round_trip(text, control::decode_revocation_record, control::encode_revocation_record);
+  check_round_trip(text, control::decode_store_list_record, control::encode_store_list_record);
+  check_round_trip(text, control::decode_named_values, control::encode_named_values);
+  std::ignore = control::has_signature(text);
   std::ignore = control::parse_etcd_response(text);
 }
 

@@ -23,16 +23,17 @@ SHORT_LEASES = {
 }
 
 
-def revoke_new_identity(cluster, user):
+def revoke_new_identity(cluster, user, paused_node=None):
     """Return the path of an agent configuration with the revoked identity."""
     identity = f"sip:{user}@sigedge.test"
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential(identity))
-    wait_until(
-        lambda: not cluster.run_admin_command(
-            "flow", "revoke", identity, expected_status=None
-        ).returncode,
-        "etcd has a leader and accepts the revocation",
-    )
+
+    def is_stored():
+        flags = ["--timeout-s", 1] if paused_node else []
+        result = cluster.run_admin_command("flow", "revoke", identity, *flags, expected_status=None)
+        return paused_node.name in result.stderr if paused_node else result.returncode == 0
+
+    wait_until(is_stored, "etcd has a leader and accepts the revocation")
     return config_path
 
 
@@ -88,7 +89,7 @@ def test_watches_recover_from_compaction(start_cluster):
     with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
         cluster.proxies[0].pause()
         cluster.nodes["control:0"].restart()  # Ends the paused proxy's watch.
-        config_path = revoke_new_identity(cluster, "alice")
+        config_path = revoke_new_identity(cluster, "alice", paused_node=cluster.proxies[0])
         response = json.loads(run_etcdctl(cluster, "put", "unrelated", "1", "-w", "json").stdout)
         run_etcdctl(cluster, "compact", "--physical", response["header"]["revision"])
         cluster.proxies[0].resume()

@@ -51,6 +51,7 @@ class ExternalCredential:
                 PEM, serialization.PrivateFormat.TraditionalOpenSSL, serialization.NoEncryption()
             )
         )
+        prefix.with_suffix(".key").chmod(0o600)
 
 
 def read_alternative_names(path):
@@ -234,8 +235,18 @@ def test_node_authority_and_certificates_rotate_under_traffic(cluster, authority
         cluster.start_agent()
 
 
+def test_removing_an_authority_closes_the_connections_that_relied_on_it(start_cluster, authority):
+    cluster = start_cluster(proxies=1)
+    (proxy,), (gateway,) = cluster.proxies, cluster.gateways
+    assert proxy.get_metric("sigedge_trunks") == 1
+    shutil.copy(authority.with_suffix(".crt"), cluster.credential_directory / "node-ca.crt")
+    reload_nodes([gateway])
+    wait_until(lambda: proxy.get_metric("sigedge_trunks") == 0, "the trunk has closed", 20)
+
+
 @pytest.mark.parametrize(
-    "file_name", ["proxy-0.crt", "proxy-0.key", "node-ca.crt", "phone-ca.crt", "cluster-keys.toml"]
+    "file_name",
+    ["proxy-0.crt", "proxy-0.key", "node-ca.crt", "phone-ca.crt", "cluster-keys.proxy.toml"],
 )
 def test_bad_file_leaves_the_loaded_one_in_force(start_cluster, file_name):
     cluster = start_cluster(proxies=1)

@@ -1,7 +1,6 @@
 """Nodes and the client library at RLIMIT_NOFILE."""
 
 import contextlib
-import os
 import re
 import resource
 import socket
@@ -94,7 +93,7 @@ def test_flow_survives_while_no_node_can_open_a_descriptor(cluster):
 def test_connections_leave_descriptors_for_refusals_and_reconnections(start_cluster):
     cluster = start_cluster(proxies=1, overrides={"proxy.handshake.step_timeout_ms": 60_000})
     (proxy,), (gateway,) = cluster.proxies, cluster.gateways
-    limit = 2 * len(os.listdir(f"/proc/{proxy.pid}/fd"))
+    limit = 2 * int(proxy.get_metric("process_open_fds"))
     with RegisteredPhone(cluster, cluster.start_agent()) as phone, limit_descriptors(proxy, limit):
         with contextlib.ExitStack() as connections:
 

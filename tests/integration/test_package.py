@@ -1,11 +1,12 @@
 """The Debian packages, and the product outside the checkout."""
 
+import os
 import re
 
 import pytest
 
 from harness.call_setup import run_core, run_subscriber
-from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command, run_sigedge
 from harness.takeover import count_handshakes, find_serving_proxy
 
 
@@ -37,6 +38,8 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
 
     units = list(root.glob("**/systemd/system/sigedge-*@.service"))
     assert len(units) == 4
+    assert len({re.search(r"(?m)^User=.*", unit.read_text())[0] for unit in units}) == 4
+    assert os.access(root / "usr/libexec/sigedge/assign-credentials", os.X_OK)
     for unit in units:
         run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
@@ -50,6 +53,34 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
         ]
         node.restart()
     check_call_survives_proxy_crash(cluster, ports)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can assign files to other users")
+def test_each_system_user_reads_only_the_keys_of_its_role(tmp_path):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--core", "127.0.0.1:5060"
+    )
+    run_sigedge("cluster", "export", "--dir", tmp_path, "--host", "a", "--out", tmp_path / "a")
+    systemd_directory = REPOSITORY_ROOT / "deploy/systemd"
+    (tmp_path / "etc").mkdir()
+    run_command("systemd-sysusers", "--root", tmp_path, systemd_directory / "sysusers.conf")
+    # The users exist only in this private mount namespace.
+    script = """
+        mount --bind "$0/etc/passwd" /etc/passwd && mount --bind "$0/etc/group" /etc/group
+        cd "$0/a/credentials"
+        for role in control store gateway proxy; do "$1/assign-credentials" . $role 0; done
+        for role in control store gateway proxy; do
+            echo $(setpriv --reuid sigedge-$role --regid sigedge-$role --clear-groups \\
+                grep -sl -e 'PRIVATE KEY' -e secret -- *)
+        done
+    """
+    result = run_command("unshare", "--mount", "sh", "-ec", script, tmp_path, systemd_directory)
+    assert result.stdout.splitlines() == [
+        "control-0.key",
+        "store-0.key",
+        "cluster-keys.gateway.toml gateway-0.key",
+        "cluster-keys.proxy.toml proxy-0.key",
+    ]
 
 
 @pytest.mark.slow

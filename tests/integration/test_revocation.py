@@ -1,12 +1,16 @@
 """`sigedge flow`, and the end of a flow with its certificate."""
 
 import datetime
+import json
+import re
+import shutil
 import time
 
 import pytest
 from cryptography import x509
 
-from harness.processes import run_sigedge
+from harness.etcd import run_etcdctl
+from harness.processes import SIGEDGE, run_command, run_sigedge
 from harness.takeover import find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -15,9 +19,9 @@ IDENTITY = "sip:alice@sigedge.test"
 REVOCATION_DELAY_S = 2
 
 
-def list_flows(cluster):
+def list_flows(cluster, identity=IDENTITY):
     """Return the columns FLOW, ENDPOINT, CREATED, EXPIRES and STATE of each flow."""
-    output = cluster.run_admin_command("flow", "show", IDENTITY).stdout
+    output = cluster.run_admin_command("flow", "show", identity).stdout
     return [line.split() for line in output.splitlines()[2:]]
 
 
@@ -91,3 +95,129 @@ def test_no_flow_outlives_its_certificate(cluster):
         assert expiry_times == {not_after}
         time.sleep(max(0, not_after.timestamp() + 0.2 - time.time()))
         assert_no_delivery(phone)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    return start_module_cluster(proxies=1, overrides={"gateway.sip.identity_domain": "pbx.test"})
+
+
+def assert_denied(config_path):
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+
+
+def replace_setting(node, key, value):
+    text = re.sub(rf"(?m)^{key} = .*", f"{key} = {json.dumps(value)}", node.config_path.read_text())
+    node.config_path.write_text(text)
+    node.restart()
+
+
+@pytest.mark.parametrize(
+    "certificate_identity, spelling",
+    [
+        ("bob@example.test", "sip:bob@example.test"),
+        ("Desk 7", "sip:Desk%207@pbx.test"),
+        ("sips:carol@Example.test;transport=tls", "carol@example.TEST"),
+        ("tel:+1-555-0100", "tel:+15550100"),
+    ],
+)
+def test_any_spelling_revokes_and_restores(shared_cluster, certificate_identity, spelling):
+    cluster = shared_cluster
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential(certificate_identity))
+    cluster.run_admin_command("flow", "revoke", spelling)
+    assert_denied(config_path)
+    cluster.run_admin_command("flow", "restore", certificate_identity)
+    cluster.start_agent(config_path=config_path).kill()
+
+
+def test_highest_stored_version_does_not_prevent_a_revocation(shared_cluster):
+    value = json.dumps({"version": 2**64 - 1, "revoked_until_us": 0})
+    run_etcdctl(shared_cluster, "put", "/sigedge/shared/revocation/dave", value)
+    shared_cluster.run_admin_command("flow", "revoke", "dave")
+    assert_denied(shared_cluster.write_agent_config(*shared_cluster.issue_phone_credential("dave")))
+
+
+@pytest.mark.parametrize("clock_offset", ["+2h", "-2h"])
+def test_restore_uses_the_cluster_time(shared_cluster, clock_offset):
+    identity = f"erin{clock_offset}"
+    agent = shared_cluster.start_agent(identity)
+    shared_cluster.run_admin_command("flow", "revoke", identity)
+    run_command(
+        "faketime", "--exclude-monotonic", "-m", "-f", clock_offset,
+        SIGEDGE, "flow", "restore", identity, "--dir", shared_cluster.directory,
+    )
+    agent.restart()
+    assert sorted(flow[-1] for flow in list_flows(shared_cluster, identity)) == ["revoked", "valid"]
+
+
+def test_revoking_one_certificate_leaves_the_identity_its_other_flows(shared_cluster):
+    cluster = shared_cluster
+    certificate_path, key_path = cluster.issue_phone_credential(IDENTITY)
+    config_path = cluster.write_agent_config(certificate_path, key_path)
+    serial = run_command("openssl", "x509", "-noout", "-serial", "-in", certificate_path).stdout
+    other_agent = cluster.start_agent(IDENTITY)
+    with RegisteredPhone(cluster, cluster.start_agent(config_path=config_path)) as stolen_phone:
+        cluster.run_admin_command("flow", "revoke", IDENTITY, "--serial", serial.strip())
+        assert_no_delivery(stolen_phone)
+    assert_denied(config_path)
+    assert sorted(flow[-1] for flow in list_flows(cluster)) == ["revoked", "valid"]
+    with RegisteredPhone(cluster, other_agent) as other_phone:
+        other_phone.exchange_messages()
+    cluster.start_agent(IDENTITY)
+
+
+def test_proxy_without_etcd_learns_a_revocation_from_the_stores(start_cluster):
+    cluster = start_cluster(proxies=1, etcd_members=3)
+    (proxy,), member = cluster.proxies, cluster.nodes["control:2"]
+    replace_setting(proxy, "endpoints", [str(member.address)])
+    agent = cluster.start_agent(IDENTITY)
+    with RegisteredPhone(cluster, agent) as phone:
+        member.kill()
+        run_etcdctl(cluster, "get", "health")  # Waits for a leader.
+        cluster.run_admin_command("flow", "revoke", IDENTITY)
+        assert_no_delivery(phone)
+
+    # The proxy misses this revocation, and restarts without etcd.
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("bob"))
+    proxy.pause()
+    result = cluster.run_admin_command("flow", "revoke", "bob", "--timeout-s", 1, expected_status=1)
+    assert "proxy:0" in result.stderr.partition("not confirmed by")[2]
+    proxy.restart()
+    assert_denied(config_path)
+    cluster.start_agent()
+
+
+def test_gateway_blocks_a_phone_whose_proxy_misses_the_revocation(start_cluster):
+    cluster = start_cluster(proxies=1, overrides={"proxy.admin_public_key": "58" + "66" * 31})
+    with RegisteredPhone(cluster, cluster.start_agent(IDENTITY)) as phone:
+        result = cluster.run_admin_command(
+            "flow", "revoke", IDENTITY, "--timeout-s", 1, expected_status=1
+        )
+        assert "proxy:0 (it has other records)" in result.stderr
+        gateway, store = cluster.gateways[0], cluster.stores[0]
+        name = "sigedge_admin_records_digest"
+        wait_until(lambda: gateway.get_metric(name) == store.get_metric(name), "gateway:0 has it")
+        request = phone.socket.make_request()
+        phone.socket.send_message(request)
+        with pytest.raises(TimeoutError):
+            phone.core.receive_message(like=request, timeout_s=2)
+
+
+def test_revocation_survives_an_empty_etcd(start_cluster):
+    cluster = start_cluster(proxies=1)
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential(IDENTITY))
+    cluster.run_admin_command("flow", "revoke", IDENTITY)
+
+    def restart_cluster_without(*directories):
+        for node in cluster.nodes.values():
+            node.kill()
+        for directory in directories:
+            shutil.rmtree(cluster.directory / "data" / directory)
+        for node in cluster.nodes.values():
+            node.restart(wait=node.role in ("control", "proxy"))
+
+    restart_cluster_without("control-0", "state/proxy-0")
+    assert_denied(config_path)
+    restart_cluster_without("control-0", "state")
+    cluster.run_admin_command("cluster", "init")
+    assert_denied(config_path)

@@ -1,5 +1,6 @@
 #include "control/control_admin.h"
 #include "control/control_client.h"
+#include "control/etcd_client.h"
 #include "control/member_tracker.h"
 #include "support/result_matchers.h"
 #include "unit/control/etcd_cluster.h"
@@ -70,6 +71,15 @@ TEST_F(MemberTrackerTest, IgnoresMalformedRegistration) {
   update_view(0s, "a");
   EXPECT_FALSE(tracker_.update_members({}, {{"a", "{"}, {"b", R"({"role": "proxy"})"}}));
   EXPECT_EQ(tracker_.get_members<ProxyMember>(), std::vector{make_proxy("a")});
+}
+
+TEST_F(MemberTrackerTest, IgnoresReplayOfEarlierRegistration) {
+  const std::string earlier = encode_node_record({.member = make_proxy("a", 1), .sequence = 1});
+  const std::string later = encode_node_record({.member = make_proxy("a", 2), .sequence = 2});
+  EXPECT_TRUE(tracker_.update_members({}, {{"a", later}}));
+  EXPECT_FALSE(tracker_.update_members(MonotonicTime(1s), {{"a", earlier}}));
+  // No running process has replaced it, so it is from one whose clock was set back.
+  EXPECT_TRUE(tracker_.update_members(MonotonicTime(6s), {{"a", earlier}}));
 }
 
 // Has one client, the observer, whose latest views it records.
@@ -243,6 +253,32 @@ TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
            *admin_.read_revocations() == *revocations_ &&
            *admin_.read_partition_map() == *partition_map_;
   }));
+}
+
+TEST_F(ControlTest, ListsMoreThanOnePageAndStaysConnectedWhenEtcdIsFull) {
+  etcd_.run_command(
+      R"(for batch in $(seq 9); do { echo; seq 125 | )"
+      R"(sed "s|.*|put /sigedge/shared/revocation/$batch-& {\"version\":1,\"revoked_until_us\":1}|";)"
+      R"( echo; echo; } | etcdctl txn; done)");
+  EXPECT_EQ(admin_.read_revocations()->revoked_until.size(), 1125);
+
+  etcd_.kill_members();
+  etcd_.start_members("--quota-backend-bytes 1");
+  etcd_.run_command("etcdctl get unrelated");
+  EtcdClient client(loop_, config_.endpoints, tls_context_);
+  std::optional<Result<EtcdResponse>> response;
+  client.send_request(make_put_request({"key"}),
+                      [&](auto result) { response = std::move(result); });
+  ASSERT_TRUE(wait_until([&] { return response.has_value(); }));
+  EXPECT_THAT(*response, FailsWith("database space exceeded"));
+  EXPECT_TRUE(client.is_connected());
+}
+
+TEST(EtcdResponseTest, ReadsErrorsOfEveryEtcdVersion) {
+  for (const char* text : {R"({"error":"cause","code":5})", R"({"error":{"message":"cause"}})",
+                           R"({"code":5,"message":"cause"})"}) {
+    EXPECT_EQ(parse_etcd_response(text).error().message, "cause");
+  }
 }
 
 TEST_F(ControlTest, ConvergesAfterBurstOfChanges) {

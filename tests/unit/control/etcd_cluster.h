@@ -36,14 +36,14 @@ class EtcdCluster {
   [[nodiscard]] const std::vector<SocketAddress>& get_endpoints() const { return endpoints_; }
   [[nodiscard]] pid_t get_process_id(std::size_t index) const { return process_ids_[index]; }
 
-  void start_members() {
+  void start_members(std::string_view flags = "") {
     for (std::size_t index = 0; index < process_ids_.size(); ++index) {
       const std::string script = fmt::format(
           "cd '{0}' && exec etcd {1} --listen-peer-urls {2} --listen-client-urls https://{3} "
           "--advertise-client-urls https://{3} --cert-file control.crt --key-file control.key "
-          "--trusted-ca-file root.crt --client-cert-auth --pre-vote >>etcd.log 2>&1",
+          "--trusted-ca-file root.crt --client-cert-auth --pre-vote {4} >>etcd.log 2>&1",
           directory_.get_path(""), format_member_flags(index), peer_urls_[index],
-          to_string(endpoints_[index]));
+          to_string(endpoints_[index]), flags);
       process_ids_[index] = fork();
       SIGEDGE_CHECK(process_ids_[index] >= 0);
       if (process_ids_[index] == 0) {

@@ -1,0 +1,223 @@
+"""What the key of one node cannot do, `sigedge exclude`, and `sigedge cluster upgrade`."""
+
+import base64
+import json
+import re
+import resource
+import shutil
+import time
+import tomllib
+
+import pytest
+
+from harness.etcd import read_etcd_entry, run_etcdctl
+from harness.processes import SIGEDGE, ChildProcess, run_sigedge
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+
+REVOCATION_PREFIX = "/sigedge/shared/revocation/"
+MAP_KEY = "/sigedge/shared/partition-map"
+REVOKED_FOR_EVER = json.dumps({"version": 2**61, "revoked_until_us": 2**63 - 1})
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    return start_module_cluster(proxies=2)
+
+
+def assert_revoked(config_path):
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+
+
+def wait_for_log(node, text):
+    wait_until(lambda: text in node.read_log(), f"{node} has logged {text!r}")
+
+
+def wait_for_repair(cluster, key, expected_value):
+    wait_until(lambda: read_etcd_entry(cluster, key).value == expected_value, f"{key} is repaired")
+
+
+@pytest.mark.parametrize("credential_name", ["store-0", "gateway-0"])
+def test_node_key_neither_adds_nor_removes_a_revocation(shared_cluster, credential_name):
+    cluster = shared_cluster
+    valid_identity, revoked_identity = f"valid-{credential_name}", f"revoked-{credential_name}"
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential(revoked_identity))
+    cluster.run_admin_command("flow", "revoke", revoked_identity)
+    key = REVOCATION_PREFIX + revoked_identity
+    signed_value = read_etcd_entry(cluster, key).value
+    for arguments in (
+        ("put", REVOCATION_PREFIX + valid_identity, signed_value.decode()),
+        ("del", key),
+        ("put", key, json.dumps({"version": 2**61, "revoked_until_us": 0})),
+    ):
+        run_etcdctl(cluster, *arguments, credential_name=credential_name)
+        assert_revoked(config_path)
+    wait_for_repair(cluster, key, signed_value)
+    cluster.start_agent(valid_identity)
+
+
+def test_node_key_drains_no_node(shared_cluster):
+    proxy = shared_cluster.proxies[0]
+    lease = read_etcd_entry(shared_cluster, f"/sigedge/proxy/{proxy}").lease
+    run_etcdctl(
+        shared_cluster, "put", f"/sigedge/shared/drain/proxy/{proxy}", f'{{"lease":{lease}}}',
+        f"--lease={lease:x}", credential_name="store-0",
+    )
+    wait_for_log(proxy, "drain request ignored")
+    assert proxy.is_ready()
+
+
+def test_node_key_redirects_no_phone(shared_cluster, module_ports):
+    cluster = shared_cluster
+    key = "/sigedge/proxy/proxy:1"
+    value = read_etcd_entry(cluster, key).value
+    other_address = str(module_ports.allocate_address())
+    altered_value = value.decode().replace(str(cluster.proxies[1].address), other_address)
+    run_etcdctl(cluster, "put", key, altered_value, credential_name="gateway-0")
+    run_etcdctl(
+        cluster, "put", "/sigedge/proxy/proxy:9", altered_value.replace("proxy:1", "proxy:9"),
+        credential_name="gateway-0",
+    )
+    wait_for_log(cluster.proxies[0], "signature does not match the certificate of proxy:1")
+    wait_for_repair(cluster, key, value)
+    assert cluster.proxies[0].get_metric("sigedge_known_proxies") == 2
+    run_etcdctl(cluster, "del", "/sigedge/proxy/proxy:9")
+
+
+def test_gateway_key_writes_no_partition_map(shared_cluster):
+    value = read_etcd_entry(shared_cluster, MAP_KEY).value
+    encoded_map = json.loads(value)["map"].encode()
+    altered_map = base64.b64encode(base64.b64decode(encoded_map).replace(b"store:2", b"store:7"))
+    altered_value = value.replace(encoded_map, altered_map).decode()
+    run_etcdctl(shared_cluster, "put", MAP_KEY, altered_value, credential_name="gateway-0")
+    wait_for_log(shared_cluster.stores[0], "partition map ignored")
+    wait_for_repair(shared_cluster, MAP_KEY, value)
+
+
+def test_each_role_has_only_its_own_keys_and_dumps_no_core(shared_cluster):
+    def read_secrets(path):
+        with open(path) as key_file:
+            return set(re.findall("[0-9a-f]{64}", key_file.read()))
+
+    nodes = shared_cluster.proxies[0], shared_cluster.gateways[0]
+    paths = [tomllib.loads(node.config_path.read_text())["key_ring"] for node in nodes]
+    paths.append(shared_cluster.credential_directory / "cluster-keys.toml")
+    secrets = [read_secrets(path) for path in paths]
+    assert [len(keys) for keys in secrets] == [3, 1, 1] and len(set.union(*secrets)) == 5
+    for node in (*nodes, shared_cluster.stores[0]):
+        assert resource.prlimit(node.pid, resource.RLIMIT_CORE) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    "node_name, old_text, new_text, expected_message",
+    [
+        ("store:1", "credentials/store-1", "credentials/store-0", "for store:0, expected store:1"),
+        ("proxy:0", "credentials/cluster-keys", "public/cluster-keys", "mode is 0666"),
+        ("store:0", "credentials/store-0.key", "public/store-0.key", "mode is 0666"),
+        ("proxy:0", "keys.proxy", "keys.gateway", "sip_token"),
+    ],
+)
+def test_check_refuses_wrong_credentials(
+    shared_cluster, tmp_path, node_name, old_text, new_text, expected_message
+):
+    public_directory = shared_cluster.directory / "public"
+    shutil.copytree(shared_cluster.credential_directory, public_directory, dirs_exist_ok=True)
+    for path in public_directory.iterdir():
+        path.chmod(0o666)
+    node = shared_cluster.nodes[node_name]
+    config_path = tmp_path / "node.toml"
+    config_path.write_text(node.config_path.read_text().replace(old_text, new_text))
+    result = run_sigedge(node.role, "--config", config_path, "--check", expected_status=1)
+    assert expected_message in result.stderr
+
+
+def test_second_proxy_with_the_same_name_is_reported(shared_cluster, module_ports, tmp_path):
+    proxy = shared_cluster.proxies[0]
+    text = re.sub(r"(?m)^state_directory.*", "", proxy.config_path.read_text())
+    for address in (proxy.address, proxy.admin_address):
+        text = text.replace(f'"{address}"', f'"{module_ports.allocate_address()}"')
+    (tmp_path / "copy.toml").write_text(text)
+    proxy.restart()
+    assert proxy.get_metric("sigedge_name_conflicts_total") == 0
+    with ChildProcess([*proxy.command[:-1], tmp_path / "copy.toml"], tmp_path / "copy.log") as copy:
+        wait_until(lambda: proxy.get_metric("sigedge_name_conflicts_total"), "a conflict counts")
+        copy.wait_for_log("another process has registered with the same name")
+        copy.kill()
+
+
+def test_exclusion_closes_connections_and_outlasts_restarts(start_cluster):
+    cluster = start_cluster(proxies=2)
+    (gateway,), etcd = cluster.gateways, cluster.nodes["control:0"]
+    result = cluster.run_admin_command("exclude", gateway, expected_status=1)
+    assert "it is the only gateway" in result.stderr
+
+    agent = cluster.start_agent()
+    stolen_proxy = find_serving_proxy(cluster, agent)
+    with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+        cluster.run_admin_command("exclude", stolen_proxy)
+        wait_until(lambda: not stolen_proxy.get_metric("sigedge_trunks"), "its trunk has closed")
+    assert count_handshakes(cluster) == 1
+    (other_proxy,) = set(cluster.proxies) - {stolen_proxy}
+    assert other_proxy.get_metric("sigedge_known_proxies") == 1
+    assert "excluded" in cluster.run_admin_command("add", stolen_proxy, expected_status=1).stderr
+
+    etcd.kill()
+    gateway.restart()
+    time.sleep(1)  # A trunk reconnects within 0.5 s.
+    assert stolen_proxy.get_metric("sigedge_trunks") == 0
+    etcd.command = [SIGEDGE, "cluster", "exec", etcd, "--dir", cluster.directory]
+    etcd.restart()
+    result = run_etcdctl(
+        cluster, "get", "health", "--dial-timeout=1s", "--command-timeout=1s",
+        credential_name=stolen_proxy.name.replace(":", "-"), expected_status=None,
+    )
+    assert result.returncode != 0
+    wait_for_log(etcd, "revoked")
+    run_etcdctl(cluster, "get", "health", credential_name="gateway-0")
+
+
+def remove_upgrade(cluster):
+    """Leave the plan and etcd of the stopped `cluster` as release 0.1.0 has them."""
+    plan_path = cluster.directory / "plan.json"
+    plan = json.loads(plan_path.read_text())
+    del plan["admin_public_key"], plan["cluster_id"], plan["options"]["gateway_name"]
+    plan_path.write_text(json.dumps(plan))
+    for path in cluster.directory.glob("config/*.toml"):
+        text = path.read_text()
+        text = re.sub(r"(?m)^(admin_public_key|state_directory|cluster_id) .*\n", "", text)
+        path.write_text("# A comment\n" + re.sub(r"cluster-keys\.\w+\.", "cluster-keys.", text))
+    for pattern in ("admin-*", "cluster-keys.*.toml"):
+        for path in cluster.credential_directory.glob(pattern):
+            path.unlink()
+    shutil.rmtree(cluster.directory / "data")
+
+
+def test_upgrade_signs_existing_revocations_under_traffic(start_cluster):
+    cluster = start_cluster(proxies=2)
+    nodes = cluster.proxies + cluster.stores
+    for node in cluster.nodes.values():
+        node.kill()
+    remove_upgrade(cluster)
+    for node in cluster.nodes.values():
+        node.restart(wait=node.role == "control")
+    cluster.run_admin_command("cluster", "init")
+    run_etcdctl(cluster, "put", REVOCATION_PREFIX + "alice", REVOKED_FOR_EVER)
+    result = cluster.run_admin_command("exclude", "proxy:0", expected_status=1)
+    assert "cluster upgrade" in result.stderr
+    cluster.wait_until_healthy()
+
+    agent = cluster.start_agent()
+    with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+        assert "is upgraded" in cluster.run_admin_command("cluster", "upgrade").stdout
+        assert "up to date" in cluster.run_admin_command("cluster", "upgrade").stdout
+        for node in nodes[1:]:
+            node.restart()
+    assert count_handshakes(cluster) == 1
+    nodes[0].restart()
+    cluster.gateways[0].restart()
+    assert all("# A comment" in node.config_path.read_text() for node in nodes)
+    run_etcdctl(cluster, "put", REVOCATION_PREFIX + "bob", REVOKED_FOR_EVER)
+    cluster.run_admin_command("flow", "revoke", "carol")
+    assert_revoked(cluster.write_agent_config(*cluster.issue_phone_credential("alice")))
+    cluster.start_agent("bob")

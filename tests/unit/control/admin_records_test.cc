@@ -1,0 +1,125 @@
+#include "control/admin_records.h"
+
+#include "control/record_exchange.h"
+#include "support/certificate_directory.h"
+#include "support/result_matchers.h"
+
+namespace sigedge::control {
+namespace {
+
+class AdminRecordsTest : public testing::Test {
+ protected:
+  Result<bool> merge_signed(std::string_view name, const std::string& object) {
+    return records_.merge_value(name, sign_admin_value(signing_key_, name, object));
+  }
+
+  SecretKey signing_key_{Bytes(32, 1)};
+  AdminRecords records_{derive_public_key(signing_key_)};
+  std::string revoked_object_ = encode_revocation_record({1, ClusterTime::max()});
+};
+
+TEST_F(AdminRecordsTest, RejectsValueThatIsUnsignedAlteredOrSignedForAnotherName) {
+  std::string altered_value = sign_admin_value(signing_key_, "revocation/a", revoked_object_);
+  altered_value[altered_value.find('9')] = '8';
+  for (const std::string& value : {revoked_object_, altered_value,
+                                   sign_admin_value(signing_key_, "revocation/b", revoked_object_),
+                                   sign_admin_value(SecretKey(), "revocation/a", revoked_object_),
+                                   std::string(R"(,"signature":"})")}) {
+    EXPECT_THAT(records_.merge_value("revocation/a", value), FailsWith("signature"));
+  }
+  EXPECT_EQ(records_.make_revocations(), Revocations());
+}
+
+TEST_F(AdminRecordsTest, IgnoresReplayOfOlderVersion) {
+  EXPECT_TRUE(*merge_signed("revocation/a", revoked_object_));
+  EXPECT_TRUE(*merge_signed("revocation/a", encode_revocation_record({2, ClusterTime(5s)})));
+  const std::uint64_t digest = records_.get_digest();
+  EXPECT_FALSE(*merge_signed("revocation/a", revoked_object_));
+  EXPECT_FALSE(records_.make_revocations().is_blocked("a"));
+  EXPECT_EQ(records_.get_digest(), digest);
+}
+
+TEST_F(AdminRecordsTest, SupersedesHighestVersionWithoutSignatures) {
+  AdminRecords records(std::nullopt);
+  EXPECT_TRUE(*records.merge_value("revocation/a", encode_revocation_record({UINT64_MAX})));
+  EXPECT_TRUE(*records.merge_value("revocation/a", revoked_object_));
+  EXPECT_FALSE(*records.merge_value("exclusion/proxy:0", "{}"));
+}
+
+TEST_F(AdminRecordsTest, MatchesOnlySpellingsOfTheSameUser) {
+  ASSERT_THAT(merge_signed("revocation/bob@example.org", revoked_object_), Succeeds());
+  const Revocations revocations = records_.make_revocations();
+  for (const char* identity : {"SIP:%62ob@Example.org;user=ip", "sips:bob@example.org"}) {
+    EXPECT_TRUE(revocations.is_blocked(identity)) << identity;
+  }
+  for (const char* identity :
+       {"sip:Bob@example.org", "%62ob@example.org", "bob", "sip:%@", "tel:"}) {
+    EXPECT_FALSE(revocations.is_blocked(identity)) << identity;
+  }
+}
+
+TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
+  const PartitionMap initial{.version = 1, .nodes = {{"a"}, {"b"}}};
+  PartitionMap draining{.version = 2, .nodes = initial.nodes};
+  draining.nodes[1].state = StoreState::kDraining;
+  const PartitionMap drained{.version = 3, .nodes = {{"a"}}};
+  EXPECT_THAT(records_.check_store_changes(initial, draining), FailsWith("changes b"));
+  EXPECT_THAT(records_.check_store_changes(initial, drained), FailsWith("removes b"));
+
+  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({2, draining.nodes})),
+              Succeeds());
+  EXPECT_THAT(records_.check_store_changes(initial, draining), Succeeds());
+  EXPECT_THAT(records_.check_store_changes(initial, drained), Succeeds());
+  EXPECT_THAT(records_.check_store_changes(draining, drained), Succeeds());
+  EXPECT_THAT(records_.check_store_changes(draining, {.version = 3}), FailsWith("removes a"));
+}
+
+TEST_F(AdminRecordsTest, FetcherReceivesEveryPageFromAStore) {
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_THAT(merge_signed(fmt::format("revocation/{:05000}", index), revoked_object_),
+                Succeeds());
+  }
+  RecordServer record_server;
+  record_server.set_records(records_);
+  const test::CertificateDirectory directory;
+  const auto tls_context = directory.create_node_context(net::NodeRole::kStore);
+  net::EventLoop loop;
+  std::unique_ptr<net::ChannelServer> server = *net::ChannelServer::listen(
+      loop, *parse_socket_address("127.0.0.1:0"),
+      {.tls_context = tls_context, .peer_roles = {net::NodeRole::kStore}, .alpn = kRecordAlpn},
+      {.on_message = [&](net::ChannelId id, ByteView request) {
+        server->send_message(id, record_server.answer_request(request));
+      }});
+
+  NamedValues received;
+  int page_count = 0;
+  bool is_complete = false;
+  const RecordFetcher fetcher(loop, tls_context, {{"store:0", "zone", server->get_local_address()}},
+                              0, [&](const NamedValues& page, bool is_last) {
+                                received.insert(page.begin(), page.end());
+                                ++page_count;
+                                is_complete = is_last;
+                                return true;
+                              });
+  ASSERT_TRUE(loop.run_until([&] { return is_complete; }, 30s));
+  EXPECT_TRUE(received == records_.get_values());
+  EXPECT_GT(page_count, 2);
+}
+
+TEST(NodeRecordTest, AcceptsOnlyTheSignatureOfTheNodeItself) {
+  const test::CertificateDirectory directory;
+  const auto proxy_context = directory.create_node_context(net::NodeRole::kProxy);
+  const auto store_context = directory.create_node_context(net::NodeRole::kStore);
+  const auto verify_proxy = [&](const net::TlsContext& signer, const std::string& name) {
+    return verify_node_record({PublicKey(), store_context}, net::NodeRole::kProxy, name,
+                              sign_node_record(signer, {ProxyMember{name}}));
+  };
+  EXPECT_THAT(verify_proxy(*proxy_context, "proxy:0"), Succeeds());
+  EXPECT_THAT(verify_proxy(*proxy_context, "proxy:1"), FailsWith(R"(expected "proxy:1")"));
+  EXPECT_THAT(verify_proxy(*store_context, "store:0"), FailsWith("is store, expected proxy"));
+  store_context->exclude_nodes({"proxy:0"});
+  EXPECT_THAT(verify_proxy(*proxy_context, "proxy:0"), FailsWith("excluded"));
+}
+
+}  // namespace
+}  // namespace sigedge::control
