@@ -20,7 +20,10 @@ inline IpVersion get_ip_version(const SocketAddress& address) {
 
 // How a datagram arrived.
 struct ArrivalPath {
-  Transport transport = Transport::kUdp;
+  ArrivalPath(Transport path_transport = Transport::kUdp, std::optional<IpVersion> version = {})
+      : transport(path_transport), ip_version(version) {}
+
+  Transport transport;
   std::optional<IpVersion> ip_version;  // Optional if the phone uses only one IP version.
 };
 
