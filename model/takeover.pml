@@ -10,6 +10,9 @@
  * of them to any receiver at any time. That covers loss, delay, reordering and replay, a process
  * that pauses without noticing, and a datagram that is held during a store read.
  *
+ * A worker may load the flow at any time, and send under its epoch before it has accepted anything.
+ * That covers the prompt from an address hint, whatever the hint contains, and route alerts.
+ *
  * Defining one of the WITHOUT_ macros removes a part of an invariant. `model/verify` runs them all.
  */
 
@@ -193,7 +196,7 @@ inline receive_uplink(input) {
 proctype run_worker(byte proxy, worker) {
   byte chosen;
   do
-  :: d_step { IS_OWNER && !WORKER.is_flow_resident && uplinks.count > 0 -> load_flow() }
+  :: d_step { IS_OWNER && !WORKER.is_flow_resident -> load_flow() }
   :: d_step { WORKER.is_flow_resident -> evict_flow() }
   :: atomic {
       WORKER.is_flow_resident ->
@@ -250,6 +253,12 @@ inline receive_downlink(input) {
       ROUTE.window_floor = ROUTE.highest_accepted;
       ROUTE.highest_accepted = input.sequence
     fi
+#ifdef WITHOUT_I6_RESYNC_AFTER_PROMPT
+  /* A prompt would save a round trip if it opened its epoch, but it echoes nothing fresh. */
+  :: !input.is_resync && input.echo == 0 && input.epoch != ROUTE.epoch ->
+    accept_datagram(input);
+    open_epoch(input.epoch)
+#endif
   :: else
   fi
 }

@@ -98,12 +98,20 @@ bool Placement::would_rank_in_first_two(const EndpointId& endpoint, const Node& 
   });
 }
 
-RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies,
-                           const std::set<ProxyId>& lost_proxies) {
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
   for (const ProxyMember& proxy : proxies) {
     if (!proxy.is_draining && !proxy.addresses.empty()) members_[make_proxy_id(proxy.name)] = proxy;
   }
+  index_members({});
+}
 
+RoutePlanner RoutePlanner::omit_proxies(const std::set<ProxyId>& lost_proxies) const {
+  RoutePlanner planner = *this;
+  planner.index_members(lost_proxies);
+  return planner;
+}
+
+void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies) {
   std::vector<Placement::Node> live_nodes;
   std::vector<Placement::Node> lost_nodes;
   Bytes digest_input;

@@ -47,9 +47,10 @@ class Placement {
 // Produces the route lists that proxies give to phones. Immutable, and therefore thread-safe.
 class RoutePlanner {
  public:
-  // Lists omit `lost_proxies`, unless there are too few others.
-  explicit RoutePlanner(std::span<const ProxyMember> proxies,
-                        const std::set<ProxyId>& lost_proxies = {});
+  explicit RoutePlanner(std::span<const ProxyMember> proxies);
+
+  // Returns a planner whose lists omit `lost_proxies`, unless there are too few others.
+  [[nodiscard]] RoutePlanner omit_proxies(const std::set<ProxyId>& lost_proxies) const;
 
   // In a dual-stack cluster it depends on the IP version of `phone_ip`, as the lists do.
   [[nodiscard]] std::uint32_t get_membership_digest(const IpAddress& phone_ip) const;
@@ -66,6 +67,7 @@ class RoutePlanner {
                                                 const IpAddress& phone_ip) const;
 
  private:
+  void index_members(const std::set<ProxyId>& lost_proxies);
   [[nodiscard]] std::vector<ProxyId> select_proxies(const EndpointId& endpoint) const;
 
   std::map<ProxyId, ProxyMember> members_;

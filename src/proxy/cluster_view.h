@@ -1,19 +1,23 @@
 // What passes between a proxy's main thread and its other threads.
 #pragma once
 
+#include <map>
 #include <memory>
-#include <set>
+#include <string>
 
 #include "protocol/partition_map.h"
 #include "proxy/worker_types.h"
 
 namespace sigedge::proxy {
 
+// The gateway's name for the address of each of its workers.
+using TrunkAddresses = std::map<SocketAddress, std::string>;
+
 // All that a proxy's threads know about the cluster.
 struct ClusterView {
   WorkerView worker;
   std::shared_ptr<const PartitionMap> partition_map;
-  std::set<SocketAddress> trunk_addresses;
+  TrunkAddresses trunk_addresses;
 };
 
 // In order of progress.

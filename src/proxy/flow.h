@@ -6,6 +6,7 @@
 #include "crypto/hash.h"
 #include "protocol/identifiers.h"
 #include "protocol/replay_window.h"
+#include "proxy/address_hint.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
@@ -40,6 +41,7 @@ struct Flow {
   PhonePath path;  // The last validated one, if `has_path`.
   SecretKey secret;
   EndpointId endpoint;
+  HintIndex hint_index = kNoHintIndex;
 
   std::uint16_t revocation_number = 0;  // Of the revocation list that `is_revoked` reflects.
   std::uint8_t epoch_number = 0;        // The worker's, when `window` last accepted a datagram.
@@ -50,8 +52,8 @@ struct Flow {
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 7> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 120, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 128, "a proxy has two flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

@@ -20,7 +20,10 @@ IssueResult FlowIssuer::issue_flow(ClusterTime now, const IssuerView& view,
                                    const AuthenticatedPhone& phone,
                                    const SecretExporter& export_secret) {
   if (!validate_identity(phone.identity)) return FlowDenial::kInvalidIdentity;
-  if (view.revocations->is_revoked(phone.identity, now)) return FlowDenial::kRevoked;
+  if (view.revocations->is_revoked(phone.identity, now) ||
+      view.revocations->is_certificate_revoked(phone.identity, phone.certificate_serial)) {
+    return FlowDenial::kRevoked;
+  }
   // The chain expired after it was verified. The retry gets the TLS alert that says so.
   if (phone.certificate_expires_at <= now) return FlowRetry{kIssueRetryDelay};
   // Cluster time never decreases, which is all that a rate limiter requires of its clock.

@@ -35,6 +35,7 @@ struct AuthenticatedPhone {
   InstanceId instance;
   IpAddress ip;
   ClusterTime certificate_expires_at = ClusterTime::max();  // The earliest in its chain.
+  std::string certificate_serial;
 };
 
 // `grant` may be sent only after a store quorum has acknowledged `record` (P1); see FlowGranter.

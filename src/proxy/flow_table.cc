@@ -1,6 +1,7 @@
 #include "proxy/flow_table.h"
 
 #include <bit>
+#include <utility>
 
 namespace sigedge::proxy {
 namespace {
@@ -63,19 +64,21 @@ void FlowTable::erase_flow(Flow& flow) {
   arena_.destroy_flow(flows_[get_segment_index(flow.id.bytes)].extract(flow.id).value());
 }
 
-void FlowTable::offer_endpoint_flow(Flow& flow) {
+bool FlowTable::offer_endpoint_flow(Flow& flow) {
   auto& segment = endpoint_flows_[get_segment_index(flow.endpoint.bytes)];
   if (const auto entry = segment.find(flow.endpoint); entry != segment.end()) {
     const auto get_precedence = [](const Flow& candidate) {
       return std::pair<bool, ClusterTime>(candidate.has_path, candidate.get_creation_time());
     };
     Flow& previous = arena_.get_flow(*entry);
-    if (get_precedence(flow) <= get_precedence(previous)) return;
+    if (get_precedence(flow) <= get_precedence(previous)) return false;
     previous.is_endpoint_flow = false;
+    flow.hint_index = std::exchange(previous.hint_index, kNoHintIndex);
     segment.erase(entry);
   }
   flow.is_endpoint_flow = true;
   segment.insert(*flows_[get_segment_index(flow.id.bytes)].find(flow.id));
+  return true;
 }
 
 void FlowTable::withdraw_endpoint_flow(Flow& flow) {

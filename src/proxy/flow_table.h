@@ -32,7 +32,8 @@ class FlowTable {
 
   // Makes `flow` its endpoint's flow, unless that has a better one. A flow with a validated path is
   // better than one without, so that a renewal interrupts nothing; otherwise the newest wins.
-  void offer_endpoint_flow(Flow& flow);
+  // Returns whether it did; `flow` then has the hint slot of its predecessor.
+  bool offer_endpoint_flow(Flow& flow);
   // Leaves the endpoint without a flow, if `flow` is its flow.
   void withdraw_endpoint_flow(Flow& flow);
 

@@ -303,7 +303,8 @@ class HandshakeService::State {
     const AuthenticatedPhone phone{.identity = session.get_peer().identity,
                                    .instance = request->instance,
                                    .ip = connection.peer.ip,
-                                   .certificate_expires_at = session.get_peer().not_after};
+                                   .certificate_expires_at = session.get_peer().not_after,
+                                   .certificate_serial = session.get_peer().serial};
     const auto export_secret = [&](const FlowId& flow_id) {
       SecretKey secret;
       session.export_keying_material(kExporterLabel, make_exporter_context(flow_id),

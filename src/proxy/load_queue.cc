@@ -2,6 +2,7 @@
 
 #include "protocol/frames.h"
 #include "protocol/limits.h"
+#include "proxy/keepalive_size.h"
 #include "proxy/source_key.h"
 
 namespace sigedge::proxy {
@@ -9,7 +10,6 @@ namespace {
 
 // The frames are still encrypted, but only a datagram with a fragment is larger than this.
 constexpr std::size_t kMaxControlDatagramSize = kDatagramOverhead + FragmentFrame::kEncodedOverhead;
-constexpr std::size_t kKeepaliveDatagramSize = kDatagramOverhead + KeepaliveFrame::kEncodedSize;
 constexpr std::size_t kMaxHeldDatagramsPerFlow = 2 * kMaxFragmentCount;
 // The approximate memory of a held datagram besides its bytes.
 constexpr std::size_t kHeldDatagramOverhead = 160;
@@ -17,9 +17,8 @@ constexpr Duration kCleanupInterval = 5s;
 // The held bytes bound the length of the queues.
 constexpr ShareLimits kReadQueueLimits{.capacity = SIZE_MAX};
 
-void queue_read(FairQueue<FlowId>& queue, IdentityHash source, FlowId flow_id) {
-  const bool is_queued = queue.try_push(source, 1, std::move(flow_id));
-  SIGEDGE_CHECK(is_queued);
+IdentityHash hash_flow_id(const FlowId& flow_id) {
+  return hash_identity(to_string_view(flow_id.bytes));
 }
 
 }  // namespace
@@ -37,7 +36,7 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const 
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
   // The held datagram will get a challenge or a resync, which answers this keepalive too. A reply
   // to each would multiply the work of exactly those loads that have waited longest.
-  if (datagram.size() == kKeepaliveDatagramSize && !load.datagrams.empty() &&
+  if (is_keepalive_size(datagram.size()) && !load.datagrams.empty() &&
       load.datagrams.back().source == source) {
     return DropReason::kCoalesced;
   }
@@ -47,14 +46,18 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const 
     return DropReason::kOverload;
   }
 
-  if (datagram.size() > kMaxControlDatagramSize && load.state == LoadState::kQueued) {
-    load.state = LoadState::kQueuedWithPriority;
-    queue_read(message_queue_, source_hash, flow_id);
-  } else if (is_new) {
-    queue_read(keepalive_queue_, source_hash, flow_id);
-  }
+  queue_read(flow_id, load, source_hash, datagram.size() > kMaxControlDatagramSize);
   load.datagrams.push_back({source, copy_bytes(datagram)});
   return std::nullopt;
+}
+
+void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame) {
+  const auto entry = loads_.find(flow_id);
+  if (entry != loads_.end() && entry->second.frames.size() == kMaxHeldDatagramsPerFlow) return;
+  if (!held_bytes_.try_acquire(hash_flow_id(flow_id), frame.size() + kHeldDatagramOverhead)) return;
+  Load& load = loads_[flow_id];
+  queue_read(flow_id, load, hash_flow_id(flow_id), !frame.empty());
+  load.frames.push_back({endpoint, copy_bytes(frame)});
 }
 
 std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
@@ -70,7 +73,7 @@ std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
   return std::nullopt;
 }
 
-std::vector<HeldDatagram> LoadQueue::finish_read(const FlowId& flow_id) {
+HeldInputs LoadQueue::finish_read(const FlowId& flow_id) {
   auto load = loads_.extract(flow_id);
   SIGEDGE_CHECK(load && load.mapped().state == LoadState::kReading);
   --read_count_;
@@ -78,7 +81,20 @@ std::vector<HeldDatagram> LoadQueue::finish_read(const FlowId& flow_id) {
     held_bytes_.release(hash_source(datagram.source.address.ip),
                         datagram.bytes.size() + kHeldDatagramOverhead);
   }
-  return std::move(load.mapped().datagrams);
+  for (const HeldFrame& frame : load.mapped().frames) {
+    held_bytes_.release(hash_flow_id(flow_id), frame.bytes.size() + kHeldDatagramOverhead);
+  }
+  return {std::move(load.mapped().datagrams), std::move(load.mapped().frames)};
+}
+
+void LoadQueue::queue_read(const FlowId& flow_id, Load& load, IdentityHash source,
+                           bool has_priority) {
+  const LoadState state = has_priority ? LoadState::kQueuedWithPriority : LoadState::kQueued;
+  if (load.state >= state) return;
+  load.state = state;
+  const bool is_queued =
+      (has_priority ? message_queue_ : keepalive_queue_).try_push(source, 1, FlowId{flow_id});
+  SIGEDGE_CHECK(is_queued);
 }
 
 void LoadQueue::handle_tick(MonotonicTime now) {

@@ -18,6 +18,18 @@ struct HeldDatagram {
   Bytes bytes;
 };
 
+// A downlink frame for an endpoint of which the worker has only an address hint.
+struct HeldFrame {
+  EndpointId endpoint;
+  Bytes bytes;
+};
+
+// Each in order of arrival.
+struct HeldInputs {
+  std::vector<HeldDatagram> datagrams;
+  std::vector<HeldFrame> frames;
+};
+
 // Holds the datagrams of flows whose records are being read. It allows one read per flow and a
 // bounded number at a time, and serves flows with a message before flows with only a keepalive.
 // The identity is in the record, so memory and reads are shared by source address.
@@ -28,11 +40,14 @@ class LoadQueue {
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
                                                         const PhonePath& source, ByteView datagram);
+  // An empty `frame` requests a read without priority. Drops a frame in excess of the limits.
+  void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
   // read.
   std::optional<FlowId> start_read(std::size_t max_read_count);
-  // Returns the flow's datagrams in order of arrival.
-  std::vector<HeldDatagram> finish_read(const FlowId& flow_id);
+  HeldInputs finish_read(const FlowId& flow_id);
+  // Counts the flows that are queued or being read.
+  [[nodiscard]] std::size_t get_load_count() const { return loads_.size(); }
 
   // Remembers for a few seconds that `flow_id` has no usable record, to spare the store.
   void mark_unusable(const FlowId& flow_id) { unusable_flows_.insert(flow_id); }
@@ -42,11 +57,12 @@ class LoadQueue {
   void handle_tick(MonotonicTime now);
 
  private:
-  enum class LoadState : std::uint8_t { kQueued, kQueuedWithPriority, kReading };
-  struct Load {
-    LoadState state = LoadState::kQueued;
-    std::vector<HeldDatagram> datagrams;
+  enum class LoadState : std::uint8_t { kNew, kQueued, kQueuedWithPriority, kReading };
+  struct Load : HeldInputs {
+    LoadState state = LoadState::kNew;
   };
+
+  void queue_read(const FlowId& flow_id, Load& load, IdentityHash source, bool has_priority);
 
   FairPool held_bytes_;
   std::size_t read_count_ = 0;

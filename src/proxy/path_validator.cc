@@ -39,6 +39,9 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
   return challenges;
 }
 
+// No datagram comes from the empty path, and its token is never sent.
+void PathValidator::await_path(MonotonicTime now, Flow& flow) { challenge_path(now, flow, {}); }
+
 std::vector<Bytes> PathValidator::handle_response(Flow& flow, const PhonePath& source,
                                                   std::uint64_t token) {
   if (!flow.is_validating) return {};

@@ -26,6 +26,9 @@ class PathValidator {
   // Call for a flow's newest authentic datagram if it came from `candidate` instead of flow.path.
   Challenges challenge_path(MonotonicTime now, Flow& flow, const PhonePath& candidate);
 
+  // Lets hold_frame() keep frames for a flow that has no path and has yet to be challenged.
+  void await_path(MonotonicTime now, Flow& flow);
+
   // May change flow.path. Returns the held frames that the caller must now send to it.
   std::vector<Bytes> handle_response(Flow& flow, const PhonePath& source, std::uint64_t token);
 

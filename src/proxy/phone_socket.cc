@@ -69,7 +69,8 @@ PhoneSocket::PhoneSocket(net::EventLoop& loop, net::UdpSocket socket, BatchObser
                [this](net::IoEvents) { receive_datagrams(); }) {}
 
 void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
-  sender_.queue_datagram(path.address, datagram, local_ips_[path.local_address_index]);
+  sender_.queue_datagram(path.address, datagram,
+                         local_addresses_.get_address(path.local_address_index));
   flush_task_.schedule();
 }
 
@@ -97,17 +98,11 @@ void PhoneSocket::handle_batch(std::span<const net::ReceivedDatagram> batch, boo
   const bool is_wildcard = socket_.get_local_address().ip.is_wildcard();
   for (const net::ReceivedDatagram& datagram : batch) {
     PhonePath source{.address = datagram.source};
-    if (is_wildcard) source.local_address_index = find_local_address_index(datagram.local_ip);
+    if (is_wildcard) {
+      source.local_address_index = local_addresses_.find_or_add_index(datagram.local_ip);
+    }
     handler_(now, source, datagram.payload);
   }
-}
-
-std::uint8_t PhoneSocket::find_local_address_index(const IpAddress& local_ip) {
-  const std::size_t index =
-      std::find(local_ips_.begin(), local_ips_.end(), local_ip) - local_ips_.begin();
-  if (index > UINT8_MAX) return 0;
-  if (index == local_ips_.size()) local_ips_.push_back(local_ip);
-  return index;
 }
 
 }  // namespace sigedge::proxy

@@ -5,6 +5,7 @@
 
 #include "net/event_loop.h"
 #include "net/udp.h"
+#include "proxy/local_addresses.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
@@ -30,6 +31,7 @@ class PhoneSocket {
 
   void send_datagram(const PhonePath& path, ByteView datagram);
 
+  [[nodiscard]] LocalAddresses& get_local_addresses() { return local_addresses_; }
   [[nodiscard]] std::uint32_t read_receive_drop_count() const {
     return socket_.read_kernel_drop_count();
   }
@@ -38,15 +40,13 @@ class PhoneSocket {
  private:
   void receive_datagrams();
   void handle_batch(std::span<const net::ReceivedDatagram> batch, bool is_full);
-  std::uint8_t find_local_address_index(const IpAddress& local_ip);
 
   net::UdpSocket socket_;
   BatchObserver observer_;
   DatagramHandler handler_;
   net::UdpReceiver receiver_;
   net::UdpSender sender_;
-  // Index 0 is the wildcard, with which routing selects the source address.
-  std::vector<IpAddress> local_ips_{IpAddress{}};
+  LocalAddresses local_addresses_;
   net::DeferredTask flush_task_;
   net::DescriptorWatcher watcher_;
 };

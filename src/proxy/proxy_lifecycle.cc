@@ -75,7 +75,9 @@ void ProxyLifecycle::publish_view() {
 
   ClusterView view{.partition_map = inputs_.partition_map};
   for (const GatewayMember& gateway : *inputs_.gateways) {
-    view.trunk_addresses.insert(gateway.trunk_addresses.begin(), gateway.trunk_addresses.end());
+    for (const SocketAddress& address : gateway.trunk_addresses) {
+      view.trunk_addresses[address] = gateway.name;
+    }
   }
   view.worker = {.key_ring = inputs_.key_ring,
                  .route_planner = std::make_shared<RoutePlanner>(proxies),

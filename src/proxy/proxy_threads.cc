@@ -22,9 +22,13 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
+    WorkerContext context{config, node, epoch, hint_thread_.get_loop()};
+    if (index == 0) {
+      context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
+    }
     worker.thread.run_and_wait([&] {
-      worker.runtime.emplace(worker.thread.get_loop(), config, index,
-                             std::move(sockets.worker_sockets[index]), node, epoch);
+      worker.runtime.emplace(worker.thread.get_loop(), index,
+                             std::move(sockets.worker_sockets[index]), context);
     });
   }
   handshake_thread_.run_and_wait([&] {
@@ -55,7 +59,8 @@ void ProxyThreads::set_view(const ClusterView& view) {
   handshake_thread_.get_loop().post(
       [this, issuer_view = make_issuer_view(view), partition_map = view.partition_map] {
         handshake_store_->set_map(partition_map);
-        handshake_service_->set_view(issuer_view);
+        issuer_view_ = issuer_view;
+        apply_issuer_view();
       });
 }
 
@@ -70,6 +75,20 @@ ThreadStatus ProxyThreads::get_status() const {
   auto state = WorkerState::kDrained;
   for (const WorkerThread& worker : workers_) state = std::min(state, worker.runtime->get_state());
   return {state, epoch_.get_epoch(), has_write_quorum_};
+}
+
+// Runs on the first worker, whose trunks tell it which proxies a grant should omit.
+void ProxyThreads::set_route_planner(std::shared_ptr<const RoutePlanner> planner) {
+  handshake_thread_.get_loop().post([this, planner = std::move(planner)] {
+    worker_route_planner_ = planner;
+    if (issuer_view_.key_ring) apply_issuer_view();
+  });
+}
+
+// Runs on the handshake thread.
+void ProxyThreads::apply_issuer_view() {
+  if (worker_route_planner_) issuer_view_.route_planner = worker_route_planner_;
+  handshake_service_->set_view(issuer_view_);
 }
 
 HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {

@@ -14,8 +14,9 @@ struct ProxySockets {
   std::vector<net::UdpSocket> worker_sockets;
 };
 
-// A proxy's worker threads and its handshake thread. They share no mutable state except the epoch,
-// and receive everything else as posted tasks. Call every method on the main thread.
+// A proxy's worker threads, its handshake thread and the writer of its hints. They share no mutable
+// state except the epoch, and receive everything else as posted tasks. Call every method on the
+// main thread.
 class ProxyThreads {
  public:
   // The reference arguments must outlive the object.
@@ -40,14 +41,19 @@ class ProxyThreads {
     std::optional<WorkerRuntime> runtime;
   };
 
+  void set_route_planner(std::shared_ptr<const RoutePlanner> planner);
+  void apply_issuer_view();
   HandshakeCallbacks make_handshake_callbacks();
   [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
 
   ProcessEpoch& epoch_;
+  net::LoopThread hint_thread_{"hint-writer"};
   std::deque<WorkerThread> workers_;
   net::LoopThread handshake_thread_{"handshake-io"};
   std::optional<store::StoreClient> handshake_store_;
   std::optional<HandshakeService> handshake_service_;
+  IssuerView issuer_view_;
+  std::shared_ptr<const RoutePlanner> worker_route_planner_;
   std::optional<net::Timer> write_quorum_timer_;
   std::atomic<bool> has_write_quorum_ = false;
 };

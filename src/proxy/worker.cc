@@ -33,18 +33,23 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       identity_limits_(options_),
       load_queue_(options_.max_pending_datagram_bytes),
       path_validator_(random),
-      trunks_(output) {
+      trunks_(output),
+      peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
+      repair_schedule_(flows_.get_segment_count()),
+      hints_(output),
+      hints_expire_at_(now + options_.idle_timeout) {
   set_view(std::move(view));
 }
 
 void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
   advance_time(now);
-  const std::vector<HeldDatagram> datagrams = load_queue_.finish_read(sealed.flow_id);
+  const auto [datagrams, frames] = load_queue_.finish_read(sealed.flow_id);
   start_reads();
   if (const std::optional<DropReason> reason = insert_record(sealed)) {
     if (reason != DropReason::kOverload) load_queue_.mark_unusable(sealed.flow_id);
     return count_drop(*reason, datagrams.size());
   }
+  for (const HeldFrame& frame : frames) use_restored_hint(frame.endpoint, frame.bytes);
   // The epoch and the window are checked only now, because either may have changed during the read.
   for (const HeldDatagram& datagram : datagrams) {
     if (Flow* flow = flows_.find_flow(sealed.flow_id)) {
@@ -61,7 +66,7 @@ void Worker::handle_read_failure(MonotonicTime now, const FlowId& flow_id, ReadF
   const bool is_absent = failure == ReadFailure::kAbsent;
   if (is_absent) load_queue_.mark_unusable(flow_id);
   count_drop(is_absent ? DropReason::kUnknownFlow : DropReason::kStoreTimeout,
-             load_queue_.finish_read(flow_id).size());
+             load_queue_.finish_read(flow_id).datagrams.size());
   start_reads();
 }
 
@@ -78,11 +83,12 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
   std::visit(
       Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
                  [&](const GatewayStatus& status) { trunks_.update_status(now, trunk_id, status); },
-                 [&](const PresenceQuery& query) {
-                   const bool is_present = find_valid_flow(query.endpoint) != nullptr;
-                   output_.encode_and_send(
-                       trunk_id, PresenceReport{query.endpoint, query.query_number, is_present});
+                 [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+                 [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
+                 [&](const ProxyReport& report) {
+                   peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
                  },
+                 [](const UnknownTrunkMessage& /*unknown*/) {},
                  [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
 }
@@ -104,7 +110,9 @@ void Worker::handle_tick(MonotonicTime now) {
   replay_floors_.remove_expired(cluster_time_);
   identity_limits_.remove_full_limiters(now);
   evict_idle_flows();
-  if (is_draining_) send_drain_notices();
+  if (now >= hints_expire_at_) hints_.discard_restored_hints();
+  update_peers();
+  send_notices(now);
 }
 
 void Worker::set_view(WorkerView view) {
@@ -115,7 +123,9 @@ void Worker::set_view(WorkerView view) {
     drain_segment_index_ = 0;
   }
   trunks_.set_expected_count(view.expected_trunk_count);
+  peers_.set_membership(view.route_planner);
   view_ = std::move(view);
+  update_peers();
 }
 
 // Epoch and floors change in this one step (I4). Resident flows keep their windows, because a phone
@@ -124,15 +134,16 @@ void Worker::adopt_epoch(const Epoch& epoch) {
   epoch_ = epoch;
   ++epoch_number_;
   replay_floors_ = {};
+  unprompted_segment_count_ = flows_.get_segment_count();
 }
 
 void Worker::start_drain(MonotonicTime now) {
-  if (!std::exchange(is_draining_, true)) next_drain_notice_at_ = now;
+  if (!std::exchange(is_draining_, true)) drain_pacer_.postpone_until(now);
 }
 
 bool Worker::is_drained() const {
   return drain_segment_index_ == flows_.get_segment_count() &&
-         (flows_.get_flow_count() == 0 || now_ >= next_drain_notice_at_ + kDrainGracePeriod);
+         (flows_.get_flow_count() == 0 || now_ >= drain_pacer_.get_deadline() + kDrainGracePeriod);
 }
 
 WorkerStatistics Worker::get_statistics() const {
@@ -140,19 +151,23 @@ WorkerStatistics Worker::get_statistics() const {
   statistics.flow_count = flows_.get_flow_count();
   statistics.replay_floor_count = replay_floors_.get_floor_count();
   statistics.trunk_count = trunks_.count_live_trunks();
+  statistics.lost_proxy_count = peers_.get_unlisted_count();
+  statistics.restored_hint_count = hints_.get_restored_count();
   statistics.is_serving = trunks_.is_serving();
   return statistics;
 }
 
 void Worker::advance_time(MonotonicTime now) {
   if (now == now_) return;
-  // Fencing: whatever queued up in the sockets during a pause is never forwarded.
-  if (now - now_ > options_.pause_threshold) {
+  const ClusterTime cluster_time = clock_.get_time(now);
+  // Fencing: whatever queued up in the sockets during a pause is never forwarded. After a step
+  // back, flows whose replay floors have expired are valid again (I4).
+  if (now - now_ > options_.pause_threshold || cluster_time < cluster_time_) {
     adopt_epoch(output_.acquire_epoch());
     trunks_.close_all_trunks();
   }
   now_ = now;
-  cluster_time_ = clock_.get_time(now);
+  cluster_time_ = cluster_time;
 }
 
 // Returns why the record is unusable, or nothing if its flow is now resident.
@@ -198,9 +213,15 @@ Flow* Worker::find_valid_flow(const EndpointId& endpoint) {
   return flow == nullptr || check_validity(*flow) ? nullptr : flow;
 }
 
+void Worker::offer_endpoint_flow(Flow& flow) {
+  if (flows_.offer_endpoint_flow(flow)) hints_.update_hint(flow);
+}
+
 // A flow that has returned from an eviction waits for its idle timeout. Otherwise a phone could
 // reset its rate limit, and cause a store read, with every close.
 void Worker::close_flow(Flow& flow) {
+  const RestoredHint* hint = hints_.find_restored_hint(flow.endpoint);
+  if (hint != nullptr && hint->flow_id == flow.id) hints_.discard_restored_hint(flow.endpoint);
   if (replay_floors_.get_floor(flow.id, flow.expires_at) == 0 &&
       identity_limits_.admit_early_eviction(now_, flow)) {
     evict_flow(flow);
@@ -213,6 +234,7 @@ void Worker::forget_path(Flow& flow) {
   path_validator_.cancel_validation(flow);
   flows_.withdraw_endpoint_flow(flow);
   flow.has_path = false;
+  hints_.update_hint(flow);
 }
 
 void Worker::evict_flow(Flow& flow) {
@@ -245,27 +267,24 @@ void Worker::evict_idle_flows() {
   }
 }
 
-void Worker::send_drain_notices() {
-  while (drain_segment_index_ < flows_.get_segment_count() && next_drain_notice_at_ <= now_) {
-    std::vector<Flow*> flows = flows_.list_segment(drain_segment_index_++);
-    // Hash order would differ between simulations of one seed.
-    std::sort(flows.begin(), flows.end(),
-              [](Flow* left, Flow* right) { return left->id < right->id; });
-    next_drain_notice_at_ = std::max(next_drain_notice_at_, now_ - kTickInterval);
-    next_drain_notice_at_ += Duration(1s) * flows.size() / options_.drain_flows_per_s;
-    for (Flow* flow : flows) {
-      if (!flow->has_path || check_validity(*flow)) continue;
-      const RouteList routes =
-          view_.route_planner->plan_routes(flow->endpoint, flow->path.address.ip);
-      send_frames(*flow, flow->path, flow->window.get_highest(),
-                  {UnavailableFrame{}, RoutesFrame{routes}});
-    }
+void Worker::update_peers() {
+  peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
+  for (Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
+    repair_schedule_.add_loss(now_, std::move(proxy));
   }
 }
 
 ProxyStatus Worker::make_status() const {
-  return {proxy_id_, static_cast<std::uint16_t>(options_.worker_index),
-          static_cast<std::uint16_t>(options_.worker_count), cluster_time_, options_.zone};
+  return {
+      .proxy_id = proxy_id_,
+      .worker_index = static_cast<std::uint16_t>(options_.worker_index),
+      .worker_count = static_cast<std::uint16_t>(options_.worker_count),
+      .cluster_time = cluster_time_,
+      .zone = options_.zone,
+      .cluster = ClusterSummary{
+          .proxy_count = static_cast<std::uint32_t>(view_.route_planner->get_proxy_count()),
+          .active_route_count = static_cast<std::uint8_t>(options_.keepalive.has_standby ? 2 : 1),
+          .keepalive_interval = options_.keepalive.interval}};
 }
 
 }  // namespace sigedge::proxy

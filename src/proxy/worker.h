@@ -6,9 +6,13 @@
 #include "protocol/traffic_key_deriver.h"
 #include "proxy/flow_table.h"
 #include "proxy/gateway_trunks.h"
+#include "proxy/hint_table.h"
 #include "proxy/identity_limits.h"
 #include "proxy/load_queue.h"
+#include "proxy/pacer.h"
 #include "proxy/path_validator.h"
+#include "proxy/peer_monitor.h"
+#include "proxy/repair_schedule.h"
 #include "proxy/replay_floor_table.h"
 #include "proxy/worker_types.h"
 
@@ -20,6 +24,8 @@ namespace sigedge::proxy {
 class Worker {
  public:
   static constexpr Duration kTickInterval = 50ms;
+  // Between two datagrams to the address of one hint.
+  static constexpr Duration kMinPromptInterval = 500ms;
 
   // `clock` must be set. `clock`, `random` and `output` must outlive the Worker.
   Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, WorkerView view,
@@ -45,6 +51,10 @@ class Worker {
 
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
+  // Optional. Calling it soon after its deadline spreads over time the unprompted datagrams that
+  // each tick would otherwise send in one burst. A tick may advance the deadline.
+  void send_notices(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_notice_deadline() const;
 
   void set_view(WorkerView view);
   // Switches to an epoch that another worker acquired. This worker must never have used it.
@@ -54,11 +64,16 @@ class Worker {
   [[nodiscard]] bool is_drained() const;
 
   [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+  // That of the view, without the proxies that are lost.
+  [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
+    return peers_.get_route_planner();
+  }
   [[nodiscard]] WorkerStatistics get_statistics() const;
 
  private:
   // worker_data_path.cc: what happens to one datagram or frame.
   void load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram);
+  [[nodiscard]] std::optional<DropReason> check_loadability(const FlowId& flow_id) const;
   void receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                         ByteView datagram);
   void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
@@ -67,6 +82,7 @@ class Worker {
                         FrameList& reply);
   void relay_uplink_frame(const Flow& flow, const Frame& frame);
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
+  void answer_query(TrunkId trunk_id, const PresenceQuery& query);
   void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
                    const FrameList& frames);
   void send_encoded_frame(const Flow& flow, ByteView frame);
@@ -79,12 +95,25 @@ class Worker {
   void start_reads();
   std::optional<DropReason> check_validity(Flow& flow) const;
   Flow* find_valid_flow(const EndpointId& endpoint);
+  void offer_endpoint_flow(Flow& flow);
   void close_flow(Flow& flow);
   void forget_path(Flow& flow);
   void evict_flow(Flow& flow);
   void evict_idle_flows();
-  void send_drain_notices();
+  void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;
+
+  // worker_notices.cc: unprompted datagrams.
+  void send_drain_notices();
+  void send_route_alerts();
+  void send_resync_prompts();
+  RestoredHint* find_usable_hint(const EndpointId& endpoint);
+  bool use_restored_hint(const EndpointId& endpoint, ByteView frame);
+  void send_prompt(const Flow& flow, const PhonePath& path);
+  void send_with_routes(const Flow& flow, FrameList frames);
+  [[nodiscard]] Duration compute_notice_delay(std::size_t notice_count,
+                                              std::size_t rate_per_s) const;
+  [[nodiscard]] bool has_pending_prompts() const;
 
   const WorkerOptions options_;
   const ProxyId proxy_id_;
@@ -106,13 +135,19 @@ class Worker {
   LoadQueue load_queue_;
   PathValidator path_validator_;
   GatewayTrunks trunks_;
+  PeerMonitor peers_;
+  RepairSchedule repair_schedule_;
+  HintTable hints_;
+  const MonotonicTime hints_expire_at_;
   WorkerStatistics statistics_;
 
   std::size_t eviction_segment_index_ = 0;
   bool has_datagram_backlog_ = false;
   bool is_draining_ = false;
   std::size_t drain_segment_index_ = 0;
-  MonotonicTime next_drain_notice_at_;
+  Pacer drain_pacer_;
+  std::size_t unprompted_segment_count_ = 0;
+  Pacer prompt_pacer_;
 };
 
 }  // namespace sigedge::proxy

@@ -41,14 +41,18 @@ void Worker::handle_datagram(MonotonicTime now, const PhonePath& source, ByteVie
   }
 }
 
-void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
+// Returns why the record of `flow_id` is not worth a read, or nothing.
+std::optional<DropReason> Worker::check_loadability(const FlowId& flow_id) const {
   if (select_worker(get_shard(flow_id), options_.worker_count) != options_.worker_index) {
-    return count_drop(DropReason::kWrongWorker);
+    return DropReason::kWrongWorker;
   }
-  if (!verify_flow_id(*view_.key_ring, flow_id, cluster_time_)) {
-    return count_drop(DropReason::kInvalidFlowId);
-  }
-  if (load_queue_.is_unusable(flow_id)) return count_drop(DropReason::kUnknownFlow);
+  if (!verify_flow_id(*view_.key_ring, flow_id, cluster_time_)) return DropReason::kInvalidFlowId;
+  if (load_queue_.is_unusable(flow_id)) return DropReason::kUnknownFlow;
+  return std::nullopt;
+}
+
+void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
+  if (const auto reason = check_loadability(flow_id)) return count_drop(*reason);
   if (flows_.is_full()) return count_drop(DropReason::kOverload);
   if (const auto reason = load_queue_.hold_datagram(flow_id, source, datagram)) {
     return count_drop(*reason);
@@ -115,7 +119,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
       send_frames(flow, flow.path, flow.window.get_highest(), {*challenges.for_current_path});
     }
   }
-  if (!flow.is_endpoint_flow) flows_.offer_endpoint_flow(flow);
+  if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
 
   const auto* keepalive = find_frame<KeepaliveFrame>(frames);
   if (keepalive != nullptr) {
@@ -134,7 +138,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   if (now_ - endpoint_flow.datagram_limiter.get_refill_time() >
       options_.idle_timeout / kKeepalivesPerIdleTimeout) {
     evict_flow(endpoint_flow);
-    flows_.offer_endpoint_flow(flow);
+    offer_endpoint_flow(flow);
   }
 }
 
@@ -143,7 +147,9 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
   for (const Bytes& frame : path_validator_.handle_response(flow, source, token)) {
     send_encoded_frame(flow, frame);
   }
-  if (!was_validated && flow.is_validated_path(source)) ++statistics_.path_validation_count;
+  if (was_validated || !flow.is_validated_path(source)) return;
+  ++statistics_.path_validation_count;
+  hints_.update_hint(flow);
 }
 
 void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
@@ -183,21 +189,24 @@ void Worker::relay_uplink_frame(const Flow& flow, const Frame& frame) {
   PlaintextBuffer buffer;
   ByteWriter encoded(buffer);
   write_frame(encoded, frame);
-  const RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written()};
-  if (!output_.encode_and_send(*trunk_id, relayed)) return count_drop(DropReason::kOverload);
+  const RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written(),
+                             flow.get_creation_time()};
+  if (!trunks_.send_message(*trunk_id, relayed)) return count_drop(DropReason::kOverload);
   if (fragment != nullptr) ++statistics_.uplink_fragment_count;
 }
 
 void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
   Flow* flow = find_valid_flow(relayed.endpoint);
+  PresenceReport resync_report{.endpoint = relayed.endpoint, .is_present = true};
   if (flow == nullptr) {
-    output_.encode_and_send(trunk_id, PresenceReport{relayed.endpoint});
+    const bool is_held = use_restored_hint(relayed.endpoint, relayed.frame);
+    trunks_.send_message(trunk_id, is_held ? resync_report : make_absence_report(relayed));
     return;
   }
   // The phone may not know this epoch yet. The frame then only prompts it to resync.
   if (flow->epoch_number != epoch_number_) {
-    output_.encode_and_send(trunk_id,
-                            PresenceReport{.endpoint = relayed.endpoint, .is_present = true});
+    resync_report.identity = flow->get_identity();
+    trunks_.send_message(trunk_id, resync_report);
   }
   const bool is_held = path_validator_.hold_frame(*flow, relayed.frame);
   if (flow->has_path) {
@@ -208,6 +217,14 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
   if (ByteReader(relayed.frame).read_u8() == FragmentFrame::kType) {
     ++statistics_.downlink_fragment_count;
   }
+}
+
+void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
+  const Flow* flow = find_valid_flow(query.endpoint);
+  PresenceReport report{.endpoint = query.endpoint, .query_number = query.query_number};
+  report.is_present = flow != nullptr || find_usable_hint(query.endpoint) != nullptr;
+  if (flow != nullptr) report.identity = flow->get_identity();
+  trunks_.send_message(trunk_id, report);
 }
 
 void Worker::send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,

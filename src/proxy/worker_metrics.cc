@@ -22,6 +22,12 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                         "Evicted flows whose highest sequence number is kept.")),
       trunks_(registry.add_gauge("sigedge_trunks", "Live trunks.")),
       streams_(registry.add_gauge("sigedge_tcp_streams", "TCP connections that carry datagrams.")),
+      lost_proxies_(registry.add_gauge(
+          "sigedge_lost_proxies",
+          "Registered proxies that no gateway reaches or that flap, summed over the workers.")),
+      address_hints_(
+          registry.add_gauge("sigedge_address_hints",
+                             "Hints of the previous process whose phones have not yet returned.")),
       cpu_seconds_(registry.add_fractional_counter("sigedge_worker_cpu_seconds_total",
                                                    "User and kernel time of the data path.")),
       received_datagrams_(registry.add_counter("sigedge_datagrams_received_total",
@@ -33,6 +39,11 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                          "Flow records requested from the store.")),
       path_validations_(registry.add_counter("sigedge_path_validations_total",
                                              "Phone addresses that answered a challenge.")),
+      route_alerts_(registry.add_counter("sigedge_route_alerts_total",
+                                         "Datagrams that told a phone of a lost proxy.")),
+      resync_prompts_(
+          registry.add_counter("sigedge_resync_prompts_total",
+                               "Datagrams that told a phone of this proxy's new epoch.")),
       receive_drops_(add_drop_counter(registry, "receive_buffer")),
       send_drops_(add_drop_counter(registry, "send_error")) {
   for (const std::string_view reason : kDropReasonNames) {
@@ -46,6 +57,8 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   replay_floors_.set_value(worker.replay_floor_count);
   trunks_.set_value(worker.trunk_count);
   streams_.set_value(io.stream_count);
+  lost_proxies_.set_value(worker.lost_proxy_count);
+  address_hints_.set_value(worker.restored_hint_count);
   cpu_seconds_.set_value(io.cpu_time / 1.0s);
   received_datagrams_.set_total(worker.received_datagram_count);
   keepalives_.set_total(worker.keepalive_count);
@@ -53,6 +66,8 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   downlink_frames_.set_total(worker.downlink_fragment_count);
   record_reads_.set_total(worker.record_read_count);
   path_validations_.set_total(worker.path_validation_count);
+  route_alerts_.set_total(worker.route_alert_count);
+  resync_prompts_.set_total(worker.resync_prompt_count);
   receive_drops_.set_total(io.receive_drop_count);
   send_drops_.set_total(io.send_drop_count);
   for (std::size_t reason = 0; reason < drops_by_reason_.size(); ++reason) {

@@ -28,6 +28,8 @@ class WorkerMetrics {
   service::Gauge& replay_floors_;
   service::Gauge& trunks_;
   service::Gauge& streams_;
+  service::Gauge& lost_proxies_;
+  service::Gauge& address_hints_;
   service::Gauge& cpu_seconds_;
   service::Counter& received_datagrams_;
   service::Counter& keepalives_;
@@ -35,6 +37,8 @@ class WorkerMetrics {
   service::Counter& downlink_frames_;
   service::Counter& record_reads_;
   service::Counter& path_validations_;
+  service::Counter& route_alerts_;
+  service::Counter& resync_prompts_;
   service::Counter& receive_drops_;
   service::Counter& send_drops_;
   std::vector<service::Counter*> drops_by_reason_;

@@ -5,9 +5,13 @@
 #include <algorithm>
 
 #include "net/clock.h"
+#include "service/log.h"
 
 namespace sigedge::proxy {
 namespace {
+
+// Notices that are due within this time share a wake-up and a system call.
+constexpr Duration kNoticeBatchInterval = 2ms;
 
 WorkerOptions make_worker_options(WorkerOptions options, std::size_t worker_index) {
   options.worker_index = worker_index;
@@ -21,20 +25,21 @@ std::size_t compute_max_stream_count(const ProxyConfig& config) {
 
 }  // namespace
 
-WorkerRuntime::WorkerRuntime(net::EventLoop& loop, const ProxyConfig& config,
-                             std::size_t worker_index, net::UdpSocket socket, service::Node& node,
-                             ProcessEpoch& epoch)
-    : epoch_(epoch),
-      metrics_(node.get_metrics()),
-      store_(loop, node.get_tls_context()),
-      lifecycle_(make_worker_options(config.worker, worker_index), store_.get_clock(),
+WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, net::UdpSocket socket,
+                             const WorkerContext& context)
+    : context_(context),
+      metrics_(context.node.get_metrics()),
+      store_(loop, context.node.get_tls_context()),
+      lifecycle_(make_worker_options(context.config.worker, worker_index), store_.get_clock(),
                  get_system_random(), *this),
       socket_(loop, std::move(socket), make_batch_observer(), make_datagram_handler()),
-      streams_(loop, compute_max_stream_count(config), config.worker.idle_timeout,
+      streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
-      trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
-      tick_timer_(loop, [this] { handle_tick(); }) {
-  loop.set_batch_interval(config.batch_interval);
+      trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
+      tick_timer_(loop, [this] { handle_tick(); }),
+      notice_timer_(loop, [this] { send_notices(); }) {
+  open_hint_file(worker_index);
+  loop.set_batch_interval(context.config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval);
 }
 
@@ -42,7 +47,9 @@ void WorkerRuntime::set_view(const ClusterView& view) {
   store_.set_map(view.partition_map);
   lifecycle_.set_view(view.worker);
   trunk_addresses_ = view.trunk_addresses;
-  if (lifecycle_.get_worker() != nullptr) trunks_.set_addresses(trunk_addresses_);
+  if (lifecycle_.get_worker() == nullptr) return;
+  trunks_.set_gateways(trunk_addresses_);
+  publish_route_planner();
 }
 
 void WorkerRuntime::adopt_stream(net::FileDescriptor socket, const SocketAddress& peer) {
@@ -73,13 +80,39 @@ void WorkerRuntime::read_record(const FlowId& flow_id) {
   });
 }
 
-Epoch WorkerRuntime::acquire_epoch() { return epoch_.replace_epoch(); }
+Epoch WorkerRuntime::acquire_epoch() { return context_.epoch.replace_epoch(); }
 
 bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
   return trunks_.send_message(trunk_id, message);
 }
 
 void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
+
+TrunkVersion WorkerRuntime::get_trunk_version(TrunkId trunk_id) const {
+  return trunks_.get_version(trunk_id);
+}
+
+std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {
+  return trunks_.get_queued_byte_count(trunk_id);
+}
+
+HintSlots WorkerRuntime::read_hints() {
+  return hint_file_ ? hint_file_->read_hints(context_.config.worker.max_flow_count) : HintSlots();
+}
+
+void WorkerRuntime::write_hint(HintIndex index, const std::optional<AddressHint>& hint) {
+  if (hint_file_) hint_file_->queue_hint(index, hint);
+}
+
+void WorkerRuntime::open_hint_file(std::size_t worker_index) {
+  const std::string& directory = context_.config.node.state_directory;
+  if (directory.empty()) return;
+  Result<HintFile> file =
+      HintFile::open(fmt::format("{}/address-hints-{}", directory, worker_index),
+                     context_.hint_writer_loop, socket_.get_local_addresses());
+  if (!file) return service::log_warning("keeping no address hints", {{"error", file.error()}});
+  hint_file_.emplace(*std::move(file));
+}
 
 BatchObserver WorkerRuntime::make_batch_observer() {
   return [this](std::span<const ByteView> datagrams, bool is_full) {
@@ -114,13 +147,29 @@ TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
 
 void WorkerRuntime::handle_tick() {
   const bool was_started = lifecycle_.get_worker() != nullptr;
-  lifecycle_.handle_tick(net::read_monotonic_time(), epoch_.get_epoch());
+  lifecycle_.handle_tick(net::read_monotonic_time(), context_.epoch.get_epoch());
   if (lifecycle_.get_worker() != nullptr) {
-    if (!was_started) trunks_.set_addresses(trunk_addresses_);
+    if (!was_started) trunks_.set_gateways(trunk_addresses_);
     trunks_.remove_unlisted_connections();
+    send_notices();
+    if (hint_file_) hint_file_->flush_hints();
+    publish_route_planner();
     publish_statistics();
   }
   state_ = lifecycle_.get_state();
+}
+
+void WorkerRuntime::send_notices() {
+  const MonotonicTime now = net::read_monotonic_time();
+  get_worker().send_notices(now);
+  notice_timer_.start_at(std::max(get_worker().get_notice_deadline(), now + kNoticeBatchInterval));
+}
+
+void WorkerRuntime::publish_route_planner() {
+  const std::shared_ptr<const RoutePlanner>& planner = get_worker().get_route_planner();
+  if (!context_.on_route_planner || planner == published_route_planner_) return;
+  published_route_planner_ = planner;
+  context_.on_route_planner(planner);
 }
 
 void WorkerRuntime::publish_statistics() {

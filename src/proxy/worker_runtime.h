@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 
 #include "proxy/config.h"
+#include "proxy/hint_file.h"
 #include "proxy/phone_socket.h"
 #include "proxy/phone_streams.h"
 #include "proxy/process_epoch.h"
@@ -16,12 +18,21 @@
 
 namespace sigedge::proxy {
 
+// What a worker thread uses of the rest of its process. The referents must outlive the thread.
+struct WorkerContext {
+  const ProxyConfig& config;
+  service::Node& node;
+  ProcessEpoch& epoch;
+  net::EventLoop& hint_writer_loop;
+  // Optional. Receives each new Worker::get_route_planner(), on the worker's thread.
+  std::function<void(std::shared_ptr<const RoutePlanner>)> on_route_planner;
+};
+
 // Connects one Worker to its sockets, the store and the clock. The rules in net/event_loop.h apply.
 class WorkerRuntime final : private WorkerOutput {
  public:
-  // The reference arguments must outlive the runtime.
-  WorkerRuntime(net::EventLoop& loop, const ProxyConfig& config, std::size_t worker_index,
-                net::UdpSocket socket, service::Node& node, ProcessEpoch& epoch);
+  WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, net::UdpSocket socket,
+                const WorkerContext& context);
 
   void set_view(const ClusterView& view);
   void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
@@ -38,24 +49,34 @@ class WorkerRuntime final : private WorkerOutput {
   Epoch acquire_epoch() override;
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
+  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId trunk_id) const override;
+  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
+  HintSlots read_hints() override;
+  void write_hint(HintIndex index, const std::optional<AddressHint>& hint) override;
 
+  void open_hint_file(std::size_t worker_index);
   BatchObserver make_batch_observer();
   DatagramHandler make_datagram_handler();
   TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
+  void send_notices();
+  void publish_route_planner();
   void publish_statistics();
   // Requires that the worker has started.
   Worker& get_worker() { return *lifecycle_.get_worker(); }
 
-  ProcessEpoch& epoch_;
-  std::set<SocketAddress> trunk_addresses_;
+  const WorkerContext context_;
+  TrunkAddresses trunk_addresses_;
   WorkerMetrics metrics_;
   store::StoreClient store_;
   WorkerLifecycle lifecycle_;
   PhoneSocket socket_;
   PhoneStreams streams_;
   TrunkConnector trunks_;
+  std::optional<HintFile> hint_file_;
+  std::shared_ptr<const RoutePlanner> published_route_planner_;
   net::Timer tick_timer_;
+  net::Timer notice_timer_;
 
   ThreadLoadMeter load_meter_;
   std::atomic<WorkerState> state_ = WorkerState::kWaitingForStore;

@@ -10,6 +10,7 @@
 #include "protocol/placement.h"
 #include "protocol/timing.h"
 #include "protocol/trunk_messages.h"
+#include "proxy/address_hint.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
@@ -47,7 +48,7 @@ struct WorkerView {
 
 // The effects of a Worker. No method may call back into the Worker. Views are valid during the
 // call.
-class WorkerOutput : public TrunkOutput {
+class WorkerOutput : public TrunkOutput, public HintStorage {
  public:
   virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
   // A fresh, authentic datagram of `identity` arrived on the TCP stream from `peer`.
@@ -64,6 +65,8 @@ struct WorkerStatistics {
   std::size_t flow_count = 0;
   std::size_t replay_floor_count = 0;
   std::size_t trunk_count = 0;
+  std::size_t lost_proxy_count = 0;
+  std::size_t restored_hint_count = 0;
   bool is_serving = false;  // It has a gateway for uplink messages.
 
   std::uint64_t received_datagram_count = 0;
@@ -72,6 +75,8 @@ struct WorkerStatistics {
   std::uint64_t downlink_fragment_count = 0;
   std::uint64_t record_read_count = 0;
   std::uint64_t path_validation_count = 0;
+  std::uint64_t route_alert_count = 0;
+  std::uint64_t resync_prompt_count = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> drop_counts{};  // By DropReason.
 };
 

@@ -1,6 +1,7 @@
 #include "simulator/datagram_checker.h"
 
 #include "protocol/trunk_messages.h"
+#include "proxy/worker.h"
 #include "simulator/world.h"
 
 namespace sigedge::simulator {
@@ -94,7 +95,8 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
     throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
   }
   PathHistory& path = get_path_history(packet);
-  if (!path.is_validated) check_unvalidated_output(packet, path);
+  if (path.is_validated) return;
+  datagram.frames.empty() ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
 }
 
 void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
@@ -121,6 +123,22 @@ void DatagramChecker::check_phone_acceptance(const Packet& packet) {
 DatagramChecker::PathHistory& DatagramChecker::get_path_history(const Packet& packet) {
   return flows_.at(packet.datagram->header.flow_id)
       .paths[{packet.proxy->get_process_id(), packet.path.address, packet.path.transport}];
+}
+
+// A prompt may go to an address that an earlier process of the same proxy has validated.
+void DatagramChecker::check_prompt(const Packet& packet, PathHistory& path) {
+  const auto& paths = flows_.at(packet.datagram->header.flow_id).paths;
+  const bool was_validated = std::ranges::any_of(paths, [&](const auto& entry) {
+    const auto& [process, address, transport] = entry.first;
+    return process.first == packet.proxy && address == packet.path.address &&
+           entry.second.is_validated;
+  });
+  const MonotonicTime now = packet.proxy->read_clock();
+  if (!was_validated || now < path.next_prompt_at) {
+    throw Violation("I7", "a prompt was too frequent or had no hint: {}", describe_packet(packet));
+  }
+  path.next_prompt_at = now + proxy::Worker::kMinPromptInterval;
+  world_.count_event("prompt to a hinted address");
 }
 
 void DatagramChecker::check_unvalidated_output(const Packet& packet, PathHistory& path) {

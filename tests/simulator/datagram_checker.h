@@ -27,6 +27,7 @@ class DatagramChecker {
  private:
   // The traffic of one flow between one proxy process and one address.
   struct PathHistory {
+    MonotonicTime next_prompt_at;
     std::size_t received_bytes = 0;
     std::size_t sent_bytes = 0;
     absl::flat_hash_set<std::uint64_t> challenge_tokens;
@@ -45,7 +46,8 @@ class DatagramChecker {
   };
 
   PathHistory& get_path_history(const Packet& packet);
-  void check_unvalidated_output(const Packet& packet, PathHistory& path);
+  void check_prompt(const Packet& packet, PathHistory& path);
+  static void check_unvalidated_output(const Packet& packet, PathHistory& path);
 
   World& world_;
   absl::flat_hash_map<FlowId, FlowHistory> flows_;

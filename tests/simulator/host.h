@@ -1,11 +1,13 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/socket_address.h"
+#include "proxy/address_hint.h"
 #include "simulator/scheduler.h"
 #include "simulator/seeded_random.h"
 
@@ -71,8 +73,9 @@ class Host {
   const std::string name;
   const std::string zone;
   const SocketAddress address;
-  std::multiset<const Host*> blocked_destinations;  // One element per active partition.
-  bool is_retired = false;                          // It is leaving, and will not be restarted.
+  std::multiset<const Host*> blocked_destinations;     // One element per active partition.
+  bool is_retired = false;                             // It is leaving, and will not be restarted.
+  std::map<std::size_t, proxy::HintSlots> hint_files;  // Of a proxy, by worker index.
 
  private:
   void resume_process();

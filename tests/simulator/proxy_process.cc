@@ -30,6 +30,11 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
   options.keepalive = world.parameters.issuer.keepalive;
   options.min_keepalive_interval = options.keepalive.interval / 2;
   options.worker_count = world.random.choose_value({1, 1, 2, 2, 3});
+  // Hints are of use only with the same number of workers.
+  if (!host.hint_files.empty() &&
+      (world.parameters.has_delivery_bound() || world.random.generate_bool(70))) {
+    options.worker_count = host.hint_files.rbegin()->first + 1;
+  }
   for (; options.worker_index < options.worker_count; ++options.worker_index) {
     workers_.emplace_back(world, host, options, [this] {
       world_.count_event("epoch change");

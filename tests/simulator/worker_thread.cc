@@ -39,7 +39,7 @@ void WorkerThread::handle_tick(Epoch process_epoch) {
   lifecycle_.handle_tick(host_.read_clock(), process_epoch);
   if (lifecycle_.get_worker() == nullptr) return;
 
-  for (const SocketAddress& address : trunk_addresses_) {
+  for (const auto& [address, gateway_name] : trunk_addresses_) {
     if (!trunks_.contains(address)) add_trunk(address);
   }
   for (auto& [address, trunk] : trunks_) {
@@ -102,6 +102,27 @@ void WorkerThread::close_trunk(TrunkId trunk_id) {
   world_.scheduler.write_trace("{} worker {} closes trunk {}", host_.name, options_.worker_index,
                                trunk_id);
   trunks_by_id_[trunk_id]->client.reconnect_stream();
+}
+
+// Where P2 does not apply, hints are lost, or name another phone's endpoint.
+proxy::HintSlots WorkerThread::read_hints() {
+  proxy::HintSlots& slots = host_.hint_files[options_.worker_index];
+  for (std::optional<proxy::AddressHint>& hint : slots) {
+    if (!hint || world_.parameters.has_delivery_bound()) continue;
+    if (world_.random.generate_bool(20)) {
+      hint->endpoint = get_endpoint_id(world_.choose_host(Role::kPhone));
+    } else if (world_.random.generate_bool(20)) {
+      hint.reset();
+    }
+  }
+  return slots;
+}
+
+void WorkerThread::write_hint(proxy::HintIndex index,
+                              const std::optional<proxy::AddressHint>& hint) {
+  proxy::HintSlots& slots = host_.hint_files[options_.worker_index];
+  if (index >= slots.size()) slots.resize(index + 1);
+  slots[index] = hint;
 }
 
 void WorkerThread::add_trunk(const SocketAddress& address) {

@@ -36,6 +36,11 @@ class WorkerThread final : private proxy::WorkerOutput {
   Epoch acquire_epoch() override { return replace_epoch_(); }
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
+  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const override {
+    return TrunkVersion::kVersion2;
+  }
+  proxy::HintSlots read_hints() override;
+  void write_hint(proxy::HintIndex index, const std::optional<proxy::AddressHint>& hint) override;
 
   struct Trunk {
     StreamClient client;
@@ -50,7 +55,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   Host& host_;
   const proxy::WorkerOptions options_;
   std::function<Epoch()> replace_epoch_;
-  std::set<SocketAddress> trunk_addresses_;
+  proxy::TrunkAddresses trunk_addresses_;
 
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};

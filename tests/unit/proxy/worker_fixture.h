@@ -50,6 +50,11 @@ class WorkerTest : public testing::Test, public WorkerOutput {
     return true;
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
+  HintSlots read_hints() override { return hints_; }
+  void write_hint(HintIndex index, const std::optional<AddressHint>& hint) override {
+    if (index >= hints_.size()) hints_.resize(index + 1);
+    hints_[index] = hint;
+  }
 
   void start_worker(const WorkerOptions& options) {
     worker_.emplace(now_, options, acquire_epoch(), view_, clock_, random_, *this);
@@ -142,6 +147,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   std::optional<Worker> worker_;
   std::vector<Reply> replies_;
   std::vector<PresenceReport> reports_;
+  HintSlots hints_;
   bool is_reading_ = false;
 };
 

@@ -1,0 +1,140 @@
+#include "proxy/peer_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/limits.h"
+#include "protocol/timing.h"
+
+namespace sigedge::proxy {
+namespace {
+
+// A gateway that closes all of its trunks reports each loss on those that are still open. A report
+// therefore counts only if its own trunk outlives it by this long.
+constexpr Duration kLossConfirmationDelay = 250ms;
+// A proxy that fails this often, each time within the settling time of the last, is flapping. It
+// stays unlisted and causes no more alerts.
+constexpr int kFlappingLossCount = 3;
+
+}  // namespace
+
+void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership) {
+  membership_ = std::move(membership);
+  route_planner_.reset();
+  for (auto& [proxy_id, peer] : peers_) peer.is_member = false;
+  for (const auto& [proxy_id, member] : membership_->get_members()) {
+    Peer& peer = peers_[proxy_id];
+    peer.zone = member.zone;
+    peer.is_member = true;
+  }
+}
+
+void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
+                                std::span<const ProxyId> proxy_ids) {
+  Reporter& reporter =
+      reporters_.try_emplace(trunk_id, Reporter{now + timing::kJoinPropagationTime}).first->second;
+  for (const ProxyId proxy_id : proxy_ids) {
+    if (is_live) {
+      if (reporter.live_proxies.insert(proxy_id).second) ++peers_[proxy_id].live_report_count;
+    } else if (reporter.live_proxies.erase(proxy_id) != 0) {
+      Peer& peer = peers_.at(proxy_id);
+      if (--peer.live_report_count == 0 && !peer.suspicion) {
+        peer.suspicion = Suspicion{now + kLossConfirmationDelay, trunk_id};
+      }
+    }
+  }
+}
+
+void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed) {
+  std::erase_if(reporters_, [&](const auto& entry) {
+    if (!is_closed(entry.first)) return false;
+    for (const ProxyId proxy_id : entry.second.live_proxies)
+      --peers_.at(proxy_id).live_report_count;
+    return true;
+  });
+}
+
+std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool has_flows) {
+  const bool has_complete_report = std::ranges::any_of(
+      reporters_, [&](const auto& entry) { return entry.second.complete_at <= now; });
+  const bool lacks_standby = membership_->get_proxy_count() <= unlisted_.size() + 1;
+  std::vector<Placement::Node> alerted_proxies;
+  for (auto& [proxy_id, peer] : peers_) {
+    if (proxy_id == own_id_) continue;
+    if (now >= peer.loss_count_expires_at) peer.recent_loss_count = 0;
+    bool needs_alert = lacks_standby && peer.is_lost && peer.live_report_count != 0;
+    if (update_liveness(now, peer, has_complete_report)) {
+      ++peer.recent_loss_count;
+      peer.loss_count_expires_at = now + settling_time_;
+      needs_alert |= now < peer.in_use_until;
+    }
+    if (needs_alert && peer.recent_loss_count <= kFlappingLossCount) {
+      alerted_proxies.push_back({proxy_id, peer.zone});
+    }
+  }
+  update_listing(now, has_flows);
+  std::erase_if(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return !peer.is_member && peer.live_report_count == 0 && now >= peer.in_use_until;
+  });
+  return alerted_proxies;
+}
+
+// A proxy that is back before its loss is confirmed has still failed: it has forgotten its flows.
+bool PeerMonitor::update_liveness(MonotonicTime now, Peer& peer, bool has_complete_report) {
+  const bool is_reported_live = peer.live_report_count != 0;
+  bool has_failed = false;
+  if (!peer.suspicion) {
+    has_failed = has_complete_report && !is_reported_live && !peer.is_lost;
+  } else if (now >= peer.suspicion->confirm_at) {
+    has_failed = reporters_.contains(peer.suspicion->trunk_id);
+    peer.suspicion.reset();
+  }
+  // Gateways of the first trunk version would never report its return.
+  const bool is_outdated = reporters_.empty() && now >= peer.loss_count_expires_at;
+  peer.is_lost = (peer.is_lost || has_failed) && !is_reported_live && !is_outdated;
+  return has_failed;
+}
+
+void PeerMonitor::update_listing(MonotonicTime now, bool has_flows) {
+  std::set<ProxyId> unlisted;
+  std::vector<ProxyId> flapping;
+  for (const auto& [proxy_id, peer] : peers_) {
+    if (!peer.is_member) continue;
+    if (peer.is_lost) {
+      unlisted.insert(proxy_id);
+    } else if (peer.recent_loss_count >= kFlappingLossCount) {
+      flapping.push_back(proxy_id);
+    }
+  }
+  if (membership_->get_proxy_count() >= unlisted.size() + flapping.size() + kRouteCount) {
+    unlisted.insert(flapping.begin(), flapping.end());
+  }
+
+  std::vector<ProxyId> settled;
+  for (auto& [proxy_id, peer] : peers_) {
+    if (!peer.is_member || unlisted.contains(proxy_id)) {
+      peer.settled_at = kNoDeadline;
+      continue;
+    }
+    peer.in_use_until = now + settling_time_;
+    peer.settled_at = std::min(peer.settled_at, has_flows ? now + settling_time_ : now);
+    if (peer.settled_at <= now) settled.push_back(proxy_id);
+  }
+
+  if (!route_planner_ || settled != settled_) {
+    settled_ = std::move(settled);
+    std::vector<Placement::Node> nodes;
+    nodes.reserve(settled_.size());
+    for (const ProxyId proxy_id : settled_) nodes.push_back({proxy_id, peers_.at(proxy_id).zone});
+    settled_placement_ = Placement(nodes);
+  }
+  if (!route_planner_ || unlisted != unlisted_) {
+    unlisted_ = std::move(unlisted);
+    route_planner_ = unlisted_.empty()
+                         ? membership_
+                         : std::make_shared<RoutePlanner>(membership_->omit_proxies(unlisted_));
+  }
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "protocol/placement.h"
+#include "protocol/trunk_messages.h"
+
+namespace sigedge::proxy {
+
+// Decides from the gateways' reports which other proxies are lost, and removes them from route
+// lists. It needs no etcd. A proxy is lost only if no gateway reaches it, so that one cut link
+// moves no phone (journal/0171-prompt-repair.md).
+class PeerMonitor {
+ public:
+  // Phones follow a change of their route lists within `settling_time`.
+  PeerMonitor(ProxyId own_id, Duration settling_time)
+      : own_id_(own_id), settling_time_(settling_time) {}
+
+  // These three take effect at the next update_peers().
+  void set_membership(std::shared_ptr<const RoutePlanner> membership);
+  void handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
+                     std::span<const ProxyId> proxy_ids);
+  void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
+
+  // Returns the proxies about which to alert phones: those newly lost that phones may be using, and
+  // those that return while phones have no other standby. Without `has_flows`, no phone is assumed
+  // to have an older route list.
+  std::vector<Placement::Node> update_peers(MonotonicTime now, bool has_flows);
+
+  [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
+    return route_planner_;
+  }
+  // Of the proxies that have been listed for so long that every phone's list accounts for them.
+  [[nodiscard]] const Placement& get_settled_placement() const { return settled_placement_; }
+  [[nodiscard]] std::size_t get_unlisted_count() const { return unlisted_.size(); }
+
+ private:
+  struct Reporter {
+    MonotonicTime complete_at;  // By then, every running proxy has connected to its gateway.
+    absl::flat_hash_set<ProxyId> live_proxies;
+  };
+  struct Suspicion {
+    MonotonicTime confirm_at;
+    TrunkId trunk_id = 0;
+  };
+  struct Peer {
+    std::string zone;
+    bool is_member = false;
+    std::size_t live_report_count = 0;
+    std::optional<Suspicion> suspicion;
+    bool is_lost = false;
+    int recent_loss_count = 0;
+    MonotonicTime loss_count_expires_at;
+    MonotonicTime settled_at = kNoDeadline;  // kNoDeadline while it is unlisted.
+    MonotonicTime in_use_until;
+  };
+
+  // Returns whether `peer` has failed since the previous call.
+  bool update_liveness(MonotonicTime now, Peer& peer, bool has_complete_report);
+  void update_listing(MonotonicTime now, bool has_flows);
+
+  const ProxyId own_id_;
+  const Duration settling_time_;
+  std::shared_ptr<const RoutePlanner> membership_;
+  std::map<TrunkId, Reporter> reporters_;
+  std::map<ProxyId, Peer> peers_;
+
+  std::set<ProxyId> unlisted_;                         // The lost or flapping members.
+  std::shared_ptr<const RoutePlanner> route_planner_;  // Null after a new membership.
+  std::vector<ProxyId> settled_;
+  Placement settled_placement_;
+};
+
+}  // namespace sigedge::proxy

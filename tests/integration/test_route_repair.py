@@ -1,0 +1,104 @@
+"""Idle phones stay reachable through successive failures, long before their next keepalive."""
+
+import contextlib
+import shutil
+import time
+
+import pytest
+
+from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.sip_socket import complete_transaction, register_phone
+from harness.takeover import count_store_writes
+from harness.waiting import wait_until
+
+PHONE_COUNT = 12
+MAX_REPAIR_S = 5
+MAX_SILENT_REPAIR_S = 10
+MAX_TAKEOVER_S = 5
+
+
+class IdlePhones:
+    def __init__(self, cluster, cleanup):
+        self.cluster = cluster
+        self.core = cleanup.enter_context(open_tcp_core(cluster))
+        self.phones = [cleanup.enter_context(LibraryPhone(cluster)) for _ in range(PHONE_COUNT)]
+        self.bindings = [register_phone(phone, self.core) for phone in self.phones]
+        self.wait_for_two_routes(cluster.proxies, timeout_s=30)
+        self.store_write_count = count_store_writes(cluster)
+
+    def wait_for_two_routes(self, proxies, timeout_s):
+        wait_until(
+            lambda: sum(proxy.get_metric("sigedge_flows") for proxy in proxies) >= 2 * PHONE_COUNT
+            and all(phone.get_status().answering_route_count >= 2 for phone in self.phones),
+            f"every phone has two routes among {proxies}",
+            timeout_s,
+        )
+
+    def call_all(self):
+        started_at = time.monotonic()
+        for phone, binding in zip(self.phones, self.bindings):
+            complete_transaction(self.core, phone, binding.make_request(self.core))
+        assert time.monotonic() - started_at < MAX_TAKEOVER_S
+        assert {phone.get_status().handshake_count for phone in self.phones} == {1}
+        assert count_store_writes(self.cluster) == self.store_write_count
+
+
+@pytest.fixture
+def start_idle_phones(start_cluster):
+    with contextlib.ExitStack() as cleanup:
+        # No periodic keepalive can help a phone during the test.
+        yield lambda **options: IdlePhones(
+            start_cluster(core_transport="tcp", keepalive_interval_s=3600, **options), cleanup
+        )
+
+
+def pop_busiest_proxy(proxies):
+    proxies.sort(key=lambda proxy: proxy.get_metric("sigedge_flows"))
+    return proxies.pop()
+
+
+def test_routes_are_repaired_after_each_failure_without_etcd(start_idle_phones):
+    phones = start_idle_phones(proxies=5, proxy_workers=2)
+    phones.cluster.get_nodes("control")[0].kill()
+    survivors = phones.cluster.proxies
+    for fault, timeout_s in [
+        ("kill", MAX_REPAIR_S), ("pause", MAX_SILENT_REPAIR_S), ("kill", MAX_REPAIR_S)
+    ]:
+        getattr(pop_busiest_proxy(survivors), fault)()
+        phones.wait_for_two_routes(survivors, timeout_s)
+    phones.call_all()
+
+
+def test_phones_are_reachable_after_all_proxies_restart_without_etcd(start_idle_phones):
+    phones = start_idle_phones(proxies=3, proxy_workers=2)
+    phones.cluster.get_nodes("control")[0].kill()
+    proxies = phones.cluster.proxies
+    for _ in range(2):
+        for proxy in proxies:
+            proxy.wait_for_worker_metrics()  # Hints are written at the same interval.
+        for proxy in proxies:
+            proxy.kill()
+        for proxy in proxies:
+            proxy.restart(wait=False)
+        for proxy in proxies:
+            proxy.wait_until_ready()
+        phones.call_all()
+
+
+def test_proxy_that_restarts_with_corrupt_or_no_hints_gets_its_phones_back(start_idle_phones):
+    phones = start_idle_phones(proxies=2)
+    first_proxy, second_proxy = proxies = phones.cluster.proxies
+    state_directory = phones.cluster.directory / "data/state"
+
+    first_proxy.kill()
+    shutil.rmtree(state_directory / "proxy-0")
+    first_proxy.restart()
+    phones.wait_for_two_routes(proxies, MAX_REPAIR_S)
+
+    second_proxy.kill()
+    hint_path = state_directory / "proxy-1/address-hints-0"
+    hint_path.write_bytes(hint_path.read_bytes()[1:])
+    second_proxy.restart()
+    phones.wait_for_two_routes(proxies, MAX_REPAIR_S)
+    assert second_proxy.get_metric("sigedge_resync_prompts_total") == 0
+    phones.call_all()

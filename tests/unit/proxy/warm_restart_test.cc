@@ -1,0 +1,140 @@
+#include <filesystem>
+#include <fstream>
+
+#include "proxy/hint_file.h"
+#include "support/temporary_directory.h"
+#include "unit/proxy/worker_fixture.h"
+
+namespace sigedge::proxy {
+namespace {
+
+class WarmRestartTest : public WorkerTest {
+ protected:
+  WarmRestartTest() { validate_first_path(); }
+
+  bool query_presence() {
+    send_from_gateway(PresenceQuery{endpoint_, 1});
+    return reports_.back().is_present;
+  }
+};
+
+TEST_F(WarmRestartTest, CalledPhoneIsPromptedAndGetsFrameOnlyAfterValidation) {
+  start_worker({});
+  send_downlink_ack();
+  finish_read();
+  EXPECT_TRUE(reports_.at(0).is_present);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_[0].path, kFirstPath);
+  EXPECT_EQ(replies_[0].plaintext, Bytes(8));
+
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  ASSERT_EQ(replies_.size(), 2);
+  answer_challenge(replies_[1]);
+  EXPECT_TRUE(replies_.at(2).get_frame<AckFrame>());
+  EXPECT_EQ(replies_[2].path, kSecondPath);
+  ASSERT_EQ(hints_.size(), 1);
+  EXPECT_EQ(hints_[0].value().path, kSecondPath);
+}
+
+TEST_F(WarmRestartTest, IdlePhoneIsPromptedOnceAndFramesRepeatPromptAtLimitedRate) {
+  start_worker({});
+  for (int count = 0; count < 10; ++count) {
+    advance_time(1s);
+    finish_read();
+  }
+  EXPECT_EQ(replies_.size(), 1);
+  for (int count = 0; count < 20; ++count) {
+    send_downlink_ack();
+    advance_time(50ms);
+  }
+  EXPECT_EQ(replies_.size(), 3);
+}
+
+TEST_F(WarmRestartTest, HintSurvivesAnotherRestartAndExpiresAfterIdleTimeout) {
+  start_worker({});
+  advance_time(10s);
+  start_worker({});
+  advance_time(99s);
+  EXPECT_TRUE(query_presence());
+  advance_time(1s);
+  EXPECT_FALSE(query_presence());
+  EXPECT_FALSE(hints_.at(0));
+}
+
+TEST_F(WarmRestartTest, CloseErasesHint) {
+  send_from_phone(seal_frame(CloseFrame{}));
+  start_worker({});
+  EXPECT_FALSE(query_presence());
+
+  validate_first_path();
+  start_worker({});
+  send_from_phone(seal_frame(CloseFrame{}));
+  EXPECT_FALSE(query_presence());
+}
+
+TEST_F(WarmRestartTest, RenewalReplacesHintOfItsEndpoint) {
+  record_.created_at += 1s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+  validate_first_path();
+  ASSERT_EQ(hints_.size(), 1);
+  EXPECT_EQ(hints_[0].value().flow_id, record_.flow_id);
+}
+
+TEST_F(WarmRestartTest, HintGivesNoFrameToAnotherEndpointsFlow) {
+  endpoint_ = hints_.at(0)->endpoint = make_endpoint_id("bob", {});
+  start_worker({});
+  send_downlink_ack();
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  answer_challenge(replies_.at(0));
+  EXPECT_EQ(replies_.size(), 1);
+  EXPECT_FALSE(query_presence());
+}
+
+TEST_F(WarmRestartTest, RevokedPhoneIsNotPrompted) {
+  view_.revocations = std::make_shared<Revocations>(Revocations{{{"alice", ClusterTime::max()}}});
+  start_worker({});
+  send_downlink_ack();
+  finish_read();
+  EXPECT_TRUE(replies_.empty());
+  EXPECT_FALSE(query_presence());
+}
+
+TEST_F(WarmRestartTest, NewEpochPromptsResidentFlowOnce) {
+  worker_->adopt_epoch(acquire_epoch());
+  advance_time(10s);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_[0].header.epoch, worker_->get_epoch());
+}
+
+TEST(HintFileTest, RestoresAllButErasedCorruptAndTruncatedSlots) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_path("hints");
+  const IpAddress local_ip = *parse_ip_address("192.0.2.9");
+  const SocketAddress phone_address = *parse_socket_address("[2001:db8::1]:5");
+  net::EventLoop loop;
+  LocalAddresses old_addresses;
+  old_addresses.find_or_add_index(phone_address.ip);
+  Result<HintFile> file = HintFile::open(path, loop, old_addresses);
+  const PhonePath phone_path{.address = phone_address,
+                             .local_address_index = old_addresses.find_or_add_index(local_ip)};
+  for (const HintIndex index : {0, 1, 2, 4}) {
+    file->queue_hint(index, AddressHint{FlowId{{7}}, EndpointId{{8}}, phone_path});
+  }
+  file->queue_hint(1, std::nullopt);
+  file->flush_hints();
+  loop.run_once(1s);
+  std::fstream(path).seekp(40).put('x');
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+
+  LocalAddresses new_addresses;
+  const HintSlots hints = HintFile::open(path, loop, new_addresses)->read_hints(100);
+  EXPECT_EQ(std::ranges::count(hints, true, &std::optional<AddressHint>::has_value), 1);
+  const AddressHint& hint = hints.at(2).value();
+  EXPECT_EQ(hint.flow_id, FlowId{{7}});
+  EXPECT_EQ(hint.endpoint, EndpointId{{8}});
+  EXPECT_EQ(hint.path.address, phone_address);
+  EXPECT_EQ(new_addresses.get_address(hint.path.local_address_index), local_ip);
+}
+
+}  // namespace
+}  // namespace sigedge::proxy
