@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 
 #include "net/message_channel.h"
@@ -27,11 +26,6 @@ class TrunkConnector {
   // until it closes, even if it is not listed: a gateway that has only lost its etcd lease still
   // works.
   void set_gateways(std::map<SocketAddress, std::string> gateway_names);
-  void set_addresses(const std::set<SocketAddress>& addresses) {
-    std::map<SocketAddress, std::string> gateway_names;
-    for (const SocketAddress& address : addresses) gateway_names[address];
-    set_gateways(gateway_names);
-  }
   // Stops reconnecting to the addresses that are no longer listed. Call it periodically.
   void remove_unlisted_connections();
 
