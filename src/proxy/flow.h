@@ -41,6 +41,7 @@ struct Flow {
   PhonePath path;  // The last validated one, if `has_path`.
   SecretKey secret;
   EndpointId endpoint;
+  std::uint32_t certificate_tag = 0;
   HintIndex hint_index = kNoHintIndex;
 
   std::uint16_t revocation_number = 0;  // Of the revocation list that `is_revoked` reflects.
@@ -52,7 +53,7 @@ struct Flow {
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 7> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.
 };
 static_assert(sizeof(Flow) == 128, "a proxy has two flows per phone, which are most of its memory");
 

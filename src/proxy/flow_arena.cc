@@ -18,6 +18,7 @@ FlowHandle FlowArena::create_flow(const FlowRecord& record) {
   flow.endpoint = make_endpoint_id(record.identity, record.instance);
   flow.lifetime = std::chrono::ceil<decltype(Flow::lifetime)>(flow.expires_at - record.created_at);
   flow.secret = record.secret;
+  flow.certificate_tag = record.certificate_tag;
   flow.identity_size =
       record.identity.copy(const_cast<char*>(flow.get_identity().data()), record.identity.size());
   return handle;

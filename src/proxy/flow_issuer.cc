@@ -40,9 +40,10 @@ IssueResult FlowIssuer::issue_flow(ClusterTime now, const IssuerView& view,
       .identity = phone.identity,
       .instance = phone.instance,
       .service = options_.service,
-      .issuing_epoch = view.epoch,
       .created_at = now,
-      .expires_at = std::min(now + options_.flow_lifetime, phone.certificate_expires_at)};
+      .expires_at = std::min(now + options_.flow_lifetime, phone.certificate_expires_at),
+      .certificate_expires_at = phone.certificate_expires_at,
+      .certificate_tag = make_certificate_tag(phone.certificate_serial)};
 
   FlowGrant grant{.flow_id = flow_id,
                   .issued_at = now,

@@ -202,7 +202,8 @@ std::optional<DropReason> Worker::check_validity(Flow& flow) const {
   if (flow.expires_at <= cluster_time_) return DropReason::kExpired;
   if (flow.revocation_number != revocation_number_) {
     flow.revocation_number = revocation_number_;
-    flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.get_creation_time());
+    flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.get_creation_time(),
+                                                    flow.certificate_tag);
   }
   if (flow.is_revoked) return DropReason::kRevoked;
   return std::nullopt;
