@@ -30,16 +30,19 @@ void HandshakeQueue::submit_job(HandshakeJob job) {
 void HandshakeQueue::start_job(HandshakeJob job) {
   ++running_count_;
   job.on_result = [this, started_at = net::read_monotonic_time(),
+                   stops_at_verdict = job.options.stops_at_verdict,
                    on_result = std::move(job.on_result)](const client::HandshakeResult& result) {
-    state_.loop.post([this, started_at, on_result, result] {
-      finish_job(started_at, result);
+    state_.loop.post([=, this] {
+      if (!stops_at_verdict || !result.error().was_admitted) record_result(started_at, result);
+      finish_job();
       if (on_result) on_result(result);
     });
   };
   pool_.start_handshake(std::move(job));
 }
 
-void HandshakeQueue::finish_job(MonotonicTime started_at, const client::HandshakeResult& result) {
+void HandshakeQueue::record_result(MonotonicTime started_at,
+                                   const client::HandshakeResult& result) {
   const MonotonicTime now = net::read_monotonic_time();
   if (result) {
     const FlowGrant& grant = result->grant;
@@ -49,7 +52,9 @@ void HandshakeQueue::finish_job(MonotonicTime started_at, const client::Handshak
   } else {
     state_.flows.record_failure(started_at, now, result.error().message);
   }
+}
 
+void HandshakeQueue::finish_job() {
   --running_count_;
   if (waiting_jobs_.empty()) return;
   start_job(std::move(waiting_jobs_.front()));

@@ -23,7 +23,8 @@ class HandshakeQueue {
 
  private:
   void start_job(HandshakeJob job);
-  void finish_job(MonotonicTime started_at, const client::HandshakeResult& result);
+  void record_result(MonotonicTime started_at, const client::HandshakeResult& result);
+  void finish_job();
 
   LaneState& state_;
   HandshakePool& pool_;

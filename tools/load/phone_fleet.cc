@@ -273,16 +273,23 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
 
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   Phone& phone = phones_[current_index_];
-  const auto handle_result = [this, index = current_index_, generation = phone.client_generation](
-                                 const client::HandshakeResult& result) {
-    if (phones_[index].client_generation == generation) handle_handshake_result(index, result);
+  const bool is_admission_check = request.reason == client::HandshakeReason::kAdmissionCheck;
+  const auto handle_result = [=, this, index = current_index_,
+                              generation =
+                                  phone.client_generation](const client::HandshakeResult& result) {
+    if (phones_[index].client_generation != generation) return;
+    if (is_admission_check && result.error().was_admitted) {
+      call_client(index, [&](client::Client& client) { client.handle_admission(now_); });
+    } else {
+      handle_handshake_result(index, result);
+    }
   };
   if (phone.is_offline) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
   }
   const bool has_had_flow = phone.flow.key != 0;
-  if (has_had_flow && request.reason != client::HandshakeReason::kRenewal &&
+  if (has_had_flow && !is_admission_check && request.reason != client::HandshakeReason::kRenewal &&
       !std::exchange(phone.is_rehandshaking, true)) {
     ++state_.record.counters[Counter::kRehandshakes];
   }
@@ -291,7 +298,8 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
        .identity = get_identity(current_index_),
        .options = {.instance = get_instance(current_index_),
                    .waits_for_verdict =
-                       state_.scenario.generator.is_batching() && has_latest_handshake_failed_},
+                       state_.scenario.generator.is_batching() && has_latest_handshake_failed_,
+                   .stops_at_verdict = is_admission_check},
        .preamble = request.preamble,
        .on_result = handle_result});
 }
