@@ -199,7 +199,7 @@ Result<> run_benchmark(const BenchmarkOptions& options) {
 
   cluster::PlanOptions plan_options;
   plan_options.stores.worker_count = options.store_worker_count;
-  plan_options.core_address = *parse_socket_address("127.0.0.1:5060");  // No gateway is started.
+  plan_options.core_addresses = {"127.0.0.1:5060"};  // No gateway is started.
   std::filesystem::remove_all(directory / "cluster");
   Result<cluster::Plan> plan = cluster::create_plan(plan_options, directory / "cluster");
   if (!plan) return plan.error();

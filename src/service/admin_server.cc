@@ -1,5 +1,7 @@
 #include "service/admin_server.h"
 
+#include <sys/socket.h>
+
 #include <map>
 
 #include "net/tcp.h"
@@ -29,23 +31,41 @@ std::string format_response(const AdminResponse& response, bool has_body) {
 struct AdminServer::State {
   // Serves one request.
   struct Connection {
-    Connection(State& server, std::uint64_t id, net::FileDescriptor socket)
-        : stream(server.loop, std::move(socket),
-                 {.on_data =
-                      [this, &server](ByteView data) {
-                        server.handle_input(*this, data);
-                        return data.size();
-                      },
-                  .on_close = [&server, id](const Error&) { server.connections.erase(id); }},
-                 {.max_queued_bytes = SIZE_MAX}),
+    Connection(State& server, std::uint64_t id, net::FileDescriptor accepted_socket)
+        : socket(std::move(accepted_socket)),
           close_timer(server.loop, [&server, id] { server.connections.erase(id); }) {
+      first_byte_watcher.emplace(server.loop, socket.get(), net::IoEvents{.readable = true},
+                                 [&server, id](net::IoEvents) { server.select_protocol(id); });
       close_timer.start_after(10s);
     }
 
+    net::FileDescriptor socket;  // Until `stream` exists.
+    std::optional<net::DescriptorWatcher> first_byte_watcher;
     HttpParser parser{/*max_body_size=*/4096};
-    net::TcpStream stream;
+    std::optional<net::TcpStream> stream;
     net::Timer close_timer;
   };
+
+  void select_protocol(std::uint64_t id) {
+    constexpr char kTlsHandshakeRecordType = 22;
+    Connection& connection = connections.at(id);
+    connection.first_byte_watcher.reset();
+    char first_byte = 0;
+    if (tls_handler && recv(connection.socket.get(), &first_byte, 1, MSG_PEEK) == 1 &&
+        first_byte == kTlsHandshakeRecordType) {
+      tls_handler(std::move(connection.socket));
+      connections.erase(id);
+      return;
+    }
+    connection.stream.emplace(
+        loop, std::move(connection.socket),
+        net::TcpStreamCallbacks{.on_data =
+                                    [this, &connection](ByteView data) {
+                                      handle_input(connection, data);
+                                      return data.size();
+                                    },
+                                .on_close = [this, id](const Error&) { connections.erase(id); }});
+  }
 
   void accept_connection(net::FileDescriptor socket) {
     // Closing the oldest connection keeps idle clients from blocking health checks.
@@ -61,8 +81,8 @@ struct AdminServer::State {
     if (result && !request.is_complete) return;
     const AdminResponse response =
         result ? handle_request(request) : AdminResponse{"400 Bad Request", result.error().message};
-    connection.stream.write(to_byte_view(format_response(response, request.method != "HEAD")));
-    connection.stream.close_after_flush();
+    connection.stream->write(to_byte_view(format_response(response, request.method != "HEAD")));
+    connection.stream->close_after_flush();
   }
 
   [[nodiscard]] AdminResponse handle_request(const ParsedHttpMessage& request) const {
@@ -80,6 +100,7 @@ struct AdminServer::State {
   net::EventLoop& loop;
   const MetricsRegistry& metrics;
   ReadinessCheck check_readiness;
+  TlsConnectionHandler tls_handler;
   std::unique_ptr<net::TcpListener> listener;
   std::uint64_t next_connection_id = 0;
   std::map<std::uint64_t, Connection> connections;
@@ -95,6 +116,10 @@ AdminServer::AdminServer(net::EventLoop& loop, net::FileDescriptor socket,
 }
 
 AdminServer::~AdminServer() = default;
+
+void AdminServer::set_tls_handler(TlsConnectionHandler handler) {
+  state_->tls_handler = std::move(handler);
+}
 
 SocketAddress AdminServer::get_local_address() const {
   return state_->listener->get_local_address();

@@ -13,6 +13,9 @@ namespace sigedge::service {
 // Returns the reason why the process cannot serve, as an error.
 using ReadinessCheck = std::function<Result<>()>;
 
+// Takes over a connection whose first byte, which is still unread, starts a TLS handshake.
+using TlsConnectionHandler = std::function<void(net::FileDescriptor socket)>;
+
 // Serves GET /ready and GET /metrics on an event loop.
 class AdminServer {
  public:
@@ -20,6 +23,8 @@ class AdminServer {
   AdminServer(net::EventLoop& loop, net::FileDescriptor socket, const MetricsRegistry& metrics,
               ReadinessCheck check_readiness);
   ~AdminServer();
+
+  void set_tls_handler(TlsConnectionHandler handler);
 
   [[nodiscard]] SocketAddress get_local_address() const;
 

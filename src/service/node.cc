@@ -178,6 +178,10 @@ net::Task Node::defer_startup_notification() {
 
 void Node::set_readiness_check(ReadinessCheck check) { state_->readiness_check = std::move(check); }
 
+void Node::set_admin_tls_handler(TlsConnectionHandler handler) {
+  state_->admin_server.set_tls_handler(std::move(handler));
+}
+
 void Node::add_reload_hook(std::function<Result<>()> hook) {
   state_->reload_hooks.push_back(std::move(hook));
 }

@@ -36,6 +36,7 @@ class Node {
   [[nodiscard]] net::Task defer_startup_notification();
   // A node is not ready before this call, or while it drains.
   void set_readiness_check(ReadinessCheck check);
+  void set_admin_tls_handler(TlsConnectionHandler handler);
   // `hook` runs on SIGHUP, after the TLS context and key ring were reloaded. Its error is logged
   // and counted.
   void add_reload_hook(std::function<Result<>()> hook);
