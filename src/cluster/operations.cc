@@ -42,6 +42,23 @@ Result<> remove_partitions(control::ControlAdmin& control, const Node& node,
   return removed ? wait_for_moves(control, options) : removed;
 }
 
+// A registration outlives a crash by its lease, so only a node's own answer counts. Of concurrent
+// drains, each sees the claims of the earlier ones.
+Result<> claim_node_unless_last(control::ControlAdmin& control, const Plan& plan,
+                                const Node& node) {
+  const Result<std::vector<std::string>> claimed_names = control.claim_drain(node.role, node.name);
+  if (!claimed_names) return claimed_names.error();
+  const auto will_serve = [&](const Node& other) {
+    return other.role == node.role && other.name != node.name && !other.is_spare &&
+           std::ranges::count(*claimed_names, other.name) == 0 && check_readiness(other);
+  };
+  if (std::ranges::any_of(plan.nodes, will_serve)) return {};
+  if (Result<> released = control.release_drain_claim(node.role, node.name); !released)
+    return released;
+  return make_error("cannot drain {0}: it is the only {1} that is ready and not draining",
+                    node.name, to_string(node.role));
+}
+
 }  // namespace
 
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options) {
@@ -65,7 +82,7 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
   if (node.role == Role::kControl) {
     return make_error("node is {}, expected a proxy, store or gateway", node.name);
   }
-  if (options.is_lost && check_readiness(node)) {
+  if (options.is_lost && !node.is_excluded && check_readiness(node)) {
     return make_error("cannot declare {} lost: it is running, expected a destroyed node",
                       node.name);
   }
@@ -82,10 +99,7 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
     options.report_progress(node.name + " is not running");
     return {};
   }
-  if (std::ranges::count(*records, node.role, &control::NodeRecord::get_role) == 1) {
-    return make_error("cannot drain {0}: it is the only {1}, expected another running {1}",
-                      node.name, to_string(node.role));
-  }
+  if (Result<> claimed = claim_node_unless_last(control, plan, node); !claimed) return claimed;
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
   if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);

@@ -14,6 +14,7 @@ constexpr Duration kMaxReadQueueDelay = 250ms;
 }  // namespace
 
 ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
+                                   std::shared_ptr<const control::RecordServer> admin_records,
                                    Duration batch_interval, const Storage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
                                    ReaderPool& readers, StoreMetrics& metrics,
@@ -21,7 +22,8 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn,
-               .fallback_alpns = {kStoreAlpnWithoutExtensions}},
+               .fallback_alpns = {kStoreAlpnWithoutExtensions, control::kRecordAlpn}},
+      admin_records_(std::move(admin_records)),
       storage_(storage),
       snapshot_(snapshot),
       readers_(readers),
@@ -50,8 +52,12 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   const auto on_open = [&connection](const net::CertificateInfo& peer) {
     connection.requester =
         peer.role == net::NodeRole::kProxy ? Requester::kClient : Requester::kStore;
+    connection.is_for_admin_records = connection.channel->get_alpn() == control::kRecordAlpn;
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
+    if (connection.is_for_admin_records) {
+      return send_reply(connection_id, admin_records_->answer_request(message));
+    }
     handle_message(connection_id, *connection.requester, message);
   };
   const auto on_close = [this, connection_id, &connection](const Error& reason) {

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "control/record_exchange.h"
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
 #include "store/reader_pool.h"
@@ -25,9 +26,11 @@ class ConnectionWorker {
   using ForwardRequests = std::function<void(std::vector<ReceivedRequest>, std::size_t size)>;
 
   // The references must outlive the worker. `forward_requests` runs on the worker's thread.
-  ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context, Duration batch_interval,
-                   const Storage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
-                   ReaderPool& readers, StoreMetrics& metrics, ForwardRequests forward_requests);
+  ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
+                   std::shared_ptr<const control::RecordServer> admin_records,
+                   Duration batch_interval, const Storage& storage,
+                   const SharedValue<ReplicaSnapshot>& snapshot, ReaderPool& readers,
+                   StoreMetrics& metrics, ForwardRequests forward_requests);
   ~ConnectionWorker();
 
   void add_connection(ConnectionId connection_id, net::FileDescriptor socket);
@@ -37,6 +40,7 @@ class ConnectionWorker {
   struct Connection {
     std::optional<net::MessageChannel> channel;
     std::optional<Requester> requester;  // Set once the channel is open.
+    bool is_for_admin_records = false;
   };
 
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
@@ -51,6 +55,7 @@ class ConnectionWorker {
   void send_reply(ConnectionId connection_id, ByteView message);
 
   net::ChannelOptions options_;
+  std::shared_ptr<const control::RecordServer> admin_records_;
   const Storage& storage_;
   const SharedValue<ReplicaSnapshot>& snapshot_;
   ReaderPool& readers_;

@@ -25,6 +25,9 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
 }
 
 void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+  const PartitionMap* const current = links_.get_map().get();
+  const bool is_change = map && current != nullptr && map->version > current->version;
+  if (is_change && !output_.is_change_approved(*current, *map)) return;
   if (!links_.set_map(now, std::move(map))) return;
   synchronizer_.handle_map_change();
   // Writes under the old map are rejected from here on, and those accepted so far reach the disk
@@ -33,10 +36,13 @@ void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map
   advance_state(now);
 }
 
-void Replica::handle_control_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+void Replica::handle_control_map(MonotonicTime now,
+                                 const std::shared_ptr<const PartitionMap>& map) {
   if (!map) return;
-  set_map(now, std::move(map));
-  if (!std::exchange(has_control_map_, true)) advance_state(now);
+  set_map(now, map);
+  if (has_control_map_ || links_.get_map()->version < map->version) return;
+  has_control_map_ = true;
+  advance_state(now);
 }
 
 void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Request request) {

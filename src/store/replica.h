@@ -18,6 +18,10 @@ class ReplicaOutput {
   // Asks the control plane to store `map` unless it already has that version or a later one. The
   // request may be lost.
   virtual void propose_map(const PartitionMap& map) = 0;
+  // Whether the administrator has approved the stores that `next` adds, changes or removes.
+  virtual bool is_change_approved(const PartitionMap& /*current*/, const PartitionMap& /*next*/) {
+    return true;
+  }
 };
 
 struct ReplicaCounters {
@@ -41,7 +45,7 @@ class Replica final : private LinkObserver {
   // Ignores a null or older `map`. Newer maps also arrive from peers.
   void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
   // As set_map(), for a `map` that the control plane held after this process started.
-  void handle_control_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
+  void handle_control_map(MonotonicTime now, const std::shared_ptr<const PartitionMap>& map);
   // `request` comes from decode_permitted_request().
   void handle_request(MonotonicTime now, ConnectionId connection_id, Request request);
   // Receives the events of the connections that `link_output` opens.

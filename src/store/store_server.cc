@@ -33,8 +33,8 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
   publish_snapshot();
   tick_timer_.start_periodic(Replica::kTickInterval);
   for (std::size_t index = 0; index < config.worker_count; ++index) {
-    workers_.emplace_back(node.get_tls_context(), config.batch_interval, storage_, snapshot_,
-                          readers_, metrics_,
+    workers_.emplace_back(node.get_tls_context(), control.get_record_server(),
+                          config.batch_interval, storage_, snapshot_, readers_, metrics_,
                           std::bind_front(&StoreServer::forward_requests, this));
   }
 }
@@ -89,6 +89,12 @@ void StoreServer::propose_map(const PartitionMap& map) {
   control_.write_partition_map(map, [](const Result<>& written) {
     if (!written) service::log_debug("partition map not written", {{"error", written.error()}});
   });
+}
+
+bool StoreServer::is_change_approved(const PartitionMap& current, const PartitionMap& next) {
+  const Result<> approval = control_.check_store_changes(current, next);
+  if (!approval) service::log_warning("partition map ignored", {{"error", approval.error()}});
+  return static_cast<bool>(approval);
 }
 
 void StoreServer::forward_requests(std::vector<ReceivedRequest> requests, std::size_t size) {
