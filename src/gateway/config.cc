@@ -9,6 +9,7 @@ using service::ConfigValue;
 using sip_transport::read_concrete_address;
 
 constexpr std::size_t kMaxWorkerCount = 64;
+constexpr std::size_t kMaxCoreNameCount = 256;
 
 void check_port_range(const ConfigValue& value, std::uint16_t first_port, std::size_t port_count) {
   const std::size_t max_port = UINT16_MAX - (port_count - 1);
@@ -47,15 +48,42 @@ void read_sip_table(const ConfigValue& table, GatewayConfig& config) {
   }
   config.sip.advertised_address = read_host_port(table["advertised_address"], default_address);
   config.sip.identity_domain = read_host_port(table["identity_domain"], config.sip.identity_domain);
+  for (const ConfigValue& option : table["proxy_require_options"].read_array()) {
+    if (!sip::is_token(config.sip.proxy_require_options.emplace_back(option.read_string()))) {
+      option.reject("one SIP option tag");
+    }
+  }
+}
+
+// One name that does not resolve is no outage, so it does not keep a gateway from starting.
+CoreResolver read_core_addresses(const ConfigValue& value, const IpAddress& local_ip) {
+  std::vector<std::string> names;
+  for (const ConfigValue& entry :
+       value.is_array() ? value.read_array(1, kMaxCoreNameCount) : std::vector{value}) {
+    const std::string& name = names.emplace_back(entry.read_string());
+    const auto host_port = sip::parse_host_port(name);
+    if (!host_port || host_port->host == name) {
+      entry.reject(R"("HOST:PORT" or "[IPV6]:PORT")");
+    } else if (parse_ip_address(host_port->host)) {
+      for (const Error& error : CoreResolver({name}, local_ip).resolve_names()) {
+        entry.reject(fmt::format("a valid address: {}", error.message));
+      }
+    }
+  }
+  CoreResolver resolver(names, local_ip);
+  const std::vector<Error> errors = resolver.resolve_names();
+  if (errors.size() == names.size()) {
+    value.reject(fmt::format("a valid address: {}", errors.front().message));
+  }
+  return resolver;
 }
 
 void read_core_table(const ConfigValue& table, GatewayConfig& config) {
-  config.core_address = read_concrete_address(table["address"]);
-  const IpAddress& listen_ip = config.sip_listen_address.ip;
-  const bool is_dual_stack = listen_ip == IpAddress{};
-  if (!is_dual_stack && listen_ip.is_ipv4() != config.core_address.ip.is_ipv4()) {
-    table["address"].reject("the IP version of sip.listen_address");
-  }
+  config.core_resolver = read_core_addresses(table["address"], config.sip_listen_address.ip);
+  config.core_connection_count =
+      table["connections"].read_integer<std::size_t>(1, 256, config.core_connection_count);
+  config.sip.max_core_message_size = table["max_message_size"].read_integer<std::size_t>(
+      1300, kMaxMessageSize, config.sip.max_core_message_size);
   config.sip.core_transport = table["transport"].read_enum<Transport>(
       {{"tcp", Transport::kTcp}, {"udp", Transport::kUdp}}, config.sip.core_transport);
   config.additional_core_ips = sip_transport::read_ip_addresses(table["additional_ips"]);

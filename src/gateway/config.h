@@ -11,10 +11,13 @@
 //   listen_address = "192.0.2.1:5060"    # UDP and TCP
 //   advertised_address = "edge.example.net:5060"  # required if listen_address is a wildcard
 //   identity_domain = "example.net"      # optional
+//   proxy_require_options = ["sec-agree"]  # optional
 //
 //   [core]
-//   address = "192.0.2.9:5060"
+//   address = ["192.0.2.9:5060", "core.example.net:5060"]  # or one string
 //   transport = "tcp"                    # the default, or "udp"
+//   connections = 8                      # optional; for each worker and node
+//   max_message_size = 65535             # optional
 //   additional_ips = ["192.0.2.10"]      # optional
 //
 //   [hep]                                # optional
@@ -28,6 +31,8 @@
 #include <string>
 #include <vector>
 
+#include "gateway/core_resolver.h"
+#include "gateway/drain_policy.h"
 #include "service/node_config.h"
 #include "sip/gateway_rules.h"
 
@@ -43,7 +48,7 @@ struct HepConfig {
 struct GatewayConfig {
   service::NodeConfig node;
   std::size_t worker_count = 1;
-  Duration drain_timeout = 60s;
+  Duration drain_timeout = kDefaultDrainTimeout;
   // How long a busy worker lets messages accumulate, so that they share a wake-up.
   Duration batch_interval = 300us;
 
@@ -54,8 +59,10 @@ struct GatewayConfig {
   SocketAddress sip_listen_address;
   sip::GatewayOptions sip;
 
-  SocketAddress core_address;
-  // Other nodes of the core, which may send from any port.
+  CoreResolver core_resolver;  // Has resolved at least one member.
+  // Kamailio serves a connection with one process, and has 8 by default.
+  std::size_t core_connection_count = 8;
+  // Hosts outside the pool that send to phones, from any port.
   std::vector<IpAddress> additional_core_ips;
 
   // Gives operators readable SIP traces. Off by default, because it sends signalling unencrypted;

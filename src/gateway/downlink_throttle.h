@@ -22,6 +22,9 @@ class DownlinkThrottle {
   // Responses are not counted: they complete work that the worker has already admitted.
   void count_core_request() { deficit_ += kTrunkMessagesPerCoreRequest; }
 
+  // Returns whether this iteration has left input on a trunk.
+  [[nodiscard]] bool has_trunk_backlog() const { return has_trunk_backlog_; }
+
   // Returns whether the next loop iteration must leave the core's connections unread.
   [[nodiscard]] bool finish_iteration() {
     deficit_ = std::exchange(has_trunk_backlog_, false) ? std::max<std::int64_t>(deficit_, 0) : 0;

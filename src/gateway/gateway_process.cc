@@ -11,10 +11,7 @@
 namespace sigedge::gateway {
 namespace {
 
-// A drain ends once no worker has been busy for this long. It exceeds a phone's retransmission
-// timeout, because another gateway would deliver a retransmitted message again (I8).
-constexpr Duration kDrainIdleTime = 2s;
-constexpr Duration kDrainPollInterval = 50ms;
+constexpr Duration kCoreResolutionInterval = 5s;
 
 SocketAddress add_to_port(SocketAddress address, std::size_t offset) {
   address.port += offset;
@@ -30,9 +27,11 @@ class GatewayProcess {
         workers_created_(static_cast<std::ptrdiff_t>(config.worker_count)),
         context_{config, node},
         control_(node.get_loop(), config.node, node.get_tls_context()),
-        drain_timer_(node.get_loop(), [this] { check_drain(); }) {}
+        drain_timer_(node.get_loop(), [this] { check_drain(); }),
+        core_resolver_(config.core_resolver) {}
 
   ~GatewayProcess() {
+    resolver_thread_.stop();
     for (const auto& thread : threads_) thread->stop();
   }
 
@@ -49,7 +48,17 @@ class GatewayProcess {
     }
     if (Result<> result = create_workers(); !result) return result;
 
+    resolver_thread_.get_loop().post(
+        [this] { resolver_timer_.start_periodic(kCoreResolutionInterval); });
+    add_core_metrics();
     register_gateway();
+    control_.watch_revocations([this](const std::shared_ptr<const Revocations>& revocations) {
+      post_to_workers(&Worker::set_revocations, revocations);
+    });
+    control_.watch_gateways(
+        [this](const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
+          post_to_workers(&Worker::set_gateways, gateways);
+        });
     control_.add_metrics(node_.get_metrics());
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
@@ -59,7 +68,6 @@ class GatewayProcess {
       return Result<>();
     });
     service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
-                                          {"core_address", config_.core_address},
                                           {"workers", config_.worker_count}});
     return {};
   }
@@ -96,8 +104,41 @@ class GatewayProcess {
     return {};
   }
 
+  void resolve_core_names() {
+    const std::vector<CoreMember> previous_members = core_resolver_.list_members();
+    for (const Error& error : core_resolver_.resolve_names()) {
+      service::log_warning("cannot resolve an entry of core.address", {{"error", error}});
+    }
+    const std::vector<CoreMember> members = core_resolver_.list_members();
+    if (members != previous_members) post_to_workers(&Worker::set_core_members, members);
+  }
+
+  // Each worker has its own view of the core, and the worst one is exported.
+  void add_core_metrics() {
+    service::MetricsRegistry& metrics = node_.get_metrics();
+    service::Gauge& reachable = metrics.add_gauge(
+        "sigedge_gateway_core_reachable", "1 if every worker can reach a node of the core.");
+    std::vector<service::Gauge*> node_counts;
+    node_counts.reserve(kCoreNodeStateNames.size());
+    for (const char* state : kCoreNodeStateNames) {
+      node_counts.push_back(&metrics.add_gauge(
+          "sigedge_gateway_core_nodes", "Members of the core pool, by state.", {{"state", state}}));
+    }
+    metrics.add_scrape_hook([this, &reachable, node_counts] {
+      const CoreLink& core =
+          (*std::ranges::min_element(context_.workers, {}, [](const auto& worker) {
+            const CoreLink& link = worker->get_core_link();
+            return std::pair(link.is_reachable(), link.count_members(CoreNodeState::kAvailable));
+          }))->get_core_link();
+      reachable.set_value(core.is_reachable());
+      for (std::size_t index = 0; index < node_counts.size(); ++index) {
+        node_counts[index]->set_value(core.count_members(static_cast<CoreNodeState>(index)));
+      }
+    });
+  }
+
   void register_gateway() {
-    GatewayMember member{config_.node.name};
+    GatewayMember member{.name = config_.node.name, .sip_token_version = sip::kTokenVersion};
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       member.trunk_addresses.push_back(add_to_port(config_.trunk_advertised_address, index));
     }
@@ -129,18 +170,18 @@ class GatewayProcess {
   void start_drain() {
     sip_listener_.reset();
     post_to_workers(&Worker::start_drain);
-    drain_started_at_ = net::read_monotonic_time();
-    drain_timer_.start_periodic(kDrainPollInterval);
+    drain_ = {net::read_monotonic_time(), config_.drain_timeout};
+    drain_timer_.start_periodic(kGatewayTickInterval);
   }
 
   void check_drain() {
-    const MonotonicTime now = net::read_monotonic_time();
-    MonotonicTime last_busy_time = drain_started_at_;
+    MonotonicTime last_busy_time;
     for (const auto& worker : context_.workers) {
       last_busy_time = std::max(last_busy_time, worker->get_last_busy_time());
     }
-    if (now - last_busy_time < kDrainIdleTime) {
-      if (now - drain_started_at_ < config_.drain_timeout) return;
+    const DrainState state = drain_.get_state(net::read_monotonic_time(), last_busy_time);
+    if (state == DrainState::kBusy) return;
+    if (state == DrainState::kTimedOut) {
       service::log_warning("the gateway is not idle after drain_timeout_s");
     }
     drain_timer_.cancel();
@@ -155,8 +196,11 @@ class GatewayProcess {
   std::unique_ptr<net::TcpListener> sip_listener_;
   std::size_t connection_count_ = 0;
   control::ControlClient control_;
-  MonotonicTime drain_started_at_;
+  Drain drain_;
   net::Timer drain_timer_;
+  CoreResolver core_resolver_;  // Used on `resolver_thread_`, because it blocks.
+  net::LoopThread resolver_thread_{"core-resolver"};
+  net::Timer resolver_timer_{resolver_thread_.get_loop(), [this] { resolve_core_names(); }};
 };
 
 }  // namespace

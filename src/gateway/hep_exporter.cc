@@ -31,7 +31,9 @@ HepExporter::HepExporter(const GatewayConfig& config, net::UdpSocket socket,
       gateway_address_(config.sip_listen_address),
       socket_(std::move(socket)),
       sent_count_(add_packet_counter(metrics, "sent")),
-      dropped_count_(add_packet_counter(metrics, "dropped")) {
+      dropped_count_(add_packet_counter(metrics, "dropped")),
+      rate_limiter_({config_.max_messages_per_s, config_.max_messages_per_s},
+                    config_.max_messages_per_s / (config_.identities.size() == 1 ? 1 : 2)) {
   for (const std::string& identity : config_.identities) {
     identity_uris_.push_back(sip::make_identity_uri(identity, config.sip.identity_domain));
   }
@@ -44,17 +46,17 @@ void HepExporter::record_identity(const EndpointId& endpoint, std::string_view i
   selected_endpoints_.insert(endpoint);
 }
 
-void HepExporter::export_uplink(const EndpointId& endpoint, const sip::Peer& core,
-                                ByteView message) {
+void HepExporter::export_uplink(const EndpointId& endpoint, IdentityHash identity,
+                                const sip::Peer& core, ByteView message) {
   if (is_selected(endpoint, message)) {
-    send_packet(gateway_address_, core.address, core.transport, message);
+    send_packet(identity, gateway_address_, core.address, core.transport, message);
   }
 }
 
-void HepExporter::export_downlink(const EndpointId& endpoint, const sip::Peer& core,
-                                  ByteView message) {
+void HepExporter::export_downlink(const EndpointId& endpoint, IdentityHash identity,
+                                  const sip::Peer& core, ByteView message) {
   if (is_selected(endpoint, message)) {
-    send_packet(core.address, gateway_address_, core.transport, message);
+    send_packet(identity, core.address, gateway_address_, core.transport, message);
   }
 }
 
@@ -70,11 +72,11 @@ bool HepExporter::is_selected(const EndpointId& endpoint, ByteView message) {
       });
 }
 
-void HepExporter::send_packet(const SocketAddress& source, const SocketAddress& destination,
-                              Transport transport, ByteView message) {
-  const RateLimit limit{config_.max_messages_per_s, config_.max_messages_per_s};
+void HepExporter::send_packet(IdentityHash identity, const SocketAddress& source,
+                              const SocketAddress& destination, Transport transport,
+                              ByteView message) {
   if (const std::lock_guard lock(mutex_);
-      !rate_limiter_.try_acquire(net::read_monotonic_time(), limit)) {
+      !rate_limiter_.try_acquire(net::read_monotonic_time(), identity)) {
     return dropped_count_.increment();
   }
   const auto packet = sip::encode_hep_packet(

@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "base/rate_limiter.h"
+#include "base/fair_pool.h"
 #include "gateway/config.h"
 #include "net/udp.h"
 #include "service/metrics.h"
@@ -25,13 +25,16 @@ class HepExporter {
   // Records that `endpoint` has `identity`, which a message from the core does not carry.
   void record_identity(const EndpointId& endpoint, std::string_view identity);
 
-  void export_uplink(const EndpointId& endpoint, const sip::Peer& core, ByteView message);
-  void export_downlink(const EndpointId& endpoint, const sip::Peer& core, ByteView message);
+  // `identity` selects the share of the rate limit.
+  void export_uplink(const EndpointId& endpoint, IdentityHash identity, const sip::Peer& core,
+                     ByteView message);
+  void export_downlink(const EndpointId& endpoint, IdentityHash identity, const sip::Peer& core,
+                       ByteView message);
 
  private:
   bool is_selected(const EndpointId& endpoint, ByteView message);
-  void send_packet(const SocketAddress& source, const SocketAddress& destination,
-                   Transport transport, ByteView message);
+  void send_packet(IdentityHash identity, const SocketAddress& source,
+                   const SocketAddress& destination, Transport transport, ByteView message);
 
   const HepConfig config_;
   const SocketAddress gateway_address_;
@@ -41,7 +44,7 @@ class HepExporter {
   service::Counter& dropped_count_;
 
   std::mutex mutex_;  // Guards the members below.
-  RateLimiter rate_limiter_;
+  FairRateLimiter rate_limiter_;
   absl::flat_hash_set<EndpointId> selected_endpoints_;
 };
 

@@ -1,5 +1,6 @@
 #include "gateway/relay_driver.h"
 
+#include "base/check.h"
 #include "crypto/system_random.h"
 
 namespace sigedge::gateway {
@@ -41,7 +42,8 @@ RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node, std::uint16_
       trunks_(loop, std::move(trunk_listener),
               {.tls_context = node.get_tls_context(),
                .peer_roles = {net::NodeRole::kProxy},
-               .alpn = std::string(kTrunkAlpn),
+               .alpn = std::string(kTrunkVersion2Alpn),
+               .fallback_alpns = {std::string(kTrunkVersion1Alpn)},
                .max_message_size = kMaxTrunkMessageSize,
                .max_queued_bytes = kMaxTrunkQueueSize},
               make_trunk_callbacks()),
@@ -53,12 +55,18 @@ RelayDriver::RelayDriver(net::EventLoop& loop, service::Node& node, std::uint16_
           "sigedge_gateway_pending_messages", "Messages that await a phone's acknowledgement.")),
       retransmission_count_(node.get_metrics().add_counter("sigedge_gateway_retransmissions_total",
                                                            "Retransmissions toward phones.")),
+      second_copy_count_(node.get_metrics().add_counter(
+          "sigedge_gateway_second_copies_total",
+          "Messages that were also sent on a phone's second route.")),
+      redirected_fragment_count_(node.get_metrics().add_counter(
+          "sigedge_gateway_redirected_fragments_total",
+          "Fragments passed on to a gateway to which their proxy has no trunk.")),
       duplicate_fragment_count_(add_drop_counter(node, "duplicate")),
       rejected_fragment_count_(add_drop_counter(node, "rejected")),
       trunk_overflow_count_(add_drop_counter(node, "trunk_overflow")) {}
 
-void RelayDriver::queue_message(const EndpointId& endpoint, Bytes message) {
-  queued_messages_.push_back({endpoint, std::move(message)});
+void RelayDriver::queue_message(sip::FlowMessage message) {
+  queued_messages_.push_back(std::move(message));
   flush_task_.schedule();
 }
 
@@ -83,6 +91,8 @@ RelayStatistics RelayDriver::publish_statistics() {
   trunk_count_.set_value(statistics.trunk_count);
   pending_send_count_.set_value(statistics.pending_send_count);
   retransmission_count_.set_total(statistics.retransmission_count);
+  second_copy_count_.set_total(statistics.second_copy_count);
+  redirected_fragment_count_.set_total(statistics.redirected_fragment_count);
   duplicate_fragment_count_.set_total(statistics.duplicate_fragment_count);
   rejected_fragment_count_.set_total(statistics.rejected_fragment_count);
   trunk_overflow_count_.set_total(statistics.trunk_overflow_count);
@@ -93,6 +103,14 @@ bool RelayDriver::send_trunk_message(TrunkId trunk_id, ByteView message) {
   return trunks_.send_message(trunk_id, message);
 }
 
+TrunkVersion RelayDriver::get_trunk_version(TrunkId trunk_id) const {
+  return to_trunk_version(trunks_.get_alpn(trunk_id));
+}
+
+std::size_t RelayDriver::get_queued_byte_count(TrunkId trunk_id) const {
+  return trunks_.get_queued_byte_count(trunk_id);
+}
+
 void RelayDriver::close_trunk(TrunkId trunk_id) {
   service::log_warning("closed a silent or invalid trunk", {{"trunk", trunk_id}});
   trunks_.close_channel(trunk_id);
@@ -100,16 +118,22 @@ void RelayDriver::close_trunk(TrunkId trunk_id) {
 
 void RelayDriver::deliver_message(const UplinkMessage& message) { callbacks_.on_message(message); }
 
-void RelayDriver::complete_send(std::uint64_t /*message_number*/, SendOutcome outcome,
-                                Bytes message) {
-  callbacks_.on_send_complete(outcome, message);
+void RelayDriver::complete_send(std::uint64_t message_number, SendOutcome outcome,
+                                Bytes /*message*/) {
+  const auto key = keys_by_message_number_.extract(message_number);
+  SIGEDGE_CHECK(!key.empty());
+  callbacks_.on_send_complete(key.mapped(), outcome);
+}
+
+void RelayDriver::report_transmission(std::uint64_t /*message_number*/, ByteView message) {
+  callbacks_.on_transmission(message);
 }
 
 net::ChannelServerCallbacks RelayDriver::make_trunk_callbacks() {
   net::ChannelServerCallbacks callbacks;
   callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& peer) {
     service::log_info("trunk opened", {{"trunk", trunk_id}, {"proxy", peer.identity}});
-    relay_.handle_trunk_open(prepare_relay_call(), trunk_id);
+    relay_.handle_trunk_open(prepare_relay_call(), trunk_id, make_proxy_id(peer.identity));
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
     throttle_.count_trunk_message(trunk_id, message.size());
@@ -142,13 +166,18 @@ void RelayDriver::flush_queues() {
     relay_.cancel_delivery(key);
   drain_queue(
       queued_messages_,
-      [&](const DownlinkMessage& message) { relay_.prefetch_endpoint(message.endpoint); },
-      [&](DownlinkMessage message) {
-        if (!relay_.send_message(now, message.endpoint, std::move(message.content))) {
-          callbacks_.on_send_complete(std::nullopt, message.content);
+      [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
+      [&](sip::FlowMessage message) {
+        if (const auto number =
+                relay_.send_message(now, message.key.endpoint, std::move(message.content),
+                                    {message.timeout, message.fails_fast})) {
+          keys_by_message_number_.emplace(*number, message.key);
+        } else {
+          callbacks_.on_send_complete(message.key, std::nullopt);
         }
       });
 
+  if (throttle_.has_trunk_backlog()) relay_.report_saturation(now);
   const bool was_throttled = std::exchange(is_throttled_, throttle_.finish_iteration());
   if (is_throttled_ != was_throttled) callbacks_.on_throttle_change(is_throttled_);
   // The throttle needs a next iteration even if no trunk has more input.

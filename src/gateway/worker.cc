@@ -1,17 +1,32 @@
 #include "gateway/worker.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+#include <utility>
+
+#include "gateway/local_responses.h"
 
 namespace sigedge::gateway {
 namespace {
 
-using sip_transport::DeliveryCallback;
 using sip_transport::DeliveryOutcome;
+using sip_transport::OutgoingMessage;
 
-constexpr Duration kStatusInterval = 50ms;
-// Allows three TCP retransmissions, and still moves a message to another gateway within 5 s (P2).
-constexpr Duration kCoreStallTimeout = 1500ms;
-constexpr std::size_t kMaxPostedByteCount = std::size_t{32} << 20;
+// An identity with a larger backlog uses only one connection to a node. The core reads each in
+// order, so the backlog would otherwise precede every other phone's requests.
+constexpr std::size_t kMaxSpreadByteCount = std::size_t{32} << 10;
+
+sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
+  if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
+  return outcome == DeliveryOutcome::kUnconfirmed ? sip::RequestProgress::kUnconfirmed
+                                                  : sip::RequestProgress::kNotSent;
+}
+
+sip::Status get_probe_status(bool is_draining, bool has_trunk) {
+  if (is_draining) return {503, "Draining"};
+  return has_trunk ? sip::Status{200, "OK"} : sip::Status{503, "No Trunk"};
+}
 
 }  // namespace
 
@@ -21,175 +36,286 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
       context_(context),
       rules_(context.config.sip, context.node.get_key_ring(), index),
       metrics_(context.node.get_metrics()),
-      core_connection_count_(context.node.get_metrics().add_gauge(
-          "sigedge_gateway_core_connections", "Open TCP connections to core.address.")),
-      relay_(loop, context.node, index, context.config.worker_count, std::move(trunk_listener),
-             {.on_message = std::bind_front(&Worker::handle_uplink, this),
-              .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
-              .on_throttle_change =
-                  [this](bool is_throttled) { transport_.set_read_paused(is_throttled); }}),
-      transport_(loop, std::move(sip_socket), context.node.get_metrics(),
-                 {.is_trusted_source = std::bind_front(&Worker::is_core, this),
-                  .on_frame = std::bind_front(&Worker::handle_downlink, this)}),
-      status_timer_(loop, [this] { publish_status(); }) {
-  if (context.config.sip.core_transport == Transport::kTcp) {
-    transport_.maintain_connection(context.config.core_address);
-  }
-  status_timer_.start_periodic(kStatusInterval);
+      revoked_message_count_(context.node.get_metrics().add_counter(
+          "sigedge_gateway_revoked_messages_total",
+          "Discarded messages of revoked phones, which a proxy should not have relayed.")),
+      absorbed_request_count_(context.node.get_metrics().add_counter(
+          "sigedge_gateway_absorbed_requests_total",
+          "Repeated requests that were not sent to the core again.")),
+      untracked_request_count_(context.node.get_metrics().add_counter(
+          "sigedge_gateway_untracked_requests_total",
+          "Requests that were forwarded without transaction state, for lack of memory.")),
+      relay_(
+          loop, context.node, index, context.config.worker_count, std::move(trunk_listener),
+          {.on_message = std::bind_front(&Worker::handle_uplink, this),
+           .on_transmission =
+               [this](ByteView message) { send_local_response(make_trying_response(message)); },
+           .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
+           .on_throttle_change =
+               [this](bool is_throttled) { core_.get_transport().set_read_paused(is_throttled); }}),
+      core_(loop, context.config, context.node.get_metrics(), std::move(sip_socket),
+            {.on_frame = std::bind_front(&Worker::handle_downlink, this),
+             .on_reachability_change = std::bind_front(&Worker::handle_reachability_change, this)}),
+      last_tick_at_(net::read_monotonic_time()),
+      trunks_expected_at_(last_tick_at_ + timing::kJoinPropagationTime),
+      tick_timer_(loop, [this] { handle_tick(); }) {
+  handle_tick();
+  tick_timer_.start_periodic(kGatewayTickInterval);
 }
 
 void Worker::accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address) {
-  transport_.accept_connection(std::move(socket), remote_address);
+  core_.get_transport().accept_connection(std::move(socket), remote_address);
 }
 
 void Worker::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
   rules_.set_key_ring(std::move(key_ring));
 }
 
+void Worker::set_revocations(std::shared_ptr<const Revocations> revocations) {
+  revocations_ = std::move(revocations);
+}
+
+void Worker::set_gateways(const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
+  has_other_gateway_ = std::ranges::any_of(*gateways, [&](const GatewayMember& gateway) {
+    return gateway.name != context_.config.node.name;
+  });
+  rules_.set_legacy_gateway_present(std::ranges::any_of(
+      *gateways,
+      [](const GatewayMember& gateway) { return gateway.sip_token_version < sip::kTokenVersion; }));
+}
+
+void Worker::set_core_members(const std::vector<CoreMember>& members) {
+  core_.get_pool().set_members(net::read_monotonic_time(), members);
+}
+
 void Worker::start_drain() {
-  rules_.start_drain();
+  is_draining_ = true;
+  rules_.set_probe_status(get_probe_status(is_draining_, has_trunk_));
   relay_.start_drain();
 }
 
 void Worker::handle_uplink(const UplinkMessage& message) {
+  if (revocations_ && (message.flow_created_at
+                           ? revocations_->is_revoked(message.identity, *message.flow_created_at)
+                           : revocations_->is_blocked(message.identity))) {
+    return revoked_message_count_.increment();
+  }
   const EndpointId& endpoint = message.key.peer;
-  sip::UplinkDecision decision =
-      rules_.route_uplink(endpoint, message.identity, to_string_view(message.content));
+  const std::string_view text = to_string_view(message.content);
+  sip::UplinkDecision decision = rules_.route_uplink(endpoint, message.identity, text);
   metrics_.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
-    if (!decision.message.empty()) relay_.queue_message(endpoint, std::move(decision.message));
+    send_to_phone(endpoint, std::move(decision.message));
     return relay_.confirm_delivery(message.key);
   }
 
   if (context_.hep_exporter) context_.hep_exporter->record_identity(endpoint, message.identity);
-  has_forwarded_ = true;
-  ++pending_uplink_count_;
-  DeliveryCallback on_complete = std::bind_front(&Worker::complete_uplink, this, message.key);
-  if (decision.return_path) {
-    send_response(endpoint, *decision.return_path, std::move(decision.message),
-                  std::move(on_complete));
-  } else {
-    send_to_core(endpoint, {context_.config.core_address, context_.config.sip.core_transport},
-                 std::move(decision.message), std::move(on_complete));
+  const MonotonicTime now = net::read_monotonic_time();
+  const UplinkDelivery delivery{message.key, hash_identity(message.identity),
+                                decision.message.size(),
+                                now + std::min(message.time_to_deadline, timing::kSendTimeout)};
+  if (!decision.return_path) {
+    forward_request(now, sip::parse_message(text), std::move(decision), delivery);
+  } else if (auto response = admit_uplink(delivery, std::move(decision.message))) {
+    send_response(endpoint, *decision.return_path, *std::move(response));
   }
 }
 
-// A message that is neither delivered nor answered stays unacknowledged, so that the phone's send
-// times out (P5).
-void Worker::complete_uplink(const MessageKey& key, DeliveryOutcome outcome,
+void Worker::forward_request(MonotonicTime now, const sip::Message& request,
+                             sip::UplinkDecision decision, UplinkDelivery delivery) {
+  const EndpointId& endpoint = delivery.key.peer;
+  const sip::NextHop next_hop = core_.select_next_hop(
+      endpoint, request, transactions_.find_transaction_peer(endpoint, request), decision);
+  const sip::Reception reception =
+      transactions_.receive_message(now, endpoint, request, next_hop, delivery.identity);
+  if (reception == sip::Reception::kAbsorb) return relay_.confirm_delivery(delivery.key);
+  if (reception == sip::Reception::kDefer) return relay_.cancel_delivery(delivery.key);
+
+  delivery.node = next_hop.peer.address;
+  delivery.transaction =
+      sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
+  const std::size_t connection_hash =
+      uplink_bytes_.get_usage(delivery.identity) > kMaxSpreadByteCount
+          ? static_cast<std::size_t>(delivery.identity)
+          : absl::HashOf(request.get_value(sip::HeaderType::kCallId));
+  if (auto message = admit_uplink(delivery, std::move(decision.message))) {
+    send_to_core(endpoint, next_hop.peer, *std::move(message), connection_hash);
+  }
+}
+
+std::optional<OutgoingMessage> Worker::admit_uplink(const UplinkDelivery& delivery, Bytes content) {
+  if (!uplink_bytes_.try_acquire(delivery.identity, delivery.size)) {
+    core_.get_transport().count_delivery(DeliveryOutcome::kQueueFull);
+    complete_uplink(delivery, DeliveryOutcome::kQueueFull, {});
+    return std::nullopt;
+  }
+  activity_.start_uplink_message();
+  const auto on_complete = [this, delivery](DeliveryOutcome outcome, ByteView unsent_message) {
+    activity_.finish_uplink_message();
+    uplink_bytes_.release(delivery.identity, delivery.size);
+    complete_uplink(delivery, outcome, unsent_message);
+  };
+  return OutgoingMessage{std::move(content), on_complete, delivery.identity, delivery.deadline};
+}
+
+// A message that may not have arrived stays unacknowledged, so that its send times out (P5).
+void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome outcome,
                              ByteView unsent_message) {
-  --pending_uplink_count_;
-  if (outcome == DeliveryOutcome::kDelivered) return relay_.confirm_delivery(key);
-  if (outcome == DeliveryOutcome::kQueueFull) return relay_.cancel_delivery(key);
-  if (context_.config.sip.core_transport == Transport::kTcp ||
-      unsent_message.size() <= sip::kMaxUdpMessageSize) {
-    return;
+  if (delivery.transaction) {
+    transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
   }
-  // The message is too large for UDP, and the core accepts no TCP connection.
-  Bytes response = sip::answer_undelivered_request(
-      sip::parse_message(to_string_view(unsent_message)), sip::kMessageTooLarge);
+  if (outcome == DeliveryOutcome::kUnconfirmed) return;
+  if (outcome == DeliveryOutcome::kDelivered) {
+    core_.get_pool().record_tcp_acknowledgement(delivery.node);
+    return relay_.confirm_delivery(delivery.key);
+  }
+
+  const auto answer_request = [&](sip::Status status, std::string_view reason) {
+    send_to_phone(delivery.key.peer, sip::answer_undelivered_request(
+                                         sip::parse_message(to_string_view(unsent_message)), status,
+                                         sip::make_reason_header(reason)));
+  };
+  if (delivery.transaction && context_.config.sip.core_transport == Transport::kUdp &&
+      unsent_message.size() > sip::kMaxUdpMessageSize) {
+    answer_request(sip::kMessageTooLarge, "core-has-no-tcp");
+    relay_.confirm_delivery(delivery.key);
+  } else if (net::read_monotonic_time() < delivery.deadline) {
+    relay_.cancel_delivery(delivery.key);
+  } else {
+    // Before the deadline, another gateway could still have delivered a retransmission.
+    answer_request({503, "Service Unavailable"}, "no-core");
+  }
+}
+
+void Worker::send_to_phone(const EndpointId& endpoint, Bytes response) {
   if (response.empty()) return;
-  relay_.queue_message(key.peer, std::move(response));
-  relay_.confirm_delivery(key);
+  transactions_.send_message(net::read_monotonic_time(), endpoint, Transport::kUdp,
+                             std::move(response));
 }
 
-void Worker::send_to_core(const EndpointId& endpoint, const sip::Peer& destination, Bytes message,
-                          DeliveryCallback on_complete) {
-  if (context_.hep_exporter) context_.hep_exporter->export_uplink(endpoint, destination, message);
-  transport_.send_message(destination, std::move(message), std::move(on_complete));
+void Worker::send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
+                          OutgoingMessage message, std::size_t connection_hash) {
+  if (context_.hep_exporter) {
+    context_.hep_exporter->export_uplink(endpoint, message.identity, destination, message.content);
+  }
+  core_.get_transport().send_message(destination, std::move(message), connection_hash);
 }
 
-void Worker::send_response(const EndpointId& endpoint, const sip::ReturnPath& path, Bytes response,
-                           DeliveryCallback on_complete) {
+void Worker::send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
+                           OutgoingMessage response) {
   const bool is_tcp = path.source.transport == Transport::kTcp;
   // The index may be that of another gateway's worker.
   Worker& owner = *context_.workers[path.worker_index % context_.workers.size()];
   if (is_tcp && &owner != this) {
-    return post_response(owner, endpoint, path, std::move(response), std::move(on_complete));
+    if (response.on_complete) {
+      response.on_complete = [this, on_complete = std::move(response.on_complete)](
+                                 DeliveryOutcome outcome, ByteView) mutable {
+        post_task(std::bind_front(std::move(on_complete), outcome, ByteView()));
+      };
+    }
+    return owner.post_task([&owner, endpoint, path, response = std::move(response)]() mutable {
+      owner.send_response(endpoint, path, std::move(response));
+    });
   }
   sip::Peer destination = path.source;
-  if (is_tcp && !transport_.is_connected(destination.address)) {
+  if (is_tcp && !core_.get_transport().is_connected(destination.address)) {
     destination.address.port = path.listening_port;
   }
-  send_to_core(endpoint, destination, std::move(response), std::move(on_complete));
+  send_to_core(endpoint, destination, std::move(response), absl::HashOf(endpoint));
 }
 
-void Worker::post_response(Worker& owner, const EndpointId& endpoint, const sip::ReturnPath& path,
-                           Bytes response, DeliveryCallback on_complete) {
-  DeliveryCallback post_completion = [this, on_complete = std::move(on_complete)](
-                                         DeliveryOutcome outcome, ByteView) mutable {
-    if (on_complete) post_task(std::bind_front(std::move(on_complete), outcome, ByteView()));
-  };
-  if (owner.posted_byte_count_ > kMaxPostedByteCount) {
-    transport_.count_delivery(DeliveryOutcome::kQueueFull);
-    return post_completion(DeliveryOutcome::kQueueFull, {});
-  }
-  owner.posted_byte_count_ += response.size();
-  owner.post_task([&owner, endpoint, path, response = std::move(response),
-                   post_completion = std::move(post_completion)]() mutable {
-    owner.posted_byte_count_ -= response.size();
-    owner.send_response(endpoint, path, std::move(response), std::move(post_completion));
-  });
-}
-
-// The source port of a TCP connection is arbitrary, so only a datagram's port is checked.
-bool Worker::is_core(const sip::Peer& source) const {
-  const GatewayConfig& config = context_.config;
-  return source.address == config.core_address ||
-         (source.transport == Transport::kTcp && source.address.ip == config.core_address.ip) ||
-         std::ranges::count(config.additional_core_ips, source.address.ip) > 0;
+void Worker::send_local_response(std::optional<sip::UplinkDecision> response) {
+  if (response) send_response({}, *response->return_path, {std::move(response->message)});
 }
 
 void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
+  const MonotonicTime now = net::read_monotonic_time();
+  const bool is_request = !frame.text.starts_with("SIP/");
+  // The core has given up a request that waited for this long a pause.
+  if (is_request && now - last_tick_at_ > timing::kSendTimeout) return;
+
   sip::DownlinkDecision decision = rules_.route_downlink(source, frame);
+  if (!decision.is_forwarded() && !is_request) {
+    if (const auto response = parse_probe_response(frame.text)) {
+      return handle_probe_response(source.transport, *response);
+    }
+  }
   metrics_.count_downlink(decision.outcome);
+  const EndpointId& endpoint = decision.endpoint;
   if (context_.hep_exporter) {
-    context_.hep_exporter->export_downlink(decision.endpoint, source, to_byte_view(frame.text));
+    context_.hep_exporter->export_downlink(endpoint, relay_.find_identity(endpoint), source,
+                                           to_byte_view(frame.text));
   }
   if (decision.is_forwarded()) {
-    has_forwarded_ = true;
+    activity_.record_downlink_message();
     if (decision.status_code != 0) {
-      ringing_calls_.record_response(decision.invite_branch, decision.status_code);
+      activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
-    if (source.transport == Transport::kTcp && !frame.text.starts_with("SIP/")) {
-      relay_.count_core_request();
-    }
-    relay_.queue_message(decision.endpoint, std::move(decision.message));
+    if (is_request && source.transport == Transport::kTcp) relay_.count_core_request();
+    transactions_.send_message(now, endpoint, source.transport, std::move(decision.message));
   } else if (!decision.message.empty()) {
-    send_to_core(decision.endpoint, source, std::move(decision.message));
+    send_to_core(endpoint, decision.return_path.source, {std::move(decision.message)}, 0);
   }
 }
 
-void Worker::complete_downlink(std::optional<SendOutcome> outcome, ByteView message) {
+// The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
+void Worker::handle_probe_response(Transport transport, const ProbeResponse& response) {
+  for (const auto& worker : context_.workers) {
+    const auto record_response = [&pool = worker->core_.get_pool(), response] {
+      pool.record_probe_response(response.node, response.status_code);
+    };
+    if (worker.get() == this) {
+      record_response();
+    } else if (transport == Transport::kUdp) {
+      worker->post_task(record_response);
+    }
+  }
+}
+
+bool Worker::send_on_flow(sip::FlowMessage message) {
+  // While proxies are connecting, a missing trunk is about to open. After a pause, a 503 could also
+  // end a transaction that the core has meanwhile continued through another gateway.
+  if (message.fails_fast) {
+    const MonotonicTime now = net::read_monotonic_time();
+    message.fails_fast =
+        now >= trunks_expected_at_ && now - last_tick_at_ <= timing::kPauseThreshold;
+  }
+  relay_.queue_message(std::move(message));
+  return true;
+}
+
+void Worker::complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome) {
   metrics_.count_send(outcome);
-  if (outcome == SendOutcome::kAcknowledged) return;
-  auto response = sip::GatewayRules::answer_undelivered_downlink(message);
-  if (response && response->return_path) {
-    send_response({}, *response->return_path, std::move(response->message));
+  if (const auto message = transactions_.complete_send(last_tick_at_, key, outcome)) {
+    send_local_response(make_failure_response(*message));
   }
 }
 
-void Worker::publish_status() {
-  const RelayStatistics statistics = relay_.publish_statistics();
-  has_trunk_ = statistics.trunk_count > 0;
+void Worker::handle_reachability_change(bool is_reachable) {
+  relay_.set_core_reachable(is_reachable);
+  // Another gateway now delivers the phones' retransmissions, so the kernel must not deliver the
+  // first copies when the network heals.
+  if (!is_reachable && has_other_gateway_) {
+    core_.get_transport().reset_connections(1us, {"the core is unreachable"});
+  }
+}
+
+void Worker::handle_tick() {
   const MonotonicTime now = net::read_monotonic_time();
-  publish_core_status(now);
-  ringing_calls_.remove_expired(now);
-  const bool has_received_duplicate =
-      statistics.duplicate_fragment_count != published_duplicate_count_;
-  published_duplicate_count_ = statistics.duplicate_fragment_count;
-  if (std::exchange(has_forwarded_, false) || has_received_duplicate || pending_uplink_count_ > 0 ||
-      statistics.pending_send_count > 0 || !ringing_calls_.is_empty()) {
-    last_busy_time_ = now;
+  const Duration gap = now - std::exchange(last_tick_at_, now);
+  if (gap > timing::kPauseThreshold) trunks_expected_at_ = now + timing::kJoinPropagationTime;
+  if (gap > timing::kSendTimeout) {
+    core_.get_transport().reset_connections(0us, {"its input is too old after a pause"});
   }
-}
+  rules_.advance_time(now);
+  core_.handle_tick(now);
+  transactions_.handle_timeout(now);
 
-void Worker::publish_core_status(MonotonicTime now) {
-  const SocketAddress& address = context_.config.core_address;
-  core_connection_count_.set_value(transport_.is_connected(address));
-  if (context_.config.sip.core_transport == Transport::kTcp) {
-    relay_.set_core_reachable(transport_.get_stall_duration(now, address) < kCoreStallTimeout);
-  }
+  has_trunk_ = relay_.has_trunk();
+  rules_.set_probe_status(get_probe_status(is_draining_, has_trunk_));
+  absorbed_request_count_.set_total(transactions_.get_statistics().absorbed_count);
+  untracked_request_count_.set_total(transactions_.get_statistics().overflow_count);
+  last_busy_time_ = activity_.update_last_busy_time(now, relay_.publish_statistics());
 }
 
 }  // namespace sigedge::gateway

@@ -2,14 +2,18 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/fair_pool.h"
 #include "gateway/config.h"
+#include "gateway/core_link.h"
+#include "gateway/drain_policy.h"
 #include "gateway/hep_exporter.h"
 #include "gateway/relay_driver.h"
-#include "gateway/ringing_calls.h"
+#include "protocol/membership.h"
+#include "sip/transaction_layer.h"
 #include "sip_transport/message_metrics.h"
-#include "sip_transport/transport_layer.h"
 
 namespace sigedge::gateway {
 
@@ -23,59 +27,86 @@ struct WorkerContext {
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
-// One thread's share of a gateway. It joins its own trunks to its own SIP sockets through the
-// stateless proxy rules. Except where noted, use it only on its loop's thread.
-class Worker {
+// One thread's share of a gateway. It joins its own trunks to its own SIP sockets through the proxy
+// rules and the transaction layer. Except where noted, use it only on its loop's thread.
+class Worker final : private sip::TransactionOutput {
  public:
   Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
          net::FileDescriptor trunk_listener, net::UdpSocket sip_socket);
 
-  // These three are thread-safe.
+  // These four are thread-safe.
   void post_task(net::Task task) { loop_.post(std::move(task)); }
   [[nodiscard]] bool has_trunk() const { return has_trunk_; }
-  // Returns when the worker last had a message in progress or a ringing call.
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
+  [[nodiscard]] const CoreLink& get_core_link() const { return core_; }
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring);
+  void set_revocations(std::shared_ptr<const Revocations> revocations);
+  void set_gateways(const std::shared_ptr<const std::vector<GatewayMember>>& gateways);
+  void set_core_members(const std::vector<CoreMember>& members);
   void start_drain();
 
  private:
+  // A phone's message on its way to the core.
+  struct UplinkDelivery {
+    MessageKey key;
+    IdentityHash identity{};
+    std::size_t size = 0;
+    MonotonicTime deadline;
+    // These two are set for a request.
+    SocketAddress node;
+    std::optional<sip::TransactionKey> transaction;
+  };
+
   void handle_uplink(const UplinkMessage& message);
-  void complete_uplink(const MessageKey& key, sip_transport::DeliveryOutcome outcome,
+  void forward_request(MonotonicTime now, const sip::Message& request, sip::UplinkDecision decision,
+                       UplinkDelivery delivery);
+  // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
+  std::optional<sip_transport::OutgoingMessage> admit_uplink(const UplinkDelivery& delivery,
+                                                             Bytes content);
+  void complete_uplink(const UplinkDelivery& delivery, sip_transport::DeliveryOutcome outcome,
                        ByteView unsent_message);
-  void send_to_core(const EndpointId& endpoint, const sip::Peer& destination, Bytes message,
-                    sip_transport::DeliveryCallback on_complete = {});
-  // Sends `response` from the worker that owns the request's connection. `on_complete` runs on
+  void send_to_phone(const EndpointId& endpoint, Bytes response);
+
+  void send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
+                    sip_transport::OutgoingMessage message, std::size_t connection_hash);
+  // Sends `response` from the worker that owns the request's connection. Its `on_complete` runs on
   // this worker.
-  void send_response(const EndpointId& endpoint, const sip::ReturnPath& path, Bytes response,
-                     sip_transport::DeliveryCallback on_complete = {});
-  void post_response(Worker& owner, const EndpointId& endpoint, const sip::ReturnPath& path,
-                     Bytes response, sip_transport::DeliveryCallback on_complete);
+  void send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
+                     sip_transport::OutgoingMessage response);
+  void send_local_response(std::optional<sip::UplinkDecision> response);
 
-  [[nodiscard]] bool is_core(const sip::Peer& source) const;
   void handle_downlink(const sip::Peer& source, const sip::Frame& frame);
-  void complete_downlink(std::optional<SendOutcome> outcome, ByteView message);
+  void handle_probe_response(Transport transport, const ProbeResponse& response);
+  bool send_on_flow(sip::FlowMessage message) override;
+  void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome);
 
-  void publish_status();
-  void publish_core_status(MonotonicTime now);
+  void handle_reachability_change(bool is_reachable);
+  void handle_tick();
 
   net::EventLoop& loop_;
   WorkerContext& context_;
   sip::GatewayRules rules_;
+  sip::TransactionLayer transactions_{sip::TransactionRole::kGateway, *this};
   sip_transport::MessageMetrics metrics_;
-  service::Gauge& core_connection_count_;
+  service::Counter& revoked_message_count_;
+  service::Counter& absorbed_request_count_;
+  service::Counter& untracked_request_count_;
   RelayDriver relay_;
-  sip_transport::TransportLayer transport_;
+  CoreLink core_;
 
-  std::atomic<std::size_t> posted_byte_count_ = 0;  // Of responses from other workers.
-  RingingCalls ringing_calls_;
-  std::size_t pending_uplink_count_ = 0;
-  bool has_forwarded_ = false;  // Since publish_status().
-  std::uint64_t published_duplicate_count_ = 0;
+  std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.
+  bool has_other_gateway_ = false;
+  bool is_draining_ = false;
+  // Of the messages that are posted to another worker, queued or unacknowledged.
+  FairPool uplink_bytes_{sip_transport::kQueuedByteLimits};
+  WorkerActivity activity_;
+  MonotonicTime last_tick_at_;
+  MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
   std::atomic<bool> has_trunk_ = false;
   std::atomic<MonotonicTime> last_busy_time_;
-  net::Timer status_timer_;
+  net::Timer tick_timer_;
 };
 
 }  // namespace sigedge::gateway

@@ -274,6 +274,11 @@ void TcpStream::close_after_flush() {
   state_->flush_task.schedule();
 }
 
+void TcpStream::reset_on_destruction() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(state_->socket.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
 void TcpStream::set_read_paused(bool is_paused) {
   state_->is_read_paused = is_paused;
   if (state_->phase == State::Phase::kOpen) state_->update_interest();

@@ -72,6 +72,8 @@ class TcpStream {
   // Sends the queue and a FIN, and discards input until the peer closes. The caller applies its own
   // timeout to on_close.
   void close_after_flush();
+  // Makes destruction reset the connection, so that the kernel sends no unacknowledged byte later.
+  void reset_on_destruction();
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);
 

@@ -1,24 +1,37 @@
 #include "sip_transport/stream_connection.h"
 
-#include <algorithm>
+#include <netinet/tcp.h>
 
+#include <algorithm>
+#include <utility>
+
+#include "protocol/timing.h"
 #include "service/log.h"
 #include "sip/syntax.h"
 
 namespace sigedge::sip_transport {
 namespace {
 
-constexpr std::size_t kMaxQueuedByteCount = std::size_t{32} << 20;
+// What the kernel holds can be neither overtaken nor withdrawn. This much still carries 4 MB/s per
+// connection at a round-trip time of 30 ms.
+constexpr std::size_t kSendWindowSize = std::size_t{128} << 10;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
 constexpr Duration kCloseTimeout = 2s;
-// By then every send has timed out, and a new connection recovers sooner than TCP's backoff.
-constexpr Duration kAcknowledgementTimeout = kSendTimeout;
 
 net::TcpStreamOptions make_stream_options(const ConnectOptions& options) {
-  // write_bytes() enforces kMaxQueuedByteCount, so that the stream never refuses the held byte.
+  // kSendWindowSize is the limit, so that the stream never refuses the held byte.
   return {.max_queued_bytes = SIZE_MAX, .source_ip = options.source_ip};
+}
+
+// Ends a connection after 10 s without contact. The peer's kernel would otherwise deliver its old
+// requests when a long partition heals.
+void enable_keepalives(const net::FileDescriptor& socket) {
+  net::set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 4);
+  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 6);
 }
 
 }  // namespace
@@ -29,6 +42,7 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
       remote_address_(remote_address),
       callbacks_(std::move(callbacks)),
       is_open_(true) {
+  enable_keepalives(socket);
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
 }
 
@@ -41,17 +55,21 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
   start_connect();
 }
 
-void StreamConnection::send_message(Bytes message, DeliveryCallback on_complete) {
+void StreamConnection::send_message(OutgoingMessage message) {
   const MonotonicTime now = net::read_monotonic_time();
-  if (!is_open_ && unsent_byte_count_ + message.size() <= kMaxQueuedByteCount) {
-    unsent_byte_count_ += message.size();
-    unsent_.push_back({std::move(message), now + kSendTimeout, std::move(on_complete)});
-  } else if (is_open_ && write_bytes(message)) {
-    unacknowledged_.push_back({stream_->get_written_byte_count() + 1, now, std::move(on_complete)});
-    if (!poll_timer_.is_armed()) poll_timer_.start_at(now + kMinPollInterval);
-  } else {
-    complete_delivery(on_complete, DeliveryOutcome::kQueueFull);
+  message.deadline = std::min(message.deadline, now + timing::kSendTimeout);
+  if (unsent_.is_empty() && try_write_message(now, message)) return;
+  const IdentityHash identity = message.identity;
+  const std::size_t size = message.content.size();
+  if (!unsent_.try_push(identity, size, std::move(message))) {
+    // NOLINTNEXTLINE(bugprone-use-after-move): try_push() moves only on success.
+    return complete_delivery(message, DeliveryOutcome::kQueueFull);
   }
+  if (!poll_timer_.is_armed()) poll_timer_.start_at(now + kMaxPollInterval);
+}
+
+void StreamConnection::reset_connection(const Error& reason) {
+  if (is_open_) handle_close(reason);
 }
 
 void StreamConnection::set_read_paused(bool is_paused) {
@@ -59,7 +77,6 @@ void StreamConnection::set_read_paused(bool is_paused) {
 }
 
 Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
-  if (!is_open_) return now - stalled_since_;
   if (unacknowledged_.empty()) return {};
   return now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);
 }
@@ -81,22 +98,19 @@ void StreamConnection::start_connect() {
 }
 
 void StreamConnection::handle_connect() {
-  service::log_info("SIP connection opened", {{"peer", remote_address_}});
+  service::log_debug("SIP connection opened", {{"peer", remote_address_}});
   is_open_ = true;
-  fail_unsent_messages(net::read_monotonic_time());
-  unsent_byte_count_ = 0;
-  for (UnsentMessage& message : std::exchange(unsent_, {})) {
-    send_message(std::move(message.content), std::move(message.on_complete));
-  }
+  has_failed_to_connect_ = false;
+  write_unsent_messages(net::read_monotonic_time());
 }
 
 void StreamConnection::handle_data(ByteView data) {
   framer_.append_bytes(to_string_view(data));
   while (const auto frame = framer_.read_frame()) {
-    if (frame->type == sip::FrameType::kPing) {
-      write_bytes(to_byte_view(sip::kCrlf));
-    } else {
+    if (frame->type != sip::FrameType::kPing) {
       callbacks_.on_frame(*frame);
+    } else if (stream_->get_queued_byte_count() < kSendWindowSize) {
+      write_bytes(to_byte_view(sip::kCrlf));
     }
   }
   if (framer_.has_failed()) {
@@ -108,34 +122,53 @@ void StreamConnection::handle_data(ByteView data) {
 }
 
 void StreamConnection::handle_close(const Error& reason) {
-  const MonotonicTime now = net::read_monotonic_time();
-  confirm_acknowledged_messages();
-  stalled_since_ = now - get_stall_duration(now);
-  const bool is_expected = !options_.is_persistent && unsent_.empty() && unacknowledged_.empty();
-  (is_expected ? service::log_debug : service::log_warning)(
+  const bool was_open = std::exchange(is_open_, false) || close_timer_.is_armed();
+  confirm_acknowledged_messages(net::read_monotonic_time());
+  const bool is_expected = !options_.is_persistent && unsent_.is_empty() && unacknowledged_.empty();
+  const bool is_repeated = std::exchange(has_failed_to_connect_, !was_open);
+  (is_expected || is_repeated ? service::log_debug : service::log_warning)(
       "SIP connection closed", {{"peer", remote_address_}, {"error", reason}});
-  for (const UnacknowledgedMessage& message : std::exchange(unacknowledged_, {})) {
-    complete_delivery(message.on_complete, DeliveryOutcome::kUnconfirmed);
+  if (!unacknowledged_.empty()) stream_->reset_on_destruction();
+  for (const UnacknowledgedMessage& entry : std::exchange(unacknowledged_, {})) {
+    complete_delivery(entry.message, DeliveryOutcome::kUnconfirmed);
   }
   if (!options_.is_persistent) {
-    fail_unsent_messages(kNoDeadline);
-    return std::exchange(callbacks_.on_close, {})();
+    fail_unsent_messages();
+    return std::exchange(callbacks_.on_close, {})(was_open);
   }
-  fail_unsent_messages(now);
   stream_.reset();
-  is_open_ = false;
   framer_ = sip::StreamFramer();
   held_byte_.reset();
-  poll_timer_.cancel();
+  acknowledged_offset_ = 0;
   close_timer_.cancel();
   reconnect_timer_.start_at(connect_started_at_ + kMinConnectInterval);
+  callbacks_.on_close(was_open);
+}
+
+bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& message) {
+  if (message.deadline <= now) {
+    complete_delivery(message, DeliveryOutcome::kUnreachable);
+    return true;
+  }
+  if (!is_open_) return false;
+  const bool is_window_full =
+      !unacknowledged_.empty() &&
+      stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
+  if (is_window_full || !write_bytes(message.content)) return false;
+  if (unacknowledged_.empty()) poll_timer_.start_at(now + kMinPollInterval);
+  message.content = Bytes();
+  unacknowledged_.push_back({std::move(message), stream_->get_written_byte_count() + 1, now});
+  return true;
+}
+
+void StreamConnection::write_unsent_messages(MonotonicTime now) {
+  while (!unsent_.is_empty() && try_write_message(now, unsent_.get_front())) unsent_.pop_front();
 }
 
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon
 // as its application has read them. The last byte of each batch is therefore held back, and sent
 // as its own segment directly after the rest (journal/0061-confirming-delivery-on-tcp.md).
 bool StreamConnection::write_bytes(ByteView bytes) {
-  if (stream_->get_queued_byte_count() + bytes.size() > kMaxQueuedByteCount) return false;
   write_held_byte();
   if (!stream_->write(bytes.first(bytes.size() - 1))) return false;
   held_byte_ = bytes.back();
@@ -146,39 +179,48 @@ void StreamConnection::write_held_byte() {
   if (const auto byte = std::exchange(held_byte_, std::nullopt)) stream_->write({&*byte, 1});
 }
 
-void StreamConnection::complete_delivery(const DeliveryCallback& on_complete,
-                                         DeliveryOutcome outcome, ByteView unsent_message) const {
-  callbacks_.on_outcome(outcome);
-  if (on_complete) on_complete(outcome, unsent_message);
+void StreamConnection::complete_delivery(const OutgoingMessage& message,
+                                         DeliveryOutcome outcome) const {
+  if (!message.is_probe) callbacks_.on_outcome(outcome);
+  if (message.on_complete) message.on_complete(outcome, message.content);
 }
 
-bool StreamConnection::confirm_acknowledged_messages() {
-  const std::uint64_t acknowledged_offset = stream_->read_acknowledged_byte_count();
-  const std::size_t initial_count = unacknowledged_.size();
-  while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= acknowledged_offset) {
-    complete_delivery(unacknowledged_.front().on_complete, DeliveryOutcome::kDelivered);
+void StreamConnection::confirm_acknowledged_messages(MonotonicTime now) {
+  if (unacknowledged_.empty()) return;
+  const std::uint64_t offset = stream_->read_acknowledged_byte_count();
+  if (offset <= acknowledged_offset_) return;
+  acknowledged_offset_ = offset;
+  last_acknowledged_at_ = now;
+  while (!unacknowledged_.empty() && unacknowledged_.front().end_offset <= offset) {
+    complete_delivery(unacknowledged_.front().message, DeliveryOutcome::kDelivered);
     unacknowledged_.pop_front();
   }
-  return unacknowledged_.size() < initial_count;
 }
 
-void StreamConnection::poll_acknowledgements() {
-  const MonotonicTime now = net::read_monotonic_time();
-  if (confirm_acknowledged_messages()) last_acknowledged_at_ = now;
-  if (unacknowledged_.empty()) return;
-  const Duration stall = get_stall_duration(now);
-  if (stall >= kAcknowledgementTimeout) {
-    return handle_close(make_error("no TCP acknowledgement within {} s", stall / 1s));
+void StreamConnection::fail_expired_messages(MonotonicTime now) {
+  while (!unsent_.is_empty() && unsent_.get_front().deadline <= now) {
+    complete_delivery(unsent_.pop_front(), DeliveryOutcome::kUnreachable);
   }
-  poll_timer_.start_at(now + std::clamp(stall / 4, kMinPollInterval, kMaxPollInterval));
 }
 
-void StreamConnection::fail_unsent_messages(MonotonicTime max_deadline) {
-  while (!unsent_.empty() && unsent_.front().deadline <= max_deadline) {
-    unsent_byte_count_ -= unsent_.front().content.size();
-    complete_delivery(unsent_.front().on_complete, DeliveryOutcome::kUnreachable,
-                      unsent_.front().content);
-    unsent_.pop_front();
+void StreamConnection::poll_connection() {
+  const MonotonicTime now = net::read_monotonic_time();
+  confirm_acknowledged_messages(now);
+  write_unsent_messages(now);
+  if (unacknowledged_.empty()) {
+    if (!unsent_.is_empty()) poll_timer_.start_at(now + kMaxPollInterval);
+    return;
+  }
+  const Duration stall = get_stall_duration(now);
+  poll_timer_.start_at(now + std::clamp(stall / 4, kMinPollInterval, kMaxPollInterval));
+  // Only a reset withdraws an expired message from the kernel. A new connection also recovers
+  // sooner than TCP's backoff.
+  const auto has_expired = [now](const UnacknowledgedMessage& entry) {
+    return !entry.message.is_probe && entry.message.deadline <= now;
+  };
+  if (stall >= timing::kSendTimeout ||
+      (stall >= timing::kCoreStallTimeout && std::ranges::any_of(unacknowledged_, has_expired))) {
+    handle_close(make_error("no TCP acknowledgement within {} ms", stall / 1ms));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/fair_queue.h"
 #include "net/tcp.h"
 #include "sip/stream_framer.h"
 
@@ -11,7 +12,7 @@ namespace sigedge::sip_transport {
 
 enum class DeliveryOutcome : std::uint8_t {
   kDelivered,    // Sent on UDP, or acknowledged by the peer's TCP (P5).
-  kUnreachable,  // Not sent: there is no route or no connection.
+  kUnreachable,  // Not sent: there is no route, or no connection took it before its deadline.
   kQueueFull,    // Not sent.
   kUnconfirmed,  // The connection ended before the acknowledgement. The peer may have the message.
 };
@@ -20,20 +21,34 @@ enum class DeliveryOutcome : std::uint8_t {
 // must not call the sender.
 using DeliveryCallback = std::function<void(DeliveryOutcome outcome, ByteView unsent_message)>;
 
+// Of the messages that wait for a peer.
+inline constexpr ShareLimits kQueuedByteLimits{.capacity = std::size_t{256} << 20,
+                                               .max_share = std::size_t{32} << 20};
+
+struct OutgoingMessage {
+  Bytes content;
+  DeliveryCallback on_complete;  // May be empty.
+  IdentityHash identity{};       // Whose share of the connection it uses.
+  // It is not sent after this time, nor later than timing::kSendTimeout after its submission.
+  MonotonicTime deadline = kNoDeadline;
+  bool is_probe = false;  // It is not counted, and may arrive after its deadline.
+};
+
 struct StreamCallbacks {
   std::function<void(const sip::Frame& frame)> on_frame;  // Pings are answered, not reported.
-  std::function<void(DeliveryOutcome)> on_outcome;        // Of every sent message.
-  net::Task on_close;                                     // Must destroy the connection.
+  std::function<void(DeliveryOutcome)> on_outcome;        // Of every message but a probe.
+  // The connection or an attempt has ended. Must destroy it unless it is persistent.
+  std::function<void(bool was_open)> on_close;
 };
 
 struct ConnectOptions {
   std::optional<IpAddress> source_ip;
-  // Reconnects instead of closing, and keeps unsent messages for up to kSendTimeout.
-  bool is_persistent = false;
+  bool is_persistent = false;  // Reconnects instead of closing, and keeps its unsent messages.
 };
 
 // SIP over one TCP connection. It reports when the peer has acknowledged each message, and never
-// sends a message twice (I8).
+// sends a message twice (I8). It gives the kernel only a small window, and the other messages wait
+// in a queue in which identities take turns and deadlines apply.
 class StreamConnection {
  public:
   // Serves an accepted `socket`.
@@ -42,24 +57,22 @@ class StreamConnection {
   StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
                    const ConnectOptions& options, StreamCallbacks callbacks);
 
-  // `on_complete` may be empty.
-  void send_message(Bytes message, DeliveryCallback on_complete);
+  void send_message(OutgoingMessage message);
+  // Completes the messages of which no byte was sent, as kUnreachable.
+  void fail_unsent_messages() { fail_expired_messages(kNoDeadline); }
+  // Discards unread input and unacknowledged output. Calls on_close if the connection was open.
+  void reset_connection(const Error& reason);
   // Lasts until the connection closes, and has no effect unless it is open.
   void set_read_paused(bool is_paused);
   [[nodiscard]] bool is_open() const { return is_open_; }
-  // Returns how long the connection has been closed, or has waited for any acknowledgement.
+  // Returns how long the connection has waited for any acknowledgement.
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
 
  private:
-  struct UnsentMessage {
-    Bytes content;
-    MonotonicTime deadline;
-    DeliveryCallback on_complete;
-  };
   struct UnacknowledgedMessage {
+    OutgoingMessage message;   // Without its content.
     std::uint64_t end_offset;  // In the stream.
     MonotonicTime written_at;
-    DeliveryCallback on_complete;
   };
 
   net::TcpStreamCallbacks make_stream_callbacks();
@@ -68,14 +81,15 @@ class StreamConnection {
   void handle_data(ByteView data);
   void handle_close(const Error& reason);
 
+  // Returns false if the connection can take no message now. Otherwise consumes `message`.
+  bool try_write_message(MonotonicTime now, OutgoingMessage& message);
+  void write_unsent_messages(MonotonicTime now);
   bool write_bytes(ByteView bytes);
   void write_held_byte();
-  void complete_delivery(const DeliveryCallback& on_complete, DeliveryOutcome outcome,
-                         ByteView unsent_message = {}) const;
-  // Completes the acknowledged messages, and returns whether there were any.
-  bool confirm_acknowledged_messages();
-  void poll_acknowledgements();
-  void fail_unsent_messages(MonotonicTime max_deadline);
+  void complete_delivery(const OutgoingMessage& message, DeliveryOutcome outcome) const;
+  void confirm_acknowledged_messages(MonotonicTime now);
+  void fail_expired_messages(MonotonicTime now);
+  void poll_connection();
 
   net::EventLoop& loop_;
   SocketAddress remote_address_;
@@ -85,16 +99,16 @@ class StreamConnection {
   std::optional<net::TcpStream> stream_;
   MonotonicTime connect_started_at_;
   bool is_open_ = false;
+  bool has_failed_to_connect_ = false;  // Since it was last open.
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;
 
-  std::deque<UnsentMessage> unsent_;  // Waiting for the connection to open.
-  std::size_t unsent_byte_count_ = 0;
+  FairQueue<OutgoingMessage> unsent_{kQueuedByteLimits};
   std::deque<UnacknowledgedMessage> unacknowledged_;
+  std::uint64_t acknowledged_offset_ = 0;
   MonotonicTime last_acknowledged_at_;
-  MonotonicTime stalled_since_ = net::read_monotonic_time();  // Valid while not open.
 
-  net::Timer poll_timer_{loop_, [this] { poll_acknowledgements(); }};
+  net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};
   net::Timer close_timer_{loop_, [this] { handle_close({"the peer did not close"}); }};
 };

@@ -1,5 +1,7 @@
 #include "sip_transport/transport_layer.h"
 
+#include <algorithm>
+
 #include "service/log.h"
 #include "sip/stun.h"
 
@@ -66,37 +68,86 @@ void TransportLayer::accept_connection(net::FileDescriptor socket,
                            make_stream_callbacks(remote_address));
 }
 
-void TransportLayer::maintain_connection(const SocketAddress& remote_address) {
-  open_connection(remote_address, /*is_persistent=*/true);
+void TransportLayer::maintain_connections(const SocketAddress& remote_address, std::size_t count) {
+  MaintainedPeer& peer = maintained_peers_[remote_address];
+  StreamCallbacks callbacks = make_stream_callbacks(remote_address);
+  callbacks.on_close = [this, &peer, remote_address](bool was_open) {
+    if (was_open) {
+      ++peer.lost_connection_count;
+    } else if (!is_connected(remote_address) && callbacks_.on_connect_failure) {
+      callbacks_.on_connect_failure(remote_address);
+    }
+  };
+  while (peer.connections.size() < count) {
+    peer.connections.emplace_back(loop_, remote_address,
+                                  make_connect_options(/*is_persistent=*/true), callbacks);
+  }
+}
+
+void TransportLayer::release_connections(const SocketAddress& remote_address) {
+  fail_unsent_messages(remote_address);
+  for (StreamConnection& connection : maintained_peers_.at(remote_address).connections) {
+    connection.reset_connection({"the peer is no longer configured"});
+  }
+  maintained_peers_.erase(remote_address);
 }
 
 bool TransportLayer::is_connected(const SocketAddress& remote_address) const {
+  if (const auto peer = maintained_peers_.find(remote_address); peer != maintained_peers_.end()) {
+    if (std::ranges::any_of(peer->second.connections, &StreamConnection::is_open)) return true;
+  }
   const auto connection = connections_.find(remote_address);
   return connection != connections_.end() && connection->second.is_open();
 }
 
-void TransportLayer::set_read_paused(bool is_paused) {
-  for (auto& [address, connection] : connections_) connection.set_read_paused(is_paused);
+std::size_t TransportLayer::count_open_maintained_connections() const {
+  std::size_t count = 0;
+  for (const auto& [address, peer] : maintained_peers_) {
+    count += std::ranges::count_if(peer.connections, &StreamConnection::is_open);
+  }
+  return count;
 }
 
-void TransportLayer::send_message(const sip::Peer& destination, Bytes message,
-                                  DeliveryCallback on_complete) {
-  const auto complete_delivery = [&](DeliveryOutcome outcome, ByteView unsent_message) {
-    count_delivery(outcome);
-    if (on_complete) on_complete(outcome, unsent_message);
-  };
-  if (sip::select_transport(destination.transport, message.size()) == Transport::kUdp) {
-    complete_delivery(get_datagram_outcome(socket_.send_datagram(destination.address, message)),
-                      message);
-  } else if (const auto entry = connections_.find(destination.address);
-             entry != connections_.end()) {
-    entry->second.send_message(std::move(message), std::move(on_complete));
-  } else if (connections_.size() < kMaxConnectionCount) {
-    open_connection(destination.address, /*is_persistent=*/false)
-        .send_message(std::move(message), std::move(on_complete));
-  } else {
-    complete_delivery(DeliveryOutcome::kQueueFull, {});
+std::uint32_t TransportLayer::count_lost_connections(const SocketAddress& remote_address) const {
+  const auto peer = maintained_peers_.find(remote_address);
+  return peer == maintained_peers_.end() ? 0 : peer->second.lost_connection_count;
+}
+
+void TransportLayer::fail_unsent_messages(const SocketAddress& remote_address) {
+  for (StreamConnection& connection : maintained_peers_.at(remote_address).connections) {
+    connection.fail_unsent_messages();
   }
+}
+
+void TransportLayer::visit_connections(const std::function<void(StreamConnection&)>& visitor) {
+  // `visitor` may erase its connection.
+  for (auto entry = connections_.begin(); entry != connections_.end();) visitor((entry++)->second);
+  for (auto& [address, peer] : maintained_peers_) std::ranges::for_each(peer.connections, visitor);
+}
+
+void TransportLayer::reset_connections(Duration min_stall_duration, const Error& reason) {
+  visit_connections([&, now = net::read_monotonic_time()](StreamConnection& connection) {
+    if (connection.get_stall_duration(now) >= min_stall_duration) {
+      connection.reset_connection(reason);
+    }
+  });
+}
+
+void TransportLayer::set_read_paused(bool is_paused) {
+  visit_connections([&](StreamConnection& connection) { connection.set_read_paused(is_paused); });
+}
+
+void TransportLayer::send_message(const sip::Peer& destination, OutgoingMessage message,
+                                  std::size_t connection_hash) {
+  DeliveryOutcome outcome = DeliveryOutcome::kQueueFull;
+  if (sip::select_transport(destination.transport, message.content.size()) == Transport::kUdp) {
+    outcome = get_datagram_outcome(socket_.send_datagram(destination.address, message.content));
+  } else if (StreamConnection* connection =
+                 select_connection(destination.address, connection_hash)) {
+    return connection->send_message(std::move(message));
+  }
+  if (!message.is_probe) count_delivery(outcome);
+  if (message.on_complete) message.on_complete(outcome, message.content);
 }
 
 void TransportLayer::count_delivery(DeliveryOutcome outcome) {
@@ -138,22 +189,40 @@ StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remot
               },
           .on_outcome = [this](DeliveryOutcome outcome) { count_delivery(outcome); },
           .on_close =
-              [this, remote_address] {
+              [this, remote_address](bool /*was_open*/) {
                 connections_.erase(remote_address);
                 if (callbacks_.on_connection_close) callbacks_.on_connection_close(remote_address);
               }};
 }
 
-StreamConnection& TransportLayer::open_connection(const SocketAddress& remote_address,
-                                                  bool is_persistent) {
+ConnectOptions TransportLayer::make_connect_options(bool is_persistent) const {
   ConnectOptions options{.is_persistent = is_persistent};
   if (const IpAddress& ip = socket_.get_local_address().ip; !ip.is_wildcard()) {
     options.source_ip = ip;
   }
-  return connections_
-      .try_emplace(remote_address, loop_, remote_address, options,
-                   make_stream_callbacks(remote_address))
-      .first->second;
+  return options;
+}
+
+StreamConnection* TransportLayer::select_connection(const SocketAddress& remote_address,
+                                                    std::size_t hash) {
+  if (const auto peer = maintained_peers_.find(remote_address); peer != maintained_peers_.end()) {
+    std::deque<StreamConnection>& connections = peer->second.connections;
+    const std::size_t preferred_index = hash % connections.size();
+    for (std::size_t offset = 0; offset < connections.size(); ++offset) {
+      StreamConnection& connection = connections[(preferred_index + offset) % connections.size()];
+      if (connection.is_open()) return &connection;
+    }
+    return &connections[preferred_index];
+  }
+  if (const auto entry = connections_.find(remote_address); entry != connections_.end()) {
+    return &entry->second;
+  }
+  if (connections_.size() >= kMaxConnectionCount) return nullptr;
+  return &connections_
+              .try_emplace(remote_address, loop_, remote_address,
+                           make_connect_options(/*is_persistent=*/false),
+                           make_stream_callbacks(remote_address))
+              .first->second;
 }
 
 }  // namespace sigedge::sip_transport

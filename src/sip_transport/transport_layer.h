@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 
 #include "net/udp.h"
@@ -18,6 +19,8 @@ struct TransportCallbacks {
   std::function<bool(const sip::Peer& source)> is_trusted_source;
   std::function<void(const sip::Peer& source, const sip::Frame& frame)> on_frame;
   std::function<void(const SocketAddress& remote_address)> on_connection_close;  // Optional.
+  // Optional. An attempt to connect has failed, and the peer has no open maintained connection.
+  std::function<void(const SocketAddress& remote_address)> on_connect_failure;
 };
 
 // SIP's transport layer (RFC 3261 section 18) for one thread: a UDP socket, TCP connections and
@@ -28,29 +31,47 @@ class TransportLayer {
                  TransportCallbacks callbacks);
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
-  // Keeps a connection to `remote_address` open from now on.
-  void maintain_connection(const SocketAddress& remote_address);
+  // Keeps `count` connections to `remote_address` open, until release_connections().
+  void maintain_connections(const SocketAddress& remote_address, std::size_t count);
+  void release_connections(const SocketAddress& remote_address);
   [[nodiscard]] bool is_connected(const SocketAddress& remote_address) const;
-  // As in StreamConnection. Requires maintain_connection(remote_address).
-  [[nodiscard]] Duration get_stall_duration(MonotonicTime now,
-                                            const SocketAddress& remote_address) const {
-    return connections_.at(remote_address).get_stall_duration(now);
-  }
+  [[nodiscard]] std::size_t count_open_maintained_connections() const;
+  // Returns how many maintained connections to `remote_address` have been lost.
+  [[nodiscard]] std::uint32_t count_lost_connections(const SocketAddress& remote_address) const;
+
+  // These two are as in StreamConnection, and must not be called from a callback. The first applies
+  // to maintained connections, and the second to all that are stalled for `min_stall_duration`.
+  void fail_unsent_messages(const SocketAddress& remote_address);
+  void reset_connections(Duration min_stall_duration, const Error& reason);
 
   // Applies to the TCP connections that are open now.
   void set_read_paused(bool is_paused);
 
   // Uses TCP for a message that is too large for UDP, and opens a connection if there is none.
-  void send_message(const sip::Peer& destination, Bytes message, DeliveryCallback on_complete = {});
+  // Messages with equal `connection_hash` use the same maintained connection while it is open.
+  void send_message(const sip::Peer& destination, OutgoingMessage message,
+                    std::size_t connection_hash);
+  void send_message(const sip::Peer& destination, Bytes message,
+                    DeliveryCallback on_complete = {}) {
+    send_message(destination, OutgoingMessage{std::move(message), std::move(on_complete)}, 0);
+  }
   // send_message() calls it. Others call it for a message that they drop before sending.
   void count_delivery(DeliveryOutcome outcome);
 
  private:
+  struct MaintainedPeer {
+    std::deque<StreamConnection> connections;
+    std::uint32_t lost_connection_count = 0;
+  };
+
+  void visit_connections(const std::function<void(StreamConnection&)>& visitor);
   void receive_datagrams();
   void handle_datagram(const sip::Peer& source, ByteView datagram);
   bool admit_source(const sip::Peer& source);
   StreamCallbacks make_stream_callbacks(const SocketAddress& remote_address);
-  StreamConnection& open_connection(const SocketAddress& remote_address, bool is_persistent);
+  [[nodiscard]] ConnectOptions make_connect_options(bool is_persistent) const;
+  // Returns nullptr if a new connection would exceed the limit.
+  StreamConnection* select_connection(const SocketAddress& remote_address, std::size_t hash);
 
   net::EventLoop& loop_;
   TransportCallbacks callbacks_;
@@ -61,7 +82,8 @@ class TransportLayer {
   net::UdpSocket socket_;
   net::UdpReceiver receiver_;
   net::DescriptorWatcher socket_watcher_;
-  std::map<SocketAddress, StreamConnection> connections_;
+  std::map<SocketAddress, StreamConnection> connections_;  // Accepted, or opened on demand.
+  std::map<SocketAddress, MaintainedPeer> maintained_peers_;
 };
 
 }  // namespace sigedge::sip_transport

@@ -33,7 +33,7 @@ def wait_for_uplink_count(gateway, message_count):
 
 
 def test_message_is_acknowledged_only_after_the_cores_tcp_has(start_cluster, ports):
-    cluster = start_cluster(core_transport="tcp")
+    cluster = start_cluster(core_transport="tcp", overrides={"gateway.core.connections": 1})
     agent, gateway = cluster.start_agent(), cluster.gateways[0]
     with open_phone(agent, ports) as phone, socket.socket() as listener:
         phone.send_message(phone.make_request())
@@ -54,7 +54,7 @@ def test_message_is_acknowledged_only_after_the_cores_tcp_has(start_cluster, por
         with listener.accept()[0] as connection:
             connection.settimeout(30)
             stream = b""
-            while not stream.endswith(b"xend"):
+            while b"xend" not in stream:
                 chunk = connection.recv(65536)
                 assert chunk, "the gateway closed its connection"
                 stream += chunk
@@ -96,7 +96,8 @@ def test_uplink_avoids_gateway_that_cannot_reach_the_core(start_cluster, ports):
                 core.receive_message(like=request, timeout_s=5)
 
 
-def test_message_too_large_for_peer_without_tcp_gets_513(cluster, ports):
+def test_message_too_large_for_peer_without_tcp_gets_513(start_cluster, ports):
+    cluster = start_cluster(core_transport="udp")
     with (
         open_core(cluster, "tcp", accepts_tcp=False) as core,
         open_phone(cluster.start_agent(), ports, accepts_tcp=False) as phone,

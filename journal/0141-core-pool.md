@@ -1,0 +1,33 @@
+# The core pool
+
+## Problem
+
+A gateway had one core address, resolved once, and one connection per worker. A hung node kept its phones, a BYE for
+another node's call got 404, and Kamailio served all of a worker's phones with one process: 86 REGISTER/s with a 10 ms
+lookup. The connection's queue was first in, first out, without deadlines.
+
+## Choosing a node
+
+| Question | Options | Choice |
+|---|---|---|
+| A phone's node | Round robin breaks digest challenges. A table per gateway is lost with it, and a copy after a crash would reach another node | Rendezvous hashing of endpoint and address among the nodes in the best state |
+| A dialog's node | A table; a parameter in our Record-Route; the next Route that the node wrote itself | The next Route. It needs no new format, and works for calls from before an upgrade. It is followed only to a member, so a phone still cannot select a destination |
+| Health | Watch real responses; probe | Probe. Responses may return through another worker, and a 503 to one call says little about the node |
+
+`CorePool` has no I/O. Each worker has its own, and probes by itself: 2 probes a second and node cost less than a shared
+view would. The simulator runs it, and checks that no gateway selects a node 3 s after its failure.
+
+Whether the *gateway* is usable is a different question from which node is best. On TCP it depends on TCP's
+acknowledgements only. If it depended on probes, a core that ignores OPTIONS would make every gateway rank itself last,
+and a drain could no longer move messages away. On UDP, probes are the only evidence.
+
+## Connections and fairness
+
+| Spread requests by | Result |
+|---|---|
+| Endpoint | One PBX still gets one core process |
+| Call-ID | One flooding phone fills the core's receive buffer of every connection, and we cannot reorder what is in there |
+| **Call-ID, but by identity while it has over 32 KiB outstanding** | Chosen |
+
+A connection gives the kernel at most 128 KiB. The rest waits in a `FairQueue`, where it can be overtaken, withdrawn
+or expire. A `FairPool` per worker bounds the sum over connections and the responses posted to other workers.

@@ -1,0 +1,176 @@
+#include "gateway/core_pool.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/byte_io.h"
+#include "crypto/hash.h"
+#include "protocol/placement.h"
+#include "protocol/timing.h"
+
+namespace sigedge::gateway {
+namespace {
+
+constexpr Duration kRemovedNodeRetentionTime = 1h;
+
+std::uint64_t make_core_node_id(const SocketAddress& address) {
+  const Digest digest = compute_sha256({to_byte_view(to_string(address))});
+  return ByteReader(digest).read_u64();
+}
+
+bool is_answering(CoreNodeState state) {
+  return state == CoreNodeState::kAvailable || state == CoreNodeState::kRefusing;
+}
+
+// A restarted gateway does not know which nodes answered before, and must choose like the others.
+CoreNodeState get_state_rank(CoreNodeState state) {
+  return state == CoreNodeState::kUnverified ? CoreNodeState::kSilent : state;
+}
+
+}  // namespace
+
+void CorePool::set_members(MonotonicTime now, std::span<const CoreMember> members) {
+  for (Node& node : nodes_) node.removed_at = std::min(node.removed_at, now);
+  for (const CoreMember& member : members) {
+    if (Node* node = find_node(member.address)) {
+      node->member = member;
+      node->removed_at = kNoDeadline;
+    } else {
+      nodes_.push_back({member, make_core_node_id(member.address)});
+      output_.open_connections(member.address);
+    }
+  }
+}
+
+void CorePool::handle_tick(MonotonicTime now) {
+  // A paused worker could not have seen a response, so the pause counts against no node.
+  if (const Duration gap = now - std::exchange(last_tick_at_, now); gap > kCoreProbeInterval) {
+    for (Node& node : nodes_) {
+      if (node.unanswered_since != kNoDeadline) node.unanswered_since += gap;
+      if (node.unacknowledged_since != kNoDeadline) node.unacknowledged_since += gap;
+    }
+  }
+  update_states(now);
+  std::erase_if(nodes_, [&](const Node& node) {
+    const bool is_kept = node.is_member() || (is_answering(node.state) &&
+                                              now - node.removed_at < kRemovedNodeRetentionTime);
+    if (!is_kept) output_.close_connections(node.member.address);
+    return !is_kept;
+  });
+  if (now >= next_probe_at_) send_probes(now);
+}
+
+void CorePool::record_tcp_acknowledgement(const SocketAddress& address) {
+  if (Node* node = find_node(address)) {
+    node->has_refused_connection = false;
+    node->unacknowledged_since = kNoDeadline;
+  }
+}
+
+void CorePool::record_connect_failure(const SocketAddress& address) {
+  if (Node* node = find_node(address)) node->has_refused_connection = true;
+}
+
+void CorePool::record_probe_response(const SocketAddress& address, std::uint32_t status_code) {
+  if (Node* node = find_node(address)) {
+    node->probe_status_code = status_code;
+    node->unanswered_since = kNoDeadline;
+  }
+}
+
+SocketAddress CorePool::select_node(const EndpointId& endpoint) const {
+  return find_best_node(endpoint).member.address;
+}
+
+SocketAddress CorePool::select_dialog_node(const EndpointId& endpoint,
+                                           const sip::HostPort& next_hop) const {
+  const Node& best = find_best_node(endpoint);
+  if (nodes_.size() == 1) return best.member.address;
+  const Result<IpAddress> ip = parse_ip_address(next_hop.host);
+  const auto is_named = [&](const Node& node) {
+    return ip ? node.member.address == SocketAddress{*ip, next_hop.port}
+              : sip::parse_host_port(node.member.name) == next_hop;
+  };
+  if (std::ranges::count_if(nodes_, is_named) != 1) return best.member.address;
+  const Node& named = *std::ranges::find_if(nodes_, is_named);
+  return (is_answering(named.state) || get_state_rank(named.state) <= get_state_rank(best.state)
+              ? named
+              : best)
+      .member.address;
+}
+
+bool CorePool::has_node(const SocketAddress& address) const {
+  return std::ranges::any_of(nodes_,
+                             [&](const Node& node) { return node.member.address == address; });
+}
+
+bool CorePool::has_node_ip(const IpAddress& ip) const {
+  return std::ranges::any_of(nodes_,
+                             [&](const Node& node) { return node.member.address.ip == ip; });
+}
+
+std::size_t CorePool::count_members(CoreNodeState state) const {
+  return std::ranges::count_if(
+      nodes_, [&](const Node& node) { return node.is_member() && node.state == state; });
+}
+
+CorePool::Node* CorePool::find_node(const SocketAddress& address) {
+  const auto node = std::ranges::find_if(
+      nodes_, [&](const Node& candidate) { return candidate.member.address == address; });
+  return node == nodes_.end() ? nullptr : &*node;
+}
+
+const CorePool::Node& CorePool::find_best_node(const EndpointId& endpoint) const {
+  return *std::ranges::min_element(nodes_, {}, [&](const Node& node) {
+    return std::tuple(get_state_rank(node.state), !node.is_member(),
+                      compute_rendezvous_weight(endpoint, node.id));
+  });
+}
+
+CoreNodeState CorePool::evaluate_node(MonotonicTime now, const Node& node) const {
+  const bool is_unanswered = node.unanswered_since <= now - timing::kCoreStallTimeout;
+  const bool is_unacknowledged = node.unacknowledged_since <= now - timing::kCoreStallTimeout;
+  if (transport_ == Transport::kTcp ? node.has_refused_connection || is_unacknowledged
+                                    : is_unanswered) {
+    return CoreNodeState::kUnreachable;
+  }
+  if (!node.probe_status_code) return CoreNodeState::kUnverified;
+  if (is_unanswered) return CoreNodeState::kSilent;
+  return node.probe_status_code == 503U ? CoreNodeState::kRefusing : CoreNodeState::kAvailable;
+}
+
+void CorePool::update_states(MonotonicTime now) {
+  bool is_reachable = false;
+  for (Node& node : nodes_) {
+    const CoreNodeState state = evaluate_node(now, node);
+    is_reachable |= state != CoreNodeState::kUnreachable;
+    if (std::exchange(node.state, state) != state) {
+      output_.report_node_state(node.member.address, state);
+    }
+  }
+  if (std::exchange(is_reachable_, is_reachable) != is_reachable) {
+    output_.set_core_reachable(is_reachable);
+  }
+
+  // Messages wait for an unreachable node only if they have no other way: no other node is
+  // reachable, and the proxies still send them here although they know that.
+  if (is_reachable) last_reachable_at_ = now;
+  if (now - last_reachable_at_ > timing::kDrainPropagationTime) return;
+  for (const Node& node : nodes_) {
+    if (node.state == CoreNodeState::kUnreachable) {
+      output_.withdraw_unsent_messages(node.member.address);
+    }
+  }
+}
+
+void CorePool::send_probes(MonotonicTime now) {
+  next_probe_at_ = now + kCoreProbeInterval;
+  for (Node& node : nodes_) {
+    node.unanswered_since = std::min(node.unanswered_since, now);
+    node.unacknowledged_since = std::min(node.unacknowledged_since, now);
+    output_.send_probe(node.member.address);
+  }
+}
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/socket_address.h"
+#include "base/time.h"
+#include "protocol/identifiers.h"
+#include "protocol/transport.h"
+#include "sip/syntax.h"
+
+namespace sigedge::gateway {
+
+inline constexpr Duration kCoreProbeInterval = 500ms;
+
+struct CoreMember {
+  SocketAddress address;
+  std::string name;  // The configured HOST:PORT that resolved to `address`.
+
+  friend bool operator==(const CoreMember&, const CoreMember&) = default;
+};
+
+// In order of preference, except that kUnverified and kSilent are equal.
+enum class CoreNodeState : std::uint8_t {
+  kAvailable,    // It answers probes.
+  kUnverified,   // It has never answered a probe.
+  kSilent,       // It has stopped answering probes, but its TCP acknowledges them.
+  kRefusing,     // It answers probes with 503.
+  kUnreachable,  // Its TCP refuses or acknowledges nothing. On UDP, it answers no probe.
+};
+
+// Indexed by CoreNodeState.
+inline constexpr std::array kCoreNodeStateNames = {"available", "unverified", "silent", "refusing",
+                                                   "unreachable"};
+
+// The effects of a CorePool. They may call only its record_...() methods.
+class CorePoolOutput {
+ public:
+  virtual ~CorePoolOutput() = default;
+
+  virtual void open_connections(const SocketAddress& node) = 0;
+  virtual void close_connections(const SocketAddress& node) = 0;
+  virtual void send_probe(const SocketAddress& node) = 0;
+  virtual void report_node_state(const SocketAddress& node, CoreNodeState state) = 0;
+  // Gives up the messages that wait for `node`, so that their retransmissions take another way.
+  virtual void withdraw_unsent_messages(const SocketAddress& node) = 0;
+  // As in Relay. Called on each change; a pool is reachable at first.
+  virtual void set_core_reachable(bool is_reachable) = 0;
+};
+
+// Decides which node of the core gets a phone's request, and whether a gateway worker can reach the
+// core at all. The choice is a function of the endpoint and the nodes' addresses and states, so all
+// workers of all gateways agree without sharing anything. It performs no I/O and reads no clock.
+class CorePool {
+ public:
+  // `output` must outlive the pool.
+  CorePool(Transport transport, CorePoolOutput& output) : transport_(transport), output_(output) {}
+
+  // Requires at least one member, and precedes any other call. A node that is no longer a member
+  // keeps its dialogs for as long as it answers probes, up to an hour.
+  void set_members(MonotonicTime now, std::span<const CoreMember> members);
+  // Call it several times per kCoreProbeInterval. Only this call changes states.
+  void handle_tick(MonotonicTime now);
+
+  // These three ignore an address that is no node's.
+  void record_tcp_acknowledgement(const SocketAddress& address);
+  void record_connect_failure(const SocketAddress& address);
+  void record_probe_response(const SocketAddress& address, std::uint32_t status_code);
+
+  // Returns the node for a request outside a dialog, from among those in the best state.
+  [[nodiscard]] SocketAddress select_node(const EndpointId& endpoint) const;
+  // Returns the one node that `next_hop` names, unless it has failed and another has not. Otherwise
+  // it is select_node().
+  [[nodiscard]] SocketAddress select_dialog_node(const EndpointId& endpoint,
+                                                 const sip::HostPort& next_hop) const;
+
+  [[nodiscard]] bool has_node(const SocketAddress& address) const;
+  [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
+  [[nodiscard]] std::size_t count_members(CoreNodeState state) const;
+
+ private:
+  struct Node {
+    CoreMember member;
+    std::uint64_t id = 0;
+    CoreNodeState state = CoreNodeState::kUnverified;
+    std::optional<std::uint32_t> probe_status_code;  // Of the latest response.
+    bool has_refused_connection = false;
+    // When the first probe after the latest response, or TCP acknowledgement, was sent.
+    MonotonicTime unanswered_since = kNoDeadline;
+    MonotonicTime unacknowledged_since = kNoDeadline;
+    MonotonicTime removed_at = kNoDeadline;
+
+    [[nodiscard]] bool is_member() const { return removed_at == kNoDeadline; }
+  };
+
+  Node* find_node(const SocketAddress& address);
+  [[nodiscard]] const Node& find_best_node(const EndpointId& endpoint) const;
+  [[nodiscard]] CoreNodeState evaluate_node(MonotonicTime now, const Node& node) const;
+  void update_states(MonotonicTime now);
+  void send_probes(MonotonicTime now);
+
+  Transport transport_;
+  CorePoolOutput& output_;
+  std::vector<Node> nodes_;
+  bool is_reachable_ = true;
+  MonotonicTime last_reachable_at_;
+  MonotonicTime last_tick_at_;
+  MonotonicTime next_probe_at_;
+};
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,198 @@
+"""How gateways use the nodes of the core, and share them among phones."""
+
+import contextlib
+import re
+import select
+import socket
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from harness.core_node import CoreNode
+from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
+from harness.ports import Address
+from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
+
+
+def open_phone(cluster, ports, identity=None):
+    return SipSocket(ports.allocate_address(), Peer(cluster.start_agent(identity).address))
+
+
+def wait_for_nodes(gateway, **expected_counts):
+    wait_until(
+        lambda: all(
+            gateway.get_metric("sigedge_gateway_core_nodes", state=state) == count
+            for state, count in expected_counts.items()
+        ),
+        f"the node counts of {gateway} are {expected_counts}",
+        timeout_s=20,
+    )
+
+
+def find_serving_node(phone, nodes, request=None):
+    request = request or phone.make_request()
+    phone.send_message(request)
+    phone.receive_message(like=request, timeout_s=8)
+    (node,) = (node for node in nodes if node.count_copies(request))
+    return node
+
+
+def make_bye(phone, node):
+    request = phone.make_request("BYE", headers=[f"Route: <sip:{node.address};transport=tcp;lr>"])
+    return request.replace_text("@sigedge.test>\r\n", "@sigedge.test>;tag=callee\r\n")
+
+
+@pytest.fixture(scope="module", params=["tcp", "udp"])
+def pool_cluster(request, start_module_cluster, module_ports):
+    addresses = [module_ports.allocate_address() for _ in range(2)]
+    cluster = start_module_cluster(
+        proxies=1, gateway_workers=2, core_transport=request.param,
+        overrides={"gateway.core.address": list(map(str, addresses))},
+    )
+    with open_phone(cluster, module_ports) as phone:
+        yield cluster, addresses, phone
+    cluster.close()
+
+
+@pytest.fixture
+def pool(pool_cluster):
+    """Two available nodes, of which `own_node` serves `phone`."""
+    cluster, addresses, phone = pool_cluster
+    (gateway,) = cluster.gateways
+    wait_for_nodes(gateway, unreachable=2)
+    with CoreNode(addresses[0]) as first_node, CoreNode(addresses[1]) as second_node:
+        nodes = [first_node, second_node]
+        wait_for_nodes(gateway, available=2)
+        own_node = find_serving_node(phone, nodes)
+        other_node = second_node if own_node is first_node else first_node
+        yield SimpleNamespace(
+            gateway=gateway, phone=phone, own_node=own_node, other_node=other_node,
+            find_serving_node=lambda request=None: find_serving_node(phone, nodes, request),
+        )
+
+
+def test_phone_stays_on_its_node_and_a_dialog_on_the_node_that_it_names(pool):
+    for _ in range(10):
+        assert pool.find_serving_node() is pool.own_node
+    for node in (pool.own_node, pool.other_node):
+        assert pool.find_serving_node(make_bye(pool.phone, node)) is node
+
+
+def test_phone_leaves_a_node_that_answers_503_hangs_or_exits(pool):
+    invite = pool.phone.make_request("INVITE")
+    assert pool.find_serving_node(invite) is pool.own_node
+    pool.own_node.status_code = 503
+    wait_for_nodes(pool.gateway, refusing=1)
+    time.sleep(1)  # The metric shows the worker that notices first.
+    assert pool.find_serving_node() is pool.other_node
+    assert pool.find_serving_node(invite.replace_text("INVITE", "CANCEL")) is pool.own_node
+    assert pool.find_serving_node(make_bye(pool.phone, pool.own_node)) is pool.own_node
+
+    for start_fault in (lambda: setattr(pool.own_node, "is_hung", True), pool.own_node.close):
+        pool.own_node.status_code, pool.own_node.is_hung = 200, False
+        wait_for_nodes(pool.gateway, available=2)
+        assert pool.find_serving_node() is pool.own_node
+        start_fault()
+        time.sleep(3)
+        assert pool.find_serving_node() is pool.other_node
+        assert pool.find_serving_node(make_bye(pool.phone, pool.own_node)) is pool.other_node
+        assert pool.gateway.get_metric("sigedge_gateway_core_reachable") == 1
+
+
+@run_in_network_namespace
+def test_pool_follows_the_addresses_of_a_name(start_cluster, ports, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text("127.0.0.2 core.test\n")
+    configure_network(f"mount --bind {hosts_path} /etc/hosts")
+    port = ports.allocate_address().port
+    cluster = start_cluster(
+        proxies=1, core_transport="tcp", overrides={"gateway.core.address": f"core.test:{port}"}
+    )
+    with (
+        CoreNode(Address("127.0.0.2", port)) as old_node,
+        CoreNode(Address("127.0.0.3", port)) as new_node,
+        open_phone(cluster, ports) as phone,
+    ):
+        nodes = [old_node, new_node]
+        for _ in range(60):
+            assert find_serving_node(phone, nodes) is old_node
+        assert len({arrival.source for arrival in old_node.arrivals}) >= 6
+
+        hosts_path.write_text("127.0.0.3 core.test\n")
+        wait_until(lambda: find_serving_node(phone, nodes) is new_node, "the phone moves", 20)
+        assert find_serving_node(phone, nodes, make_bye(phone, old_node)) is old_node
+
+
+@pytest.mark.parametrize("transport", ["tcp", "udp"])
+@run_in_network_namespace
+def test_requests_leave_a_gateway_that_is_cut_off_from_the_core(start_cluster, ports, transport):
+    addresses = [ports.allocate_address() for _ in range(2)]
+    with contextlib.ExitStack() as cleanup:
+        nodes = [cleanup.enter_context(CoreNode(address)) for address in addresses]
+        cluster = start_cluster(
+            proxies=1, gateways=2, core=addresses[0], core_transport=transport,
+            overrides={"gateway:1.core.address": str(addresses[1])},
+        )
+        agent = Peer(cluster.start_agent().address, "tcp")
+        phone = cleanup.enter_context(SipSocket(ports.allocate_address(), agent))
+        time.sleep(3)  # The choice of a gateway is stable once both have joined.
+        drop_packets(f"{transport} dport {find_serving_node(phone, nodes).address.port}")
+        request = phone.make_request()
+        other_node = find_serving_node(phone, nodes, request)
+        drop_packets()
+        wait_until(lambda: find_serving_node(phone, nodes) is not other_node, "the phone returns")
+        time.sleep(4)  # Exceeds the time until TCP's next retransmission.
+        assert [node for node in nodes if node.count_copies(request)] == [other_node]
+
+
+@pytest.fixture(scope="module")
+def tcp_cluster(start_module_cluster):
+    return start_module_cluster(proxies=1, core_transport="tcp")
+
+
+def test_request_for_an_absent_core_gets_503_and_never_arrives(tcp_cluster, ports):
+    wait_for_nodes(tcp_cluster.gateways[0], unreachable=1)
+    with open_phone(tcp_cluster, ports) as phone:
+        request = phone.make_request()
+        phone.send_message(request)
+        response = phone.receive_message(like=request, timeout_s=15)
+        assert (response.status_code, response.get_value("Sigedge-Reason")) == (503, "no-core")
+        with CoreNode(tcp_cluster.core_address) as node:
+            find_serving_node(phone, [node])
+            assert node.count_copies(request) == 0
+
+
+def test_one_phones_backlog_does_not_delay_another_phones_requests(tcp_cluster, ports):
+    """The core reads 0.4 MB/s, and one phone sends 3 MB/s."""
+    with (
+        open_phone(tcp_cluster, ports, "busy") as busy_phone,
+        open_phone(tcp_cluster, ports, "caller") as caller,
+        socket.create_server(tcp_cluster.core_address) as listener,
+        contextlib.ExitStack() as cleanup,
+    ):
+        streams = {}
+        send_times, delays_s = {}, {}
+        for step in range(1500):
+            if step < 500:
+                busy_phone.send_message(busy_phone.make_request(body=b"x" * 30_000))
+            if step in range(400, 500, 5):
+                invite = caller.make_request("INVITE")
+                send_times[invite.get_value("Call-ID").encode()] = step
+                caller.send_message(invite)
+            readable = select.select([listener, *streams], [], [], 0)[0]
+            if listener in readable:
+                streams[cleanup.enter_context(listener.accept()[0])] = b""
+            elif readable:
+                connection = readable[step % len(readable)]
+                streams[connection] = streams[connection][-64:] + connection.recv(4000)
+                for call_id in re.findall(rb"Call-ID: (\w+)\r", streams[connection]):
+                    if call_id in send_times:
+                        delays_s.setdefault(call_id, (step - send_times[call_id]) * 0.01)
+            if len(delays_s) == 20:
+                break
+            time.sleep(0.01)
+        print(f"delays_s={sorted(delays_s.values())}")
+        assert len(delays_s) == 20
+        assert max(delays_s.values()) < 3
