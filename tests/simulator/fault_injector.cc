@@ -13,13 +13,16 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
 void FaultInjector::inject_any_fault() {
   if (random_.generate_bool(15)) return change_membership();
   if (random_.generate_bool(80)) {
-    return run_random_action({{"fault: crash", &FaultInjector::crash_any_host},
-                              {"fault: pause", &FaultInjector::pause_any_host},
-                              {"fault: isolation", &FaultInjector::isolate_any_host},
-                              {"fault: partition", &FaultInjector::partition_host_pair},
-                              {"fault: disk rollback", &FaultInjector::lose_disk},
-                              {"fault: rebinding", &FaultInjector::rebind_phone},
-                              {"fault: blocked UDP", &FaultInjector::block_udp}});
+    return run_random_action(
+        {{"fault: crash", &FaultInjector::crash_any_host},
+         {"fault: pause", &FaultInjector::pause_any_host},
+         {"fault: isolation", &FaultInjector::isolate_any_host},
+         {"fault: partition", &FaultInjector::partition_host_pair},
+         {"fault: disk rollback", &FaultInjector::lose_disk},
+         {"fault: rebinding", &FaultInjector::rebind_phone},
+         {"fault: core node", &FaultInjector::fail_core_node},
+         {"fault: gateway without core", &FaultInjector::cut_gateway_from_core},
+         {"fault: blocked UDP", &FaultInjector::block_udp}});
   }
   run_random_action({{"fault: frozen clock", &FaultInjector::freeze_proxy},
                      {"fault: zone", &FaultInjector::fail_zone},
@@ -175,6 +178,25 @@ void FaultInjector::restart_phone() {
   Host& phone = world_.choose_host(Role::kPhone);
   if (phone.is_running() && !phone.is_paused()) phone.get_process<PhoneProcess>().close_flow();
   crash_host(phone, 0s);
+}
+
+// Under a delivery bound, the first node of the core never fails.
+void FaultInjector::fail_core_node() {
+  const auto& members = world_.core_network.get_members();
+  const std::size_t index = random_.generate_integer(0, members.size() - 1);
+  if (index == 0 && world_.parameters.has_delivery_bound()) return;
+  using enum CoreCondition;
+  const CoreCondition condition = random_.choose_value({kRefusing, kHung, kDown});
+  world_.core_network.fail_node(members[index].address, condition, generate_fault_duration());
+}
+
+// Under a delivery bound, only the first gateway loses the core, and only while another serves.
+void FaultInjector::cut_gateway_from_core() {
+  const bool has_bound = world_.parameters.has_delivery_bound();
+  if (has_bound && world_.list_active_hosts(Role::kGateway).size() < 2) return;
+  const Host& gateway =
+      has_bound ? world_.get_hosts(Role::kGateway).front() : world_.choose_host(Role::kGateway);
+  world_.core_network.cut_off_gateway(gateway, generate_fault_duration());
 }
 
 Duration FaultInjector::generate_fault_duration() {

@@ -17,7 +17,7 @@ class FaultInjector {
   // Each affects a proxy that serves a phone, most of the time.
   void fail_proxy();
   void fail_zone();
-  // Adds or drains a node, or makes one store fail.
+  // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
 
  private:
@@ -43,6 +43,8 @@ class FaultInjector {
   void rebind_phone();
   void block_udp();
   void restart_phone();
+  void fail_core_node();
+  void cut_gateway_from_core();
 
   Duration generate_fault_duration();
   Host& choose_any_host();

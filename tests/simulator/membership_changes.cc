@@ -17,6 +17,8 @@ void FaultInjector::change_membership() {
                      {"change: add store", &FaultInjector::add_store},
                      {"change: drain store", &FaultInjector::drain_store},
                      {"change: replace lost store", &FaultInjector::replace_lost_store},
+                     {"fault: core node", &FaultInjector::fail_core_node},
+                     {"fault: gateway without core", &FaultInjector::cut_gateway_from_core},
                      {"fault: disk rollback", &FaultInjector::lose_disk}});
 }
 
@@ -28,8 +30,9 @@ void FaultInjector::add_node(Role role) {
 // Does nothing unless another node of the role is ready.
 void FaultInjector::drain_node(Role role) {
   std::vector<Host*> hosts = world_.list_active_hosts(role);
-  std::erase_if(hosts, [](const Host* host) {
-    return host->role == Role::kProxy && !host->get_process<ProxyProcess>().is_ready();
+  std::erase_if(hosts, [&](const Host* host) {
+    return role == Role::kProxy ? !host->get_process<ProxyProcess>().is_ready()
+                                : world_.core_network.is_cut_off(*host);
   });
   if (hosts.size() < 2) return;
   Host& host = *random_.choose_element(hosts);

@@ -42,6 +42,8 @@ Parameters generate_parameters(SeededRandom& random) {
       .phone_count = random.generate_integer(1, 4),
       .proxy_count = random.generate_integer(2, 5),
       .gateway_count = random.generate_integer(1, 2),
+      .gateway_worker_count = random.choose_value<std::size_t>({1, 1, 2, 3}),
+      .core_node_count = random.generate_integer(1, 3),
       .store_count = random.choose_value<std::size_t>({3, 3, 3, 4}),
       .max_stream_delay = random.choose_value<Duration>({1ms, 5ms}),
       .max_sync_delay = random.choose_value<Duration>({1ms, 20ms}),

@@ -4,6 +4,7 @@
 
 #include "simulator/access_network.h"
 #include "simulator/control_plane.h"
+#include "simulator/core_network.h"
 #include "simulator/datagram_checker.h"
 #include "simulator/message_checker.h"
 #include "simulator/parameters.h"
@@ -57,6 +58,7 @@ struct World {
 
   ControlPlane control_plane{*this};
   AccessNetwork access_network{*this};
+  CoreNetwork core_network{*this};
   std::deque<Stream> streams;
   std::deque<StoreHardware> store_hardware;  // By host index.
   std::array<std::deque<Host>, kRoles.size()> hosts;
