@@ -2,7 +2,8 @@
 
 #include <absl/strings/escaping.h>
 #include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <map>
@@ -15,6 +16,16 @@
 
 namespace sigedge::service {
 namespace {
+
+// spdlog's own sink would block with the lock of `stderr`, which exit() needs.
+class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    std::ignore = TEMP_FAILURE_RETRY(write(STDERR_FILENO, line.data(), line.size()));
+  }
+  void flush_() override {}
+};
 
 // One thread writes to standard error, so that a stalled reader stops no other. When its queue is
 // full, the oldest lines are lost.
@@ -92,9 +103,9 @@ class Logger {
 
   std::shared_ptr<spdlog::details::thread_pool> writer_ =
       std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1);
-  std::shared_ptr<spdlog::logger> logger_ = std::make_shared<spdlog::async_logger>(
-      "", std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
-      spdlog::async_overflow_policy::overrun_oldest);
+  std::shared_ptr<spdlog::logger> logger_ =
+      std::make_shared<spdlog::async_logger>("", std::make_shared<StandardErrorSink>(), writer_,
+                                             spdlog::async_overflow_policy::overrun_oldest);
   std::atomic<std::size_t> reported_lost_count_ = 0;
   std::mutex mutex_;
   std::map<std::string, MessageState> message_states_;
