@@ -106,6 +106,12 @@ class Cluster:
     def gateways(self) -> list[Node]:
         return self.get_nodes("gateway")
 
+    def restart_servers(self) -> None:
+        """Restart the stores, gateways and proxies, one at a time."""
+        for node in self.stores + self.gateways + self.proxies:
+            node.restart()
+        self.wait_until_healthy()
+
     def sum_metric(self, role: str, name: str, /, **labels: str) -> float:
         """Sum a metric over the running nodes of `role`, none of which may be paused."""
         return sum(
@@ -139,7 +145,11 @@ class Cluster:
         return config_path
 
     def start_agent(
-        self, identity: str | None = None, config_path: Path | None = None, wait: bool = True
+        self,
+        identity: str | None = None,
+        config_path: Path | None = None,
+        wait: bool = True,
+        address: Address | None = None,
     ) -> Node:
         """Start an agent, whose `address` speaks SIP; with `wait`, until it has a flow.
 
@@ -147,7 +157,7 @@ class Cluster:
         """
         if identity is not None:
             config_path = self.write_agent_config(*self.issue_phone_credential(identity))
-        address = self._ports.allocate_address(self._host)
+        address = address or self._ports.allocate_address(self._host)
         admin_address = address._replace(port=address.port + 1)
         entry = {
             "name": f"agent:{len(self.get_nodes('agent'))}",

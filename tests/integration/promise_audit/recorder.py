@@ -49,29 +49,15 @@ async def _record_events(
         for node in planned_nodes
         if node["role"] == "store"
     ]
-    library_config = _make_client_config(cluster, LIBRARY_IDENTITY, proxies)
     probe_config = _make_client_config(cluster, "sip:probe@audit.test", proxies)
     loop = asyncio.get_running_loop()
 
     with contextlib.closing(Prober(record, probe_config, store_directories)) as prober:
         async with asyncio.TaskGroup() as tasks:
-            traffic = SipTraffic(record, tasks, cluster.core_address)
-            receiver_tasks = _start_tasks(
-                tasks,
-                run_capture(record, proxies),
-                traffic.run_core_listener(),
-                *(traffic.run_gateway_connection(gateway.address) for gateway in cluster.gateways),
+            capture_task = tasks.create_task(run_capture(record, proxies))
+            traffic, receiver_tasks = await start_traffic(
+                cluster, proxies, agent_addresses, record, tasks
             )
-            await asyncio.sleep(CORE_CONNECT_DELAY_S)
-            receiver_tasks += _start_tasks(
-                tasks,
-                traffic.run_library_phone(LIBRARY_IDENTITY, library_config),
-                *(traffic.run_agent_phone(*entry) for entry in agent_addresses.items()),
-            )
-            async with asyncio.timeout(REGISTRATION_TIMEOUT_S):
-                while traffic.count_registered_phones() < len(record.phones):
-                    await asyncio.sleep(0.1)
-
             sender_tasks = _start_tasks(
                 tasks, traffic.send_requests(), prober.run_handshakes(tasks), prober.send_probes()
             )
@@ -85,8 +71,35 @@ async def _record_events(
                 prober.record_surviving_flows(cluster.proxies[0].address),
                 asyncio.sleep(MAX_DELAY_S),
             )
-            for task in receiver_tasks:
+            for task in [capture_task, *receiver_tasks]:
                 task.cancel()
+
+
+async def start_traffic(
+    cluster: Cluster,
+    proxies: Sequence[Address],
+    agent_addresses: dict[str, Address],
+    record: Record,
+    tasks: asyncio.TaskGroup,
+) -> tuple[SipTraffic, list[asyncio.Task[None]]]:
+    """Start the core and the phones, and return their tasks once every phone has registered."""
+    library_config = _make_client_config(cluster, LIBRARY_IDENTITY, proxies)
+    traffic = SipTraffic(record, tasks, cluster.core_address)
+    receiver_tasks = _start_tasks(
+        tasks,
+        traffic.run_core_listener(),
+        *(traffic.run_gateway_connection(gateway.address) for gateway in cluster.gateways),
+    )
+    await asyncio.sleep(CORE_CONNECT_DELAY_S)
+    receiver_tasks += _start_tasks(
+        tasks,
+        traffic.run_library_phone(LIBRARY_IDENTITY, library_config),
+        *(traffic.run_agent_phone(*entry) for entry in agent_addresses.items()),
+    )
+    async with asyncio.timeout(REGISTRATION_TIMEOUT_S):
+        while traffic.count_registered_phones() < len(record.phones):
+            await asyncio.sleep(0.1)
+    return traffic, receiver_tasks
 
 
 def _start_tasks(

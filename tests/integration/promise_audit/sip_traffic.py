@@ -36,6 +36,7 @@ class Phone:
 
 class SipTraffic:
     def __init__(self, record: Record, tasks: asyncio.TaskGroup, core_address: Address) -> None:
+        self.avoided_gateway_port: int | None = None  # The core sends it no request.
         self._record = record
         self._tasks = tasks
         self._core_address = core_address
@@ -137,13 +138,13 @@ class SipTraffic:
         self._send_uplink(phone, request)
 
     def _request_downlink(self, phone: Phone) -> None:
-        if self._gateway_connections:
-            port, connection = self._random.choice(list(self._gateway_connections.items()))
+        if ports := [*self._gateway_connections.keys() - {self.avoided_gateway_port}]:
+            port = self._random.choice(ports)
             request = self._build_request(
                 "MESSAGE", phone.contact, f"TCP {self._core_address}", f"Route: {phone.path}"
             )
             self._record_send(request, phone.identity, port)
-            connection.send_message(request)
+            self._gateway_connections[port].send_message(request)
 
     def _send_uplink(self, phone: Phone, message: bytes) -> None:
         self._record_send(message, phone.identity, gateway_port=None)
@@ -155,6 +156,8 @@ class SipTraffic:
             self._send_uplink(phone, build_response(message))
 
     def _handle_uplink(self, message: bytes, connection: CoreConnection) -> None:
+        if message.startswith(b"OPTIONS "):  # A gateway's probe.
+            return connection.send_message(build_response(message))
         # A gateway's own response to an undelivered request. The checker judges that request.
         if message.startswith(b"SIP/2.0 480 "):
             return

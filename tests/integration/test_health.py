@@ -1,0 +1,101 @@
+"""`sigedge status`, the guard of `sigedge drain`, and nodes in a hostile environment."""
+
+import fcntl
+import os
+import platform
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.processes import SIGEDGE, run_command
+from harness.sip_socket import Peer, SipSocket
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+
+
+def wait_for_problem(cluster, text):
+    wait_until(
+        lambda: any(text in problem for problem in cluster.list_problems()),
+        f"status reports {text!r}",
+        timeout_s=30,
+        interval_s=0.3,
+    )
+
+
+@pytest.fixture(scope="module")
+def small_cluster(start_module_cluster):
+    return start_module_cluster(proxies=1, core_transport="tcp")
+
+
+def test_status_is_healthy_only_with_a_core(small_cluster):
+    with SipSocket(small_cluster.core_address, Peer(small_cluster.gateways[0].address, "tcp")):
+        wait_until(lambda: not small_cluster.list_problems(), "status is healthy", interval_s=0.3)
+    wait_for_problem(small_cluster, "gateway:0 cannot reach the SIP core")
+
+
+def test_changed_store_address_is_reported_and_corrected_by_add(small_cluster, module_ports):
+    cluster = small_cluster
+    for store in cluster.stores[:2]:
+        address = module_ports.allocate_address()
+        for path in (store.config_path, cluster.directory / "plan.json"):
+            path.write_text(path.read_text().replace(f'"{store.address}"', f'"{address}"'))
+        store.restart()
+    wait_for_problem(cluster, "proxy:0 refuses handshakes")
+    for store in cluster.stores[:2]:
+        wait_for_problem(cluster, f"run `sigedge add {store.name}`")
+        cluster.run_admin_command("add", store.name)
+    cluster.wait_until_healthy()
+    cluster.start_agent()
+
+
+@run_in_network_namespace
+def test_status_reports_stores_whose_ports_are_blocked(start_cluster):
+    cluster = start_cluster(proxies=1)
+    drop_packets(*(f"tcp dport {store.address.port}" for store in cluster.stores))
+    wait_for_problem(cluster, "proxy:0 refuses handshakes")
+    drop_packets()
+    cluster.wait_until_healthy()
+
+
+def test_drain_always_leaves_a_serving_proxy_and_gateway(start_cluster):
+    cluster = start_cluster(proxies=2, gateways=2)
+    cluster.proxies[0].kill()  # It stays registered until its lease expires.
+    result = cluster.run_admin_command("drain", "proxy:1", expected_status=1)
+    assert "it is the only proxy" in result.stderr
+
+    def drain_node(node):
+        return cluster.run_admin_command("drain", node.name, expected_status=None).returncode
+
+    with ThreadPoolExecutor() as executor:
+        assert sorted(executor.map(drain_node, cluster.gateways)) == [0, 1]
+    assert sum(gateway.is_ready() for gateway in cluster.gateways) == 1
+
+
+def test_gateway_serves_and_exits_while_its_standard_error_is_full(small_cluster):
+    (gateway,) = small_cluster.gateways
+    gateway.kill()
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 4096)))
+    process = subprocess.Popen(gateway.command, stderr=writer)
+    try:
+        wait_until(gateway.is_ready, "the gateway is ready", timeout_s=30)
+        with RegisteredPhone(small_cluster, small_cluster.start_agent()) as phone:
+            phone.exchange_messages()
+        process.send_signal(signal.SIGTERM)
+        assert process.wait(timeout=30) == 0
+    finally:
+        process.kill()
+        process.wait()
+        os.close(reader)
+        os.close(writer)
+    gateway.restart()
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="other processors use OpenSSL's AES")
+def test_proxy_refuses_to_start_without_aes_instructions(small_cluster):
+    config_path = small_cluster.proxies[0].config_path
+    command = ["qemu-x86_64", "-cpu", "qemu64", SIGEDGE, "proxy", "--config", config_path]
+    assert "lacks AES-NI" in run_command(*command, "--check", expected_status=1).stderr
