@@ -12,7 +12,9 @@
 #include "cli/node_commands.h"
 #include "cli/table.h"
 #include "cluster/config_files.h"
+#include "cluster/core_files.h"
 #include "cluster/operations.h"
+#include "cluster/redundancy.h"
 #include "cluster/upgrade.h"
 #include "net/file.h"
 #include "net/socket.h"
@@ -225,6 +227,11 @@ Result<> plan_cluster(const std::string& directory, const PlanArguments& argumen
   const Result<Plan> plan = create_checked_plan(directory, *plan_options);
   if (!plan) return plan.error();
   print_nodes(*plan->find_host_nodes({}));
+  fmt::print(stderr, "\nThe Kamailio configuration of each core node is in {}\n",
+             (plan->directory / cluster::kCoreDirectoryName).string());
+  for (const std::string& sentence : cluster::find_single_points_of_failure(*plan)) {
+    fmt::print(stderr, "Single point of failure: {}\n", sentence);
+  }
   return {};
 }
 

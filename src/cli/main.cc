@@ -286,6 +286,7 @@ void CommandLine::add_cluster_commands() {
         // One member tolerates no failure, and is only the default of a local cluster.
         if (group.get_subcommand("plan")->count("--etcd-members") == 0) {
           plan_.options.control_count = 3;
+          plan_.options.gateways.count = 3;
         }
         return plan_cluster(directory_, plan_);
       });

@@ -2,7 +2,9 @@
 
 #include <absl/algorithm/container.h>
 
+#include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "cluster/port_reservation.h"
 
@@ -15,8 +17,6 @@ constexpr std::size_t kPeerPortOffset = 2;
 struct HostUsage {
   std::size_t same_role_node_count = 0;
   std::size_t port_count = 0;
-
-  friend auto operator<=>(const HostUsage&, const HostUsage&) = default;
 };
 
 std::size_t count_ports(const PlanOptions& options, Role role) {
@@ -53,8 +53,17 @@ Result<Host> select_host(const Plan& plan, const Node& node,
   if (candidates.empty()) {
     return make_error("cannot assign {}: no host accepts role {}", node.name, to_string(node.role));
   }
-  return *std::ranges::min(candidates_in_zone.empty() ? candidates : candidates_in_zone, {},
-                           [&](const Host* host) { return usage_by_host[host->name]; });
+  // A gateway has no zone of its own, so this is what spreads the gateways over the zones.
+  std::map<std::size_t, std::size_t> node_counts_by_zone;
+  for (const auto& [name, usage] : usage_by_host) {
+    node_counts_by_zone[get_host_zone(plan, name)] += usage.same_role_node_count;
+  }
+  return *std::ranges::min(
+      candidates_in_zone.empty() ? candidates : candidates_in_zone, {}, [&](const Host* host) {
+        const HostUsage& usage = usage_by_host[host->name];
+        return std::tuple(usage.same_role_node_count,
+                          node_counts_by_zone[get_host_zone(plan, host->name)], usage.port_count);
+      });
 }
 
 Result<std::uint16_t> allocate_ports(Plan& plan, const Host& host, const HostUsage& usage,
@@ -72,6 +81,12 @@ Result<std::uint16_t> allocate_ports(Plan& plan, const Host& host, const HostUsa
 }
 
 }  // namespace
+
+std::size_t get_host_zone(const Plan& plan, std::string_view host_name) {
+  const std::vector<Host>& hosts = plan.options.hosts;
+  const auto index = std::ranges::find(hosts, host_name, &Host::name) - hosts.begin();
+  return static_cast<std::size_t>(index) % plan.options.zone_count;
+}
 
 Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_host) {
   Node node{.role = role, .is_spare = is_spare};

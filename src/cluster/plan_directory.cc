@@ -5,6 +5,7 @@
 
 #include "cluster/certificates.h"
 #include "cluster/config_edits.h"
+#include "cluster/core_files.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
 #include "net/socket.h"
@@ -105,6 +106,7 @@ Result<> write_plan_files(Plan& plan) {
   if (result && !plan.options.hosts.empty()) {
     result = write_agent_config(plan, plan.directory / kAgentConfigFileName);
   }
+  if (result) result = write_core_files(plan);
   return result ? save_plan(plan) : result;
 }
 
@@ -133,8 +135,9 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
   }
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
-  const Result<> appended = append_node(plan, role, /*is_spare=*/false, required_host);
-  return appended ? write_node_files(plan, plan.nodes.back(), *authority) : appended;
+  Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
+  if (result) result = write_node_files(plan, plan.nodes.back(), *authority);
+  return result && role == Role::kGateway ? append_core_gateway(plan, plan.nodes.back()) : result;
 }
 
 }  // namespace
@@ -189,7 +192,7 @@ std::vector<fs::path> list_plan_entries(const fs::path& directory) {
   std::vector<fs::path> entries;
   for (const std::string_view name : std::initializer_list<std::string_view>{
            kPlanFileName, kProcessListFileName, kAgentConfigFileName, "config", "credentials",
-           "data", "logs"}) {
+           "data", "logs", kCoreDirectoryName}) {
     std::error_code error;
     if (fs::exists(directory / name, error)) entries.push_back(directory / name);
   }
