@@ -286,6 +286,8 @@ void CommandLine::add_cluster_commands() {
         // One member tolerates no failure, and is only the default of a local cluster.
         if (group.get_subcommand("plan")->count("--etcd-members") == 0) {
           plan_.options.control_count = 3;
+        }
+        if (group.get_subcommand("plan")->count("--gateways") == 0) {
           plan_.options.gateways.count = 3;
         }
         return plan_cluster(directory_, plan_);
@@ -293,6 +295,7 @@ void CommandLine::add_cluster_commands() {
   add_text_option(plan, "--dir", "DIR", directory_, "The directory to write")->required();
   add_plan_options(plan)->required();
   plan.get_option("--etcd-members")->description("etcd members (default 3)");
+  plan.get_option("--gateways")->description("Gateways (default 3)");
   plan.add_option("--base-port", base_port_,
                   "First port of each host (default 7400); 0 selects free local ports")
       ->option_text("PORT");
