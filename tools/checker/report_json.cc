@@ -144,6 +144,15 @@ std::string format_json_report(const RunDescription& description, const RunResul
   for (const auto& [role, bins] : record.resources_by_role) {
     report[role] = make_resource_object(role, summarize_resources(bins));
   }
+  for (const auto& [group, calls] : add_call_total(record.calls_by_group)) {
+    report["calls"][group] = {{"placed", calls.placed_count},
+                              {"failed", calls.failed_count},
+                              {"executed_twice", calls.executed_twice_count},
+                              {"left_ringing", calls.left_ringing_count},
+                              {"no_final_response", calls.no_final_response_count},
+                              {"ring_delay_ms", make_delay_object(calls.ring_delay)},
+                              {"voicemail_delay_ms", make_delay_object(calls.voicemail_delay)}};
+  }
   report["events"] = make_event_array(description, record);
   report["time_series"] = make_time_series(record);
   report["message_records"] = make_message_array(record);

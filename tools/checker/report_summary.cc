@@ -18,6 +18,16 @@ std::span<const ResourceBin> trim_unsampled_bins(std::span<const ResourceBin> bi
   return bins;
 }
 
+void append_call_rows(const RunRecord& record, std::vector<SummaryRow>& rows) {
+  for (const auto& [group, calls] : add_call_total(record.calls_by_group)) {
+    rows.push_back({"calls", fmt::format("{}: {}", group, describe_call_counts(calls))});
+    for (const auto& [label, delays] : {std::pair("  until ringing", &calls.ring_delay),
+                                        std::pair("  until voicemail", &calls.voicemail_delay)}) {
+      if (delays->get_count() > 0) rows.push_back({label, describe_delays(*delays)});
+    }
+  }
+}
+
 void append_takeover_rows(const RunDescription& description, const RunRecord& record,
                           std::vector<SummaryRow>& rows) {
   for (const auto& [event_index, samples] : record.takeover_by_event) {
@@ -115,6 +125,7 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
     rows.push_back({"with none excluded", describe_delays(record.unfiltered_added_delay)});
   }
   append_takeover_rows(description, record, rows);
+  append_call_rows(record, rows);
   if (result.goodput.overload > 0) {
     rows.push_back(
         {"handshake goodput", fmt::format("{:.0f}/s under overload, {:.0f}/s at peak",

@@ -105,6 +105,7 @@ void RunRecord::merge_from(RunRecord other) {
       total.undelivered_counts[direction] += samples.undelivered_counts[direction];
     }
   }
+  for (const auto& [group, calls] : other.calls_by_group) calls_by_group[group].merge_from(calls);
   merge_bins(bins, other.bins);
   for (const auto& [role, role_bins] : other.resources_by_role) {
     merge_bins(resources_by_role[role], role_bins);

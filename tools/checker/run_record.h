@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "checker/call_statistics.h"
 #include "checker/exemption.h"
 #include "checker/fingerprints.h"
 #include "checker/histogram.h"
@@ -169,6 +170,8 @@ struct RunRecord {
   Histogram unfiltered_added_delay;  // The same, with no message excluded.
   Histogram generator_lag;
   std::map<std::size_t, TakeoverSamples> takeover_by_event;
+  // Only a local run has calls, so they are not encoded.
+  std::map<std::string, CallStatistics> calls_by_group;
   std::vector<TimeBin> bins;
   std::map<std::string, std::vector<ResourceBin>> resources_by_role;
 

@@ -18,6 +18,7 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
       make_message_(std::move(make_message)),
       flush_task_(state.loop, [this] { flush_messages(); }),
       reconnect_timer_(state.loop, [this] { open_missing_connections(); }) {
+  if (state.scenario.calls) return;  // Kamailio is the core.
   const std::size_t worker_count = state.scenario.cluster.gateway_worker_count;
   const std::size_t count =
       1 + kConnectionsPerGatewayWorker * (worker_count - 1) / state.lane.count;

@@ -58,6 +58,7 @@ Result<ShardLayout> make_shard_layout(const DistributedRunOptions& options) {
 }  // namespace
 
 Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& options) {
+  if (scenario.calls) return Error{"the scenario has calls, expected `sigedge-load run` for it"};
   const Result<ShardLayout> shards = make_shard_layout(options);
   if (!shards) return shards.error();
   const std::vector<SocketAddress>& cores = shards->core_addresses;

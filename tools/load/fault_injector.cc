@@ -15,8 +15,12 @@ using checker::Fault;
 using checker::FaultKind;
 
 FaultInjector::FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
-                             const VirtualNetwork* network)
-    : FaultSource(scenario), scenario_(scenario), supervisor_(supervisor), network_(network) {
+                             const VirtualNetwork* network, KamailioPool* core_pool)
+    : FaultSource(scenario),
+      scenario_(scenario),
+      supervisor_(supervisor),
+      network_(network),
+      core_pool_(core_pool) {
   for (const cluster::Node& node : supervisor.get_plan().nodes) {
     NodeState& state = nodes_[{node.role, node.index}];
     state.node = &node;
@@ -51,6 +55,9 @@ Result<> FaultInjector::apply_event(const Event& event) {
     return filter_packets(event);
   }
   if (event.action == Action::kKill || event.is_restart()) kill_nodes(event.nodes);
+  for (const std::size_t core_index : event.core_indexes) {
+    if (Result<> applied = apply_core_event(core_index, event); !applied) return applied;
+  }
   for (const NodeId& node : event.nodes) {
     if (event.is_restart()) {
       if (Result<> restarted = restart_node(node, event); !restarted) return restarted;
@@ -87,7 +94,7 @@ Result<> FaultInjector::poll_operations() {
         "a node exited by itself",
         fmt::format("{} at {:.3f} s", get_node(node).name, checker::to_seconds(read_time())));
   }
-  return {};
+  return core_pool_ != nullptr ? core_pool_->check_nodes() : Result<>();
 }
 
 void FaultInjector::report_violations(checker::RunRecord& record) {
@@ -97,6 +104,24 @@ void FaultInjector::report_violations(checker::RunRecord& record) {
         "a store was still joining or draining at the end of the run",
         fmt::format("{} of {} changes finished", finished_move_count_, requested_move_count_));
   }
+}
+
+// No promise about messages depends on a core node, so its faults are not recorded.
+Result<> FaultInjector::apply_core_event(std::size_t core_index, const Event& event) {
+  if (event.action == Action::kKill || event.is_restart()) core_pool_->kill_node(core_index);
+  if (!core_pool_->is_started(core_index)) {
+    const bool starts_node = event.is_restart() || event.action == Action::kAdd;
+    return starts_node ? core_pool_->start_node(core_index) : Result<>();
+  }
+  if (event.action != Action::kPause) {
+    return core_pool_->set_maintenance(core_index, event.action == Action::kDrain);
+  }
+  core_pool_->send_signal(core_index, SIGSTOP);
+  schedule_at(read_time() + event.duration, [this, core_index]() -> Result<> {
+    core_pool_->send_signal(core_index, SIGCONT);
+    return {};
+  });
+  return {};
 }
 
 // Sends every signal before it waits for any exit, so that a zone fails at one instant.
@@ -114,6 +139,13 @@ void FaultInjector::kill_nodes(const std::vector<NodeId>& nodes) {
 Result<> FaultInjector::restart_node(const NodeId& node, const Event& event) {
   supervisor_.kill_node(get_node(node));
   const auto directory = supervisor_.get_plan().get_data_directory(get_node(node));
+  if (event.action == Action::kWipeRestart) {
+    // For a proxy, this tells the checker that its address hints are gone.
+    if (node.role == Role::kProxy) add_fault({node, FaultKind::kDiskLoss, {read_time()}});
+    const Result<> removed =
+        replace_directory(supervisor_.get_plan().get_state_directory(get_node(node)), "");
+    if (!removed) return removed;
+  }
   if (directory && event.loses_disk()) {
     add_fault({node, FaultKind::kDiskLoss, {read_time()}});
     const Result<> replaced = replace_directory(

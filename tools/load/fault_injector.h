@@ -6,6 +6,7 @@
 
 #include "cluster/supervisor.h"
 #include "load/fault_source.h"
+#include "load/kamailio_pool.h"
 #include "load/virtual_network.h"
 
 namespace sigedge::load {
@@ -16,9 +17,9 @@ namespace sigedge::load {
 class FaultInjector final : public FaultSource {
  public:
   // The arguments must outlive the injector. `network` may be null if the scenario filters no
-  // packets.
+  // packets, and `core_pool` if it has no calls.
   FaultInjector(const Scenario& scenario, cluster::Supervisor& supervisor,
-                const VirtualNetwork* network);
+                const VirtualNetwork* network, KamailioPool* core_pool);
   ~FaultInjector() override;
 
   // Copies the disks that rollback_restart restores. Call it just before time 0.
@@ -46,6 +47,7 @@ class FaultInjector final : public FaultSource {
     std::atomic<std::size_t> generation = 0;
   };
 
+  Result<> apply_core_event(std::size_t core_index, const Event& event);
   void kill_nodes(const std::vector<NodeId>& nodes);
   Result<> restart_node(const NodeId& node, const Event& event);
   Result<> start_node(const NodeId& node);
@@ -69,6 +71,7 @@ class FaultInjector final : public FaultSource {
   const Scenario& scenario_;
   cluster::Supervisor& supervisor_;
   const VirtualNetwork* network_;
+  KamailioPool* core_pool_;
   MonotonicTime origin_;
   std::map<NodeId, NodeState> nodes_;
   std::vector<std::pair<std::string, std::string>> violations_;  // Rule and example.

@@ -19,6 +19,7 @@ LaneRunner::LaneRunner(net::EventLoop& loop, const GeneratorContext& context, co
       schedule_(state_.random),
       phone_faults_(state_, handshakes_, fleet_, traffic_, schedule_),
       step_timer_(loop, [this] { step_timer_.start_at(run_step(net::read_monotonic_time())); }) {
+  if (context.scenario.calls) calls_.emplace(state_, fleet_);
   if (context.scenario.generator.is_batching()) {
     post_batch({});
   } else {
@@ -34,6 +35,7 @@ void LaneRunner::start_run(MonotonicTime origin) {
   const PhoneSettings& phones = state_.scenario.phones;
   const checker::Interval run{0s, state_.scenario.duration};
   traffic_.schedule_traffic(schedule_);
+  if (calls_) calls_->schedule_calls(schedule_);
   schedule_.add_poisson_arrivals(run, phones.churn_per_s / state_.lane.count,
                                  [this](RunTime) { churn_phone(); });
   schedule_.add_poisson_arrivals(run, phones.rebind_per_s / state_.lane.count, [this](RunTime) {
@@ -93,7 +95,9 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
     case Action::kSendToUnreachable:
       return phone_faults_.send_to_unreachable(event, interval);
     case Action::kAccessOutage:
-      return phone_faults_.start_access_outage(event, interval);
+      phone_faults_.start_access_outage(event, interval);
+      if (calls_) calls_->record_access_outage();
+      break;
     default:  // Surges are part of the traffic schedule, and the core limits its own rate.
       break;
   }
@@ -115,8 +119,9 @@ void LaneRunner::set_timeline(std::shared_ptr<const checker::FaultTimeline> time
 }
 
 Progress LaneRunner::get_progress() const {
-  return {.ready_phone_count = fleet_.get_ready_count(),
-          .in_flight_count = state_.messages.get_in_flight_count(),
+  return {.ready_phone_count = calls_ ? calls_->get_registered_count() : fleet_.get_ready_count(),
+          .in_flight_count =
+              calls_ ? calls_->get_open_call_count() : state_.messages.get_in_flight_count(),
           .has_pending_arrivals = schedule_.get_next_time() != checker::kNever,
           .max_lag = state_.record.generator_lag.maximum,
           .counters = state_.record.counters};
@@ -131,6 +136,7 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
     state_.messages.abandon_messages(state_.routes.get_timeline());
     state_.record.invalid_reasons.emplace_back("the run was abandoned with messages in flight");
   }
+  if (calls_) calls_->finish_run();
   state_.flows.finish_run(listed_at, state_.routes.get_timeline());
   state_.routes.finish_run(next_lag_sample_time_);
   checker::Counters& counters = state_.record.counters;
@@ -148,6 +154,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   }
 
   fleet_.run_due_work(now);
+  if (calls_) calls_->run_due_work(now);
   if (has_started) {
     const RunTime time = now - state_.origin;
     fleet_.set_fault_active(state_.routes.get_timeline().has_any_fault({time, time}));
@@ -160,6 +167,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   fleet_.get_network().flush_sockets();
 
   MonotonicTime deadline = fleet_.get_next_deadline();
+  if (calls_) deadline = std::min(deadline, calls_->get_next_deadline());
   if (has_started) deadline = std::min(deadline, state_.origin + schedule_.get_next_time());
   return deadline;
 }

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "load/call_lane.h"
 #include "load/floods.h"
 #include "load/phone_faults.h"
 #include "load/traffic_source.h"
@@ -55,6 +56,7 @@ class LaneRunner {
   TrafficSource traffic_;
   ArrivalSchedule schedule_;
   PhoneFaults phone_faults_;
+  std::optional<CallLane> calls_;
   std::list<StalledConnections> stalled_connections_;
   RunTime next_lag_sample_time_{};
   net::Timer step_timer_;

@@ -34,10 +34,10 @@ Result<> wait_for_fault_tasks(FaultInjector& injector, MonotonicTime deadline) {
 Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                                                cluster::Supervisor& supervisor,
                                                const VirtualNetwork* network,
-                                               Generator& generator) {
+                                               KamailioPool* core_pool, Generator& generator) {
   const Result<Duration> connect_duration = wait_for_phones(generator);
   if (!connect_duration) return connect_duration.error();
-  FaultInjector injector(scenario, supervisor, network);
+  FaultInjector injector(scenario, supervisor, network, core_pool);
   if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
   const Result<> prefaulted = prefault_memory(scenario.generator.prefault_byte_count);
   if (!prefaulted) return prefaulted.error();
@@ -80,8 +80,9 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
   std::unique_ptr<VirtualNetwork> network;
   IpAddress core_ip = IpAddress::from_ipv4({127, 0, 0, 1});
   AddressPool phone_addresses{IpAddress::from_ipv4({127, 64, 0, 1}), 1 << 16};
-  if (scenario.has_action(Action::kIsolate) || scenario.has_action(Action::kLimitPacketRate)) {
-    Result<VirtualNetwork> entered = VirtualNetwork::enter(scenario.topology);
+  if (scenario.calls || scenario.has_action(Action::kIsolate) ||
+      scenario.has_action(Action::kLimitPacketRate)) {
+    Result<VirtualNetwork> entered = VirtualNetwork::enter(scenario);
     if (!entered) return entered.error();
     network = std::make_unique<VirtualNetwork>(*std::move(entered));
     core_ip = VirtualNetwork::get_core_ip();
@@ -101,6 +102,7 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
       return network->get_command_prefix({node.role, node.index});
     };
   }
+  if (scenario.calls) plan_options.core_addresses = KamailioPool::list_addresses(*scenario.calls);
   const Result<cluster::Plan> plan = cluster::create_plan(plan_options, options.directory);
   if (!plan) return plan.error();
   Result<GeneratorContext> context =
@@ -108,11 +110,17 @@ Result<checker::RunRecord> run_locally(const Scenario& scenario, const LocalRunO
   if (!context) return context.error();
 
   fmt::print(stderr, "Starting {} nodes in {}\n", plan->nodes.size(), plan->directory.string());
+  std::unique_ptr<KamailioPool> core_pool;
+  if (scenario.calls) {
+    auto started = KamailioPool::start(*scenario.calls, *plan, *network);
+    if (!started) return started.error();
+    core_pool = *std::move(started);
+  }
   cluster::Supervisor supervisor(*plan, supervisor_options);
   if (const Result<> started = supervisor.start_cluster(); !started) return started.error();
   const auto generator = Generator::start(*std::move(context), *std::move(core_socket));
   if (!generator) return generator.error();
-  return run_against_cluster(scenario, supervisor, network.get(), **generator);
+  return run_against_cluster(scenario, supervisor, network.get(), core_pool.get(), **generator);
 }
 
 }  // namespace sigedge::load

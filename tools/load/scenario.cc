@@ -174,6 +174,8 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
     read_cluster_settings(root["cluster"], scenario);
     read_phone_settings(root["phones"], scenario);
     read_traffic_settings(root["traffic"], scenario);
+    scenario.calls = read_call_settings(root);
+    if (scenario.calls) scenario.traffic.rates_per_s = {};
     read_generator_settings(root["generator"], scenario.generator);
     read_events(root, scenario);
     scenario.expectations = read_expectations(root["expect"]);

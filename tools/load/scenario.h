@@ -3,6 +3,7 @@
 
 #include "checker/fault_timeline.h"
 #include "checker/run_result.h"
+#include "load/call_settings.h"
 
 namespace sigedge::load {
 
@@ -48,7 +49,8 @@ struct Event {
   RunTime time{};
   Action action = Action::kKill;
   std::string target;
-  std::vector<NodeId> nodes;  // The nodes that `target` selects.
+  std::vector<NodeId> nodes;              // The nodes that `target` selects.
+  std::vector<std::size_t> core_indexes;  // The Kamailio nodes that it selects.
   Duration duration{};
   checker::PeerMask peers = checker::kAllPeers;
   std::vector<NodeId> peer_nodes;  // The nodes that `from` names, in addition to `peers`.
@@ -138,6 +140,7 @@ struct Scenario {
   ClusterSettings cluster;
   PhoneSettings phones;
   TrafficSettings traffic;
+  std::optional<CallSettings> calls;
   GeneratorSettings generator;
   std::vector<Event> events;  // Ordered by time.
   checker::Expectations expectations;

@@ -52,10 +52,13 @@ const std::vector<std::pair<std::string_view, checker::PeerMask>> kPeerNames = {
     {"core", checker::kCorePeers},
     {"control", checker::kControlPeers}};
 
-void read_target(const ConfigValue& value, const checker::Topology& topology, Event& event) {
+void read_target(const ConfigValue& value, const Scenario& scenario, Event& event) {
   event.target = value.read_string();
-  event.nodes = resolve_target(event.target, topology);
-  if (event.nodes.empty()) {
+  event.nodes = resolve_target(event.target, scenario.topology);
+  if (scenario.calls) {
+    event.core_indexes = scenario.calls->resolve_target(event.target, scenario.topology.zone_count);
+  }
+  if (event.nodes.empty() && event.core_indexes.empty()) {
     value.reject(event.action == Action::kAdd
                      ? "a drained node, or ROLE:INDEX with the role's next unused index"
                      : "ROLE:INDEX, ROLE:all or zone:INDEX within the cluster");
@@ -118,12 +121,12 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
     case Action::kRollbackRestart:
     case Action::kDrain:
     case Action::kAdd:
-      read_target(table["target"], topology, event);
+      read_target(table["target"], scenario, event);
       break;
     case Action::kLimitPacketRate:
       event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
       read_duration();
-      read_target(table["target"], topology, event);
+      read_target(table["target"], scenario, event);
       break;
     case Action::kDropPageCache:
       read_role_target(table["target"], Role::kStore, topology, event);

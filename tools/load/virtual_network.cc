@@ -25,8 +25,8 @@ Result<> run_with_input(const std::string& command, std::string_view input) {
   if (pipe == nullptr) return make_error("cannot run {}: {}", command, net::describe_errno(errno));
   std::fwrite(input.data(), 1, input.size(), pipe);
   if (pclose(pipe) == 0) return {};
-  return make_error("{:?} failed; isolate needs the packages iproute2, nftables and util-linux",
-                    command);
+  return make_error(
+      "{:?} failed; the scenario needs the packages iproute2, nftables and util-linux", command);
 }
 
 Result<> write_kernel_setting(const std::string& path, const std::string& value) {
@@ -41,7 +41,7 @@ Result<> enter_network_namespace() {
   const std::string uid_map = fmt::format("0 {} 1", geteuid());
   const std::string gid_map = fmt::format("0 {} 1", getegid());
   if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) {
-    return make_error("cannot create the user and network namespaces that isolate needs: {}",
+    return make_error("cannot create the user and network namespaces that the scenario needs: {}",
                       net::describe_errno(errno));
   }
   Result<> result = write_kernel_setting("/proc/self/setgroups", "deny");
@@ -60,7 +60,7 @@ Result<net::FileDescriptor> create_thread_namespace() {
 }
 
 // For a proxy, the gateways stand for the core.
-bool is_selected_peer(Role role, Role peer_role, checker::PeerMask peers) {
+bool is_selected_peer(std::optional<Role> role, Role peer_role, checker::PeerMask peers) {
   return peers == checker::kAllPeers ||
          (peer_role == Role::kStore && (peers & checker::kStorePeers) != 0) ||
          (peer_role == Role::kControl && (peers & checker::kControlPeers) != 0) ||
@@ -70,7 +70,7 @@ bool is_selected_peer(Role role, Role peer_role, checker::PeerMask peers) {
 
 }  // namespace
 
-Result<VirtualNetwork> VirtualNetwork::enter(const checker::Topology& topology) {
+Result<VirtualNetwork> VirtualNetwork::enter(const Scenario& scenario) {
   Result<> result = enter_network_namespace();
   if (result) result = write_kernel_setting("/proc/sys/net/ipv4/ip_forward", "1");
   // The namespace inherits the host's setting, and the router's address is not on the nodes' links.
@@ -83,15 +83,26 @@ Result<VirtualNetwork> VirtualNetwork::enter(const checker::Topology& topology) 
   }
   VirtualNetwork network;
   for (const Role role : kNodeRoles) {
-    for (std::size_t index = 0; result && index < topology.node_counts[role]; ++index) {
-      result = network.add_node({role, index});
+    for (std::size_t index = 0; result && index < scenario.topology.node_counts[role]; ++index) {
+      const IpAddress ip = AddressPool{IpAddress::from_ipv4(kFirstNodeIp), 1 << 16}.get_address(
+          network.namespaces_.size());
+      result = network.add_namespace(ip, network.namespaces_[{role, index}]);
     }
+  }
+  const std::size_t core_node_count = scenario.calls ? scenario.calls->core_node_count : 0;
+  for (std::size_t index = 0; result && index < core_node_count; ++index) {
+    result = network.add_namespace(get_core_node_address(index).ip,
+                                   network.core_namespaces_.emplace_back());
   }
   if (!result) return result.error();
   return network;
 }
 
 IpAddress VirtualNetwork::get_core_ip() { return IpAddress::from_ipv4({198, 18, 0, 2}); }
+
+SocketAddress VirtualNetwork::get_core_node_address(std::size_t core_index) {
+  return {IpAddress::from_ipv4({198, 18, 1, static_cast<std::uint8_t>(core_index + 1)}), 5060};
+}
 
 AddressPool VirtualNetwork::get_phone_addresses() {
   return {IpAddress::from_ipv4({100, 64, 0, 1}), 1 << 16};
@@ -109,7 +120,11 @@ std::vector<cluster::Host> VirtualNetwork::get_hosts() const {
 }
 
 std::vector<std::string> VirtualNetwork::get_command_prefix(const NodeId& node) const {
-  return {"nsenter", "--net=" + get_namespace_path(node)};
+  return namespaces_.at(node).get_command_prefix();
+}
+
+std::vector<std::string> VirtualNetwork::get_core_command_prefix(std::size_t core_index) const {
+  return core_namespaces_[core_index].get_command_prefix();
 }
 
 // Postrouting sees the packets to nodes, and input those to this process. The router's own address
@@ -132,63 +147,79 @@ Result<> VirtualNetwork::remove_filter(std::size_t filter_id) {
 
 std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
   std::string rules;
-  for (const NodeId& node : event.nodes) {
+  // A core node has no `role`.
+  const auto add_rules = [&](const IpAddress& ip, std::optional<Role> role) {
     std::vector<std::string> peer_ips;
     if ((event.peers & checker::kPhonePeers) != 0) peer_ips.emplace_back(kPhoneNetwork);
-    if ((event.peers & checker::kCorePeers) != 0) peer_ips.push_back(to_string(get_core_ip()));
+    if ((event.peers & checker::kCorePeers) != 0) {
+      peer_ips.push_back(to_string(get_core_ip()));
+      for (std::size_t index = 0; index < core_namespaces_.size(); ++index) {
+        if (absl::c_linear_search(event.core_indexes, index)) continue;
+        peer_ips.push_back(to_string(core_namespaces_[index].ip));
+      }
+    }
     for (const auto& [peer, peer_namespace] : namespaces_) {
       if (!absl::c_linear_search(event.nodes, peer) &&
           (absl::c_linear_search(event.peer_nodes, peer) ||
-           is_selected_peer(node.role, peer.role, event.peers))) {
+           is_selected_peer(role, peer.role, event.peers))) {
         peer_ips.push_back(to_string(peer_namespace.ip));
       }
     }
-    if (peer_ips.empty()) continue;
+    if (peer_ips.empty()) return;
     rules +=
         fmt::format("ip saddr {0} ip daddr {{ {1} }} drop\nip daddr {0} ip saddr {{ {1} }} drop\n",
-                    to_string(namespaces_.at(node).ip), fmt::join(peer_ips, ", "));
-  }
+                    to_string(ip), fmt::join(peer_ips, ", "));
+  };
+  for (const NodeId& node : event.nodes) add_rules(namespaces_.at(node).ip, node.role);
+  for (const std::size_t index : event.core_indexes) add_rules(core_namespaces_[index].ip, {});
   return rules;
 }
 
 // Each node and direction has a token bucket that holds 100 ms of the rate.
 std::string VirtualNetwork::make_rate_limit_rules(const Event& event) const {
   const auto packet_rate = std::max<std::uint64_t>(static_cast<std::uint64_t>(event.rate_per_s), 1);
+  std::vector<IpAddress> ips;
+  ips.reserve(event.nodes.size() + event.core_indexes.size());
+  for (const NodeId& node : event.nodes) ips.push_back(namespaces_.at(node).ip);
+  for (const std::size_t index : event.core_indexes) ips.push_back(core_namespaces_[index].ip);
   std::string rules;
-  for (const NodeId& node : event.nodes) {
+  for (const IpAddress& ip : ips) {
     for (const std::string_view field : {"saddr", "daddr"}) {
       rules += fmt::format("ip {} {} limit rate over {}/second burst {} packets drop\n", field,
-                           to_string(namespaces_.at(node).ip), packet_rate, packet_rate / 10 + 1);
+                           to_string(ip), packet_rate, packet_rate / 10 + 1);
     }
   }
   return rules;
 }
 
-Result<> VirtualNetwork::add_node(const NodeId& node) {
+Result<> VirtualNetwork::add_namespace(const IpAddress& ip, NodeNamespace& node_namespace) {
   Result<net::FileDescriptor> descriptor =
       std::async(std::launch::async, create_thread_namespace).get();
   if (!descriptor) return descriptor.error();
-  const std::size_t link_index = namespaces_.size();
-  const IpAddress ip =
-      AddressPool{IpAddress::from_ipv4(kFirstNodeIp), 1 << 16}.get_address(link_index);
-  namespaces_[node] = {ip, *std::move(descriptor)};
+  node_namespace = {ip, *std::move(descriptor)};
 
   const Result<> result = run_with_input(
-      "ip -batch -", fmt::format("link add veth{0} type veth peer name eth0 netns {1}\n"
-                                 "address add {2} peer {3} dev veth{0}\n"
-                                 "link set veth{0} up\n",
-                                 link_index, get_namespace_path(node), kRouterIp, to_string(ip)));
+      "ip -batch -",
+      fmt::format("link add veth{0} type veth peer name eth0 netns {1}\n"
+                  "address add {2} peer {3} dev veth{0}\n"
+                  "link set veth{0} up\n",
+                  link_count_++, node_namespace.get_path(), kRouterIp, to_string(ip)));
   if (!result) return result;
-  return run_with_input(fmt::format("{} ip -batch -", fmt::join(get_command_prefix(node), " ")),
-                        fmt::format("link set lo up\n"
-                                    "address add {0} peer {1} dev eth0\n"
-                                    "link set eth0 up\n"
-                                    "route add default via {1} dev eth0 onlink\n",
-                                    to_string(ip), kRouterIp));
+  return run_with_input(
+      fmt::format("{} ip -batch -", fmt::join(node_namespace.get_command_prefix(), " ")),
+      fmt::format("link set lo up\n"
+                  "address add {0} peer {1} dev eth0\n"
+                  "link set eth0 up\n"
+                  "route add default via {1} dev eth0 onlink\n",
+                  to_string(ip), kRouterIp));
 }
 
-std::string VirtualNetwork::get_namespace_path(const NodeId& node) const {
-  return fmt::format("/proc/{}/fd/{}", getpid(), namespaces_.at(node).descriptor.get());
+std::string VirtualNetwork::NodeNamespace::get_path() const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor.get());
+}
+
+std::vector<std::string> VirtualNetwork::NodeNamespace::get_command_prefix() const {
+  return {"nsenter", "--net=" + get_path()};
 }
 
 }  // namespace sigedge::load

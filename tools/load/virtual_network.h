@@ -11,14 +11,17 @@ namespace sigedge::load {
 class VirtualNetwork {
  public:
   // Must be called before the process starts a thread.
-  static Result<VirtualNetwork> enter(const checker::Topology& topology);
+  static Result<VirtualNetwork> enter(const Scenario& scenario);
 
+  // Of the simulated core, or of the voicemail server, which run in this process.
   static IpAddress get_core_ip();
+  static SocketAddress get_core_node_address(std::size_t core_index);
   static AddressPool get_phone_addresses();
   // One host for each node.
   [[nodiscard]] std::vector<cluster::Host> get_hosts() const;
   // Returns the words that make a command run in the namespace of `node`.
   [[nodiscard]] std::vector<std::string> get_command_prefix(const NodeId& node) const;
+  [[nodiscard]] std::vector<std::string> get_core_command_prefix(std::size_t core_index) const;
 
   // Drops the packets that an isolate or limit_packet_rate `event` selects. Filters with different
   // IDs may overlap.
@@ -29,14 +32,19 @@ class VirtualNetwork {
   struct NodeNamespace {
     IpAddress ip;
     net::FileDescriptor descriptor;
+
+    [[nodiscard]] std::string get_path() const;
+    [[nodiscard]] std::vector<std::string> get_command_prefix() const;
   };
 
   [[nodiscard]] std::string make_isolation_rules(const Event& event) const;
   [[nodiscard]] std::string make_rate_limit_rules(const Event& event) const;
-  Result<> add_node(const NodeId& node);
-  [[nodiscard]] std::string get_namespace_path(const NodeId& node) const;
+  // Creates `node_namespace`, and its link to the router.
+  Result<> add_namespace(const IpAddress& ip, NodeNamespace& node_namespace);
 
   std::map<NodeId, NodeNamespace> namespaces_;
+  std::vector<NodeNamespace> core_namespaces_;
+  std::size_t link_count_ = 0;
 };
 
 }  // namespace sigedge::load

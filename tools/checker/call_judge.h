@@ -1,0 +1,55 @@
+// Judges calls by what their two phones saw. docs/kamailio.md defines the groups and the rules.
+#pragma once
+
+#include <bitset>
+#include <optional>
+#include <span>
+
+#include "checker/run_record.h"
+
+namespace sigedge::checker {
+
+inline constexpr std::size_t kMaxCoreNodeCount = 16;
+using CoreNodeSet = std::bitset<kMaxCoreNodeCount>;
+
+enum class CalleeState : std::uint8_t { kOnline, kClosed, kPoweredOff };
+
+struct CallHistory {
+  std::string call_id;
+  CalleeState callee_state = CalleeState::kOnline;
+  bool has_access_outage = false;
+  Duration caller_delay{};  // One way, as is `callee_delay`.
+  Duration callee_delay{};
+  CoreNodeSet core_nodes;  // Those that the callee's INVITE passed.
+
+  RunTime placed_at{};
+  RunTime rang_at = kNever;
+  RunTime final_response_at = kNever;  // At the caller, for the initial INVITE.
+  RunTime last_message_at{};
+
+  bool has_reached_voicemail = false;
+  bool is_callee_ringing = false;
+  // Each describes the first occurrence, and is empty if there was none.
+  std::string failure;
+  std::string repeated_request;
+  std::string unanswered_request;
+};
+
+// The start of a node action.
+struct CallFault {
+  RunTime time{};
+  CoreNodeSet failed_core_nodes;
+};
+
+struct CallExpectations {
+  // A call that has not rung at a fault, or is placed within this time after it, may fail.
+  Duration recovery_time{};
+  std::optional<Duration> max_ring_delay;
+};
+
+// Adds `call` to the statistics of its group, and adds the violations that the group does not
+// excuse.
+void judge_call(const CallHistory& call, std::span<const CallFault> faults,
+                const CallExpectations& expectations, RunRecord& record);
+
+}  // namespace sigedge::checker

@@ -1,0 +1,71 @@
+#include "load/call_agents.h"
+
+namespace sigedge::load {
+
+CallAgents::CallAgents(PhoneFleet& fleet, std::size_t phone_count) : fleet_(fleet) {
+  for (std::uint32_t index = 0; index < phone_count; ++index) agents_.emplace_back(*this, index);
+  fleet.on_other_message = [this](std::uint32_t phone_index, ByteView message) {
+    flow_deliveries_.push_back({phone_index, copy_bytes(message)});
+  };
+  fleet.on_untracked_send_complete = [this](std::uint32_t phone_index, std::uint64_t message_number,
+                                            SendOutcome outcome) {
+    completions_.push_back({phone_index, message_number, outcome});
+  };
+}
+
+void CallAgents::send_message(MonotonicTime now, std::uint32_t phone_index, Bytes message) {
+  Agent& agent = agents_[phone_index];
+  agent.layer.send_message(now, {}, Transport::kTcp, std::move(message));
+  update_deadline(agent);
+}
+
+std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
+  now_ = now;
+  for (const Completion& completion : std::exchange(completions_, {})) {
+    Agent& agent = agents_[completion.phone_index];
+    const auto entry = agent.keys_by_message_number.extract(completion.message_number);
+    if (!entry) continue;
+    agent.layer.complete_send(now, entry.mapped(), completion.outcome);
+    update_deadline(agent);
+  }
+  for (Delivery& delivery : std::exchange(flow_deliveries_, {})) {
+    Agent& agent = agents_[delivery.phone_index];
+    const sip::Message message = sip::parse_message(to_string_view(delivery.message));
+    if (!message.is_valid() ||
+        agent.layer.receive_message(now, {}, message, {.peer = {.transport = Transport::kTcp}}) ==
+            sip::Reception::kForward) {
+      peer_deliveries_.push_back(std::move(delivery));
+    }
+    update_deadline(agent);
+  }
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
+    Agent& agent = agents_[deadlines_.begin()->second];
+    agent.layer.handle_timeout(now);
+    update_deadline(agent);
+  }
+  return std::exchange(peer_deliveries_, {});
+}
+
+MonotonicTime CallAgents::get_next_deadline() const {
+  if (!completions_.empty() || !flow_deliveries_.empty() || !peer_deliveries_.empty()) return now_;
+  return deadlines_.empty() ? kNoDeadline : deadlines_.begin()->first;
+}
+
+void CallAgents::update_deadline(Agent& agent) {
+  deadlines_.erase({agent.deadline, agent.phone_index});
+  agent.deadline = agent.layer.get_next_deadline();
+  if (agent.deadline != kNoDeadline) deadlines_.emplace(agent.deadline, agent.phone_index);
+}
+
+bool CallAgents::Agent::send_on_flow(sip::FlowMessage message) {
+  const std::optional<std::uint64_t> message_number =
+      owner.fleet_.send_untracked_message(phone_index, std::move(message.content));
+  if (message_number) keys_by_message_number[*message_number] = message.key;
+  return message_number.has_value();
+}
+
+void CallAgents::Agent::send_to_peer(ByteView message) {
+  owner.peer_deliveries_.push_back({phone_index, copy_bytes(message)});
+}
+
+}  // namespace sigedge::load

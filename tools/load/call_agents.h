@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "load/phone_fleet.h"
+#include "sip/transaction_layer.h"
+
+namespace sigedge::load {
+
+// The agent's production transaction layer for each phone of a lane, between its flow and a user
+// agent on TCP. Not thread-safe.
+class CallAgents {
+ public:
+  struct Delivery {
+    std::uint32_t phone_index = 0;
+    Bytes message;
+  };
+
+  // `fleet` must outlive the agents.
+  CallAgents(PhoneFleet& fleet, std::size_t phone_count);
+  CallAgents(const CallAgents&) = delete;
+  CallAgents& operator=(const CallAgents&) = delete;
+
+  void send_message(MonotonicTime now, std::uint32_t phone_index, Bytes message);
+  // Handles what the flows have reported and the timers that are due. Returns the messages for the
+  // user agents.
+  std::vector<Delivery> run_due_work(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+ private:
+  struct Agent final : sip::TransactionOutput {
+    Agent(CallAgents& agents, std::uint32_t index) : owner(agents), phone_index(index) {}
+
+    bool send_on_flow(sip::FlowMessage message) override;
+    void send_to_peer(ByteView message) override;
+
+    CallAgents& owner;
+    const std::uint32_t phone_index;
+    sip::TransactionLayer layer{sip::TransactionRole::kAgent, *this};
+    absl::flat_hash_map<std::uint64_t, sip::TransactionKey> keys_by_message_number;
+    MonotonicTime deadline = kNoDeadline;
+  };
+
+  struct Completion {
+    std::uint32_t phone_index = 0;
+    std::uint64_t message_number = 0;
+    SendOutcome outcome{};
+  };
+
+  void update_deadline(Agent& agent);
+
+  PhoneFleet& fleet_;
+  std::deque<Agent> agents_;
+  std::set<std::pair<MonotonicTime, std::uint32_t>> deadlines_;
+  MonotonicTime now_;
+  // The fleet reports these while a client runs, when no client may be called.
+  std::vector<Delivery> flow_deliveries_;
+  std::vector<Completion> completions_;
+  std::vector<Delivery> peer_deliveries_;
+};
+
+}  // namespace sigedge::load

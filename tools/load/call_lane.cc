@@ -1,0 +1,220 @@
+#include "load/call_lane.h"
+
+#include <cmath>
+
+#include "load/kamailio_pool.h"
+#include "load/zipf_sampler.h"
+
+namespace sigedge::load {
+namespace {
+
+using checker::CalleeState;
+
+constexpr std::size_t kMaxPendingRegistrationCount = 64;
+constexpr Duration kRegistrationRetryDelay = 500ms;
+// Callees follow a Zipf distribution, whose busiest phones are like a call centre's PBX.
+constexpr double kCalleeZipfExponent = 0.99;
+constexpr double kMaxCallsPerPhonePerS = 20;
+// The time that the CLOSE frames of time 0 have to reach the proxies.
+constexpr Duration kFlowCloseTime = 500ms;
+
+std::uint32_t count_phones(const LaneState& state, double share) {
+  return static_cast<std::uint32_t>(std::floor(state.phone_count * share));
+}
+
+std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
+  std::vector<checker::CallFault> faults;
+  for (const Event& event : scenario.events) {
+    if (!event.is_node_action() || event.action == Action::kAdd) continue;
+    faults.push_back({event.time});
+    if (event.action == Action::kDrain) continue;
+    for (const std::size_t index : event.core_indexes) faults.back().failed_core_nodes.set(index);
+  }
+  return faults;
+}
+
+}  // namespace
+
+CallLane::CallLane(LaneState& state, PhoneFleet& fleet)
+    : state_(state),
+      settings_(*state.scenario.calls),
+      fleet_(fleet),
+      agents_(fleet, state.phone_count),
+      core_addresses_(KamailioPool::list_addresses(settings_)),
+      first_powered_off_index_(state.phone_count -
+                               count_phones(state, settings_.powered_off_callee_probability)),
+      first_closed_index_(first_powered_off_index_ -
+                          count_phones(state, settings_.closed_callee_probability)) {}
+
+void CallLane::schedule_calls(ArrivalSchedule& schedule) {
+  if (first_closed_index_ < 2) {
+    state_.record.invalid_reasons.push_back(fmt::format(
+        "a phone thread has {} phones for calls, expected at least 2", first_closed_index_));
+    return;
+  }
+  for (std::uint32_t index = first_closed_index_; index < state_.phone_count; ++index) {
+    if (index < first_powered_off_index_) {
+      fleet_.close_phone(index);
+    } else {
+      fleet_.set_offline(index, true);
+    }
+  }
+  const double rate = settings_.rate_per_s / state_.lane.count;
+  const ZipfSampler sampler({first_closed_index_, kCalleeZipfExponent, rate,
+                             std::max(kMaxCallsPerPhonePerS, 2 * rate / first_closed_index_)},
+                            Lane{});
+  schedule.add_poisson_arrivals({0s, state_.scenario.duration}, rate,
+                                [this, sampler](RunTime time) {
+                                  place_call(time, sampler.sample_phone_index(state_.random));
+                                });
+}
+
+void CallLane::record_access_outage() {
+  for (const auto& [deadline, call_index] : deadlines_) {
+    if (is_in_access_outage(calls_[call_index])) calls_[call_index].call.record_access_outage();
+  }
+}
+
+void CallLane::run_due_work(MonotonicTime now) {
+  for (const CallAgents::Delivery& delivery : agents_.run_due_work(now)) {
+    handle_delivery(now, delivery);
+  }
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now - state_.origin) {
+    const std::size_t call_index = deadlines_.begin()->second;
+    calls_[call_index].call.handle_timeout(now - state_.origin);
+    flush_call(now, call_index);
+  }
+
+  while (next_registration_index_ < state_.phone_count &&
+         next_registration_index_ < registered_count_ + kMaxPendingRegistrationCount &&
+         fleet_.is_ready(next_registration_index_)) {
+    send_registration(now, next_registration_index_++);
+  }
+  for (; !registration_retries_.empty() && registration_retries_.front().first <= now;
+       registration_retries_.pop_front()) {
+    send_registration(now, registration_retries_.front().second);
+  }
+}
+
+MonotonicTime CallLane::get_next_deadline() const {
+  MonotonicTime deadline = agents_.get_next_deadline();
+  if (!deadlines_.empty()) deadline = std::min(deadline, state_.origin + deadlines_.begin()->first);
+  if (registration_retries_.empty()) return deadline;
+  return std::min(deadline, registration_retries_.front().first);
+}
+
+void CallLane::finish_run() {
+  const std::vector<checker::CallFault> faults = list_call_faults(state_.scenario);
+  for (const CallEntry& entry : calls_) {
+    if (entry.deadline != checker::kNever) continue;
+    judge_call(entry.call.get_history(), faults, settings_.expectations, state_.record);
+  }
+  if (calls_.empty() || !deadlines_.empty()) {
+    state_.record.invalid_reasons.push_back(fmt::format("a phone thread finished {} of {} calls",
+                                                        calls_.size() - deadlines_.size(),
+                                                        calls_.size()));
+  }
+}
+
+void CallLane::send_registration(MonotonicTime now, std::uint32_t phone_index) {
+  const std::string identity = fleet_.get_identity(phone_index);
+  const Dialog dialog{.call_id = "registration@" + get_device_host(phone_index),
+                      .local_party = fmt::format("<{}>;tag=phone", identity),
+                      .remote_party = fmt::format("<{}>", identity),
+                      .remote_target = "sip:" + identity.substr(identity.find('@') + 1),
+                      .device_host = get_device_host(phone_index)};
+  agents_.send_message(now, phone_index,
+                       dialog.make_request("REGISTER", ++registration_cseq_number_));
+}
+
+void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
+  SeededRandom& random = state_.random;
+  const std::uint32_t caller_index =
+      (callee_index + 1 + random.generate_index(first_closed_index_ - 1)) % first_closed_index_;
+  CalleeState callee_state = CalleeState::kOnline;
+  const std::uint32_t any_index = random.generate_index(state_.phone_count);
+  if (any_index >= first_closed_index_ && scheduled_at > kFlowCloseTime) {
+    callee_index = any_index;
+    callee_state =
+        any_index < first_powered_off_index_ ? CalleeState::kClosed : CalleeState::kPoweredOff;
+  }
+
+  const auto select_party = [&] {
+    return random.generate_boolean(0.5) ? Party::kCaller : Party::kCallee;
+  };
+  CallPlan plan{
+      .identities = {{fleet_.get_identity(caller_index), fleet_.get_identity(callee_index)}},
+      .device_hosts = {{get_device_host(caller_index), get_device_host(callee_index)}},
+      .ring_time = random.generate_duration(settings_.min_ring_time, settings_.max_ring_time),
+      .talk_time = settings_.talk_time,
+      .is_cancelled = callee_state == CalleeState::kOnline &&
+                      random.generate_boolean(settings_.cancel_probability),
+      .reinvite_sender = select_party(),
+      .bye_sender = select_party()};
+  checker::CallHistory history{
+      .call_id = fmt::format("{}@{}", calls_.size(), get_device_host(caller_index)),
+      .callee_state = callee_state,
+      .caller_delay = fleet_.get_one_way_delay(caller_index),
+      .callee_delay = fleet_.get_one_way_delay(callee_index),
+      .placed_at = scheduled_at};
+  calls_.push_back(
+      {{{caller_index, callee_index}}, Call(std::move(plan), std::move(history), call_output_)});
+  if (is_in_access_outage(calls_.back())) calls_.back().call.record_access_outage();
+  flush_call(net::read_monotonic_time(), calls_.size() - 1);
+}
+
+void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& delivery) {
+  const sip::Message message = sip::parse_message(to_string_view(delivery.message));
+  if (message.cseq_method == "REGISTER") {
+    if (message.status_code == 200) ++registered_count_;
+    if (message.status_code > 200) {
+      registration_retries_.emplace_back(now + kRegistrationRetryDelay, delivery.phone_index);
+    }
+    return;
+  }
+
+  const std::string_view call_id = message.get_value(sip::HeaderType::kCallId);
+  const std::size_t call_index =
+      sip::parse_decimal(call_id.substr(0, call_id.find('@'))).value_or(UINT32_MAX);
+  if (!message.is_valid() || call_index >= calls_.size() ||
+      std::ranges::count(calls_[call_index].phone_indexes.values, delivery.phone_index) == 0) {
+    state_.record.add_violation("P4: a phone received a malformed message, or another call's",
+                                fmt::format("Call-ID {:?}", call_id));
+    return;
+  }
+  CallEntry& entry = calls_[call_index];
+  if (message.method == "INVITE" && sip::get_to_tag(message).empty()) {
+    for (std::size_t index = 0; index < core_addresses_.size(); ++index) {
+      if (message.text.find(core_addresses_[index]) != std::string_view::npos) {
+        entry.call.record_core_node(index);
+      }
+    }
+  }
+  const bool is_caller = entry.phone_indexes[Party::kCaller] == delivery.phone_index;
+  entry.call.handle_message(now - state_.origin, is_caller ? Party::kCaller : Party::kCallee,
+                            message);
+  flush_call(now, call_index);
+}
+
+void CallLane::flush_call(MonotonicTime now, std::size_t call_index) {
+  CallEntry& entry = calls_[call_index];
+  for (CallMessage& message : call_output_) {
+    agents_.send_message(now, entry.phone_indexes[message.sender], std::move(message.content));
+  }
+  call_output_.clear();
+  deadlines_.erase({entry.deadline, call_index});
+  entry.deadline = entry.call.get_next_deadline();
+  if (entry.deadline != checker::kNever) deadlines_.emplace(entry.deadline, call_index);
+}
+
+bool CallLane::is_in_access_outage(const CallEntry& entry) const {
+  return std::ranges::any_of(entry.phone_indexes.values, [this](std::uint32_t phone_index) {
+    return phone_index < first_closed_index_ && !fleet_.is_ready(phone_index);
+  });
+}
+
+std::string CallLane::get_device_host(std::uint32_t phone_index) const {
+  return fmt::format("device-{}.invalid", state_.lane.get_phone_number(phone_index));
+}
+
+}  // namespace sigedge::load
