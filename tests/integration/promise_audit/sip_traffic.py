@@ -159,7 +159,7 @@ class SipTraffic:
         if message.startswith(b"OPTIONS "):  # A gateway's probe.
             return connection.send_message(build_response(message))
         # A gateway's own response to an undelivered request. The checker judges that request.
-        if message.startswith(b"SIP/2.0 480 "):
+        if get_header(message, "Sigedge-Reason"):
             return
         identity = get_header(message, "P-Asserted-Identity").strip("<>")
         self._record_delivery(message, identity)
