@@ -64,12 +64,16 @@ void append_header(std::string& output, const Header& header) {
 }  // namespace
 
 std::optional<std::string> make_canonical_text(const Message& message) {
-  if (std::ranges::none_of(message.headers, [](const Header& header) {
+  const std::string_view start_line(message.text.data(),
+                                    message.headers.front().line.data() - kCrlf.size());
+  const bool lacks_space = !message.is_request() && start_line.find(' ') == start_line.rfind(' ');
+  if (!lacks_space && std::ranges::none_of(message.headers, [](const Header& header) {
         return needs_rewrite(header) || resembles_content_length(header) || can_stop_parser(header);
       })) {
     return std::nullopt;
   }
-  std::string text(message.text.data(), message.headers.front().line.data());
+  std::string text;
+  append_parts(text, {start_line, lacks_space ? " " : "", kCrlf});
   for (const bool is_last_group : {false, true}) {
     for (const Header& header : message.headers) {
       if (can_stop_parser(header) == is_last_group) append_header(text, header);

@@ -79,7 +79,8 @@ void GatewayRules::advance_time(MonotonicTime now) {
 }
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                          std::string_view text) const {
+                                          std::string_view text,
+                                          const std::optional<SocketAddress>& phone_address) const {
   ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
   const Message& message = proxied.get_message();
   if (message.is_request() && !is_legacy_gateway_present_ && has_anonymous_sender(message)) {
@@ -95,6 +96,10 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   proxied.get_editor().add_header(
       HeaderType::kAssertedIdentity,
       {"<", make_identity_uri(identity, options_.identity_domain), ">"});
+  if (phone_address && message.is_request() &&
+      (options_.reports_address_in_all_requests || message.method == "REGISTER")) {
+    proxied.get_editor().add_header(HeaderType::kPhoneAddress, {to_string(*phone_address)});
+  }
   return message.is_request() ? route_uplink_request(endpoint, proxied)
                               : route_uplink_response(endpoint, proxied);
 }
@@ -210,7 +215,14 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
       }
     }
   }
-  return {response.forward_message(options_.max_core_message_size), return_path};
+  Decision decision = response.forward_message(SIZE_MAX);
+  if (decision.message.size() > options_.max_core_message_size && message.status_code >= 200) {
+    // The caller would otherwise wait for the transaction's timeout.
+    decision.message = make_response(parse_message(to_string_view(decision.message)),
+                                     {500, "Response Too Large"}, "0");
+  }
+  if (decision.message.size() > options_.max_core_message_size) return {{Outcome::kTooLarge}};
+  return {std::move(decision), return_path};
 }
 
 std::optional<TokenContent> GatewayRules::consume_dialog_route(const EndpointId& endpoint,

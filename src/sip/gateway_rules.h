@@ -22,6 +22,10 @@ struct GatewayOptions {
   std::size_t max_core_message_size = kMaxMessageSize;
   // The option tags that Proxy-Require may list in addition to "privacy".
   std::vector<std::string> proxy_require_options;
+  // Adds Sigedge-Phone-Address to every request instead of only to REGISTER, so that the core knows
+  // the address at the time of a call. Off, because a core that does not remove the header would
+  // relay it to outside callees (journal/0133-phone-address.md).
+  bool reports_address_in_all_requests = false;
 };
 
 // A forwarded request goes to the configured core, and a forwarded response along `return_path`.
@@ -55,9 +59,10 @@ class GatewayRules {
   // of such a gateway can be in progress.
   void advance_time(MonotonicTime now);
 
-  // `endpoint` and `identity` are authenticated. `text` is untrusted.
-  [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                            std::string_view text) const;
+  // Only `text` is untrusted. `phone_address` is the one that the phone's proxy has validated.
+  [[nodiscard]] UplinkDecision route_uplink(
+      const EndpointId& endpoint, std::string_view identity, std::string_view text,
+      const std::optional<SocketAddress>& phone_address = {}) const;
   // The caller has checked that `source` belongs to the core.
   [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame) const;
 

@@ -24,6 +24,8 @@ bool is_parameter_value(std::string_view value) {
 }
 
 bool has_expected_via_value(const Parameter& parameter) {
+  // Kamailio ends the header at a comma inside quotes.
+  if (contains_any(parameter.value, ",")) return false;
   if (is_any_ignoring_case(parameter.name, {"alias", "hidden"})) return parameter.value.empty();
   return (!parameter.value.empty() && !parameter.value.starts_with('"')) ||
          !is_any_ignoring_case(parameter.name, {"branch", "received", "maddr", "ttl", "comp", "i"});

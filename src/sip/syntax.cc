@@ -26,6 +26,8 @@ class CharacterSet {
   std::array<bool, 256> members_{};
 };
 
+constexpr std::size_t kMaxPortDigitCount = 5;
+
 constexpr std::string_view kAlphanumerics =
     "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
 constexpr CharacterSet kWhitespace = {" \t\r\n"};
@@ -160,7 +162,7 @@ std::optional<HostPort> parse_host_port(std::string_view text) {
   if (text.starts_with('[')) {
     std::string_view remainder = text.substr(1);
     const std::size_t literal_size = consume_characters(remainder, kIpv6Characters).size();
-    if (!remainder.starts_with(']')) return std::nullopt;
+    if (literal_size < 2 || !remainder.starts_with(']')) return std::nullopt;
     host_port.host = text.substr(0, literal_size + 2);
     text = remainder.substr(1);
   } else {
@@ -168,8 +170,9 @@ std::optional<HostPort> parse_host_port(std::string_view text) {
   }
   if (host_port.host.empty()) return std::nullopt;
   if (consume_separator(text, ':')) {
-    const auto port = parse_decimal(trim_whitespace(text));
-    if (!port || *port > UINT16_MAX) return std::nullopt;
+    const std::string_view digits = trim_whitespace(text);
+    const auto port = parse_decimal(digits);
+    if (!port || *port > UINT16_MAX || digits.size() > kMaxPortDigitCount) return std::nullopt;
     host_port.port = *port;
   } else if (!text.empty()) {
     return std::nullopt;

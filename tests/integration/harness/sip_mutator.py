@@ -10,7 +10,7 @@ FRAGMENTS = [
     b";branch=z9hG4bKother", b";branch", b";tag=other", b";received=::1", b";rport", b";rport=1",
     b";alias", b";alias=1", b";hidden", b";i=1", b";ttl", b";comp=sigcomp", b";maddr=[::1]",
     b';x="a;b,c"', b';x="\\""', b", SIP/2.0/UDP [::1]:5070", b" <sip:forged@sigedge.test>",
-    b"4294967296",
+    b"4294967296", b"000000", b';x="a;b=c d"', b";rport=", b";x=", b"[]",
 ]
 HEADER_LINES = [
     *(name + b": " + size for size in (b"0", b"7", b"80000") for name in (

@@ -222,12 +222,218 @@ TEST_F(GatewayRulesTest, ForwardsMutatedMessageOnlyAsOneWellFramedMessageWithOne
   EXPECT_GT(forwarded_count, 1000);
 }
 
+TEST_F(GatewayRulesTest, WritesOneContentLengthBeforeAllExtensionHeaders) {
+  const auto decision = send_uplink(make_request(
+      {.headers = "Retry-After: x\r\nContent_Length: 0\r\nSubject : a\r\n l: 0\r\nl: 004\r\n",
+       .body = "body"}));
+  EXPECT_THAT(
+      copy_text(decision.message),
+      testing::AllOf(HasSubstr("CSeq: 7 INVITE\r\nMax-Forwards: 70\r\nContent-Length: 4\r\n"),
+                     testing::EndsWith(">\r\nSubject: a l: 0\r\nRetry-After: x\r\n\r\nbody")));
+}
+
+TEST_F(GatewayRulesTest, RejectsRequestThatTheCoreCouldReadDifferently) {
+  const std::string via(kPhoneVia);
+  const auto repeat_text = [](const std::string& text, std::size_t repetition_count) {
+    return fmt::to_string(fmt::join(std::vector(repetition_count, text), ""));
+  };
+  const std::vector<std::pair<RequestParts, std::string>> cases = {
+      {{.method = "register"}, "Method Is Not In Upper Case"},
+      {{.method = "MSRP"}, "Reserved Method"},
+      {{.method = "kdmq"}, "Reserved Method"},
+      {{.uri = "sip:a\tb@h"}, "Malformed Request-URI"},
+      {{.via = via + ";Branch=b"}, "Malformed Via"},
+      {{.via = via + ";x=\"a,b\""}, "Malformed Via"},
+      {{.via = via + ";received"}, "Malformed Via"},
+      {{.via = via + ", SIP/2.0/UDP h:005060"}, "Malformed Via"},
+      {{.via = via + repeat_text(";x", 32)}, "Malformed Via"},
+      {{.via = via + repeat_text("," + via, 128)}, "More Than 128 Vias"},
+      {{.to = "<sip:b@h>;tag=1;tag=2"}, "Malformed To"},
+      {{.to = "<sip:b@h> <sip:c@h>"}, "Malformed To"},
+      {{.headers = std::string("X: \0\r\n", 6)}, "NUL In Header Section"},
+      {{.headers = repeat_text("X:\r\n", 1024)}, "More Than 1024 Headers"},
+  };
+  for (const auto& [parts, expected_reason] : cases) {
+    EXPECT_THAT(copy_text(send_uplink(make_request(parts)).message),
+                testing::StartsWith("SIP/2.0 400 " + expected_reason + "\r\n"));
+  }
+}
+
+TEST_F(GatewayRulesTest, UnfoldsTheHeadersOfItsOwnResponseToTheCore) {
+  const auto decision = send_downlink(make_request({.to = "a\n l: 9000\r\r\n <sip:b@h>"}));
+  EXPECT_EQ(get_status_code(decision), 400);
+  EXPECT_THAT(copy_text(decision.message), HasSubstr("To: a l: 9000 <sip:b@h>;tag="));
+}
+
+TEST_F(GatewayRulesTest, AcceptsReformattedViasButNoChangedOne) {
+  RequestParts parts = make_downlink_parts();
+  const std::string caller_via =
+      "\r\nVia: SIP/2.0/UDP Caller.test:5060;branch=b;received=2001:db8::1";
+  parts.via += caller_via;
+  const std::string response = answer_request(send_downlink(make_request(parts)));
+  EXPECT_TRUE(
+      send_uplink(replace_once(response, caller_via,
+                               " , sip/2.0/udp caller.test ; Received = 2001:DB8:0::1;branch=b"))
+          .is_forwarded());
+  const std::vector<std::array<std::string, 2>> changes = {
+      {caller_via, ""},
+      {caller_via, caller_via + caller_via},
+      {"Caller", "other"},
+      {":5060", ":5061"},
+      {"db8::1", "db8::2"},
+      {";branch=b", ";branch=b;maddr=h"},
+      {"z9hG4bKcore", "z9hG4bKcore;branch=other"},
+      {"call-1", "call-2"},
+      {"CSeq: 7", "CSeq: 8"},
+      {";list=", ";other="}};
+  for (const auto& [old_text, new_text] : changes) {
+    EXPECT_EQ(send_uplink(replace_once(response, old_text, new_text)).outcome,
+              Outcome::kInvalidRoute)
+        << new_text;
+  }
+}
+
+// The tokens are those that release 0.1.0 issues for this fixture.
+TEST_F(GatewayRulesTest, AcceptsReturnTokenOfVersion1WhileItsTransactionCanLast) {
+  EXPECT_EQ(make_endpoint_token(*key_ring_, alice_), "AQAAAAAAAAAAAAAAAAAAAP72F3cVPvsM2C3N");
+  const std::string request = make_request(
+      {.via = "SIP/2.0/UDP edge.test;branch=b;token=AAAAAAAAAAAAAP__wAACCZxAARPYA4jVPKew_rAIXG81," +
+              make_downlink_parts().via});
+  const std::string response = copy_text(make_response(parse_message(request), {200, "OK"}, "2"));
+  const auto is_accepted_at = [&](Duration elapsed_time) {
+    rules_.advance_time(MonotonicTime() + elapsed_time);
+    return send_uplink(response).return_path == ReturnPath{core_, 5080, 3};
+  };
+  EXPECT_TRUE(is_accepted_at(0min));
+  EXPECT_FALSE(send_uplink(replace_once(response, "bKcore", "bKcore;branch=b")).is_forwarded());
+  EXPECT_TRUE(is_accepted_at(9min));
+  EXPECT_FALSE(is_accepted_at(10min));
+  rules_.set_legacy_gateway_present(true);
+  EXPECT_TRUE(is_accepted_at(60min));
+  rules_.set_legacy_gateway_present(false);
+  EXPECT_TRUE(is_accepted_at(69min));
+  EXPECT_FALSE(is_accepted_at(70min));
+}
+
+TEST_F(GatewayRulesTest, IssuesNoPrivateTokenWhileGatewayOfVersion1Runs) {
+  const std::string request = make_request({.headers = "Privacy: id\r\n"});
+  EXPECT_NE(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
+  rules_.set_legacy_gateway_present(true);
+  EXPECT_EQ(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
+}
+
+TEST_F(GatewayRulesTest, DeliversConcealedContactOnlyToItsOwnerWhileItsKeyIsInTheRing) {
+  const auto invite = send_uplink(make_request(
+      {.headers = "Privacy: user;critical\r\nm: Al <sip:alice@h;gr=1>;+sip.instance=1;video\r\n"}));
+  EXPECT_THAT(get_elements(invite, kPrivacy), ElementsAre("id;user;critical"));
+  const std::string contact = get_elements(invite, kContact).at(0);
+  EXPECT_THAT(contact, testing::MatchesRegex("<sip:anonymous@anonymous.invalid;edge=[^;]*>;video"));
+
+  const std::string request = make_request({.uri = std::string(parse_name_address(contact).uri),
+                                            .headers = "Route: " + make_route(bob_) + "\r\n"});
+  rules_.set_key_ring(make_key_ring({2, 1}));
+  const auto decision = send_downlink(request);
+  EXPECT_EQ(decision.endpoint, alice_);
+  EXPECT_EQ(parse_message(to_string_view(decision.message)).request_uri, "sip:alice@h;gr=1");
+  rules_.set_key_ring(make_key_ring({2}));
+  EXPECT_EQ(get_status_code(send_downlink(request)), 403);
+}
+
+TEST_F(GatewayRulesTest, BranchOfAnonymousRequestNeedsTheKeyAndIsSharedWithItsCancel) {
+  const auto get_branch = [this](const RequestParts& parts) {
+    const auto decision = send_uplink(replace_once(make_request(parts), "alice@", "anonymous@"));
+    return std::string(parse_message(to_string_view(decision.message)).top_via.branch);
+  };
+  const std::string branch = get_branch({.headers = "Privacy: id\r\n"});
+  rules_.set_key_ring(make_key_ring({2, 1}));
+  EXPECT_EQ(get_branch({.method = "CANCEL"}), branch);
+  rules_.set_key_ring(make_key_ring({3}));
+  EXPECT_NE(get_branch({}), branch);
+}
+
+TEST_F(GatewayRulesTest, PhoneCannotReportTheGatewayAsUnavailable) {
+  const auto request = send_downlink(make_request(make_downlink_parts()));
+  const auto decision =
+      send_uplink(answer_request(request, 503, "Retry-After: 9\r\nsigedge-reason: x\r\n"));
+  EXPECT_EQ(get_status_code(decision), 500);
+  EXPECT_THAT(copy_text(decision.message),
+              Not(testing::ContainsRegex("Retry-After|sigedge-reason")));
+}
+
+TEST_F(GatewayRulesTest, AddsTheSpaceBeforeAnEmptyReasonPhrase) {
+  const std::string response = answer_request(send_downlink(make_request(make_downlink_parts())));
+  EXPECT_THAT(copy_text(send_uplink(replace_once(response, " Reason", "")).message),
+              testing::StartsWith("SIP/2.0 200 \r\n"));
+}
+
+TEST_F(GatewayRulesTest, AppliesTheCoresSizeLimitToTheRewrittenMessage) {
+  const std::size_t size = send_uplink(make_request()).message.size();
+  for (const std::size_t limit : {size, size - 1}) {
+    rules_ = GatewayRules({.advertised_address = "edge.test", .max_core_message_size = limit},
+                          key_ring_);
+    EXPECT_EQ(get_status_code(send_uplink(make_request())), limit == size ? 0 : 513);
+  }
+}
+
+TEST_F(GatewayRulesTest, ReplacesOversizedFinalResponse) {
+  rules_ =
+      GatewayRules({.advertised_address = "edge.test", .max_core_message_size = 1300}, key_ring_);
+  const auto request = send_downlink(make_request(make_downlink_parts()));
+  const std::string header = "X: " + std::string(1300, 'x') + "\r\n";
+  EXPECT_EQ(send_uplink(answer_request(request, 180, header)).outcome, Outcome::kTooLarge);
+  const auto decision = send_uplink(answer_request(request, 200, header));
+  EXPECT_EQ(get_status_code(decision), 500);
+  EXPECT_THAT(get_elements(decision, kVia), ElementsAre(make_downlink_parts().via));
+}
+
+TEST_F(GatewayRulesTest, ReportsOnlyTheValidatedPhoneAddressAndOnlyToTheCore) {
+  const std::string header = "Sigedge-Phone-Address: 192.0.2.1:1\r\n";
+  const auto get_addresses = [&](const std::string& method) {
+    return get_elements(
+        rules_.route_uplink(alice_, "alice", make_request({.method = method, .headers = header}),
+                            *parse_socket_address("[2001:db8::7]:4000")),
+        kPhoneAddress);
+  };
+  EXPECT_THAT(get_addresses("REGISTER"), ElementsAre("[2001:db8::7]:4000"));
+  EXPECT_THAT(get_addresses("INVITE"), IsEmpty());
+  rules_ = GatewayRules(
+      {.advertised_address = "edge.test", .reports_address_in_all_requests = true}, key_ring_);
+  EXPECT_THAT(get_addresses("INVITE"), ElementsAre("[2001:db8::7]:4000"));
+
+  RequestParts parts = make_downlink_parts();
+  parts.headers += header;
+  const auto decision = send_downlink(make_request(parts));
+  EXPECT_TRUE(decision.is_forwarded());
+  EXPECT_THAT(get_elements(decision, kPhoneAddress), IsEmpty());
+}
+
+TEST_F(GatewayRulesTest, ConvertsBetweenStrictAndLooseRouting) {
+  const std::string own_route = make_route(alice_);
+  const std::string from_strict_router =
+      make_request({.uri = std::string(parse_name_address(own_route).uri),
+                    .headers = "Route: <sip:next;%6cr>, <sip:target@h>\r\n"});
+  const std::string to_strict_router =
+      make_request({.uri = "sip:target@h",
+                    .to = "sip:b@h;tag=2",
+                    .headers = "Route: " + own_route + ", <sip:next>\r\n"});
+  const auto expect_loose_routing = [](const Decision& decision) {
+    EXPECT_THAT(copy_text(decision.message), testing::StartsWith("INVITE sip:target@h "));
+    EXPECT_THAT(get_elements(decision, kRoute), ElementsAre("<sip:next;%6cr>"));
+  };
+  expect_loose_routing(send_uplink(from_strict_router));
+  expect_loose_routing(send_downlink(from_strict_router));
+  const auto decision = send_uplink(to_strict_router);
+  EXPECT_THAT(copy_text(decision.message), testing::StartsWith("INVITE sip:next "));
+  EXPECT_THAT(get_elements(decision, kRoute), ElementsAre("<sip:target@h>"));
+  EXPECT_EQ(decision.next_hop, "next:5060");
+}
+
 class AgentRulesTest : public testing::Test {
  protected:
-  Decision send_uplink(const std::string& text) {
+  PhoneDecision send_uplink(const std::string& text) {
     return rules_.route_uplink(phone_, {FrameType::kMessage, text});
   }
-  Decision send_register(const std::string& contact_uri) {
+  PhoneDecision send_register(const std::string& contact_uri) {
     return send_uplink(
         make_request({.method = "REGISTER", .headers = "Contact: <" + contact_uri + ">\r\n"}));
   }
@@ -242,7 +448,7 @@ class AgentRulesTest : public testing::Test {
 
 TEST_F(AgentRulesTest, RespondsToTheSourceRegardlessOfVia) {
   phone_ = make_peer("127.0.0.1:40000", Transport::kTcp);
-  const Decision request =
+  const PhoneDecision request =
       send_uplink(make_request({.via = "SIP/2.0/UDP h;rport;branch=b;received=192.0.2.1"}));
   EXPECT_THAT(get_elements(request, kVia),
               ElementsAre("SIP/2.0/UDP h;branch=b;received=127.0.0.1;rport=40000"));
@@ -254,13 +460,13 @@ TEST_F(AgentRulesTest, RespondsToTheSourceRegardlessOfVia) {
 }
 
 TEST_F(AgentRulesTest, KeepsThePeersRouteWithAnEqualAddress) {
-  const Decision request = send_uplink(
+  const PhoneDecision request = send_uplink(
       make_request({.headers = "Route: <sip:127.0.0.1;lr>,<sip:h;lr>,<sip:127.0.0.1;lr>\r\n"}));
   EXPECT_THAT(get_elements(request, kRoute), ElementsAre("<sip:h;lr>", "<sip:127.0.0.1;lr>"));
 }
 
 TEST_F(AgentRulesTest, RestoresOnlyItsOwnContactInRegisterResponse) {
-  const Decision request = send_register("sip:a@127.0.0.1:5070");
+  const PhoneDecision request = send_register("sip:a@127.0.0.1:5070");
   const std::string other_contact =
       "<sip:a@" + make_host_alias(make_key(2), {"127.0.0.1", 5070}).value() + ":5070>";
   const std::string contacts = "m: <" + get_contact_uri(request) + ">," + other_contact + "\r\n";
@@ -293,6 +499,35 @@ TEST_F(AgentRulesTest, ReplacesContactOfSuccessButNotOfRedirection) {
   EXPECT_THAT(get_contact_uri(send_uplink(answer_request(request, 200, contact))),
               testing::EndsWith(".invalid"));
   EXPECT_EQ(get_contact_uri(send_uplink(answer_request(request, 302, contact))), "sip:c@127.0.0.1");
+}
+
+TEST_F(AgentRulesTest, RespondsToTheViaPortUnlessThePhoneAsksForRportOrIsBehindNat) {
+  phone_ = make_peer("127.0.0.1:40000");
+  for (const auto& [sent_by, expected_port] :
+       std::vector<std::pair<std::string, int>>{{"127.0.0.1:5070", 5070},
+                                                {"phone.test", 5060},
+                                                {"127.0.0.1:5070;rport", 40000},
+                                                {"10.0.0.2:5070", 40000}}) {
+    const PhoneDecision request = send_uplink(make_request({.via = "SIP/2.0/UDP " + sent_by}));
+    EXPECT_EQ(request.phone.address.port, expected_port);
+    EXPECT_EQ(rules_.route_downlink(answer_request(request)).phone, request.phone);
+  }
+}
+
+TEST_F(AgentRulesTest, ConnectsToTheViaPortAfterTheRequestsConnectionHasClosed) {
+  phone_ = make_peer("127.0.0.1:40000", Transport::kTcp);
+  const PhoneDecision request = send_uplink(make_request({.via = "SIP/2.0/TCP h:5070;branch=b"}));
+  rules_.forget_socket(phone_);
+  EXPECT_EQ(rules_.route_downlink(answer_request(request)).phone,
+            make_peer("127.0.0.1:5070", Transport::kTcp));
+}
+
+TEST_F(AgentRulesTest, ExtendsPrivacyToTheCancelButNotToAnotherCall) {
+  send_uplink(make_request({.headers = "Privacy: id\r\n"}));
+  EXPECT_THAT(get_elements(send_uplink(make_request({.method = "CANCEL"})), kPrivacy),
+              ElementsAre("id"));
+  EXPECT_THAT(get_elements(send_uplink(replace_once(make_request(), "call-1", "call-2")), kPrivacy),
+              IsEmpty());
 }
 
 TEST_F(AgentRulesTest, DropsResponseWithAnotherTopVia) {
