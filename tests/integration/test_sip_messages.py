@@ -227,13 +227,13 @@ def test_gateway_ignores_sources_outside_the_core(peers, ports):
         peers.phone.receive_message(like=request, timeout_s=0.2)
 
 
-def test_unreachable_phone_yields_480_whose_ack_is_absorbed(peers):
+def test_unreachable_phone_yields_430_whose_ack_is_absorbed(peers):
     peers.agent.send_signal(signal.SIGTERM)
     peers.agent.wait_for_exit()
     invite = peers.binding.make_request(peers.core, "INVITE")
     peers.core.send_message(invite)
-    response = peers.core.receive_message(like=invite)
-    assert (response.status_code, peers.core.last_source) == (480, peers.core.default_peer)
+    response = peers.core.receive_final_message(like=invite)
+    assert (response.status_code, peers.core.last_source) == (430, peers.core.default_peer)
     ack = invite.replace_text("INVITE", "ACK").replace_text(
         f"To: {invite.get_value('To')}", f"To: {response.get_value('To')}"
     )
@@ -268,7 +268,25 @@ def test_rejection_by_tcp_phone_is_repeated(peers):
     invite = peers.binding.make_request(peers.core, "INVITE")
     peers.core.send_message(invite, Peer(peers.gateway.address))
     peers.phone.send_message(peers.phone.receive_message(like=invite).make_response(486))
-    assert [peers.core.receive_message(like=invite).status_code for _ in range(2)] == [486, 486]
+    for _ in range(2):
+        assert peers.core.receive_final_message(like=invite).status_code == 486
+
+
+def test_silent_softphone_yields_480(peers):
+    """The UDP phone has exited. The TCP phone's connection stays open, and is not read."""
+    peers.phone.udp_socket.close()
+    invite = peers.binding.make_request(peers.core, "INVITE")
+    peers.core.send_message(invite)
+    response = peers.core.receive_final_message(like=invite)
+    assert (response.status_code, response.get_values("Sigedge-Reason")) == (480, ["phone-silent"])
+
+
+@only_udp
+def test_request_of_tcp_core_is_repeated_to_udp_phone(peers):
+    request = peers.binding.make_request(peers.core)
+    peers.core.send_message(request, Peer(peers.gateway.address, "tcp"))
+    lost_copy = peers.phone.receive_message(like=request)
+    assert peers.phone.receive_message(like=request) == lost_copy
 
 
 @only_udp

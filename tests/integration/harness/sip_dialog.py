@@ -36,15 +36,9 @@ class ScriptedPhone(SipSocket):
         request = self.make_request(method, uri, [self.contact, *headers])
         return request.replace_text("<sip:caller@sigedge.test>", sender or f"<{self.uri}>")
 
-    def receive_final_message(self, like: SipMessage) -> SipMessage:
-        """Return the request or final response with the Call-ID and CSeq of `like`."""
-        while True:
-            message = self.receive_message(like)
-            self.received_messages.append(message)
-            if message.get_value("CSeq") == like.get_value("CSeq") and (
-                message.status_code is None or message.status_code >= 200
-            ):
-                return message
+    def receive_message(self, like: SipMessage | None = None, timeout_s: float = 30) -> SipMessage:
+        self.received_messages.append(super().receive_message(like, timeout_s))
+        return self.received_messages[-1]
 
     def request_response(self, request: SipMessage) -> SipMessage:
         self.send_message(request)
@@ -87,6 +81,22 @@ class Dialog:
     routes: list[str]
     cseq_number: int
 
+    @classmethod
+    def from_response(cls, caller: ScriptedPhone, response: SipMessage) -> "Dialog":
+        return cls(
+            caller, response.get_value("Call-ID"), response.get_value("From"),
+            response.get_value("To"), get_contact_uri(response),
+            response.get_elements("Record-Route")[::-1], cseq_number=1,
+        )
+
+    @classmethod
+    def from_request(cls, callee: ScriptedPhone, invite: SipMessage) -> "Dialog":
+        return cls(
+            callee, invite.get_value("Call-ID"), invite.make_response().get_value("To"),
+            invite.get_value("From"), get_contact_uri(invite),
+            invite.get_elements("Record-Route"), cseq_number=100,
+        )
+
     def make_request(self, method: str) -> SipMessage:
         if method != "ACK":
             self.cseq_number += 1
@@ -112,15 +122,8 @@ def establish_call(
     request, response = caller.exchange_request(
         callee, invite or caller.make_own_request("INVITE", callee.uri), response_headers
     )
-    call_id, sender, recipient = map(response.get_value, ("Call-ID", "From", "To"))
-    caller_dialog = Dialog(
-        caller, call_id, sender, recipient, get_contact_uri(response),
-        response.get_elements("Record-Route")[::-1], cseq_number=1,
-    )
+    caller_dialog = Dialog.from_response(caller, response)
     ack = caller_dialog.make_request("ACK")
     caller.send_message(ack)
     callee.receive_final_message(ack)
-    return caller_dialog, Dialog(
-        callee, call_id, recipient, sender, get_contact_uri(request),
-        request.get_elements("Record-Route"), cseq_number=100,
-    )
+    return caller_dialog, Dialog.from_request(callee, request)

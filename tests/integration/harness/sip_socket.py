@@ -87,6 +87,15 @@ class SipSocket:
                 raise TimeoutError(f"{self.address} received no message in timeout_s={timeout_s}")
             self._poll_sockets(remaining_s)
 
+    def receive_final_message(self, like: SipMessage) -> SipMessage:
+        """Return the request or final response with the Call-ID and CSeq of `like`."""
+        while True:
+            message = self.receive_message(like)
+            if message.get_value("CSeq") == like.get_value("CSeq") and (
+                message.status_code is None or message.status_code >= 200
+            ):
+                return message
+
     def _poll_sockets(self, timeout_s: float) -> None:
         addresses = {connection: address for address, connection in self._connections.items()}
         for readable in select.select([*self._server_sockets, *addresses], [], [], timeout_s)[0]:
@@ -126,7 +135,9 @@ def complete_transaction(client: SipSocket, server: SipSocket, request: SipMessa
     client.send_message(request)
     received_request = server.receive_message(like=request)
     server.send_message(received_request.make_response(), server.last_source)
-    assert client.receive_message(like=request).status_code == 200
+    while (status_code := client.receive_message(like=request).status_code) == 100:
+        pass
+    assert status_code == 200
     return received_request
 
 
