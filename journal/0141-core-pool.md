@@ -27,7 +27,13 @@ and a drain could no longer move messages away. On UDP, probes are the only evid
 |---|---|
 | Endpoint | One PBX still gets one core process |
 | Call-ID | One flooding phone fills the core's receive buffer of every connection, and we cannot reorder what is in there |
-| **Call-ID, but by identity while it has over 32 KiB outstanding** | Chosen |
+| Call-ID, but one connection for an identity with over 32 KiB unacknowledged | Built first. With one phone sending 3 MB/s to a core that read 0.4 MB/s, 19 of another phone's 20 INVITEs took up to 0.04 s, and the one that hashed to the flooded connection 0.69 s. On aa7a684 none arrived within 10 s. TCP also shows a backlog only after every receive buffer is full |
+| **Call-ID for up to 24 unanswered requests of an identity, and an overflow connection for the others** | Chosen (`ConnectionSelector`) |
+
+A rate limit alone cannot tell a PBX that the core keeps up with from a flood that it does not; responses can. Only a
+response to a request on a common connection returns a token. If those on the overflow connection did too, the backlog
+would move to the common ones. Counting all outstanding requests instead would trap a PBX: once on one connection, it
+would get one core process, and never catch up.
 
 A connection gives the kernel at most 128 KiB. The rest waits in a `FairQueue`, where it can be overtaken, withdrawn
 or expire. A `FairPool` per worker bounds the sum over connections and the responses posted to other workers.

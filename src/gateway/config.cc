@@ -105,7 +105,7 @@ HepConfig read_hep_table(const ConfigValue& table) {
 }  // namespace
 
 Result<GatewayConfig> load_gateway_config(const std::string& path) {
-  GatewayConfig config;
+  GatewayConfig config{.path = path};
   Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kGateway);
     config.worker_count =

@@ -43,9 +43,12 @@ struct HepConfig {
   std::vector<std::string> identities;  // Empty selects every phone.
   std::uint32_t capture_id = 0;
   std::int64_t max_messages_per_s = 1000;
+
+  friend bool operator==(const HepConfig&, const HepConfig&) = default;
 };
 
 struct GatewayConfig {
+  std::string path;  // Of the file, from which SIGHUP reloads `hep`.
   service::NodeConfig node;
   std::size_t worker_count = 1;
   Duration drain_timeout = kDefaultDrainTimeout;

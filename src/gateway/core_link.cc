@@ -51,6 +51,7 @@ CoreLink::CoreLink(net::EventLoop& loop, const GatewayConfig& config,
     : config_(config),
       on_reachability_change_(std::move(callbacks.on_reachability_change)),
       pool_(config.sip.core_transport, *this),
+      connection_selector_(config.core_connection_count),
       transport_(
           loop, std::move(socket), metrics,
           {.is_trusted_source = std::bind_front(&CoreLink::is_core, this),
@@ -88,14 +89,15 @@ void CoreLink::handle_tick(MonotonicTime now) {
 }
 
 void CoreLink::open_connections(const SocketAddress& node) {
-  if (is_tcp()) transport_.maintain_connections(node, config_.core_connection_count);
+  if (is_tcp()) transport_.maintain_connections(node, connection_selector_.get_connection_count());
 }
 
 void CoreLink::close_connections(const SocketAddress& node) {
   if (is_tcp()) transport_.release_connections(node);
 }
 
-// Probes take random connections, which keeps the core from closing any as idle.
+// Probes take random connections, which keeps the core from closing any as idle. Every second one
+// avoids the overflow connections, whose backlog says nothing about the node.
 void CoreLink::send_probe(const SocketAddress& node) {
   const auto record_outcome = [this, node](sip_transport::DeliveryOutcome outcome, ByteView) {
     if (outcome == sip_transport::DeliveryOutcome::kDelivered) {
@@ -103,12 +105,16 @@ void CoreLink::send_probe(const SocketAddress& node) {
     }
   };
   const std::uint64_t probe_id = get_system_random().generate_u64();
+  const MonotonicTime now = net::read_monotonic_time();
+  const std::size_t connection_count = now.time_since_epoch() / kCoreProbeInterval % 2 == 0
+                                           ? config_.core_connection_count
+                                           : connection_selector_.get_connection_count();
   transport_.send_message({node, config_.sip.core_transport},
                           {.content = make_probe(config_.sip, node, probe_id),
                            .on_complete = record_outcome,
-                           .deadline = net::read_monotonic_time() + 2 * kCoreProbeInterval,
+                           .deadline = now + 2 * kCoreProbeInterval,
                            .is_probe = true},
-                          probe_id);
+                          probe_id % connection_count);
 }
 
 void CoreLink::report_node_state(const SocketAddress& node, CoreNodeState state) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "gateway/config.h"
+#include "gateway/connection_selector.h"
 #include "gateway/core_pool.h"
 #include "sip/transaction_table.h"
 #include "sip_transport/transport_layer.h"
@@ -33,6 +34,7 @@ class CoreLink final : private CorePoolOutput {
            net::UdpSocket socket, CoreLinkCallbacks callbacks);
 
   [[nodiscard]] CorePool& get_pool() { return pool_; }
+  [[nodiscard]] ConnectionSelector& get_connection_selector() { return connection_selector_; }
   [[nodiscard]] sip_transport::TransportLayer& get_transport() { return transport_; }
 
   // `transaction_peer` has the request's transaction, if it is known.
@@ -62,6 +64,7 @@ class CoreLink final : private CorePoolOutput {
   const GatewayConfig& config_;
   std::function<void(bool is_reachable)> on_reachability_change_;
   CorePool pool_;
+  ConnectionSelector connection_selector_;
   sip_transport::TransportLayer transport_;
   service::Gauge& connection_count_;
   std::atomic<bool> is_reachable_ = true;

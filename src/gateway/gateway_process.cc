@@ -41,12 +41,8 @@ class GatewayProcess {
                                                  &GatewayProcess::assign_connection, this)));
     if (!listener) return listener.error();
     sip_listener_ = *std::move(listener);
-    if (config_.hep) {
-      auto exporter = HepExporter::create(config_, node_.get_metrics());
-      if (!exporter) return exporter.error();
-      context_.hep_exporter = *std::move(exporter);
-    }
     if (Result<> result = create_workers(); !result) return result;
+    if (Result<> result = configure_hep(config_); !result) return result;
 
     resolver_thread_.get_loop().post(
         [this] { resolver_timer_.start_periodic(kCoreResolutionInterval); });
@@ -65,7 +61,8 @@ class GatewayProcess {
     node_.set_readiness_check([this] { return check_readiness(); });
     node_.add_reload_hook([this] {
       post_to_workers(&Worker::set_key_ring, node_.get_key_ring());
-      return Result<>();
+      const Result<GatewayConfig> config = load_gateway_config(config_.path);
+      return config ? configure_hep(*config) : config.error();
     });
     service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
                                           {"workers", config_.worker_count}});
@@ -101,6 +98,19 @@ class GatewayProcess {
       });
     }
     workers_created_.wait();
+    return {};
+  }
+
+  Result<> configure_hep(const GatewayConfig& config) {
+    if (config.hep == hep_config_) return {};
+    std::shared_ptr<HepExporter> exporter;
+    if (config.hep) {
+      auto new_exporter = HepExporter::create(config, node_.get_metrics());
+      if (!new_exporter) return new_exporter.error();
+      exporter = *std::move(new_exporter);
+    }
+    hep_config_ = config.hep;
+    post_to_workers(&Worker::set_hep_exporter, exporter);
     return {};
   }
 
@@ -196,6 +206,7 @@ class GatewayProcess {
   std::unique_ptr<net::TcpListener> sip_listener_;
   std::size_t connection_count_ = 0;
   control::ControlClient control_;
+  std::optional<HepConfig> hep_config_;
   Drain drain_;
   net::Timer drain_timer_;
   CoreResolver core_resolver_;  // Used on `resolver_thread_`, because it blocks.

@@ -2,15 +2,22 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 
-#include "sip/gateway_rules.h"
-#include "sip/transaction_sender.h"
+#include "messaging/message_types.h"
+#include "sip/response.h"
 
 namespace sigedge::gateway {
 
-// Each takes a message that GatewayRules::route_downlink() forwarded, and returns a response with a
-// return path, or nothing if the message needs none.
-std::optional<sip::UplinkDecision> make_trying_response(ByteView message);
-std::optional<sip::UplinkDecision> make_failure_response(const sip::UndeliveredMessage& message);
+struct LocalResponse {
+  sip::Status status;
+  std::string_view reason;  // For sip::make_reason_header().
+};
+
+inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
+
+// `outcome` is empty if the Relay refused `request`.
+LocalResponse select_failure_response(const sip::Message& request,
+                                      std::optional<SendOutcome> outcome);
 
 }  // namespace sigedge::gateway

@@ -5,17 +5,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/local_responses.h"
-
 namespace sigedge::gateway {
 namespace {
 
 using sip_transport::DeliveryOutcome;
 using sip_transport::OutgoingMessage;
-
-// An identity with a larger backlog uses only one connection to a node. The core reads each in
-// order, so the backlog would otherwise precede every other phone's requests.
-constexpr std::size_t kMaxSpreadByteCount = std::size_t{32} << 10;
 
 sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
   if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
@@ -49,7 +43,11 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
           loop, context.node, index, context.config.worker_count, std::move(trunk_listener),
           {.on_message = std::bind_front(&Worker::handle_uplink, this),
            .on_transmission =
-               [this](ByteView message) { send_local_response(make_trying_response(message)); },
+               [this](ByteView message) {
+                 if (to_string_view(message).starts_with("INVITE ")) {
+                   answer_core_request(message, kTryingResponse);
+                 }
+               },
            .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
            .on_throttle_change =
                [this](bool is_throttled) { core_.get_transport().set_read_paused(is_throttled); }}),
@@ -88,6 +86,10 @@ void Worker::set_core_members(const std::vector<CoreMember>& members) {
   core_.get_pool().set_members(net::read_monotonic_time(), members);
 }
 
+void Worker::set_hep_exporter(std::shared_ptr<HepExporter> exporter) {
+  hep_exporter_ = std::move(exporter);
+}
+
 void Worker::start_drain() {
   is_draining_ = true;
   rules_.set_probe_status(get_probe_status(is_draining_, has_trunk_));
@@ -98,6 +100,8 @@ void Worker::handle_uplink(const UplinkMessage& message) {
   if (revocations_ && (message.flow_created_at
                            ? revocations_->is_revoked(message.identity, *message.flow_created_at)
                            : revocations_->is_blocked(message.identity))) {
+    context_.diagnostics.record_event(message.identity, message.key.peer,
+                                      "message refused: revoked");
     return revoked_message_count_.increment();
   }
   const EndpointId& endpoint = message.key.peer;
@@ -105,11 +109,17 @@ void Worker::handle_uplink(const UplinkMessage& message) {
   sip::UplinkDecision decision = rules_.route_uplink(endpoint, message.identity, text);
   metrics_.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
+    if (decision.outcome != sip::Outcome::kLocal) {
+      context_.diagnostics.record_event(
+          message.identity, endpoint,
+          fmt::format("message refused: {}",
+                      sip::kOutcomeNames[static_cast<std::size_t>(decision.outcome)]));
+    }
     send_to_phone(endpoint, std::move(decision.message));
     return relay_.confirm_delivery(message.key);
   }
 
-  if (context_.hep_exporter) context_.hep_exporter->record_identity(endpoint, message.identity);
+  if (hep_exporter_) hep_exporter_->record_identity(endpoint, message.identity);
   const MonotonicTime now = net::read_monotonic_time();
   const UplinkDelivery delivery{message.key, hash_identity(message.identity),
                                 decision.message.size(),
@@ -134,12 +144,13 @@ void Worker::forward_request(MonotonicTime now, const sip::Message& request,
   delivery.node = next_hop.peer.address;
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
-  const std::size_t connection_hash =
-      uplink_bytes_.get_usage(delivery.identity) > kMaxSpreadByteCount
-          ? static_cast<std::size_t>(delivery.identity)
-          : absl::HashOf(request.get_value(sip::HeaderType::kCallId));
+  ConnectionSelector& selector = core_.get_connection_selector();
+  const std::size_t connection_index = selector.select_connection(
+      now, delivery.identity, absl::HashOf(request.get_value(sip::HeaderType::kCallId)),
+      request.method != "ACK");
+  if (selector.is_common(connection_index)) transactions_.watch_response(*delivery.transaction);
   if (auto message = admit_uplink(delivery, std::move(decision.message))) {
-    send_to_core(endpoint, next_hop.peer, *std::move(message), connection_hash);
+    send_to_core(endpoint, next_hop.peer, *std::move(message), connection_index);
   }
 }
 
@@ -171,6 +182,8 @@ void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome out
   }
 
   const auto answer_request = [&](sip::Status status, std::string_view reason) {
+    context_.diagnostics.record_event({}, delivery.key.peer,
+                                      fmt::format("message not sent to the core: {}", reason));
     send_to_phone(delivery.key.peer, sip::answer_undelivered_request(
                                          sip::parse_message(to_string_view(unsent_message)), status,
                                          sip::make_reason_header(reason)));
@@ -187,6 +200,10 @@ void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome out
   }
 }
 
+void Worker::report_response(MonotonicTime now, IdentityHash identity) {
+  core_.get_connection_selector().record_response(now, identity);
+}
+
 void Worker::send_to_phone(const EndpointId& endpoint, Bytes response) {
   if (response.empty()) return;
   transactions_.send_message(net::read_monotonic_time(), endpoint, Transport::kUdp,
@@ -195,8 +212,8 @@ void Worker::send_to_phone(const EndpointId& endpoint, Bytes response) {
 
 void Worker::send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
                           OutgoingMessage message, std::size_t connection_hash) {
-  if (context_.hep_exporter) {
-    context_.hep_exporter->export_uplink(endpoint, message.identity, destination, message.content);
+  if (hep_exporter_) {
+    hep_exporter_->export_uplink(endpoint, message.identity, destination, message.content);
   }
   core_.get_transport().send_message(destination, std::move(message), connection_hash);
 }
@@ -221,11 +238,16 @@ void Worker::send_response(const EndpointId& endpoint, const sip::ReturnPath& pa
   if (is_tcp && !core_.get_transport().is_connected(destination.address)) {
     destination.address.port = path.listening_port;
   }
-  send_to_core(endpoint, destination, std::move(response), absl::HashOf(endpoint));
+  send_to_core(endpoint, destination, std::move(response),
+               absl::HashOf(endpoint) % context_.config.core_connection_count);
 }
 
-void Worker::send_local_response(std::optional<sip::UplinkDecision> response) {
-  if (response) send_response({}, *response->return_path, {std::move(response->message)});
+void Worker::answer_core_request(ByteView forwarded_message, const LocalResponse& response) {
+  auto decision = sip::GatewayRules::answer_undelivered_downlink(
+      forwarded_message, response.status, sip::make_reason_header(response.reason));
+  if (decision && decision->return_path) {
+    send_response({}, *decision->return_path, {std::move(decision->message)});
+  }
 }
 
 void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
@@ -242,9 +264,9 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
   }
   metrics_.count_downlink(decision.outcome);
   const EndpointId& endpoint = decision.endpoint;
-  if (context_.hep_exporter) {
-    context_.hep_exporter->export_downlink(endpoint, relay_.find_identity(endpoint), source,
-                                           to_byte_view(frame.text));
+  if (hep_exporter_) {
+    hep_exporter_->export_downlink(endpoint, relay_.find_identity(endpoint), source,
+                                   to_byte_view(frame.text));
   }
   if (decision.is_forwarded()) {
     activity_.record_downlink_message();
@@ -286,9 +308,15 @@ bool Worker::send_on_flow(sip::FlowMessage message) {
 
 void Worker::complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome) {
   metrics_.count_send(outcome);
-  if (const auto message = transactions_.complete_send(last_tick_at_, key, outcome)) {
-    send_local_response(make_failure_response(*message));
-  }
+  const auto message = transactions_.complete_send(last_tick_at_, key, outcome);
+  if (!message) return;
+  const sip::Message parsed = sip::parse_message(to_string_view(message->content));
+  const LocalResponse response = select_failure_response(parsed, message->outcome);
+  context_.diagnostics.record_event(
+      {}, key.endpoint,
+      fmt::format("{} not delivered: {}", parsed.is_request() ? parsed.method : "response",
+                  response.reason));
+  answer_core_request(message->content, response);
 }
 
 void Worker::handle_reachability_change(bool is_reachable) {

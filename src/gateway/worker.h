@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "base/fair_pool.h"
+#include "control/phone_diagnostics.h"
 #include "gateway/config.h"
 #include "gateway/core_link.h"
 #include "gateway/drain_policy.h"
 #include "gateway/hep_exporter.h"
+#include "gateway/local_responses.h"
 #include "gateway/relay_driver.h"
 #include "protocol/membership.h"
 #include "sip/transaction_layer.h"
@@ -23,7 +25,7 @@ class Worker;
 struct WorkerContext {
   const GatewayConfig& config;
   service::Node& node;
-  std::unique_ptr<HepExporter> hep_exporter;  // Null if export is off.
+  control::PhoneDiagnostics diagnostics{node};
   std::vector<std::unique_ptr<Worker>> workers;
 };
 
@@ -45,6 +47,7 @@ class Worker final : private sip::TransactionOutput {
   void set_revocations(std::shared_ptr<const Revocations> revocations);
   void set_gateways(const std::shared_ptr<const std::vector<GatewayMember>>& gateways);
   void set_core_members(const std::vector<CoreMember>& members);
+  void set_hep_exporter(std::shared_ptr<HepExporter> exporter);
   void start_drain();
 
  private:
@@ -67,6 +70,7 @@ class Worker final : private sip::TransactionOutput {
                                                              Bytes content);
   void complete_uplink(const UplinkDelivery& delivery, sip_transport::DeliveryOutcome outcome,
                        ByteView unsent_message);
+  void report_response(MonotonicTime now, IdentityHash identity) override;
   void send_to_phone(const EndpointId& endpoint, Bytes response);
 
   void send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
@@ -75,7 +79,8 @@ class Worker final : private sip::TransactionOutput {
   // this worker.
   void send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
                      sip_transport::OutgoingMessage response);
-  void send_local_response(std::optional<sip::UplinkDecision> response);
+  // Does nothing for a response or an ACK.
+  void answer_core_request(ByteView forwarded_message, const LocalResponse& response);
 
   void handle_downlink(const sip::Peer& source, const sip::Frame& frame);
   void handle_probe_response(Transport transport, const ProbeResponse& response);
@@ -97,6 +102,7 @@ class Worker final : private sip::TransactionOutput {
   CoreLink core_;
 
   std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.
+  std::shared_ptr<HepExporter> hep_exporter_;       // Null if export is off.
   bool has_other_gateway_ = false;
   bool is_draining_ = false;
   // Of the messages that are posted to another worker, queued or unacknowledged.

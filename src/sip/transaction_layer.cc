@@ -95,6 +95,10 @@ void TransactionLayer::record_progress(const TransactionKey& key, RequestProgres
   if (!record->may_have_arrived) table_.remove_record(key);
 }
 
+void TransactionLayer::watch_response(const TransactionKey& key) {
+  if (TransactionRecord* record = table_.find_record(key)) record->is_response_watched = true;
+}
+
 void TransactionLayer::handle_timeout(MonotonicTime now) {
   table_.remove_expired_records(now);
   while (const auto expiration = timers_.take_expiration(now)) handle_expiration(now, *expiration);
@@ -248,6 +252,9 @@ bool TransactionLayer::admit_response(MonotonicTime now, const EndpointId& endpo
     // Each final response to an INVITE needs its ACK.
     if (record->has_final_response()) return !is_agent_ || (is_invite && is_final);
     record->status_code = response.status_code;
+    if (std::exchange(record->is_response_watched, false)) {
+      output_.report_response(now, record->identity);
+    }
     if (is_invite) record->expires_at = now + (is_final ? kRecordLifetime : kRingingRecordLifetime);
     if ((is_agent_ || record->is_answered_locally) &&
         !table_.store_message(*record, &StoredMessages::latest_response, response.text)) {

@@ -50,6 +50,8 @@ class TransactionLayer {
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   // A gateway calls it for each forwarded request, whose key has the requester Side::kFlow.
   void record_progress(const TransactionKey& key, RequestProgress progress);
+  // Asks for report_response() of a forwarded request.
+  void watch_response(const TransactionKey& key);
 
   void handle_timeout(MonotonicTime now);
   // Any other call may change the result.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/fair_pool.h"
 #include "messaging/message_types.h"
 #include "protocol/timing.h"
 #include "sip/transaction_messages.h"
@@ -32,6 +33,8 @@ class TransactionOutput {
   // Routes and sends `message` as if it had come from the flow, without receive_message(). May call
   // the layer. Only an agent's layer uses it.
   virtual void send_to_peer(ByteView /*message*/) {}
+  // A request of watch_response() has its first response. Must not call the layer.
+  virtual void report_response(MonotonicTime /*now*/, IdentityHash /*identity*/) {}
 };
 
 struct UndeliveredMessage {

@@ -37,6 +37,7 @@ struct TransactionRecord {
   RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
   bool may_have_arrived = false;                        // Of any copy.
   bool is_answered_locally = false;
+  bool is_response_watched = false;
   std::uint64_t original_hash = 0;  // In the record of a merge key: that of the first copy's key.
   std::unique_ptr<Messages> messages;
 

@@ -186,7 +186,11 @@ def test_one_phones_backlog_does_not_delay_another_phones_requests(tcp_cluster, 
                 streams[cleanup.enter_context(listener.accept()[0])] = b""
             elif readable:
                 connection = readable[step % len(readable)]
-                streams[connection] = streams[connection][-64:] + connection.recv(4000)
+                try:
+                    streams[connection] = streams[connection][-64:] + connection.recv(4000)
+                except ConnectionResetError:  # The gateway withdrew an expired backlog.
+                    del streams[connection]
+                    continue
                 for call_id in re.findall(rb"Call-ID: (\w+)\r", streams[connection]):
                     if call_id in send_times:
                         delays_s.setdefault(call_id, (step - send_times[call_id]) * 0.01)

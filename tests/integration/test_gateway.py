@@ -1,6 +1,7 @@
 """The gateway's connection to the core, its life cycle and its HEP export."""
 
 import secrets
+import select
 import signal
 import socket
 import time
@@ -203,3 +204,22 @@ def test_sngrep_reads_hep_export_of_selected_identity(start_cluster, ports, tmp_
         for _ in range(100):
             core.receive_message()
         assert gateway.get_metric("sigedge_hep_packets_total", result="dropped") > 0
+
+
+def test_reload_starts_tracing_an_identity(cluster, ports):
+    gateway = cluster.gateways[0]
+    with (
+        open_core(cluster) as core,
+        open_phone(cluster.start_agent("traced"), ports) as phone,
+        socket.socket(type=socket.SOCK_DGRAM) as collector,
+    ):
+        address = ports.allocate_address()
+        collector.bind(address)
+        with gateway.config_path.open("a") as config_file:
+            config_file.write(f'\n[hep]\ncollector = "{address}"\nidentities = ["traced"]\n')
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: register_phone(phone, core) and select.select([collector], [], [], 0)[0],
+            "the collector has a packet",
+        )
+        assert b"CSeq: 1 REGISTER" in collector.recv(65536)

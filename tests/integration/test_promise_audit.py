@@ -77,7 +77,7 @@ def test_gateway_delivers_each_message_once_to_a_core_that_stalls(start_cluster,
         SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address)) as phone,
     ):
         wait_until(
-            lambda: gateway.get_metric("sigedge_gateway_core_connections") == 2,
+            lambda: gateway.get_metric("sigedge_gateway_core_connections") == 2 * 12,
             "both workers have connected to the core",
         )
         register_phone(phone, core)
