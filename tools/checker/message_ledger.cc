@@ -65,7 +65,10 @@ void MessageLedger::record_rejection(MessageIndex index) {
 }
 
 void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index) {
-  if (Entry* const entry = find_entry(index)) entry->gateway_index = gateway_index;
+  Entry* const entry = find_entry(index);
+  if (entry == nullptr) return;
+  if (!entry->first_gateway_index) entry->first_gateway_index = gateway_index;
+  entry->latest_gateway_index = gateway_index;
 }
 
 void MessageLedger::record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index) {
@@ -229,7 +232,7 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   }
   // A gateway that got no acknowledgement answers the core, unless it failed itself.
   if (is_lost && message.direction == Direction::kDownlink && !entry.is_rejected &&
-      !timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at) &&
+      !has_stalled_gateway(entry, timeline) &&
       !timeline.has_failure(Role::kGateway,
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
       !timeline.find_cluster_exemption(message.scheduled_at)) {
@@ -262,11 +265,18 @@ std::optional<Exemption> MessageLedger::find_exemption(const Entry& entry,
   const SentMessage& message = entry.message;
   if (const auto exemption = timeline.find_cluster_exemption(message.scheduled_at))
     return exemption;
-  if (message.direction == Direction::kDownlink &&
-      timeline.is_gateway_stalled(entry.gateway_index, message.scheduled_at)) {
+  if (message.direction == Direction::kDownlink && has_stalled_gateway(entry, timeline)) {
     return Exemption::kStalledGateway;
   }
   return routes_.find_exemption(message.phone_index, message.direction, message.scheduled_at);
+}
+
+// A gateway that resumes closes the core's connection, and only then does the core try another.
+bool MessageLedger::has_stalled_gateway(const Entry& entry, const FaultTimeline& timeline) {
+  const RunTime time = entry.message.scheduled_at;
+  return entry.first_gateway_index &&
+         (timeline.is_gateway_stalled(*entry.first_gateway_index, time) ||
+          timeline.is_gateway_stalled(entry.latest_gateway_index, time));
 }
 
 void MessageLedger::count_exemption(const SentMessage& message, Exemption exemption) {

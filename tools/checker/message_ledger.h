@@ -82,7 +82,8 @@ class MessageLedger {
     RunTime acknowledged_at = kNever;
     std::uint16_t first_proxy_index = 0;
     std::uint16_t takeover_event = kNoEvent;
-    std::uint16_t gateway_index = 0;
+    std::optional<std::uint16_t> first_gateway_index;
+    std::uint16_t latest_gateway_index = 0;
     std::uint16_t transmission_count = 0;
     std::uint8_t receiver_id = 0;
     bool has_redundant_copy : 1 = false;
@@ -112,6 +113,7 @@ class MessageLedger {
   void judge_message(const Entry& entry, const FaultTimeline& timeline);
   [[nodiscard]] std::optional<Exemption> find_exemption(const Entry& entry,
                                                         const FaultTimeline& timeline);
+  [[nodiscard]] static bool has_stalled_gateway(const Entry& entry, const FaultTimeline& timeline);
   void count_exemption(const SentMessage& message, Exemption exemption);
   void add_message_record(const Entry& entry, std::optional<Exemption> exemption);
 
