@@ -190,8 +190,12 @@ RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& e
     losses.has_missing_trunk = true;
     losses.is_reconnecting |= loss != losses_.end() && now < loss->second.reconnect_deadline;
   }
-  losses.is_reconnecting |= (losses.has_missing_trunk || !cluster_) && now < reconnect_deadline_;
-  losses.may_lack_routes = loss_count >= cluster.active_route_count;
+  losses.is_reconnecting |= losses.has_missing_trunk && now < reconnect_deadline_;
+  // Proxies of version 1 do not report how many have yet to connect.
+  const bool may_lack_proxies =
+      !cluster_ && now < reconnect_deadline_ +
+                             timing::compute_membership_settling_time(cluster.keepalive_interval);
+  losses.may_lack_routes = may_lack_proxies || loss_count >= cluster.active_route_count;
   return losses;
 }
 

@@ -66,12 +66,6 @@ Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const En
   return sender_.send_message(now, endpoint, std::move(message), options);
 }
 
-bool Relay::cancel_send(const EndpointId& endpoint, std::uint64_t message_number) {
-  const CancelResult result = sender_.cancel_message(endpoint, message_number);
-  if (result.message_size != 0) release_pending_bytes(endpoint, result.message_size);
-  return result.may_be_delivered;
-}
-
 void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
   for (const ProxyId proxy_id : receiver_.confirm_delivery(key)) {
     send_frame(key.peer, proxy_id, AckFrame{key.id});
@@ -232,7 +226,10 @@ void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
 
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                           Bytes message) {
-  release_pending_bytes(peer, message.size());
+  const std::size_t size = message.size() + MessageSender::kPendingMessageOverhead;
+  EndpointState& state = locator_.get_state(now_, peer);
+  state.pending_bytes -= size;
+  pending_bytes_.release(state.identity, size);
   if (outcome == SendOutcome::kAcknowledged) {
     retransmission_budget_.count_acknowledgement();
     congestion_.count_acknowledgement();
@@ -325,7 +322,8 @@ void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                relayed.identity,
                                result.get_message(),
                                fragment.deadline - cluster_time,
-                               relayed.flow_created_at});
+                               relayed.flow_created_at,
+                               relayed.phone_address});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;
@@ -368,13 +366,6 @@ void Relay::learn_identity(const EndpointId& endpoint, std::string_view identity
   if (std::exchange(state.has_identity, true)) return;
   const IdentityHash provisional_identity = std::exchange(state.identity, hash_identity(identity));
   pending_bytes_.transfer_usage(provisional_identity, state.identity);
-}
-
-void Relay::release_pending_bytes(const EndpointId& endpoint, std::size_t message_size) {
-  const std::size_t size = message_size + MessageSender::kPendingMessageOverhead;
-  EndpointState& state = locator_.get_state(now_, endpoint);
-  state.pending_bytes -= size;
-  pending_bytes_.release(state.identity, size);
 }
 
 }  // namespace sigedge::gateway

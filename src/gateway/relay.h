@@ -23,6 +23,7 @@ struct UplinkMessage {
   Duration time_to_deadline{};
   // Of the flow that carried the latest fragment. A proxy of version 1 does not report it.
   std::optional<ClusterTime> flow_created_at;
+  std::optional<SocketAddress> phone_address;  // Also absent before the proxy has validated one.
 };
 
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
@@ -60,9 +61,6 @@ class Relay final : private SenderLink {
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
                                                 Bytes&& message, const SendOptions& options = {});
-  // Stops sending a message, without a call of complete_send(). Returns whether the phone has
-  // received it or still may.
-  bool cancel_send(const EndpointId& endpoint, std::uint64_t message_number);
   // Acknowledges a message that has reached the core (P5).
   void confirm_delivery(MonotonicTime now, const MessageKey& key);
   // Lets the next copy of a message be delivered. Requires that no byte of it was sent to the core.
@@ -122,7 +120,6 @@ class Relay final : private SenderLink {
                        const FragmentFrame& fragment);
   void handle_presence(ProxyId proxy_id, const PresenceReport& report);
   void learn_identity(const EndpointId& endpoint, std::string_view identity);
-  void release_pending_bytes(const EndpointId& endpoint, std::size_t message_size);
 
   RelayOutput& output_;
   ProxyTrunks trunks_;

@@ -189,13 +189,6 @@ void MessageSender::fail_unsent_messages(const EndpointId& peer) {
   });
 }
 
-CancelResult MessageSender::cancel_message(const EndpointId& peer, std::uint64_t message_number) {
-  PendingMessage* message = find_message(peer, message_number);
-  if (message == nullptr) return {};
-  const bool may_be_delivered = message->forwarded_copy_count != 0;
-  return {remove_message(*message).size(), may_be_delivered};
-}
-
 void MessageSender::handle_timeout(MonotonicTime now) {
   while (get_next_deadline() <= now) handle_message_timeout(now, *timers_.begin()->second);
 }
@@ -329,16 +322,10 @@ void MessageSender::set_timer(PendingMessage& message, MonotonicTime time) {
 }
 
 void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome) {
-  const EndpointId peer = message.peer;
   const std::uint64_t number = message.number;
-  link_.complete_send(peer, number, outcome, remove_message(message));
-}
-
-Bytes MessageSender::remove_message(PendingMessage& message) {
-  const std::uint64_t number = message.number;
-  Bytes content = std::move(message.content);
-  available_bytes_ += content.size() + kPendingMessageOverhead;
+  available_bytes_ += message.content.size() + kPendingMessageOverhead;
   timers_.erase({message.timeout_at, number});
+  link_.complete_send(message.peer, number, outcome, std::move(message.content));
 
   const auto peer = peers_.find(message.peer);
   if (peer->second.copies) remove_current_proxies(message);
@@ -346,7 +333,6 @@ Bytes MessageSender::remove_message(PendingMessage& message) {
   peer->second.messages.erase(number);
   if (peer->second.messages.empty()) peers_.erase(peer);
   if (peers_.empty()) peers_ = {};  // An idle sender holds no memory.
-  return content;
 }
 
 }  // namespace sigedge

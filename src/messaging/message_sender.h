@@ -104,8 +104,6 @@ class MessageSender {
   // Completes with SendOutcome::kNoTrunk the messages for `peer` that have SendOptions::fails_fast,
   // and that no proxy has forwarded.
   void fail_unsent_messages(const EndpointId& peer);
-  // Stops sending a message, without a call of complete_send().
-  CancelResult cancel_message(const EndpointId& peer, std::uint64_t message_number);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const {
@@ -171,8 +169,6 @@ class MessageSender {
   void remove_current_proxies(PendingMessage& message);
   void set_timer(PendingMessage& message, MonotonicTime time);
   void finish_message(PendingMessage& message, SendOutcome outcome);
-  // Returns the content.
-  Bytes remove_message(PendingMessage& message);
 
   SenderLink& link_;
   std::uint64_t instance_;

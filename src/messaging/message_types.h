@@ -40,11 +40,6 @@ enum class SendOutcome : std::uint8_t {
   kNoTrunk,       // No proxy forwarded it, and one that may have the endpoint has no trunk.
 };
 
-struct CancelResult {
-  std::size_t message_size = 0;  // 0 if the message was not pending.
-  bool may_be_delivered = true;
-};
-
 // Identifies a received message until its deadline.
 struct MessageKey {
   EndpointId peer;

@@ -20,6 +20,7 @@ enum class ExtensionType : std::uint8_t {
   kIdentity = 0x04,
   kDiscardedMessage = 0x05,
   kBusy = 0x06,
+  kPhoneAddress = 0x07,
 };
 
 struct TrunkBodyWriter {
@@ -85,6 +86,11 @@ struct TrunkExtensionWriter {
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
   }
   void operator()(const RelayedFrame& relayed) const {
+    if (relayed.phone_address) {
+      write_header(ExtensionType::kPhoneAddress, 18);
+      writer.write_bytes(relayed.phone_address->ip.bytes);
+      writer.write_u16(relayed.phone_address->port);
+    }
     if (!relayed.flow_created_at) return;
     write_header(ExtensionType::kFlowCreationTime, 8);
     writer.write_time(*relayed.flow_created_at);
@@ -118,6 +124,9 @@ struct TrunkExtensionReader {
   }
   void operator()(RelayedFrame& relayed) const {
     if (type == ExtensionType::kFlowCreationTime) relayed.flow_created_at = value.read_time();
+    if (type == ExtensionType::kPhoneAddress) {
+      relayed.phone_address = SocketAddress{{value.read_array<16>()}, value.read_u16()};
+    }
   }
   void operator()(RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(PresenceReport& report) const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/socket_address.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
 #include "protocol/timing.h"
@@ -23,7 +24,6 @@ enum class TrunkVersion : std::uint8_t { kVersion1 = 1, kVersion2 = 2 };
 
 inline constexpr std::string_view kTrunkVersion1Alpn = "sigedge-trunk/1";
 inline constexpr std::string_view kTrunkVersion2Alpn = "sigedge-trunk/2";
-inline constexpr std::string_view kTrunkAlpn = kTrunkVersion1Alpn;
 
 inline TrunkVersion to_trunk_version(std::string_view alpn) {
   return alpn == kTrunkVersion2Alpn ? TrunkVersion::kVersion2 : TrunkVersion::kVersion1;
@@ -85,7 +85,9 @@ struct RelayedFrame {
   std::string_view identity;  // Empty from gateway to proxy.
   ByteView frame;
 
-  std::optional<ClusterTime> flow_created_at;  // Version 2, from proxy to gateway.
+  // Version 2, from proxy to gateway.
+  std::optional<ClusterTime> flow_created_at;
+  std::optional<SocketAddress> phone_address;  // Only a validated one.
 };
 
 // Gateway to proxy.
@@ -158,15 +160,9 @@ class TrunkOutput {
 
   // The defaults of these two describe a trunk within one process.
   [[nodiscard]] virtual TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const {
-    return TrunkVersion::kVersion1;
+    return TrunkVersion::kVersion2;
   }
   [[nodiscard]] virtual std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const { return 0; }
-
-  bool encode_and_send(TrunkId trunk_id, const TrunkMessage& message) {
-    TrunkMessageBuffer buffer;
-    return send_trunk_message(trunk_id,
-                              encode_trunk_message(message, buffer, TrunkVersion::kVersion1));
-  }
 };
 
 }  // namespace sigedge

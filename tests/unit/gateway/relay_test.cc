@@ -168,9 +168,6 @@ class RelayTest : public testing::Test, public RelayOutput {
     return true;
   }
   void close_trunk(TrunkId trunk_id) override { proxies_[trunk_proxies_[trunk_id]].trunk_id = 0; }
-  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const override {
-    return TrunkVersion::kVersion2;
-  }
   void deliver_message(const UplinkMessage& /*message*/) override { ++delivery_count_; }
   void complete_send(std::uint64_t number, SendOutcome outcome, Bytes /*message*/) override {
     completions_[number] = {outcome, now_ - submission_times_.at(number)};

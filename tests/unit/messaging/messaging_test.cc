@@ -170,14 +170,6 @@ TEST_F(MessageSenderTest, StopsCyclingThroughSilentRoutes) {
                                  "2950 ms, proxy 3, fragment 0", "3950 ms, proxy 3, fragment 0"));
 }
 
-TEST_F(MessageSenderTest, SendsNothingForCancelledMessage) {
-  EXPECT_TRUE(sender_.cancel_message(kPeer, send_message(1).number).may_be_delivered);
-  proxies_ = {};
-  EXPECT_FALSE(sender_.cancel_message(kPeer, send_message(1).number).may_be_delivered);
-  EXPECT_EQ(sender_.get_next_deadline(), kNoDeadline);
-  EXPECT_THAT(outcomes_, ElementsAre());
-}
-
 class RedundantSenderTest : public MessageSenderTest {
  protected:
   RedundantSenderTest() {

@@ -57,6 +57,8 @@ TEST(TrunkFormatTest, EncodesFrames) {
   expect_encodings(RedirectedFrame{relayed}, "", "96 000a 03 08 0000000000000102",
                    "E 02 6162 f1f2");
   expect_encodings(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame}, "13", "13", "E 00 f1f2");
+  expect_encodings(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame, {}, SocketAddress{{{0xfd}}, 5060}},
+                   "13", "93 0014 07 12 fd000000000000000000000000000000 13c4", "E 00 f1f2");
 }
 
 TEST(TrunkFormatTest, EncodesQueriesAndReports) {

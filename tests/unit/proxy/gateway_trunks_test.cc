@@ -17,7 +17,12 @@ class GatewayTrunksTest : public testing::Test, public TrunkOutput {
     }
   }
 
-  bool send_trunk_message(TrunkId /*trunk_id*/, ByteView /*message*/) override { return true; }
+  bool send_trunk_message(TrunkId trunk_id, ByteView bytes) override {
+    const TrunkMessage message = decode_trunk_message(bytes).value();
+    if (const auto* status = std::get_if<ProxyStatus>(&message))
+      reported_counts_[trunk_id] = status->live_trunk_count;
+    return true;
+  }
   void close_trunk(TrunkId /*trunk_id*/) override {}
 
   [[nodiscard]] std::map<std::optional<TrunkId>, int> count_endpoints_by_trunk() const {
@@ -28,6 +33,7 @@ class GatewayTrunksTest : public testing::Test, public TrunkOutput {
     return counts;
   }
 
+  std::map<TrunkId, std::optional<std::uint32_t>> reported_counts_;
   GatewayTrunks trunks_{*this};
 };
 
@@ -45,6 +51,12 @@ TEST_F(GatewayTrunksTest, NeverMovesEndpointToAnotherWorkerOfOneGateway) {
   trunks_.remove_trunk(2);
   trunks_.remove_trunk(3);
   EXPECT_NEAR(count_endpoints_by_trunk().at(std::nullopt), 2000, 150);
+}
+
+TEST_F(GatewayTrunksTest, ReportsLiveTrunkCountAtOnce) {
+  EXPECT_EQ(reported_counts_.at(0), 4);
+  trunks_.remove_trunk(3);
+  EXPECT_EQ(reported_counts_.at(0), 3);
 }
 
 }  // namespace
