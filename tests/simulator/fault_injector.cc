@@ -47,21 +47,30 @@ void FaultInjector::inject_store_fault() {
                      {"change: drain store", &FaultInjector::drain_store}});
 }
 
-void FaultInjector::fail_proxy() {
+ProxyFailure FaultInjector::fail_proxy() {
   Host& proxy = choose_serving_proxy();
   const Duration duration = generate_fault_duration();
   switch (random_.generate_integer(0, 4)) {
     case 0:
-      return crash_host(proxy, duration);
     case 1:
-      return proxy.pause_process(duration, /*freezes_clock=*/false);
+      return crash_host(proxy, duration);
     case 2:
-      return isolate_host(proxy, kRoles, duration);
+      proxy.pause_process(duration, /*freezes_clock=*/random_.generate_bool(50));
+      return ProxyFailure::kSilent;
     case 3:
-      return proxy.pause_process(duration, /*freezes_clock=*/true);
+      isolate_host(proxy, kRoles, duration);
+      return ProxyFailure::kSilent;
     default:
-      return isolate_host(proxy, std::array{random_.choose_element(kRoles)}, duration);
+      const Role role = random_.choose_element(kRoles);
+      isolate_host(proxy, std::array{role}, duration);
+      return role == Role::kGateway ? ProxyFailure::kSilent : ProxyFailure::kUndetected;
   }
+}
+
+void FaultInjector::cut_trunk() {
+  Host& proxy = choose_serving_proxy();
+  Host& gateway = world_.choose_host(Role::kGateway);
+  partition_hosts(proxy, gateway);
 }
 
 void FaultInjector::run_random_action(std::initializer_list<Action> actions) {
@@ -100,7 +109,10 @@ void FaultInjector::partition_host_pair() {
   Role second_role = kProxy;
   if (first.role == kProxy) second_role = random_.choose_value({kPhone, kGateway, kStore});
   if (first.role == kStore) second_role = random_.choose_value({kProxy, kStore});
-  Host& second = world_.choose_host(second_role);
+  partition_hosts(first, world_.choose_host(second_role));
+}
+
+void FaultInjector::partition_hosts(Host& first, Host& second) {
   const Duration duration = generate_fault_duration();
   const std::string_view direction = random_.choose_value({"->", "<-", "<->"});
   world_.scheduler.write_trace("{} {} {} is blocked: duration_ms={}", first.name, direction,
@@ -218,11 +230,13 @@ Host& FaultInjector::choose_serving_proxy() {
   return world_.get_hosts(Role::kProxy)[get_host_index(address)];
 }
 
-void FaultInjector::crash_host(Host& host, Duration duration) {
+ProxyFailure FaultInjector::crash_host(Host& host, Duration duration) {
   // Unlike a killed process, a machine that loses power does not close its connections.
-  if (random_.generate_bool(40)) isolate_host(host, kRoles, duration);
+  const bool is_silent = random_.generate_bool(40);
+  if (is_silent) isolate_host(host, kRoles, duration);
   host.kill_process();
   world_.scheduler.schedule_task(duration, [this, &host] { world_.start_host(host); });
+  return is_silent ? ProxyFailure::kSilent : ProxyFailure::kCrash;
 }
 
 void FaultInjector::block_traffic(Host& source, const Host& destination, Duration duration) {

@@ -4,6 +4,13 @@
 
 namespace sigedge::simulator {
 
+// How the other proxies can learn of a failure, which determines the repair time in P2.
+enum class ProxyFailure : std::uint8_t {
+  kCrash,       // Its trunks close.
+  kSilent,      // Its trunks time out.
+  kUndetected,  // It keeps its trunks.
+};
+
 // Starts faults and membership changes. Every fault ends by itself, at `end_time` at the latest.
 class FaultInjector {
  public:
@@ -15,7 +22,8 @@ class FaultInjector {
   // Starts one fault or change that affects the stores.
   void inject_store_fault();
   // Each affects a proxy that serves a phone, most of the time.
-  void fail_proxy();
+  ProxyFailure fail_proxy();
+  void cut_trunk();
   void fail_zone();
   // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
@@ -49,7 +57,8 @@ class FaultInjector {
   Duration generate_fault_duration();
   Host& choose_any_host();
   Host& choose_serving_proxy();
-  void crash_host(Host& host, Duration duration);
+  ProxyFailure crash_host(Host& host, Duration duration);
+  void partition_hosts(Host& first, Host& second);
   void block_traffic(Host& source, const Host& destination, Duration duration);
   void isolate_host(Host& host, std::span<const Role> roles, Duration duration);
   void replace_disk(Host& store, const store::MemoryDisk& disk);

@@ -1,5 +1,6 @@
 #include "simulator/message_checker.h"
 
+#include "protocol/limits.h"
 #include "simulator/world.h"
 
 namespace sigedge::simulator {
@@ -39,6 +40,7 @@ std::size_t MessageChecker::check_reception(const Host& receiver, std::string_vi
     throw Violation("I8", "{} output message {} twice", receiver.name, index);
   }
   check_unsent_outcome(index);
+  if (is_hitless_) check_hitless_delivery(index);
   if (message.receivers.size() > 1 && world_.parameters.has_delivery_bound()) {
     throw Violation("I8", "two gateways output message {}, and neither has failed", index);
   }
@@ -85,6 +87,29 @@ bool MessageChecker::has_pending_deadline() const {
 bool MessageChecker::has_delivery_bound(const Message& message) const {
   return world_.parameters.has_delivery_bound() &&
          (message.is_uplink() || message.sent_at >= downlink_bound_resumes_at_);
+}
+
+void MessageChecker::check_hitless_delivery(std::size_t index) const {
+  // Up to two proxies may report the phone absent, or a copy may be redirected.
+  constexpr int kMaxTrunkCrossingCount = 5;
+  constexpr Duration kMaxAccessJitter = 3ms;
+  const Message& message = messages_[index];
+  // In a longer burst, jitter can move a datagram out of the replay window, which loses it.
+  constexpr std::size_t kMaxBurstSize = 4 * kFragmentSize;
+  std::size_t burst_size = 0;
+  for (const Message& other : messages_) {
+    if (other.phone == message.phone && std::chrono::abs(other.sent_at - message.sent_at) < 50ms)
+      burst_size += other.size;
+  }
+  if (burst_size > kMaxBurstSize) return;
+
+  const Duration delay = world_.scheduler.get_time() - message.sent_at -
+                         world_.access_network.get_link(*message.phone).one_way_delay;
+  world_.count_event("message checked for hitless delivery");
+  if (delay > kMaxTrunkCrossingCount * world_.parameters.max_stream_delay + kMaxAccessJitter) {
+    throw Violation("hitless takeover", "message {} of {} was delayed by {} ms", index,
+                    message.phone->name, delay / 1ms);
+  }
 }
 
 // The core sends such a request again through another gateway, so it would execute twice.

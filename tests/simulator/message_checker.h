@@ -1,13 +1,14 @@
 #pragma once
 
 #include "messaging/message_types.h"
+#include "protocol/timing.h"
 #include "simulator/host.h"
 
 namespace sigedge::simulator {
 
 struct World;
 
-inline constexpr Duration kMaxTakeoverDelay = 5s;
+using timing::kMaxTakeoverDelay;
 inline constexpr std::size_t kMinMessageSize = sizeof(std::uint64_t);
 
 // Returns `size` bytes that start with `index` and depend on it throughout.
@@ -27,6 +28,8 @@ class MessageChecker {
   void record_delivery(std::size_t index);
   void check_completion(std::size_t index, SendOutcome outcome);
 
+  // While `is_hitless`, every message must arrive without waiting for a timeout.
+  void set_hitless(bool is_hitless) { is_hitless_ = is_hitless; }
   // P2 does not cover a downlink message that is undelivered now, or sent within `duration`.
   void suspend_downlink_bound(Duration duration);
   // Returns whether a message that P2 covers is undelivered.
@@ -49,10 +52,12 @@ class MessageChecker {
   };
 
   [[nodiscard]] bool has_delivery_bound(const Message& message) const;
+  void check_hitless_delivery(std::size_t index) const;
   void check_unsent_outcome(std::size_t index) const;
   void check_delivery_deadline(std::size_t index) const;
 
   World& world_;
+  bool is_hitless_ = false;
   std::vector<Message> messages_;
   Duration downlink_bound_resumes_at_{};
 };

@@ -72,30 +72,55 @@ void schedule_repeatedly(World& world, Duration start, Duration end, Duration me
   }
 }
 
-// Schedules the failure of one zone, or of up to two proxies, so that P2's conditions hold.
+// Returns the time in P2 after which an idle phone has replaced a failed route.
+Duration compute_repair_time(const Parameters& parameters, ProxyFailure failure) {
+  const Duration keepalive_repair_time = parameters.issuer.keepalive.interval + kMaxTakeoverDelay;
+  const bool is_third_of_proxies = parameters.proxy_count <= 3;
+  if (failure == ProxyFailure::kUndetected || is_third_of_proxies ||
+      !parameters.issuer.keepalive.has_standby) {
+    return keepalive_repair_time;
+  }
+  return std::min<Duration>(keepalive_repair_time, failure == ProxyFailure::kCrash ? 5s : 10s);
+}
+
+// Runs `start_failure` after `delay`, amid frequent messages.
+void schedule_failure(World& world, Duration delay, const Task& start_failure) {
+  world.scheduler.schedule_task(delay, [&world, start_failure] {
+    world.count_event("fault: takeover");
+    if (!world.parameters.issuer.keepalive.has_standby) {
+      world.message_checker.suspend_downlink_bound(
+          compute_repair_time(world.parameters, ProxyFailure::kUndetected));
+    }
+    start_failure();
+  });
+  schedule_repeatedly(world, delay - 500ms, delay + 500ms, 200ms,
+                      [&world] { send_random_message(world); });
+}
+
+// Schedules the failure of one zone, one trunk, or up to two proxies, so that P2's conditions hold.
+// With a standby, the first failure and its end must delay no message.
 void schedule_takeovers(World& world, FaultInjector& injector) {
   const Parameters& parameters = world.parameters;
-  // After this long, an idle phone has replaced a failed route.
-  const Duration repair_time = parameters.issuer.keepalive.interval + kMaxTakeoverDelay;
-  const auto schedule_failure = [&](Duration delay, bool is_zone_failure) {
-    world.scheduler.schedule_task(delay, [&world, &injector, repair_time, is_zone_failure] {
-      world.count_event("fault: takeover");
-      if (!world.parameters.issuer.keepalive.has_standby) {
-        world.message_checker.suspend_downlink_bound(repair_time);
-      }
-      is_zone_failure ? injector.fail_zone() : injector.fail_proxy();
-    });
-    schedule_repeatedly(world, delay - 500ms, delay + 500ms, 200ms,
-                        [&world] { send_random_message(world); });
-  };
+  const bool has_standby = parameters.issuer.keepalive.has_standby;
+  world.message_checker.set_hitless(has_standby);
 
   const Duration delay = world.random.generate_duration(1s, parameters.fault_phase_duration / 2);
-  const bool is_zone_failure = world.random.generate_bool(20);
-  schedule_failure(delay, is_zone_failure);
-  if (!is_zone_failure && parameters.proxy_count > 2 &&
-      delay + repair_time + 1s < parameters.fault_phase_duration) {
-    schedule_failure(delay + repair_time, /*is_zone_failure=*/false);
+  if (world.random.generate_bool(20)) {
+    return schedule_failure(world, delay, [&injector] { injector.fail_zone(); });
   }
+  if (has_standby && world.random.generate_bool(25)) {
+    return schedule_failure(world, delay, [&injector] { injector.cut_trunk(); });
+  }
+  schedule_failure(world, delay, [&world, &injector, &parameters, delay] {
+    const Duration repair_time = compute_repair_time(parameters, injector.fail_proxy());
+    if (parameters.proxy_count == 2 || delay + repair_time + 1s >= parameters.fault_phase_duration)
+      return;
+    schedule_failure(world, repair_time, [&world, &injector] {
+      world.count_event("fault: second takeover");
+      world.message_checker.set_hitless(false);
+      injector.fail_proxy();
+    });
+  });
 }
 
 void run_fault_phase(World& world, FaultInjector& injector) {
