@@ -17,7 +17,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
                            const ClusterView& view)
     : epoch_(epoch) {
   // Creating a thread can throw, which must not destroy the runtime of a running one.
-  for (std::size_t index = 0; index < sockets.worker_sockets.size(); ++index) {
+  for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
@@ -26,9 +26,10 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
+    WorkerSockets worker_sockets{std::move(sockets.worker_sockets[index]),
+                                 std::move(sockets.worker_sockets[workers_.size() + index])};
     worker.thread.run_and_wait([&] {
-      worker.runtime.emplace(worker.thread.get_loop(), index,
-                             std::move(sockets.worker_sockets[index]), context);
+      worker.runtime.emplace(worker.thread.get_loop(), index, std::move(worker_sockets), context);
     });
   }
   handshake_thread_.run_and_wait([&] {

@@ -98,12 +98,13 @@ void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
 }
 
 void Worker::set_datagram_backlog(bool has_backlog) {
-  has_datagram_backlog_ = has_backlog;
+  overload_.set_backlog(has_backlog);
   start_reads();
 }
 
 void Worker::handle_tick(MonotonicTime now) {
   advance_time(now);
+  overload_.handle_tick(kTickInterval);
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
@@ -153,6 +154,7 @@ WorkerStatistics Worker::get_statistics() const {
   statistics.trunk_count = trunks_.count_live_trunks();
   statistics.lost_proxy_count = peers_.get_unlisted_count();
   statistics.restored_hint_count = hints_.get_restored_count();
+  statistics.shed_level = overload_.get_level();
   statistics.is_serving = trunks_.is_serving();
   return statistics;
 }
@@ -189,7 +191,7 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
 
 void Worker::start_reads() {
   const std::size_t max_read_count = std::min(
-      options_.max_concurrent_reads, has_datagram_backlog_ ? kMaxReadsDuringBacklog : SIZE_MAX);
+      options_.max_concurrent_reads, overload_.has_backlog() ? kMaxReadsDuringBacklog : SIZE_MAX);
   while (const std::optional<FlowId> flow_id = load_queue_.start_read(max_read_count)) {
     ++statistics_.record_read_count;
     output_.read_record(*flow_id);
@@ -251,6 +253,11 @@ void Worker::evict_flow(Flow& flow) {
 }
 
 void Worker::evict_idle_flows() {
+  // A flow that seems idle may be one whose keepalives the kernel has dropped.
+  if (overload_.get_level() >= ShedLevel::kKeepaliveReplies) {
+    idle_eviction_resumes_at_ = now_ + options_.keepalive.interval + timing::kSendTimeout;
+  }
+  const bool evicts_idle_flows = now_ >= idle_eviction_resumes_at_ || flows_.is_full();
   const std::size_t segment_count = flows_.get_segment_count();
   const std::size_t ticks_per_sweep =
       std::max<std::size_t>(options_.idle_timeout / kSweepsPerIdleTimeout / kTickInterval, 1);
@@ -261,9 +268,8 @@ void Worker::evict_idle_flows() {
     eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
       const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
-      if (check_validity(*flow) || now_ - flow->datagram_limiter.get_refill_time() >= timeout) {
-        evict_flow(*flow);
-      }
+      const bool is_idle = now_ - flow->datagram_limiter.get_refill_time() >= timeout;
+      if (check_validity(*flow) || (is_idle && evicts_idle_flows)) evict_flow(*flow);
     }
   }
 }
@@ -276,16 +282,18 @@ void Worker::update_peers() {
 }
 
 ProxyStatus Worker::make_status() const {
-  return {
-      .proxy_id = proxy_id_,
-      .worker_index = static_cast<std::uint16_t>(options_.worker_index),
-      .worker_count = static_cast<std::uint16_t>(options_.worker_count),
-      .cluster_time = cluster_time_,
-      .zone = options_.zone,
-      .cluster = ClusterSummary{
-          .proxy_count = static_cast<std::uint32_t>(view_.route_planner->get_proxy_count()),
-          .active_route_count = static_cast<std::uint8_t>(options_.keepalive.has_standby ? 2 : 1),
-          .keepalive_interval = options_.keepalive.interval}};
+  return {.proxy_id = proxy_id_,
+          .worker_index = static_cast<std::uint16_t>(options_.worker_index),
+          .worker_count = static_cast<std::uint16_t>(options_.worker_count),
+          .cluster_time = cluster_time_,
+          .zone = options_.zone,
+          .cluster =
+              ClusterSummary{
+                  .proxy_count = static_cast<std::uint32_t>(view_.route_planner->get_proxy_count()),
+                  .active_route_count =
+                      static_cast<std::uint8_t>(options_.keepalive.has_standby ? 2 : 1),
+                  .keepalive_interval = options_.keepalive.interval},
+          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies};
 }
 
 }  // namespace sigedge::proxy

@@ -80,6 +80,7 @@ class Worker {
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
   void answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
                         FrameList& reply);
+  void answer_fragment(const Flow& flow, const FragmentFrame& fragment, FrameList& reply);
   void relay_uplink_frame(const Flow& flow, const Frame& frame);
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
   void answer_query(TrunkId trunk_id, const PresenceQuery& query);
@@ -113,6 +114,7 @@ class Worker {
   void send_with_routes(const Flow& flow, FrameList frames);
   [[nodiscard]] Duration compute_notice_delay(std::size_t notice_count,
                                               std::size_t rate_per_s) const;
+  [[nodiscard]] bool can_repair_routes() const;
   [[nodiscard]] bool has_pending_prompts() const;
 
   const WorkerOptions options_;
@@ -135,6 +137,7 @@ class Worker {
   LoadQueue load_queue_;
   PathValidator path_validator_;
   GatewayTrunks trunks_;
+  OverloadMonitor overload_;
   PeerMonitor peers_;
   RepairSchedule repair_schedule_;
   HintTable hints_;
@@ -142,7 +145,7 @@ class Worker {
   WorkerStatistics statistics_;
 
   std::size_t eviction_segment_index_ = 0;
-  bool has_datagram_backlog_ = false;
+  MonotonicTime idle_eviction_resumes_at_;
   bool is_draining_ = false;
   std::size_t drain_segment_index_ = 0;
   Pacer drain_pacer_;

@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kTypicalBatchSize = 64;
 constexpr int kKeepalivesPerIdleTimeout = 3;
+// A reply to every fragment would add to an overload, so only this share gets a busy notice. It is
+// prime, because a phone's sequence numbers alternate between routes and between fragments.
+constexpr std::uint32_t kFragmentsPerBusyNotice = 17;
+constexpr Duration kFragmentBusyDuration = 2s;
 
 }  // namespace
 
@@ -124,10 +128,8 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   const auto* keepalive = find_frame<KeepaliveFrame>(frames);
   if (keepalive != nullptr) {
     answer_keepalive(flow, source, frames, reply);
-  } else if (find_frame<FragmentFrame>(frames) != nullptr &&
-             !trunks_.is_serving_endpoint(flow.endpoint)) {
-    // A draining worker still relays, so it need not make the phone resend a fragment.
-    reply.emplace_back(UnavailableFrame{});
+  } else if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
+    answer_fragment(flow, *fragment, reply);
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
 
@@ -163,17 +165,34 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
   const bool is_available = !is_draining_ && trunks_.is_serving_endpoint(flow.endpoint);
   if (!is_available) reply.emplace_back(UnavailableFrame{});
   if (!is_validated) return;
+  // The duration covers the next routine keepalives, which the phone then does not retransmit.
+  const bool is_busy = is_available && overload_.get_level() >= ShedLevel::kKeepaliveReplies;
+  if (is_busy) reply.emplace_back(BusyFrame{options_.idle_timeout});
 
   const RoutePlanner& planner = *view_.route_planner;
   const IpAddress& phone_ip = source.address.ip;
   const bool needs_routes = keepalive.membership_digest != 0 &&
                             keepalive.membership_digest != planner.get_membership_digest(phone_ip);
-  const bool needs_policy = is_available && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+  const bool needs_policy =
+      is_available && !is_busy && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
   if (needs_routes) reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, phone_ip)});
   if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
   if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
     reply.emplace_back(
         AlternateRoutesFrame{planner.plan_alternate_routes(flow.endpoint, phone_ip)});
+  }
+}
+
+// A draining worker still relays, so it need not make the phone resend a fragment.
+void Worker::answer_fragment(const Flow& flow, const FragmentFrame& fragment, FrameList& reply) {
+  if (!trunks_.is_serving_endpoint(flow.endpoint)) {
+    reply.emplace_back(UnavailableFrame{});
+  } else if (flow.window.get_highest() % kFragmentsPerBusyNotice == 0) {
+    const std::optional<TrunkId> trunk_id = trunks_.select_trunk(flow.endpoint, fragment.deadline);
+    if (overload_.get_level() >= ShedLevel::kSecondCopies ||
+        (trunk_id && trunks_.has_backlog(*trunk_id))) {
+      reply.emplace_back(BusyFrame{kFragmentBusyDuration});
+    }
   }
 }
 

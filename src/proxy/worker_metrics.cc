@@ -28,6 +28,9 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       address_hints_(
           registry.add_gauge("sigedge_address_hints",
                              "Hints of the previous process whose phones have not yet returned.")),
+      overloaded_workers_(
+          registry.add_gauge("sigedge_overloaded_workers",
+                             "Workers that are so far behind that senders make no second copies.")),
       cpu_seconds_(registry.add_fractional_counter("sigedge_worker_cpu_seconds_total",
                                                    "User and kernel time of the data path.")),
       received_datagrams_(registry.add_counter("sigedge_datagrams_received_total",
@@ -45,6 +48,7 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
           registry.add_counter("sigedge_resync_prompts_total",
                                "Datagrams that told a phone of this proxy's new epoch.")),
       receive_drops_(add_drop_counter(registry, "receive_buffer")),
+      keepalive_drops_(add_drop_counter(registry, "keepalive_buffer")),
       send_drops_(add_drop_counter(registry, "send_error")) {
   for (const std::string_view reason : kDropReasonNames) {
     drops_by_reason_.push_back(&add_drop_counter(registry, reason));
@@ -59,6 +63,7 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   streams_.set_value(io.stream_count);
   lost_proxies_.set_value(worker.lost_proxy_count);
   address_hints_.set_value(worker.restored_hint_count);
+  overloaded_workers_.set_value(worker.shed_level >= ShedLevel::kSecondCopies);
   cpu_seconds_.set_value(io.cpu_time / 1.0s);
   received_datagrams_.set_total(worker.received_datagram_count);
   keepalives_.set_total(worker.keepalive_count);
@@ -69,6 +74,7 @@ void WorkerMetrics::publish_statistics(const WorkerStatistics& worker,
   route_alerts_.set_total(worker.route_alert_count);
   resync_prompts_.set_total(worker.resync_prompt_count);
   receive_drops_.set_total(io.receive_drop_count);
+  keepalive_drops_.set_total(io.keepalive_drop_count);
   send_drops_.set_total(io.send_drop_count);
   for (std::size_t reason = 0; reason < drops_by_reason_.size(); ++reason) {
     drops_by_reason_[reason]->set_total(worker.drop_counts[reason]);

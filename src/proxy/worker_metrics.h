@@ -10,6 +10,7 @@ namespace sigedge::proxy {
 // What a worker's sockets and thread measure, as opposed to its state machine.
 struct WorkerIoStatistics {
   std::uint64_t receive_drop_count = 0;
+  std::uint64_t keepalive_drop_count = 0;
   std::uint64_t send_drop_count = 0;
   std::size_t stream_count = 0;
   Duration cpu_time{};
@@ -30,6 +31,7 @@ class WorkerMetrics {
   service::Gauge& streams_;
   service::Gauge& lost_proxies_;
   service::Gauge& address_hints_;
+  service::Gauge& overloaded_workers_;
   service::Gauge& cpu_seconds_;
   service::Counter& received_datagrams_;
   service::Counter& keepalives_;
@@ -40,6 +42,7 @@ class WorkerMetrics {
   service::Counter& route_alerts_;
   service::Counter& resync_prompts_;
   service::Counter& receive_drops_;
+  service::Counter& keepalive_drops_;
   service::Counter& send_drops_;
   std::vector<service::Counter*> drops_by_reason_;
 };

@@ -45,8 +45,7 @@ FrameList make_route_alerts(const EndpointId& endpoint, const Placement& settled
 void Worker::send_notices(MonotonicTime now) {
   advance_time(now);
   if (is_draining_) return send_drain_notices();
-  // Phones would find this worker unavailable, and its view of the other proxies is outdated.
-  if (!trunks_.is_serving()) return;
+  if (!can_repair_routes()) return;
   send_route_alerts();
   send_resync_prompts();
 }
@@ -56,7 +55,7 @@ MonotonicTime Worker::get_notice_deadline() const {
     return drain_segment_index_ < flows_.get_segment_count() ? drain_pacer_.get_deadline()
                                                              : kNoDeadline;
   }
-  if (!trunks_.is_serving()) return kNoDeadline;
+  if (!can_repair_routes()) return kNoDeadline;
   return std::min(repair_schedule_.get_next_deadline(),
                   has_pending_prompts() ? prompt_pacer_.get_deadline() : kNoDeadline);
 }
@@ -154,9 +153,15 @@ void Worker::send_with_routes(const Flow& flow, FrameList frames) {
 // of the workers to which it sends phones.
 Duration Worker::compute_notice_delay(std::size_t notice_count, std::size_t rate_per_s) const {
   const bool is_congested =
-      has_datagram_backlog_ || load_queue_.get_load_count() > kCongestedLoadCount;
+      overload_.has_backlog() || load_queue_.get_load_count() > kCongestedLoadCount;
   return Duration(1s) * notice_count /
          (is_congested ? kNoticesPerSecondDuringCongestion : rate_per_s);
+}
+
+// Without a gateway, phones would find this worker unavailable, and its view of the other proxies
+// is outdated.
+bool Worker::can_repair_routes() const {
+  return trunks_.is_serving() && overload_.get_level() < ShedLevel::kRouteRepair;
 }
 
 bool Worker::has_pending_prompts() const {

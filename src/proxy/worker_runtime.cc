@@ -25,14 +25,14 @@ std::size_t compute_max_stream_count(const ProxyConfig& config) {
 
 }  // namespace
 
-WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, net::UdpSocket socket,
+WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, WorkerSockets sockets,
                              const WorkerContext& context)
     : context_(context),
       metrics_(context.node.get_metrics()),
       store_(loop, context.node.get_tls_context()),
       lifecycle_(make_worker_options(context.config.worker, worker_index), store_.get_clock(),
                  get_system_random(), *this),
-      socket_(loop, std::move(socket), make_batch_observer(), make_datagram_handler()),
+      socket_(loop, std::move(sockets), make_batch_observer(), make_datagram_handler()),
       streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
       trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
@@ -115,9 +115,9 @@ void WorkerRuntime::open_hint_file(std::size_t worker_index) {
 }
 
 BatchObserver WorkerRuntime::make_batch_observer() {
-  return [this](std::span<const ByteView> datagrams, bool is_full) {
+  return [this](std::span<const ByteView> datagrams, bool has_backlog) {
     if (lifecycle_.get_worker() == nullptr) return;
-    get_worker().set_datagram_backlog(is_full);
+    get_worker().set_datagram_backlog(has_backlog);
     get_worker().prefetch_for_datagrams(datagrams);
   };
 }
@@ -173,10 +173,13 @@ void WorkerRuntime::publish_route_planner() {
 }
 
 void WorkerRuntime::publish_statistics() {
-  utilization_ = load_meter_.sample_load(net::read_monotonic_time());
+  const WorkerStatistics statistics = get_worker().get_statistics();
+  const double thread_load = load_meter_.sample_load(net::read_monotonic_time());
+  utilization_ = statistics.shed_level >= ShedLevel::kHandshakes ? 1 : thread_load;
   metrics_.publish_statistics(
-      get_worker().get_statistics(),
+      statistics,
       {.receive_drop_count = socket_.read_receive_drop_count(),
+       .keepalive_drop_count = socket_.read_keepalive_drop_count(),
        .send_drop_count = socket_.get_send_drop_count() + streams_.get_send_drop_count(),
        .stream_count = streams_.get_stream_count(),
        .cpu_time = load_meter_.get_cpu_time()});

@@ -31,7 +31,7 @@ struct WorkerContext {
 // Connects one Worker to its sockets, the store and the clock. The rules in net/event_loop.h apply.
 class WorkerRuntime final : private WorkerOutput {
  public:
-  WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, net::UdpSocket socket,
+  WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, WorkerSockets sockets,
                 const WorkerContext& context);
 
   void set_view(const ClusterView& view);

@@ -11,6 +11,7 @@
 #include "protocol/timing.h"
 #include "protocol/trunk_messages.h"
 #include "proxy/address_hint.h"
+#include "proxy/overload_monitor.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
@@ -67,6 +68,7 @@ struct WorkerStatistics {
   std::size_t trunk_count = 0;
   std::size_t lost_proxy_count = 0;
   std::size_t restored_hint_count = 0;
+  ShedLevel shed_level = ShedLevel::kNothing;
   bool is_serving = false;  // It has a gateway for uplink messages.
 
   std::uint64_t received_datagram_count = 0;

@@ -136,18 +136,21 @@ TEST_F(RouteRepairTest, AlertsAboutReturnIfPhoneHasNoStandby) {
             routes_[2]);
 }
 
-TEST_F(RouteRepairTest, BacklogSlowsAlerts) {
+TEST_F(RouteRepairTest, BacklogSlowsAlertsAndThenPostponesThem) {
   for (int count = 0; count < 1500; ++count) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
     validate_first_path();
   }
   report_proxies(true, all_proxies_);
   report_proxies(false, {routes_[1]});
+  advance_time(200ms);
   worker_->set_datagram_backlog(true);
-  advance_time(500ms);
+  advance_time(300ms);
   EXPECT_NEAR(replies_.size(), 500, 20);
+  advance_time(700ms);
+  EXPECT_NEAR(replies_.size(), 900, 20);
   worker_->set_datagram_backlog(false);
-  advance_time(100ms);
+  advance_time(1s);
   EXPECT_EQ(replies_.size(), 1501);
 }
 
