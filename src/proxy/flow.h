@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/rate_limiter.h"
+#include "crypto/aead.h"
 #include "crypto/hash.h"
 #include "protocol/identifiers.h"
 #include "protocol/replay_window.h"
@@ -15,8 +16,13 @@ namespace sigedge::proxy {
 using Seconds32 = std::chrono::duration<std::uint32_t>;
 using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
 
-// A resident flow: its record, and the soft state of the worker that owns it. Traffic keys are
-// derived for each datagram instead of stored (journal/0016-memory-per-phone.md).
+struct TrafficKeys {
+  AeadKey uplink;
+  AeadKey downlink;
+  std::uint32_t epoch_number = 0;  // The worker's, when they were derived; 0 before that.
+};
+
+// A resident flow: its record, and the soft state of the worker that owns it.
 struct Flow {
   Flow() = default;
   // A copy would lack the part of the identity that follows the struct.
@@ -40,12 +46,13 @@ struct Flow {
   std::chrono::duration<std::uint32_t, std::ratio<1, 10'000>> lifetime;
   PhonePath path;  // The last validated one, if `has_path`.
   SecretKey secret;
+  mutable TrafficKeys keys;  // A cache (journal/0174-cheaper-packets.md).
   EndpointId endpoint;
   std::uint32_t certificate_tag = 0;
   HintIndex hint_index = kNoHintIndex;
 
+  std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
   std::uint16_t revocation_number = 0;  // Of the revocation list that `is_revoked` reflects.
-  std::uint8_t epoch_number = 0;        // The worker's, when `window` last accepted a datagram.
   bool has_path : 1 = false;
   bool is_revoked : 1 = false;
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
@@ -53,8 +60,8 @@ struct Flow {
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 4> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 128, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 192, "a proxy has two flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

@@ -180,7 +180,6 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
 
   Flow& flow = flows_.insert_flow(*record);
   flow.revocation_number = revocation_number_ - 1;
-  flow.epoch_number = epoch_number_ - 1;
   flow.window = DenseReplayWindow(replay_floors_.get_floor(flow.id, flow.expires_at));
   flow.datagram_limiter = RateLimiter(now_);
   std::optional<DropReason> reason = check_validity(flow);

@@ -88,6 +88,7 @@ class Worker {
                    const FrameList& frames);
   void send_encoded_frame(const Flow& flow, ByteView frame);
   void send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext);
+  const TrafficKeys& get_traffic_keys(const Flow& flow);
   void count_drop(DropReason reason, std::size_t datagram_count = 1);
 
   // worker.cc: the lifetime of flows and epochs.
@@ -127,7 +128,7 @@ class Worker {
   WorkerView view_;
   std::uint16_t revocation_number_ = 0;
   Epoch epoch_;
-  std::uint8_t epoch_number_ = 0;  // May wrap: a false match costs a needless floor or timeout.
+  std::uint32_t epoch_number_ = 1;
   DatagramSealer sealer_;
   TrafficKeyDeriver key_deriver_;
 

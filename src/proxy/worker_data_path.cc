@@ -70,8 +70,11 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
 
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext =
-      open_datagram(key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, header.epoch),
-                    datagram, buffer);
+      header.epoch == epoch_
+          ? open_datagram(get_traffic_keys(flow).uplink, datagram, buffer)
+          : open_datagram(
+                key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, header.epoch),
+                datagram, buffer);
   if (!plaintext) return count_drop(DropReason::kAuthentication);
 
   // Only under its own epoch does a worker know which datagrams were already accepted (I3).
@@ -265,8 +268,17 @@ void Worker::send_encoded_frame(const Flow& flow, ByteView frame) {
 
 void Worker::send_plaintext(const Flow& flow, const PhonePath& path, ByteView plaintext) {
   DatagramBuffer buffer;
-  const AeadKey key = key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_);
+  const AeadKey& key = get_traffic_keys(flow).downlink;
   output_.send_datagram(path, sealer_.seal_datagram(key, flow.id, epoch_, plaintext, buffer));
+}
+
+const TrafficKeys& Worker::get_traffic_keys(const Flow& flow) {
+  if (flow.keys.epoch_number != epoch_number_) {
+    flow.keys = {key_deriver_.derive_key(flow.secret, Direction::kUplink, flow.id, epoch_),
+                 key_deriver_.derive_key(flow.secret, Direction::kDownlink, flow.id, epoch_),
+                 epoch_number_};
+  }
+  return flow.keys;
 }
 
 void Worker::count_drop(DropReason reason, std::size_t datagram_count) {
