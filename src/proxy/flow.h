@@ -49,6 +49,7 @@ struct Flow {
   mutable TrafficKeys keys;  // A cache (journal/0174-cheaper-packets.md).
   EndpointId endpoint;
   std::uint32_t certificate_tag = 0;
+  CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
   std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
@@ -60,8 +61,8 @@ struct Flow {
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 4> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 8> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 192, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 200, "a proxy has two flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

@@ -19,6 +19,8 @@ FlowHandle FlowArena::create_flow(const FlowRecord& record) {
   flow.lifetime = std::chrono::ceil<decltype(Flow::lifetime)>(flow.expires_at - record.created_at);
   flow.secret = record.secret;
   flow.certificate_tag = record.certificate_tag;
+  flow.certificate_expires_at =
+      std::chrono::time_point_cast<Seconds32>(record.certificate_expires_at);
   flow.identity_size =
       record.identity.copy(const_cast<char*>(flow.get_identity().data()), record.identity.size());
   return handle;

@@ -47,6 +47,7 @@ struct HandshakeConnection : std::enable_shared_from_this<HandshakeConnection> {
   Phase phase = Phase::kPreamble;
   HandshakePriority priority{};
   SocketAddress peer;
+  InstanceId instance;  // From Phase::kStoreWrite on.
   MonotonicTime accepted_at;
   HandshakeConnectionTable::iterator table_entry;
   // Set if its source already had its share of the connections.
@@ -312,6 +313,7 @@ class HandshakeService::State {
       return secret;
     };
     connection.phase = Phase::kStoreWrite;
+    connection.instance = request->instance;
     set_timeout(connection, options_.step_timeout);
     granter_.establish_flow(
         phone, export_secret,
@@ -333,16 +335,27 @@ class HandshakeService::State {
         },
         [&](const Refusal& refusal) -> FlowResponse {
           metrics_.count_refusal(refusal.reason);
+          record_rejection(connection, "refused",
+                           kRefusalReasonNames[static_cast<std::size_t>(refusal.reason)]);
           return FlowRetry{refusal.retry_after};
         },
         [&](FlowDenial denial) -> FlowResponse {
-          const bool is_revoked = denial == FlowDenial::kRevoked;
-          report_failure(connection,
-                         is_revoked ? FailureReason::kRevoked : FailureReason::kInvalidIdentity,
-                         certificate.identity);
+          const FailureReason reason = denial == FlowDenial::kRevoked
+                                           ? FailureReason::kRevoked
+                                           : FailureReason::kInvalidIdentity;
+          report_failure(connection, reason, certificate.identity);
+          record_rejection(connection, "denied", to_string(reason));
           return denial;
         }};
     send_response(connection, std::visit(count_result, result));
+  }
+
+  void record_rejection(const Connection& connection, std::string_view outcome,
+                        std::string_view reason) const {
+    if (!callbacks_.record_rejection) return;
+    const std::string& identity = connection.tls->session->get_peer().identity;
+    callbacks_.record_rejection(identity, make_endpoint_id(identity, connection.instance),
+                                fmt::format("handshake {}: {}", outcome, reason));
   }
 
   void send_response(Connection& connection, const FlowResponse& response) {

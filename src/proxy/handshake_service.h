@@ -12,7 +12,7 @@
 
 namespace sigedge::proxy {
 
-// What a HandshakeService needs from its process. All are required, and run on the service's loop.
+// What a HandshakeService needs from its process. All run on the service's loop.
 struct HandshakeCallbacks {
   decltype(StoreCallbacks::get_cluster_time) get_cluster_time;
   decltype(StoreCallbacks::has_store_quorum) has_store_quorum;
@@ -23,6 +23,9 @@ struct HandshakeCallbacks {
   // has a valid tag, but the peer is not authenticated.
   std::function<void(net::FileDescriptor socket, const SocketAddress& peer, const FlowId& flow_id)>
       adopt_datagram_stream;
+  // Optional. An authenticated phone got no flow.
+  std::function<void(std::string_view identity, const EndpointId& endpoint, std::string_view text)>
+      record_rejection;
 };
 
 // Serves a proxy's TCP port (protocol/handshake_messages.h). Sockets and admission are handled on

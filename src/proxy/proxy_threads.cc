@@ -1,6 +1,7 @@
 #include "proxy/proxy_threads.h"
 
 #include "net/clock.h"
+#include "proxy/flow_search.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -15,14 +16,14 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
                            ProxySockets sockets,
                            const std::shared_ptr<const net::TlsContext>& phone_tls_context,
                            const ClusterView& view)
-    : epoch_(epoch) {
+    : epoch_(epoch), diagnostics_(node) {
   // Creating a thread can throw, which must not destroy the runtime of a running one.
   for (std::size_t index = 0; index < config.worker.worker_count; ++index) {
     workers_.emplace_back(fmt::format("worker-{}", index));
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     WorkerThread& worker = workers_[index];
-    WorkerContext context{config, node, epoch, hint_thread_.get_loop()};
+    WorkerContext context{config, node, epoch, diagnostics_, hint_thread_.get_loop()};
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
@@ -31,6 +32,8 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     worker.thread.run_and_wait([&] {
       worker.runtime.emplace(worker.thread.get_loop(), index, std::move(worker_sockets), context);
     });
+    diagnostics_.add_flow_source(make_flow_source(
+        worker.thread.get_loop(), [&worker] { return worker.runtime->find_flow_table(); }));
   }
   handshake_thread_.run_and_wait([&] {
     net::EventLoop& loop = handshake_thread_.get_loop();
@@ -122,6 +125,8 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
           worker.runtime->adopt_stream(std::move(*socket), peer);
         });
   };
+  callbacks.record_rejection =
+      std::bind_front(&control::PhoneDiagnostics::record_event, &diagnostics_);
   return callbacks;
 }
 

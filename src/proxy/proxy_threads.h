@@ -47,6 +47,7 @@ class ProxyThreads {
   [[nodiscard]] IssuerView make_issuer_view(const ClusterView& view) const;
 
   ProcessEpoch& epoch_;
+  control::PhoneDiagnostics diagnostics_;
   net::LoopThread hint_thread_{"hint-writer"};
   std::deque<WorkerThread> workers_;
   net::LoopThread handshake_thread_{"handshake-io"};

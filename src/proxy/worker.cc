@@ -222,28 +222,30 @@ void Worker::offer_endpoint_flow(Flow& flow) {
 // A flow that has returned from an eviction waits for its idle timeout. Otherwise a phone could
 // reset its rate limit, and cause a store read, with every close.
 void Worker::close_flow(Flow& flow) {
+  constexpr std::string_view kCause = "closed by the phone";
   const RestoredHint* hint = hints_.find_restored_hint(flow.endpoint);
   if (hint != nullptr && hint->flow_id == flow.id) hints_.discard_restored_hint(flow.endpoint);
   if (replay_floors_.get_floor(flow.id, flow.expires_at) == 0 &&
       identity_limits_.admit_early_eviction(now_, flow)) {
-    evict_flow(flow);
+    evict_flow(flow, kCause);
   } else {
-    forget_path(flow);
+    forget_path(flow, kCause);
   }
 }
 
-void Worker::forget_path(Flow& flow) {
+void Worker::forget_path(Flow& flow, std::string_view cause) {
+  if (flow.is_endpoint_flow) output_.report_flow_end(flow, cause);
   path_validator_.cancel_validation(flow);
   flows_.withdraw_endpoint_flow(flow);
   flow.has_path = false;
   hints_.update_hint(flow);
 }
 
-void Worker::evict_flow(Flow& flow) {
+void Worker::evict_flow(Flow& flow, std::string_view cause) {
   if (flow.epoch_number == epoch_number_ && flow.expires_at > cluster_time_) {
     replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
   }
-  forget_path(flow);
+  forget_path(flow, cause);
   identity_limits_.remove_flow(flow);
   flows_.erase_flow(flow);
   if (replay_floors_.get_floor_count() > options_.max_replay_floor_count) {
@@ -268,7 +270,11 @@ void Worker::evict_idle_flows() {
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
       const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
       const bool is_idle = now_ - flow->datagram_limiter.get_refill_time() >= timeout;
-      if (check_validity(*flow) || (is_idle && evicts_idle_flows)) evict_flow(*flow);
+      if (const std::optional<DropReason> reason = check_validity(*flow)) {
+        evict_flow(*flow, kDropReasonNames[static_cast<std::size_t>(*reason)]);
+      } else if (is_idle && evicts_idle_flows) {
+        evict_flow(*flow, "idle");
+      }
     }
   }
 }

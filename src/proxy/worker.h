@@ -64,6 +64,7 @@ class Worker {
   [[nodiscard]] bool is_drained() const;
 
   [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+  [[nodiscard]] const FlowTable& get_flow_table() const { return flows_; }
   // That of the view, without the proxies that are lost.
   [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
     return peers_.get_route_planner();
@@ -99,8 +100,8 @@ class Worker {
   Flow* find_valid_flow(const EndpointId& endpoint);
   void offer_endpoint_flow(Flow& flow);
   void close_flow(Flow& flow);
-  void forget_path(Flow& flow);
-  void evict_flow(Flow& flow);
+  void forget_path(Flow& flow, std::string_view cause);
+  void evict_flow(Flow& flow, std::string_view cause);
   void evict_idle_flows();
   void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;

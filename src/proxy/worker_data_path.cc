@@ -142,7 +142,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   Flow& endpoint_flow = *flows_.find_endpoint_flow(flow.endpoint);
   if (now_ - endpoint_flow.datagram_limiter.get_refill_time() >
       options_.idle_timeout / kKeepalivesPerIdleTimeout) {
-    evict_flow(endpoint_flow);
+    evict_flow(endpoint_flow, "replaced by an older flow");
     offer_endpoint_flow(flow);
   }
 }

@@ -58,6 +58,10 @@ void WorkerRuntime::adopt_stream(net::FileDescriptor socket, const SocketAddress
 
 void WorkerRuntime::start_drain() { lifecycle_.start_drain(net::read_monotonic_time()); }
 
+const FlowTable* WorkerRuntime::find_flow_table() {
+  return lifecycle_.get_worker() != nullptr ? &get_worker().get_flow_table() : nullptr;
+}
+
 void WorkerRuntime::send_datagram(const PhonePath& path, ByteView datagram) {
   if (path.transport == Transport::kUdp) {
     socket_.send_datagram(path, datagram);
@@ -68,6 +72,12 @@ void WorkerRuntime::send_datagram(const PhonePath& path, ByteView datagram) {
 
 void WorkerRuntime::confirm_stream(const SocketAddress& peer, std::string_view identity) {
   streams_.confirm_stream(peer, hash_identity(identity));
+}
+
+void WorkerRuntime::report_flow_end(const Flow& flow, std::string_view cause) {
+  std::string text = fmt::format("flow ended: {}", cause);
+  if (flow.has_path) text += ", last address " + to_string(flow.path.address);
+  context_.diagnostics.record_event(flow.get_identity(), flow.endpoint, text);
 }
 
 void WorkerRuntime::read_record(const FlowId& flow_id) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "control/phone_diagnostics.h"
 #include "proxy/config.h"
 #include "proxy/hint_file.h"
 #include "proxy/phone_socket.h"
@@ -23,6 +24,7 @@ struct WorkerContext {
   const ProxyConfig& config;
   service::Node& node;
   ProcessEpoch& epoch;
+  control::PhoneDiagnostics& diagnostics;
   net::EventLoop& hint_writer_loop;
   // Optional. Receives each new Worker::get_route_planner(), on the worker's thread.
   std::function<void(std::shared_ptr<const RoutePlanner>)> on_route_planner;
@@ -37,6 +39,8 @@ class WorkerRuntime final : private WorkerOutput {
   void set_view(const ClusterView& view);
   void adopt_stream(net::FileDescriptor socket, const SocketAddress& peer);
   void start_drain();
+  // Returns null until the worker has started.
+  [[nodiscard]] const FlowTable* find_flow_table();
 
   // These two are thread-safe.
   [[nodiscard]] WorkerState get_state() const { return state_; }
@@ -45,6 +49,7 @@ class WorkerRuntime final : private WorkerOutput {
  private:
   void send_datagram(const PhonePath& path, ByteView datagram) override;
   void confirm_stream(const SocketAddress& peer, std::string_view identity) override;
+  void report_flow_end(const Flow& flow, std::string_view cause) override;
   void read_record(const FlowId& flow_id) override;
   Epoch acquire_epoch() override;
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;

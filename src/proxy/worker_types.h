@@ -16,6 +16,8 @@
 
 namespace sigedge::proxy {
 
+struct Flow;
+
 struct WorkerOptions {
   std::string proxy_name;
   std::string zone;
@@ -54,6 +56,8 @@ class WorkerOutput : public TrunkOutput, public HintStorage {
   virtual void send_datagram(const PhonePath& path, ByteView datagram) = 0;
   // A fresh, authentic datagram of `identity` arrived on the TCP stream from `peer`.
   virtual void confirm_stream(const SocketAddress& /*peer*/, std::string_view /*identity*/) {}
+  // `flow`, which received its endpoint's messages, no longer does. For diagnostics.
+  virtual void report_flow_end(const Flow& /*flow*/, std::string_view /*cause*/) {}
   // Must lead to one call of handle_record() or handle_read_failure().
   virtual void read_record(const FlowId& flow_id) = 0;
   // Returns an epoch that no worker has used, and makes it the epoch of the whole process.
