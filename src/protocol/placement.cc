@@ -81,21 +81,28 @@ std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::si
   return proxy_ids;
 }
 
-// Stops at the first heavier proxy of a zone, so it takes logarithmic time on average.
-bool Placement::would_rank_in_first_two(const EndpointId& endpoint, const Node& other) const {
+// Stops after a few heavier proxies of each zone, so it takes logarithmic time on average.
+bool Placement::would_list_proxy(const EndpointId& endpoint, const Node& other) const {
   const std::uint64_t seed = get_weight_seed(endpoint);
   const std::uint64_t weight = mix_bits(seed ^ static_cast<std::uint64_t>(other.proxy_id));
-  const auto is_heavier = [&](ProxyId proxy_id) {
-    return mix_bits(seed ^ static_cast<std::uint64_t>(proxy_id)) > weight;
+  const auto count_heavier = [&](const Zone& zone, std::size_t max_count) {
+    std::size_t count = 0;
+    for (const ProxyId proxy_id : zone.proxies) {
+      count += mix_bits(seed ^ static_cast<std::uint64_t>(proxy_id)) > weight ? 1 : 0;
+      if (count == max_count) break;
+    }
+    return count;
   };
-  if (zones_.size() == 1) {
-    return zones_[0].name != other.zone || std::ranges::count_if(zones_[0].proxies, is_heavier) < 2;
+  const auto own_zone = std::ranges::find(zones_, other.zone, &Zone::name);
+  const std::size_t rank_in_zone =
+      own_zone == zones_.end() ? 0 : count_heavier(*own_zone, kRouteCount);
+  std::size_t rank = rank_in_zone;
+  for (auto zone = zones_.begin(); zone != zones_.end() && rank < kRouteCount; ++zone) {
+    if (zone == own_zone) continue;
+    rank += std::max(std::min(zone->proxies.size(), rank_in_zone),
+                     count_heavier(*zone, rank_in_zone + 1));
   }
-  int heavier_zone_count = 0;
-  return std::ranges::none_of(zones_, [&](const Zone& zone) {
-    return std::ranges::any_of(zone.proxies, is_heavier) &&
-           (++heavier_zone_count == 2 || zone.name == other.zone);
-  });
+  return rank < kRouteCount;
 }
 
 RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {

@@ -31,9 +31,8 @@ class Placement {
   // second best of each zone, and so on.
   [[nodiscard]] std::vector<ProxyId> rank_proxies(const EndpointId& endpoint,
                                                   std::size_t count) const;
-  // Returns whether `other`, if it were added, would be one of the first two proxies for
-  // `endpoint`.
-  [[nodiscard]] bool would_rank_in_first_two(const EndpointId& endpoint, const Node& other) const;
+  // Returns whether `other`, if it were added, would be in the route list of `endpoint`.
+  [[nodiscard]] bool would_list_proxy(const EndpointId& endpoint, const Node& other) const;
 
  private:
   struct Zone {

@@ -10,10 +10,10 @@ namespace {
 
 static_assert(Pacer::kMaxLag >= Worker::kTickInterval, "ticks alone must keep the pace");
 
-// Each alert or prompt costs some worker a store read and two or three exchanges.
-constexpr std::size_t kAlertsPerSecond = 30'000;
+// Each prompt, and two alerts in three, cost some worker a store read and two or three exchanges.
+constexpr std::size_t kAlertsPerSecond = 45'000;
 // After a mass failure, the survivors need their capacity for messages.
-constexpr std::size_t kAlertsPerSecondAfterMassFailure = 8000;
+constexpr std::size_t kAlertsPerSecondAfterMassFailure = 12'000;
 // A prompt is not urgent: a phone that is being called gets its own at once.
 constexpr std::size_t kPromptsPerSecond = 5000;
 constexpr std::size_t kNoticesPerSecondDuringCongestion = 2000;
@@ -27,13 +27,14 @@ std::vector<Flow*> select_flows(std::vector<Flow*> flows, const auto& is_selecte
   return flows;
 }
 
-// Leaves room for a route list.
+// Includes the third route, which a phone uses while another is silent. Leaves room for a route
+// list.
 FrameList make_route_alerts(const EndpointId& endpoint, const Placement& settled_placement,
                             std::span<const Placement::Node> lost_proxies) {
   FrameList alerts;
   for (const Placement::Node& proxy : lost_proxies) {
     if (alerts.size() == kMaxFrameCount - 1) break;
-    if (settled_placement.would_rank_in_first_two(endpoint, proxy)) {
+    if (settled_placement.would_list_proxy(endpoint, proxy)) {
       alerts.emplace_back(RouteAlertFrame{proxy.proxy_id});
     }
   }

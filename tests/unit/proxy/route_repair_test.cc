@@ -71,7 +71,7 @@ TEST_F(RouteRepairTest, AlertsTwiceWithListThatOmitsLostStandbyUntilItReturns) {
   EXPECT_EQ(list_proxy_ids(replies_.back().get_frame<RoutesFrame>().value().routes), routes_);
 }
 
-TEST_F(RouteRepairTest, AlertsAboutThirdProxyOnlyWhilePhoneMayStillUseIt) {
+TEST_F(RouteRepairTest, AlertsAboutUnlistedProxyOnlyWhilePhoneMayStillUseIt) {
   report_proxies(true, all_proxies_);
   const auto restart_proxy = [&](ProxyId proxy_id, Duration downtime) {
     replies_.clear();
@@ -80,11 +80,15 @@ TEST_F(RouteRepairTest, AlertsAboutThirdProxyOnlyWhilePhoneMayStillUseIt) {
     report_proxies(true, {proxy_id});
     advance_time(5s);
   };
-  restart_proxy(routes_[2], 0s);
+  const std::vector<ProxyId> interim_routes =
+      list_proxy_ids(view_.route_planner->omit_proxies({routes_[1]}).plan_routes(endpoint_, {}));
+  const ProxyId substitute = *std::ranges::find_if(
+      interim_routes, [&](ProxyId proxy_id) { return std::ranges::count(routes_, proxy_id) == 0; });
+  restart_proxy(substitute, 0s);
   EXPECT_TRUE(replies_.empty());
   restart_proxy(routes_[1], 5s);
-  restart_proxy(routes_[2], 0s);
-  EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, routes_[2]);
+  restart_proxy(substitute, 0s);
+  EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, substitute);
 }
 
 TEST_F(RouteRepairTest, ProxyThatAnotherGatewayReachesIsNotLost) {
@@ -190,8 +194,9 @@ TEST(RoutePlannerTest, PredictsRankOfAddedProxy) {
       nodes.push_back(added);
       for (int phone_index = 0; phone_index < 100; ++phone_index) {
         const EndpointId endpoint = make_endpoint_id(std::to_string(phone_index), {});
-        ASSERT_EQ(others.would_rank_in_first_two(endpoint, added),
-                  std::ranges::count(Placement(nodes).rank_proxies(endpoint, 2), added.proxy_id));
+        ASSERT_EQ(others.would_list_proxy(endpoint, added),
+                  std::ranges::count(Placement(nodes).rank_proxies(endpoint, kRouteCount),
+                                     added.proxy_id));
       }
     }
   }
