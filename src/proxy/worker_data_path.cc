@@ -211,8 +211,9 @@ void Worker::relay_uplink_frame(const Flow& flow, const Frame& frame) {
   PlaintextBuffer buffer;
   ByteWriter encoded(buffer);
   write_frame(encoded, frame);
-  const RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written(),
-                             flow.get_creation_time()};
+  RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written(),
+                       flow.get_creation_time()};
+  if (fragment != nullptr && flow.has_path) relayed.phone_address = flow.path.address;
   if (!trunks_.send_message(*trunk_id, relayed)) return count_drop(DropReason::kOverload);
   if (fragment != nullptr) ++statistics_.uplink_fragment_count;
 }
