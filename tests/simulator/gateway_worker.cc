@@ -108,6 +108,7 @@ void GatewayWorker::withdraw_unsent_messages(const SocketAddress& node) {
 }
 
 void GatewayWorker::set_core_reachable(bool is_reachable) {
+  if (!is_reachable) world_.message_checker.record_core_loss(host_);
   relay_.set_core_reachable(host_.read_clock(), is_reachable);
 }
 

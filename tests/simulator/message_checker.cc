@@ -41,7 +41,8 @@ std::size_t MessageChecker::check_reception(const Host& receiver, std::string_vi
   }
   check_unsent_outcome(index);
   if (is_hitless_) check_hitless_delivery(index);
-  if (message.receivers.size() > 1 && world_.parameters.has_delivery_bound()) {
+  if (message.receivers.size() > 1 && !message.may_be_repeated &&
+      world_.parameters.has_delivery_bound()) {
     throw Violation("I8", "two gateways output message {}, and neither has failed", index);
   }
   return index;
@@ -72,6 +73,13 @@ void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
     throw Violation("P5", "message {} was acknowledged, but not delivered", index);
   }
   check_unsent_outcome(index);
+}
+
+void MessageChecker::record_core_loss(const Host& gateway) {
+  for (Message& message : messages_) {
+    if (!message.outcome && message.receivers.contains(gateway.get_process_id()))
+      message.may_be_repeated = true;
+  }
 }
 
 void MessageChecker::suspend_downlink_bound(Duration duration) {

@@ -28,6 +28,8 @@ class MessageChecker {
   void record_delivery(std::size_t index);
   void check_completion(std::size_t index, SendOutcome outcome);
 
+  // P5 lets another gateway repeat what `gateway` has output, and its sender has yet to learn of.
+  void record_core_loss(const Host& gateway);
   // While `is_hitless`, every message must arrive without waiting for a timeout.
   void set_hitless(bool is_hitless) { is_hitless_ = is_hitless; }
   // P2 does not cover a downlink message that is undelivered now, or sent within `duration`.
@@ -45,6 +47,7 @@ class MessageChecker {
     std::size_t size = 0;
     Duration sent_at{};
     std::set<ProcessId> receivers;
+    bool may_be_repeated = false;
     bool is_delivered = false;
     std::optional<SendOutcome> outcome;
 
