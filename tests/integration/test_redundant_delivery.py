@@ -1,0 +1,87 @@
+"""Each message travels on two routes, and arrives once."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.processes import run_command
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+
+SEND_TIMEOUT_S = 10
+
+
+def count_frames(proxy, direction):
+    proxy.wait_for_worker_metrics()
+    return proxy.get_metric("sigedge_relayed_frames_total", direction=direction)
+
+
+def restart_together(nodes, store_command_prefix=()):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        command = node.command
+        if node.role == "store":
+            node.command = [*store_command_prefix, *command]
+        node.restart(wait=False)
+        node.command = command
+    for node in nodes:
+        node.wait_until_ready()
+
+
+def test_both_proxies_relay_every_message(start_cluster):
+    cluster = start_cluster(proxies=2)
+    agent = cluster.start_agent()
+    find_serving_proxy(cluster, agent)
+    with RegisteredPhone(cluster, agent) as phone:
+        for _ in range(20):
+            phone.exchange_messages()
+        message_count = 1 + 2 * 20  # In each direction, with the registration.
+        for proxy in cluster.proxies:
+            assert count_frames(proxy, "uplink") >= message_count
+            assert count_frames(proxy, "downlink") >= message_count
+        wait_until(
+            lambda: message_count <= cluster.gateways[0].get_metric(
+                "sigedge_gateway_frames_dropped_total", reason="duplicate"
+            ),
+            "the gateway has discarded a copy of every message",
+        )
+
+
+@pytest.mark.parametrize(
+    "restarts_gateway", [True, pytest.param(False, marks=pytest.mark.slow)]
+)
+def test_running_phone_works_after_a_restart_has_set_cluster_time_back(
+    start_cluster, tmp_path, restarts_gateway
+):
+    cluster = start_cluster(proxies=2, keepalive_interval_s=1)
+    library_path = tmp_path / "wall_clock_offset.so"
+    source_path = Path(__file__).parent / "harness/wall_clock_offset.c"
+    run_command("cc", "-shared", "-fPIC", "-DOFFSET_S=240", "-o", library_path, source_path)
+    restart_together(
+        cluster.stores + cluster.proxies + cluster.gateways, ["env", f"LD_PRELOAD={library_path}"]
+    )
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone:
+        time.sleep(SEND_TIMEOUT_S + 1)
+        phone.exchange_messages()  # Both receivers have now forgotten the registration.
+        gateways = cluster.gateways if restarts_gateway else []
+        restart_together(cluster.stores + cluster.proxies + gateways)
+
+        def try_delivery(sender, receiver, request):
+            sender.send_message(request)
+            try:
+                return receiver.receive_message(like=request, timeout_s=2)
+            except TimeoutError:
+                return None
+
+        wait_until(
+            lambda: try_delivery(phone.socket, phone.core, phone.socket.make_request()),
+            "the core has received a request", timeout_s=60,
+        )
+        wait_until(
+            lambda: try_delivery(phone.core, phone.socket, phone.binding.make_request(phone.core)),
+            "the phone has received a request", timeout_s=45,
+        )
+    assert count_handshakes(cluster) == 1
