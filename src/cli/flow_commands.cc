@@ -1,7 +1,5 @@
 #include "cli/flow_commands.h"
 
-#include <fmt/chrono.h>
-
 #include "cli/table.h"
 #include "cluster/operations.h"
 #include "service/key_ring_file.h"
@@ -35,10 +33,12 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
   const Result<ClusterTime> now = cluster::read_cluster_time(admin);
   if (!now) return now.error();
+  const std::string canonical_identity = canonicalize_identity(identity);
   std::map<FlowId, FlowRecord> records;
   const auto visit_record = [&](const SealedRecord& sealed) {
     const std::optional<FlowRecord> record = open_record(**key_ring, sealed);
-    if (record && record->identity == identity && record->expires_at > *now) {
+    if (record && canonicalize_identity(record->identity) == canonical_identity &&
+        record->expires_at > *now) {
       records.emplace(record->flow_id, *record);
     }
   };
@@ -47,13 +47,9 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   return records;
 }
 
-std::string format_time(ClusterTime time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch() / 1s));
-}
-
 }  // namespace
 
-Result<> show_flows(const cluster::Plan& plan, const std::string& identity) {
+Result<> list_flow_records(const cluster::Plan& plan, const std::string& identity) {
   Result<IdentityState> state = read_identity_state(plan, identity);
   if (!state) return state.error();
   const auto records = find_flow_records(plan, state->admin, identity);
@@ -65,9 +61,11 @@ Result<> show_flows(const cluster::Plan& plan, const std::string& identity) {
   Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
   for (const auto& [flow_id, record] : *records) {
     table.push_back(
-        {to_string(flow_id), to_string(make_endpoint_id(identity, record.instance)),
+        {to_string(flow_id), to_string(make_endpoint_id(record.identity, record.instance)),
          format_time(record.created_at), format_time(record.expires_at),
-         state->revocations.is_revoked(identity, record.created_at) ? "revoked" : "valid"});
+         state->revocations.is_revoked(identity, record.created_at, record.certificate_tag)
+             ? "revoked"
+             : "valid"});
   }
   if (!records->empty()) print_table(table);
   return {};

@@ -1,10 +1,10 @@
-// sigedge flow show.
+// sigedge flow records.
 #pragma once
 
 #include "cluster/plan.h"
 
 namespace sigedge::cli {
 
-Result<> show_flows(const cluster::Plan& plan, const std::string& identity);
+Result<> list_flow_records(const cluster::Plan& plan, const std::string& identity);
 
 }  // namespace sigedge::cli

@@ -7,6 +7,7 @@
 
 #include "cli/cluster_commands.h"
 #include "cli/credential_commands.h"
+#include "cli/diagnosis_command.h"
 #include "cli/flow_commands.h"
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
@@ -379,8 +380,12 @@ void CommandLine::add_revocation_commands() {
         ->required();
     return command;
   };
-  add_flow_command("show", "List an identity's unexpired flows",
-                   [this](cluster::Plan& plan) { return show_flows(plan, revocation_.target); });
+  add_flow_command(
+      "show", "Show an identity's devices, and their latest refusals and failures",
+      [this](cluster::Plan& plan) { return diagnose_phone(plan, revocation_.target); });
+  add_flow_command(
+      "records", "List an identity's stored flow records; slow on a large cluster",
+      [this](cluster::Plan& plan) { return list_flow_records(plan, revocation_.target); });
   CLI::App& revoke =
       add_flow_command("revoke", "End an identity's flows and refuse its handshakes",
                        [this](cluster::Plan& plan) { return revoke_phone(plan, revocation_); });

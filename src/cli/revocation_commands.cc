@@ -13,29 +13,6 @@
 namespace sigedge::cli {
 namespace {
 
-// Gateways assert a certificate's bare name with their `sip.identity_domain`, which proxies do not
-// know. Returns `identity`, and the bare name or the URI that the core cannot tell from it.
-Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
-                                                    const std::string& identity) {
-  std::set<std::string> aliases = {identity};
-  const std::string canonical_identity = canonicalize_identity(identity);
-  for (const cluster::Node& node : plan.nodes) {
-    if (node.role != cluster::Role::kGateway) continue;
-    const Result<std::string> domain = cluster::read_config_string(
-        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
-    if (!domain) return domain.error();
-    const std::string suffix = "@" + absl::AsciiStrToLower(*domain);
-    if (canonical_identity.ends_with(suffix)) {
-      aliases.insert(canonical_identity.substr(0, canonical_identity.size() - suffix.size()));
-    }
-    const std::string uri = sip::make_identity_uri(identity, *domain);
-    if (!identity.empty() && canonicalize_identity(uri) != canonical_identity) aliases.insert(uri);
-  }
-  std::erase_if(aliases, [](const std::string& alias) { return !validate_identity(alias); });
-  if (aliases.empty()) return validate_identity(identity).error();
-  return aliases;
-}
-
 Result<> confirm_records(const cluster::Plan& plan, control::ControlAdmin& control,
                          Duration timeout,
                          const std::vector<cluster::Role>& roles = {cluster::Role::kProxy,
@@ -95,12 +72,35 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
   } else {
     fmt::print("- Rotate the cluster keys.\n");
   }
-  if (node.role == cluster::Role::kProxy) {
+  if (node.role == cluster::Role::kGateway) {
+    fmt::print("- Remove its address from the SIP core's configuration.\n");
+  } else if (node.role == cluster::Role::kProxy) {
     fmt::print("- Rotate the node authority: phones trust its certificate until then.\n");
   }
 }
 
 }  // namespace
+
+Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
+                                                    const std::string& identity) {
+  std::set<std::string> aliases = {identity};
+  const std::string canonical_identity = canonicalize_identity(identity);
+  for (const cluster::Node& node : plan.nodes) {
+    if (node.role != cluster::Role::kGateway) continue;
+    const Result<std::string> domain = cluster::read_config_string(
+        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
+    if (!domain) return domain.error();
+    const std::string suffix = "@" + absl::AsciiStrToLower(*domain);
+    if (canonical_identity.ends_with(suffix)) {
+      aliases.insert(canonical_identity.substr(0, canonical_identity.size() - suffix.size()));
+    }
+    const std::string uri = sip::make_identity_uri(identity, *domain);
+    if (!identity.empty() && canonicalize_identity(uri) != canonical_identity) aliases.insert(uri);
+  }
+  std::erase_if(aliases, [](const std::string& alias) { return !validate_identity(alias); });
+  if (aliases.empty()) return validate_identity(identity).error();
+  return aliases;
+}
 
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
   if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/true);

@@ -1,5 +1,6 @@
 #include "cli/table.h"
 
+#include <fmt/chrono.h>
 #include <fmt/core.h>
 
 namespace sigedge::cli {
@@ -18,6 +19,10 @@ void print_table(const Table& table) {
     }
     fmt::print("{}\n", row.back());
   }
+}
+
+std::string format_time(ClusterTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(time.time_since_epoch() / 1s));
 }
 
 }  // namespace sigedge::cli

@@ -66,7 +66,6 @@ struct PlanOptions {
 
   std::string service_name = "edge.sigedge.test";
   std::vector<std::string> core_addresses;  // HOST:PORT of each member; gateways resolve them.
-  SocketAddress core_address;               // Used if `core_addresses` is empty.
   Transport core_transport = Transport::kTcp;
   // HOST[:PORT] that names all gateways in SIP headers. Empty means the address of gateway:0.
   std::string gateway_name;

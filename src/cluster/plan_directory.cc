@@ -205,9 +205,6 @@ Result<Plan> create_plan(const PlanOptions& options, const fs::path& directory) 
                       entries.front().string());
   }
   Plan plan{.directory = fs::absolute(directory).lexically_normal(), .options = options};
-  if (options.core_addresses.empty()) {
-    plan.options.core_addresses = {to_string(options.core_address)};
-  }
   Result<> result = assign_nodes(plan);
   if (result) result = write_plan_files(plan);
   if (result) return plan;

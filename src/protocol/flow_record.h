@@ -17,7 +17,6 @@ struct FlowRecord {
   std::string identity;  // From the phone's certificate.
   InstanceId instance;
   ServiceId service;
-  Epoch issuing_epoch;
   ClusterTime created_at;
   ClusterTime expires_at;
   // Both are zero in a record that release 0.1.0 wrote.

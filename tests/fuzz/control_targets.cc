@@ -1,4 +1,5 @@
 #include "control/etcd_messages.h"
+#include "control/phone_reports.h"
 #include "control/records.h"
 #include "control/value_file.h"
 #include "fuzz/fixtures.h"
@@ -14,6 +15,8 @@ void test_control_json(ByteView input) {
   check_round_trip(text, control::decode_revocation_record, control::encode_revocation_record);
   check_round_trip(text, control::decode_store_list_record, control::encode_store_list_record);
   check_round_trip(text, control::decode_named_values, control::encode_named_values);
+  check_round_trip(input, control::decode_phone_query, control::encode_phone_query);
+  check_round_trip(input, control::decode_phone_report, control::encode_phone_report);
   std::ignore = control::has_signature(text);
   std::ignore = control::parse_etcd_response(text);
 }

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import json
 import shutil
+import tomllib
 
 import pytest
 
@@ -92,6 +93,29 @@ def test_base_port_zero_selects_distinct_ports_for_hosts_with_one_address(tmp_pa
     addresses = [Address.parse(node[key]) for node in nodes for key in ("address", "admin_address")]
     assert len(set(addresses)) == len(addresses)
     assert min(address.port for address in addresses) > 1023
+
+
+@pytest.mark.parametrize("spare_count", [0, 1])
+def test_added_node_inherits_the_edits_that_its_role_shares(tmp_path, spare_count):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--proxies", 2,
+        "--spare-proxies", spare_count, "--core", "127.0.0.2:5060",
+    )
+    for index in range(2):
+        path = tmp_path / f"config/proxy-{index}.toml"
+        text = path.read_text().replace("workers = 1", f"workers = {index + 2}")
+        path.write_text(
+            f"advertised_addresses = ['127.0.0.3:{7400 + index}']\nlog_level = 'debug'\n"
+            f"{text}\n[handshake]\nthreads = 3  # A comment\n"
+        )
+    result = run_sigedge("add", "proxy", "--no-wait", "--dir", tmp_path)
+    assert "workers differs" in result.stderr and "advertised" not in result.stderr
+
+    path = tmp_path / "config/proxy-2.toml"
+    settings = tomllib.loads(path.read_text())
+    assert (settings["log_level"], settings["handshake"]) == ("debug", {"threads": 3})
+    assert settings["workers"] == 1 and "advertised_addresses" not in settings
+    run_sigedge("proxy", "--config", path, "--check")
 
 
 @pytest.mark.parametrize(

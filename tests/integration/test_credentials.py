@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 
 from harness.cluster import Cluster
-from harness.processes import run_command, run_sigedge
+from harness.processes import REPOSITORY_ROOT, run_command, run_sigedge
 from harness.sip_socket import complete_transaction
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
@@ -165,6 +165,35 @@ def test_operators_authority_with_intermediates(tmp_path, ports, key_type):
                 find_serving_proxy(cluster, agent).restart()
         assert count_handshakes(cluster) == 2
     shutil.rmtree(tmp_path / "data")
+
+
+def test_phone_enrols_and_renews_with_openssl_as_the_manual_shows(start_cluster, tmp_path):
+    manual = (REPOSITORY_ROOT / "docs/credentials.md").read_text()
+    script = manual.partition("### Enrolling")[2].split("```")[1].removeprefix("sh")
+
+    def run_script(text):
+        run_command("sh", "-ec", f'cd "$0"\n{text}', tmp_path)
+
+    run_script("openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=CA -keyout ca.key -out ca.crt")
+    cluster = start_cluster(proxies=1, flow_lifetime_s=6)
+    with (cluster.credential_directory / "phone-ca.crt").open("a") as bundle:
+        bundle.write((tmp_path / "ca.crt").read_text())
+    reload_nodes(cluster.proxies)
+
+    def count_expiring_grants():
+        return cluster.sum_metric("proxy", "sigedge_expiring_phone_certificates_total")
+
+    def count_grants():
+        return cluster.sum_metric("proxy", "sigedge_handshakes_total", result="established")
+
+    run_script(script.replace("-days 90", "-days 7"))
+    config_path = cluster.write_agent_config(tmp_path / "alice.crt", tmp_path / "alice.key")
+    agent = cluster.start_agent(config_path=config_path)
+    assert count_expiring_grants() >= 1
+    with RegisteredPhone(cluster, agent) as phone, phone.run_traffic():
+        run_script(script)
+        agent.send_signal(signal.SIGHUP)
+        wait_until(lambda: count_grants() > count_expiring_grants(), "the new certificate is used")
 
 
 def test_cluster_key_rotates_under_traffic(cluster):

@@ -10,18 +10,19 @@ import pytest
 from cryptography import x509
 
 from harness.etcd import run_etcdctl
-from harness.processes import SIGEDGE, run_command, run_sigedge
+from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_command, run_sigedge
 from harness.takeover import find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 
 IDENTITY = "sip:alice@sigedge.test"
 REVOCATION_DELAY_S = 2
+DIGEST_METRIC = "sigedge_admin_records_digest"
 
 
 def list_flows(cluster, identity=IDENTITY):
     """Return the columns FLOW, ENDPOINT, CREATED, EXPIRES and STATE of each flow."""
-    output = cluster.run_admin_command("flow", "show", identity).stdout
+    output = cluster.run_admin_command("flow", "records", identity).stdout
     return [line.split() for line in output.splitlines()[2:]]
 
 
@@ -137,13 +138,16 @@ def test_highest_stored_version_does_not_prevent_a_revocation(shared_cluster):
     assert_denied(shared_cluster.write_agent_config(*shared_cluster.issue_phone_credential("dave")))
 
 
-@pytest.mark.parametrize("clock_offset", ["+2h", "-2h"])
-def test_restore_uses_the_cluster_time(shared_cluster, clock_offset):
-    identity = f"erin{clock_offset}"
+@pytest.mark.parametrize("offset_s", [7200, -7200])
+def test_restore_uses_the_cluster_time(shared_cluster, tmp_path, offset_s):
+    source_path = REPOSITORY_ROOT / "tests/integration/programs/shift_wall_clock.c"
+    library_path = tmp_path / "shift_wall_clock.so"
+    run_command("cc", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", source_path, "-o", library_path)
+    identity = f"erin{offset_s}"
     agent = shared_cluster.start_agent(identity)
     shared_cluster.run_admin_command("flow", "revoke", identity)
     run_command(
-        "faketime", "--exclude-monotonic", "-m", "-f", clock_offset,
+        "env", f"LD_PRELOAD={library_path}", "ASAN_OPTIONS=verify_asan_link_order=0",
         SIGEDGE, "flow", "restore", identity, "--dir", shared_cluster.directory,
     )
     agent.restart()
@@ -195,8 +199,10 @@ def test_gateway_blocks_a_phone_whose_proxy_misses_the_revocation(start_cluster)
         )
         assert "proxy:0 (it has other records)" in result.stderr
         gateway, store = cluster.gateways[0], cluster.stores[0]
-        name = "sigedge_admin_records_digest"
-        wait_until(lambda: gateway.get_metric(name) == store.get_metric(name), "gateway:0 has it")
+        wait_until(
+            lambda: gateway.get_metric(DIGEST_METRIC) == store.get_metric(DIGEST_METRIC),
+            "the gateway has the revocation",
+        )
         request = phone.socket.make_request()
         phone.socket.send_message(request)
         with pytest.raises(TimeoutError):
@@ -207,6 +213,8 @@ def test_revocation_survives_an_empty_etcd(start_cluster):
     cluster = start_cluster(proxies=1)
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential(IDENTITY))
     cluster.run_admin_command("flow", "revoke", IDENTITY)
+    (proxy,) = cluster.proxies
+    digest = proxy.get_metric(DIGEST_METRIC)
 
     def restart_cluster_without(*directories):
         for node in cluster.nodes.values():
@@ -216,8 +224,9 @@ def test_revocation_survives_an_empty_etcd(start_cluster):
         for node in cluster.nodes.values():
             node.restart(wait=node.role in ("control", "proxy"))
 
-    restart_cluster_without("control-0", "state/proxy-0")
+    restart_cluster_without("control-0")
     assert_denied(config_path)
     restart_cluster_without("control-0", "state")
     cluster.run_admin_command("cluster", "init")
+    wait_until(lambda: proxy.get_metric(DIGEST_METRIC) == digest, "the proxy has the records again")
     assert_denied(config_path)

@@ -124,8 +124,8 @@ TEST_F(NodeTest, ReloadsValidFilesAndKeepsPreviousOnesOtherwise) {
   EXPECT_EQ(fetch_metric("sigedge_certificate_expiry_timestamp_seconds"), expiry_time);
 
   write_key_ring(2);
-  directory_.issue_certificate("proxy",
-                               {.alternative_names = "URI:sigedge://proxy/proxy:0", .lifetime_days = 60});
+  directory_.issue_certificate(
+      "proxy", {.alternative_names = "URI:sigedge://proxy/proxy:0", .lifetime_days = 60});
   ASSERT_EQ(std::raise(SIGHUP), 0);
   EXPECT_EQ(fetch_metric("sigedge_last_reload_successful"), 1);
   EXPECT_EQ(fetch_metric("sigedge_active_key_id"), 2);
