@@ -66,3 +66,9 @@ of a new call gets 482, and only other requests get a mirrored final response.
   any peer, and a timer also covers a half-open TCP connection.
 - When no core node is reachable, the phone's 503 comes at the message's deadline. Any earlier, and another gateway
   could still deliver a retransmission of a request that the phone was told had failed.
+
+## Cost
+
+The gateway parses each message once more, and copies a downlink message until it is acknowledged. In one profile at
+6,000 messages/s, the layer's functions and tables had 9% of a worker's user-space samples, without the parse. The
+machine was overloaded and the run invalid, so that is only an indication.

@@ -35,5 +35,18 @@ response to a request on a common connection returns a token. If those on the ov
 would move to the common ones. Counting all outstanding requests instead would trap a PBX: once on one connection, it
 would get one core process, and never catch up.
 
+The first window counted only requests. Twenty requests of 30 kB a second still exceeded that core, and the other
+phone's INVITEs took 3.6 to 5.3 s. A request now costs one more token for each 4 KiB, and they took 0.01 to 0.18 s. The
+refill for lost responses also grew an answered flood's window without bound, so a response after 100 ms returns no token.
+
+One agent registered through Kamailio with 8 TCP processes and a 10 ms sleep, in one 4 s run each on a busy 2-core machine:
+
+| REGISTER/s offered | Answered on aa7a684 | Answered now |
+|---|---|---|
+| 200 | 90 | 200 |
+| 500 | 88 | 465 |
+
+A phone's responses must use their request's connection, so they get fair turns but no isolation.
+
 A connection gives the kernel at most 128 KiB. The rest waits in a `FairQueue`, where it can be overtaken, withdrawn
 or expire. A `FairPool` per worker bounds the sum over connections and the responses posted to other workers.

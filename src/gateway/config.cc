@@ -48,6 +48,8 @@ void read_sip_table(const ConfigValue& table, GatewayConfig& config) {
   }
   config.sip.advertised_address = read_host_port(table["advertised_address"], default_address);
   config.sip.identity_domain = read_host_port(table["identity_domain"], config.sip.identity_domain);
+  config.sip.reports_address_in_all_requests = table["report_address_in_all_requests"].read_boolean(
+      config.sip.reports_address_in_all_requests);
   for (const ConfigValue& option : table["proxy_require_options"].read_array()) {
     if (!sip::is_token(config.sip.proxy_require_options.emplace_back(option.read_string()))) {
       option.reject("one SIP option tag");

@@ -12,6 +12,7 @@
 //   advertised_address = "edge.example.net:5060"  # required if listen_address is a wildcard
 //   identity_domain = "example.net"      # optional
 //   proxy_require_options = ["sec-agree"]  # optional
+//   report_address_in_all_requests = false  # optional
 //
 //   [core]
 //   address = ["192.0.2.9:5060", "core.example.net:5060"]  # or one string

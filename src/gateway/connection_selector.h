@@ -24,24 +24,30 @@ class ConnectionSelector {
 
   // Returns an index below get_connection_count().
   std::size_t select_connection(MonotonicTime now, IdentityHash identity, std::size_t call_id_hash,
-                                bool awaits_response) {
-    if (overflow_count_ == 0 ||
-        get_window(identity).try_acquire(now, awaits_response ? kWindowLimit : kAckLimit)) {
+                                std::size_t size, bool awaits_response) {
+    const auto token_count = static_cast<std::int64_t>(1 + size / kBytesPerToken);
+    if (overflow_count_ == 0 || get_window(identity).try_acquire(
+                                    now, awaits_response ? kWindowLimit : kAckLimit, token_count)) {
       return call_id_hash % common_count_;
     }
     return common_count_ + static_cast<std::uint64_t>(identity) / kWindowCount % overflow_count_;
   }
 
   // Call it for the first response to a request that used a common connection.
-  void record_response(MonotonicTime now, IdentityHash identity) {
+  void record_response(MonotonicTime now, IdentityHash identity, Duration response_time) {
+    if (response_time > kMaxResponseTime) return;
     std::ignore = get_window(identity).try_acquire(now, kWindowLimit, -1);
   }
 
  private:
   // The rate replaces the tokens of requests whose response is lost or passes another worker.
   static constexpr RateLimit kWindowLimit{.rate_per_s = 20, .burst = 24};
+  // A later response returns no token. The rate would otherwise grow the window without bound.
+  static constexpr Duration kMaxResponseTime = 100ms;
   // No response returns the token of an ACK, so ACKs may use only a part of the window.
   static constexpr RateLimit kAckLimit{.rate_per_s = kWindowLimit.rate_per_s, .burst = 8};
+  // A core can also be limited by bytes. A response returns only one token of a larger request.
+  static constexpr std::size_t kBytesPerToken = 4096;
   // Identities that collide share a window. That costs less than a table with expiry.
   static constexpr std::size_t kWindowCount = 65'536;
 

@@ -106,7 +106,8 @@ void Worker::handle_uplink(const UplinkMessage& message) {
   }
   const EndpointId& endpoint = message.key.peer;
   const std::string_view text = to_string_view(message.content);
-  sip::UplinkDecision decision = rules_.route_uplink(endpoint, message.identity, text);
+  sip::UplinkDecision decision =
+      rules_.route_uplink(endpoint, message.identity, text, message.phone_address);
   metrics_.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
     if (decision.outcome != sip::Outcome::kLocal) {
@@ -147,7 +148,7 @@ void Worker::forward_request(MonotonicTime now, const sip::Message& request,
   ConnectionSelector& selector = core_.get_connection_selector();
   const std::size_t connection_index = selector.select_connection(
       now, delivery.identity, absl::HashOf(request.get_value(sip::HeaderType::kCallId)),
-      request.method != "ACK");
+      delivery.size, request.method != "ACK");
   if (selector.is_common(connection_index)) transactions_.watch_response(*delivery.transaction);
   if (auto message = admit_uplink(delivery, std::move(decision.message))) {
     send_to_core(endpoint, next_hop.peer, *std::move(message), connection_index);
@@ -200,8 +201,8 @@ void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome out
   }
 }
 
-void Worker::report_response(MonotonicTime now, IdentityHash identity) {
-  core_.get_connection_selector().record_response(now, identity);
+void Worker::report_response(MonotonicTime now, IdentityHash identity, Duration response_time) {
+  core_.get_connection_selector().record_response(now, identity, response_time);
 }
 
 void Worker::send_to_phone(const EndpointId& endpoint, Bytes response) {

@@ -70,7 +70,7 @@ class Worker final : private sip::TransactionOutput {
                                                              Bytes content);
   void complete_uplink(const UplinkDelivery& delivery, sip_transport::DeliveryOutcome outcome,
                        ByteView unsent_message);
-  void report_response(MonotonicTime now, IdentityHash identity) override;
+  void report_response(MonotonicTime now, IdentityHash identity, Duration response_time) override;
   void send_to_phone(const EndpointId& endpoint, Bytes response);
 
   void send_to_core(const EndpointId& endpoint, const sip::Peer& destination,

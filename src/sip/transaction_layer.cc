@@ -29,6 +29,10 @@ bool is_idempotent_method(std::string_view method) {
   return method == "BYE" || method == "REGISTER" || method == "OPTIONS";
 }
 
+Duration get_record_lifetime(bool may_ring) {
+  return may_ring ? kRingingRecordLifetime : kRecordLifetime;
+}
+
 Side get_opposite_side(Side side) { return side == Side::kPeer ? Side::kFlow : Side::kPeer; }
 
 }  // namespace
@@ -123,7 +127,7 @@ bool TransactionLayer::admit_peer_request(MonotonicTime now, const EndpointId& e
     transmit_message(now, endpoint, Side::kPeer, record->messages->latest_response);
     return !is_answered;
   }
-  if (!table_.add_record(now, key, {}, is_invite ? kRingingRecordLifetime : kRecordLifetime)) {
+  if (!table_.add_record(now, key, {}, get_record_lifetime(is_invite))) {
     ++statistics_.overflow_count;
   }
   start_timers(now, key, request,
@@ -159,8 +163,8 @@ Reception TransactionLayer::receive_request(MonotonicTime now, const EndpointId&
   }
 
   const bool is_invite = request.method == "INVITE";
-  if (TransactionRecord* record = table_.add_record(
-          now, key, identity, is_invite ? kRingingRecordLifetime : kRecordLifetime)) {
+  if (TransactionRecord* record =
+          table_.add_record(now, key, identity, get_record_lifetime(is_invite))) {
     record->next_hop = next_hop;
   } else {
     ++statistics_.overflow_count;
@@ -253,9 +257,10 @@ bool TransactionLayer::admit_response(MonotonicTime now, const EndpointId& endpo
     if (record->has_final_response()) return !is_agent_ || (is_invite && is_final);
     record->status_code = response.status_code;
     if (std::exchange(record->is_response_watched, false)) {
-      output_.report_response(now, record->identity);
+      const MonotonicTime requested_at = record->expires_at - get_record_lifetime(is_invite);
+      output_.report_response(now, record->identity, now - requested_at);
     }
-    if (is_invite) record->expires_at = now + (is_final ? kRecordLifetime : kRingingRecordLifetime);
+    if (is_invite) record->expires_at = now + get_record_lifetime(!is_final);
     if ((is_agent_ || record->is_answered_locally) &&
         !table_.store_message(*record, &StoredMessages::latest_response, response.text)) {
       ++statistics_.overflow_count;

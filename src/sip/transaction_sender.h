@@ -34,7 +34,8 @@ class TransactionOutput {
   // the layer. Only an agent's layer uses it.
   virtual void send_to_peer(ByteView /*message*/) {}
   // A request of watch_response() has its first response. Must not call the layer.
-  virtual void report_response(MonotonicTime /*now*/, IdentityHash /*identity*/) {}
+  virtual void report_response(MonotonicTime /*now*/, IdentityHash /*identity*/,
+                               Duration /*response_time*/) {}
 };
 
 struct UndeliveredMessage {

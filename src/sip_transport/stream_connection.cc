@@ -146,7 +146,10 @@ void StreamConnection::handle_close(const Error& reason) {
 }
 
 bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& message) {
-  if (message.deadline <= now) {
+  // Under a lasting backlog, the oldest message would otherwise always expire in the window.
+  const Duration window_delay =
+      unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
+  if (message.deadline <= now + window_delay) {
     complete_delivery(message, DeliveryOutcome::kUnreachable);
     return true;
   }
