@@ -57,6 +57,12 @@ branches, since the agent cannot know which one the core still has. But the core
 that CANCEL would end the live call; ignoring it would leave the phone ringing in the opposite case. So a second branch
 of a new call gets 482, and only other requests get a mirrored final response.
 
+## Wrong guess: a gateway may cancel an INVITE that timed out
+
+At 2,000 calls/s, a 5 s pause of one gateway ended 8 ringing calls with 487. Their acknowledgements were lost with its
+trunks, while their 180 reached the core through another gateway. Only the core knows whether such a call is over. With
+several gateways, the 430 now has a fixed To tag, and whichever gateway gets its ACK turns that into the CANCEL.
+
 ## Smaller decisions
 
 - The flow is unordered, so after an outage a CANCEL can overtake its INVITE. The sender holds it, and the receiver

@@ -4,6 +4,11 @@
 #include "sip/transaction_messages.h"
 
 namespace sigedge::gateway {
+namespace {
+
+constexpr std::string_view kTimeoutTag = "sigedge-timeout";
+
+}  // namespace
 
 LocalResponse select_failure_response(const sip::Message& request,
                                       std::optional<SendOutcome> outcome) {
@@ -16,6 +21,24 @@ LocalResponse select_failure_response(const sip::Message& request,
       !sip::is_in_dialog(request) && (!may_have_arrived || request.method == "INVITE");
   return {may_use_other_flow ? sip::Status{430, "Flow Failed"} : sip::kUnavailable,
           may_have_arrived ? "timeout" : "no-flow"};
+}
+
+Bytes add_timeout_tag(const sip::Message& invite) {
+  sip::MessageEditor editor(invite);
+  editor.insert_after(invite.get_value(sip::HeaderType::kTo), {";tag=", kTimeoutTag});
+  return editor.apply_edits();
+}
+
+Bytes replace_timeout_ack(Bytes forwarded_message) {
+  if (!to_string_view(forwarded_message).starts_with("ACK ")) return forwarded_message;
+  const sip::Message ack = sip::parse_message(to_string_view(forwarded_message));
+  const auto tag = sip::find_parameter(
+      sip::parse_name_address(ack.get_value(sip::HeaderType::kTo)).parameters, "tag");
+  if (!tag || tag->value != kTimeoutTag) return forwarded_message;
+  sip::MessageEditor editor(ack);
+  editor.remove_text(tag->text);
+  const Bytes untagged_ack = editor.apply_edits();
+  return sip::make_cancel(sip::parse_message(to_string_view(untagged_ack)));
 }
 
 }  // namespace sigedge::gateway

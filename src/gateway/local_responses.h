@@ -20,4 +20,11 @@ inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
 LocalResponse select_failure_response(const sip::Message& request,
                                       std::optional<SendOutcome> outcome);
 
+// A new call whose send timed out may be ringing, and the core may know that from another gateway.
+// Only the core's ACK of the failure response shows that the call is over. The first function gives
+// `invite` the To tag for that response. The second lets any gateway turn its ACK into a CANCEL,
+// and returns any other message unchanged.
+Bytes add_timeout_tag(const sip::Message& invite);
+Bytes replace_timeout_ack(Bytes forwarded_message);
+
 }  // namespace sigedge::gateway

@@ -205,10 +205,10 @@ void Worker::report_response(MonotonicTime now, IdentityHash identity, Duration 
   core_.get_connection_selector().record_response(now, identity, response_time);
 }
 
-void Worker::send_to_phone(const EndpointId& endpoint, Bytes response) {
-  if (response.empty()) return;
+void Worker::send_to_phone(const EndpointId& endpoint, Bytes message) {
+  if (message.empty()) return;
   transactions_.send_message(net::read_monotonic_time(), endpoint, Transport::kUdp,
-                             std::move(response));
+                             std::move(message));
 }
 
 void Worker::send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
@@ -275,7 +275,8 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
     if (is_request && source.transport == Transport::kTcp) relay_.count_core_request();
-    transactions_.send_message(now, endpoint, source.transport, std::move(decision.message));
+    transactions_.send_message(now, endpoint, source.transport,
+                               replace_timeout_ack(std::move(decision.message)));
   } else if (!decision.message.empty()) {
     send_to_core(endpoint, decision.return_path.source, {std::move(decision.message)}, 0);
   }
@@ -317,7 +318,14 @@ void Worker::complete_downlink(const sip::TransactionKey& key, std::optional<Sen
       {}, key.endpoint,
       fmt::format("{} not delivered: {}", parsed.is_request() ? parsed.method : "response",
                   response.reason));
-  answer_core_request(message->content, response);
+  if (message->outcome != SendOutcome::kTimedOut || !sip::is_initial_invite(parsed)) {
+    answer_core_request(message->content, response);
+  } else if (has_other_gateway_) {
+    answer_core_request(add_timeout_tag(parsed), response);
+  } else {
+    answer_core_request(message->content, response);
+    send_to_phone(key.endpoint, sip::make_cancel(parsed));
+  }
 }
 
 void Worker::handle_reachability_change(bool is_reachable) {

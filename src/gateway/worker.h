@@ -71,7 +71,7 @@ class Worker final : private sip::TransactionOutput {
   void complete_uplink(const UplinkDelivery& delivery, sip_transport::DeliveryOutcome outcome,
                        ByteView unsent_message);
   void report_response(MonotonicTime now, IdentityHash identity, Duration response_time) override;
-  void send_to_phone(const EndpointId& endpoint, Bytes response);
+  void send_to_phone(const EndpointId& endpoint, Bytes message);
 
   void send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
                     sip_transport::OutgoingMessage message, std::size_t connection_hash);

@@ -55,14 +55,7 @@ void TransactionLayer::send_message(MonotonicTime now, const EndpointId& endpoin
 
 std::optional<UndeliveredMessage> TransactionLayer::complete_send(
     MonotonicTime now, const TransactionKey& key, std::optional<SendOutcome> outcome) {
-  std::optional<UndeliveredMessage> undelivered = sender_.complete_send(now, key, outcome);
-  if (is_agent_ || !undelivered || outcome != SendOutcome::kTimedOut) return undelivered;
-  // The phone may be ringing, with only its acknowledgement lost.
-  const Message message = parse_message(to_string_view(undelivered->content));
-  if (message.method == "INVITE") {
-    transmit_message(now, key.endpoint, Side::kFlow, make_cancel(message));
-  }
-  return undelivered;
+  return sender_.complete_send(now, key, outcome);
 }
 
 Reception TransactionLayer::receive_message(MonotonicTime now, const EndpointId& endpoint,

@@ -102,17 +102,31 @@ def test_transactions_survive_an_access_outage(start_cluster, ports, outage_s):
         }
 
 
+@pytest.mark.parametrize("gateway_count", [1, 2])
 @run_in_network_namespace
-def test_unacknowledged_invite_fails_within_7_s_and_is_cancelled(start_cluster, ports):
-    cluster = start_cluster(core_transport="tcp")
+def test_unacknowledged_invite_fails_in_7_s_and_is_cancelled(start_cluster, ports, gateway_count):
+    cluster = start_cluster(core_transport="tcp", gateways=gateway_count)
     with open_core(cluster) as core, open_subscriber(cluster, ports, core) as callee:
         drop_packets(*(f"th dport {proxy.address.port}" for proxy in cluster.proxies))
         invite = callee.binding.make_request(core, "INVITE")
         core.send_message(invite)
         assert core.receive_message(like=invite, timeout_s=2).status_code == 100
-        callee.phone.send_message(callee.phone.receive_message(like=invite).make_response(180))
-        assert receive_final_response(core, invite) == (430, "timeout")
+        received_invite = callee.phone.receive_message(like=invite)
+        callee.phone.send_message(received_invite.make_response(180))
+        response = core.receive_message(like=invite, timeout_s=7)
+        assert (response.status_code, response.get_value("Sigedge-Reason")) == (430, "timeout")
+        if gateway_count > 1:
+            # The core may have the 180 from another gateway, and then ignores this response.
+            time.sleep(0.5)
+            assert "CANCEL" not in callee.phone.list_messages(invite)
+            ack = invite.replace_text("INVITE", "ACK").replace_text(
+                f"To: {invite.get_value('To')}", f"To: {response.get_value('To')}"
+            )
+            core.send_message(ack, Peer(cluster.gateways[1].address, "tcp"))
         wait_until(lambda: "CANCEL" in callee.phone.list_messages(invite), "the ringing stops", 5)
+        cancel = callee.phone.history[-1]
+        assert cancel.get_value("To") == received_invite.get_value("To")
+        assert cancel.get_values("Via")[0] == received_invite.get_values("Via")[0]
 
 
 @pytest.fixture(scope="module")

@@ -194,14 +194,6 @@ TEST_F(GatewayTransactionTest, ResubmitsAFinalResponseForThirtySeconds) {
   EXPECT_THAT(flow_messages, ElementsAre(HasSubstr(" 180 "), rejection, rejection, rejection));
 }
 
-TEST_F(GatewayTransactionTest, CancelsOnlyAnInviteThatMayHaveArrived) {
-  send_message(invite);
-  EXPECT_THAT(complete_sends(SendOutcome::kUnreachable), ElementsAre(invite));
-  send_message(invite);
-  EXPECT_THAT(complete_sends(SendOutcome::kTimedOut), ElementsAre(invite));
-  EXPECT_THAT(flow_messages, ElementsAre(invite, invite, cancel));
-}
-
 TEST_F(GatewayTransactionTest, HoldsACancelWhileItsInviteIsOnTheFlow) {
   send_message(invite);
   send_message(cancel);
