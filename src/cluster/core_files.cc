@@ -22,6 +22,9 @@ constexpr std::string_view kDispatcherListHeading =
 # Set 5: carriers, which get calls to +DIGITS without a binding. For example:
 # 5 sip:198.51.100.7:5060 8
 
+# Set 6: push relays, which wake sleeping apps. For example:
+# 6 sip:192.0.2.40:5060 8
+
 # Set 3: the other core nodes.
 )";
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness.call_setup import run_core, run_subscriber
+from harness.call_setup import run_core, run_debian_core, run_subscriber
 from harness.sip_socket import Peer, SipSocket
 from harness.sipp import Sipp
 from harness.takeover import count_handshakes, count_store_writes, find_serving_proxy
@@ -21,11 +21,11 @@ def start_network(start_cluster, ports):
     """Start a cluster, Kamailio and two phones. Finally check that no SIP bypassed an agent."""
     with contextlib.ExitStack() as resources:
 
-        def start_processes(callee_transport="udp", core_reconnects=False, **cluster_flags):
+        def start_processes(callee_transport="udp", start_core=run_core, **cluster_flags):
             cluster = start_cluster(**cluster_flags)
             network = SimpleNamespace(
                 cluster=cluster,
-                core=resources.enter_context(run_core(cluster, core_reconnects)),
+                core=resources.enter_context(start_core(cluster)),
                 alice=resources.enter_context(run_subscriber(cluster, ports, "alice")),
                 bob=resources.enter_context(
                     run_subscriber(cluster, ports, "bob", callee_transport)
@@ -40,6 +40,14 @@ def start_network(start_cluster, ports):
 def assert_no_message_bypassed_an_agent(network):
     assert network.alice.find_bypassing_messages() == []
     assert network.bob.find_bypassing_messages() == []
+
+
+@pytest.mark.parametrize("core_transport", ["udp", "tcp"])
+def test_call_completes_with_debians_kamailio_configuration(start_network, core_transport):
+    network = start_network(start_core=run_debian_core, core_transport=core_transport)
+    network.alice.start_call(network.bob)
+    network.bob.answer_call(network.alice)
+    network.bob.end_call(network.alice)
     via_ports = {request.via_port for request in network.core.get_requests()}
     assert via_ports == {network.cluster.gateways[0].address.port}
 
@@ -117,9 +125,7 @@ def test_registration_and_call_survive_flow_renewal(start_network):
 
 @pytest.mark.parametrize("transport", ["udp", "tcp"])
 def test_registration_and_call_survive_agent_and_gateway_restarts(start_network, transport):
-    network = start_network(
-        core_transport=transport, core_reconnects=transport == "tcp", gateway_workers=2
-    )
+    network = start_network(core_transport=transport, gateway_workers=2)
     alice, bob = network.alice, network.bob
     register_count = network.core.count_requests("REGISTER")
     bob.agent.restart()
@@ -132,9 +138,9 @@ def test_registration_and_call_survive_agent_and_gateway_restarts(start_network,
 
 
 def test_message_that_kamailio_cannot_parse_leaves_the_shared_connection_open(start_cluster, ports):
-    cluster = start_cluster(core_transport="tcp")
+    cluster = start_cluster(overrides={"gateway.core.connections": 1})
     agent = Peer(cluster.start_agent().address)
-    with run_core(cluster) as core, SipSocket(ports.allocate_address(), agent) as phone:
+    with run_debian_core(cluster) as core, SipSocket(ports.allocate_address(), agent) as phone:
         for old_text, new_text in (
             ("MESSAGE", "INFO"),
             ("MESSAGE", "MSRP"),
@@ -150,7 +156,8 @@ def test_message_that_kamailio_cannot_parse_leaves_the_shared_connection_open(st
 
 
 def test_sipp_completes_1000_calls_across_proxy_crash(cluster, ports, tmp_path):
-    caller_agent, callee_agent = cluster.start_agent(), cluster.start_agent()
+    caller_agent = cluster.start_agent("sip:caller@sigedge.test")
+    callee_agent = cluster.start_agent("sip:callee@sigedge.test")
     callee_address = ports.allocate_address()
     with run_core(cluster) as core:
         register_flags = [core.address, "-rsa", callee_agent.address, "-m", 1]

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from harness.baresip import Baresip
 from harness.cluster import Cluster
-from harness.kamailio import DOMAIN, Kamailio
+from harness.kamailio import DOMAIN, CoreNode, Kamailio
 from harness.node import Node
 from harness.ports import PortAllocator
 from harness.sip_socket import Peer
@@ -41,9 +41,24 @@ class Subscriber:
         return [line for addresses, line in trace if self.agent.address not in addresses]
 
 
+def find_busiest_gateway(cluster: Cluster) -> Node:
+    """While only one phone has sent, return the gateway that carries its uplink."""
+    return max(
+        cluster.gateways,
+        key=lambda gateway: gateway.get_metric("sigedge_sip_messages_total", direction="uplink"),
+    )
+
+
 @contextlib.contextmanager
-def run_core(cluster: Cluster, reconnects: bool = False) -> Iterator[Kamailio]:
-    with Kamailio(cluster.directory / "kamailio", cluster.core_address, reconnects) as core:
+def run_core(cluster: Cluster) -> Iterator[CoreNode]:
+    with CoreNode(cluster.directory, 0, cluster.core_address) as core:
+        core.wait_until_ready()
+        yield core
+
+
+@contextlib.contextmanager
+def run_debian_core(cluster: Cluster) -> Iterator[Kamailio]:
+    with Kamailio(cluster.directory / "debian-kamailio", cluster.core_address) as core:
         core.wait_until_ready()
         yield core
 

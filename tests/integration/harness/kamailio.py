@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from harness.ports import Address
-from harness.processes import ChildProcess
+from harness.processes import ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket
 from harness.waiting import wait_until
 
@@ -20,36 +20,20 @@ class ReceivedRequest(NamedTuple):
     via_port: int
 
 
-class Kamailio(ChildProcess):
-    """Runs Debian's routing configuration. It logs each request, and has no control socket.
+class KamailioProcess(ChildProcess):
+    """Runs the kamailio.cfg in `directory`. It uses the port of `address` and the next two."""
 
-    `reconnects` applies the change in docs/sip.md that lets a response use a new connection.
-    """
-
-    def __init__(self, directory: Path, address: Address, reconnects: bool = False) -> None:
+    def __init__(self, directory: Path, address: Address) -> None:
+        self.directory = directory
         self.address = address
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / "kamailio-local.cfg").write_text(
-            f'listen=udp:{address}\nlisten=tcp:{address}\nalias="{DOMAIN}"\n'
-            "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\ntcp_script_mode=1\n"
-            # The default UDP receive buffer overflows when the worker waits for CPU time.
-            f"maxbuffer={4 << 20}\n"
-        )
-        config = Path("/etc/kamailio/kamailio.cfg").read_text()
-        config = re.sub(r'(?m)^(loadmodule |modparam\()"(jsonrpcs|ctl)\b.*', "", config)
-        config = config.replace("\nrequest_route {", "\nrequest_route {\n" + LOG_STATEMENT)
-        if reconnects:
-            config = config.replace("set_reply_no_connect();", "").replace("force_rport();", "")
-        config_path = directory / "kamailio.cfg"
-        config_path.write_text(config)
         super().__init__(
-            ["/usr/sbin/kamailio", "-f", config_path, "-DD", "-E", "-n", 1, "-m", 256,
-             "-Y", directory, "-w", directory],
+            ["/usr/sbin/kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E", "-n", 1,
+             "-m", 256, "-Y", directory, "-w", directory],
             directory / "kamailio.log",
         )
 
     def wait_until_ready(self) -> None:
-        probe_address = self.address._replace(port=self.address.port + 1)
+        probe_address = self.address._replace(port=self.address.port + 2)
         with SipSocket(probe_address, Peer(self.address)) as probe:
 
             def is_answering() -> bool:
@@ -62,6 +46,46 @@ class Kamailio(ChildProcess):
 
             wait_until(is_answering, "Kamailio answers OPTIONS")
 
+
+class CoreNode(KamailioProcess):
+    """Runs the configuration that the plan in `plan_directory` has for a node of its core pool."""
+
+    def __init__(self, plan_directory: Path, index: int, address: Address) -> None:
+        super().__init__(plan_directory / "kamailio" / f"core-{index}", address)
+
+    def run_rpc(self, *arguments: object) -> str:
+        socket_name = f"unix:{self.directory}/kamailio_ctl"
+        return run_command("/usr/sbin/kamcmd", "-s", socket_name, *arguments).stdout
+
+    def add_destinations(self, addresses_by_set: dict[int, Address]) -> None:
+        with (self.directory / "dispatcher.list").open("a") as list_file:
+            for set_id, address in addresses_by_set.items():
+                list_file.write(f"{set_id} sip:{address}\n")
+        self.run_rpc("dispatcher.reload")
+
+    def count_requests(self, method: str) -> int:
+        """A request that the node relays to a phone counts twice, since it passes the selector."""
+        output = self.run_rpc("stats.get_statistics", f"rcv_requests_{method.lower()}")
+        return int(output.rpartition("=")[2])
+
+
+class Kamailio(KamailioProcess):
+    """Runs Debian's routing configuration. It logs each request, and has no control socket."""
+
+    def __init__(self, directory: Path, address: Address) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "kamailio-local.cfg").write_text(
+            f'listen=udp:{address}\nlisten=tcp:{address}\nalias="{DOMAIN}"\n'
+            "auto_aliases=no\ndns=no\nrev_dns=no\ntcp_rd_buf_size=81920\ntcp_script_mode=1\n"
+            # The default UDP receive buffer overflows when the worker waits for CPU time.
+            f"maxbuffer={4 << 20}\n"
+        )
+        config = Path("/etc/kamailio/kamailio.cfg").read_text()
+        config = re.sub(r'(?m)^(loadmodule |modparam\()"(jsonrpcs|ctl)\b.*', "", config)
+        config = config.replace("\nrequest_route {", "\nrequest_route {\n" + LOG_STATEMENT)
+        (directory / "kamailio.cfg").write_text(config)
+        super().__init__(directory, address)
+
     def get_requests(self) -> list[ReceivedRequest]:
         """Return the requests received so far, except readiness probes."""
         return [
@@ -69,8 +93,5 @@ class Kamailio(ChildProcess):
             for method, source_port, via_port in re.findall(
                 r"received (\w+) from (\d+) via (\d+)", self.read_log()
             )
-            if int(source_port) != self.address.port + 1
+            if int(source_port) != self.address.port + 2
         ]
-
-    def count_requests(self, method: str) -> int:
-        return sum(request.method == method for request in self.get_requests())

@@ -1,0 +1,330 @@
+"""The configuration in deploy/kamailio, on two core nodes behind two gateways."""
+
+import contextlib
+import itertools
+import signal
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from harness.kamailio import DOMAIN, CoreNode
+from harness.processes import REPOSITORY_ROOT, run_sigedge
+from harness.sip_message import SipMessage
+from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
+
+SERVER_SETS = {"voicemail": 4, "carrier": 5, "push_relay": 6}
+user_numbers = itertools.count()
+
+
+class UserAgent(SipSocket):
+    def __init__(self, address, peer, user):
+        super().__init__(address, peer)
+        self.uri = f"sip:{user}@{DOMAIN}"
+        self.contact = f"Contact: <sip:{user}@{address};transport={peer.transport}>"
+
+    def send_request(self, method, uri, headers=(), from_uri=None, body=b""):
+        request = self.make_request(method, uri, [self.contact, *headers], body)
+        request = request.replace_text(f"sip:caller@{DOMAIN}", from_uri or self.uri)
+        self.send_message(request)
+        return request
+
+    def send_in_dialog(self, method, answer):
+        """Send a request in the dialog of the received 2xx response `answer`."""
+        routes = reversed(", ".join(answer.get_values("Record-Route")).split(", "))
+        target = answer.get_value("Contact").strip("<>")
+        request = SipMessage.build(
+            f"{method} {target} SIP/2.0",
+            [
+                f"Via: {self.make_request().get_value('Via')}",
+                *(f"Route: {route}" for route in routes),
+                *(f"{name}: {answer.get_value(name)}" for name in ("From", "To", "Call-ID")),
+                f"CSeq: {1 if method == 'ACK' else 2} {method}",
+            ],
+        )
+        self.send_message(request)
+        return request
+
+    def send_response(self, request, status_code):
+        self.send_message(request.make_response(status_code, [self.contact]), self.last_source)
+
+    def receive_request(self, sent_request):
+        while True:
+            message = self.receive_message(like=sent_request)
+            if message.get_value("CSeq") == sent_request.get_value("CSeq"):
+                return message
+
+    def receive_response(self, request, min_status_code=200):
+        while (response := self.receive_request(request)).status_code < min_status_code:
+            pass
+        return response
+
+    def register_contact(self):
+        response = self.receive_response(self.send_request("REGISTER", self.uri))
+        assert response.status_code == 200
+        return response
+
+
+@pytest.fixture(scope="module")
+def network(start_module_cluster, module_ports):
+    addresses = [module_ports.allocate_address() for _ in range(2)]
+    cluster = start_module_cluster(gateways=2, core=",".join(map(str, addresses)))
+    with contextlib.ExitStack() as resources:
+        servers = {
+            name: resources.enter_context(
+                UserAgent(module_ports.allocate_address(), Peer(addresses[0]), name)
+            )
+            for name in SERVER_SETS
+        }
+
+        def start_core(index):
+            core = resources.enter_context(CoreNode(cluster.directory, index, addresses[index]))
+            core.wait_until_ready()
+            return core
+
+        cores = [start_core(index) for index in range(2)]
+        for core in cores:
+            core.add_destinations({SERVER_SETS[name]: servers[name].address for name in servers})
+        yield SimpleNamespace(cluster=cluster, cores=cores, start_core=start_core, **servers)
+
+
+@pytest.fixture
+def start_phone(network, ports):
+    """The phones use TCP, so they see every duplicate that the agent passes."""
+    with contextlib.ExitStack() as resources:
+
+        def start_registered_phone(contact_parameters=""):
+            user = f"user{next(user_numbers)}"
+            agent = network.cluster.start_agent(f"sip:{user}@{DOMAIN}")
+            resources.callback(agent.close)
+            phone = UserAgent(ports.allocate_address(), Peer(agent.address, "tcp"), user)
+            phone.contact = phone.contact.replace(">", contact_parameters + ">")
+            resources.enter_context(phone).register_contact()
+            phone.agent = agent
+            return phone
+
+        yield start_registered_phone
+
+
+def start_call(caller, callee):
+    """Return the INVITE as sent and as received, once the caller hears it ring."""
+    invite = caller.send_request("INVITE", callee.uri)
+    received_invite = callee.receive_request(invite)
+    callee.send_response(received_invite, 180)
+    assert caller.receive_response(invite, 180).status_code == 180
+    return invite, received_invite
+
+
+def answer_call(caller, callee, invite, received_invite):
+    callee.send_response(received_invite, 200)
+    answer = caller.receive_response(invite)
+    assert answer.status_code == 200
+    caller.send_in_dialog("ACK", answer)
+    return answer
+
+
+def end_call(caller, callee, answer):
+    bye = caller.send_in_dialog("BYE", answer)
+    callee.send_response(callee.receive_request(bye), 200)
+    assert caller.receive_response(bye).status_code == 200
+
+
+def cancel_call(caller, callee, invite, received_invite):
+    cancel = invite.replace_text("INVITE", "CANCEL")
+    caller.send_message(cancel)
+    callee.send_response(callee.receive_request(cancel), 200)
+    callee.send_response(received_invite, 487)
+    assert caller.receive_response(invite).status_code == 487
+
+
+def wait_for_probes(network):
+    for core in network.cores:
+        wait_until(
+            lambda: core.run_rpc("dispatcher.list").count("FLAGS: AP") == 3,
+            "both gateways and the other core node answer probes",
+        )
+
+
+def test_plan_has_the_shipped_files_unchanged(network):
+    for path in (REPOSITORY_ROOT / "deploy/kamailio").glob("*.cfg"):
+        assert (network.cores[1].directory / path.name).read_text() == path.read_text()
+
+
+def test_plan_names_its_single_points_of_failure(tmp_path):
+    def plan_cluster(name, *flags):
+        hosts = "--hosts=a=192.0.2.1,b=192.0.2.2,c=192.0.2.3"
+        result = run_sigedge("cluster", "plan", "--dir", tmp_path / name, hosts, *flags)
+        return result.stdout + result.stderr
+
+    output = plan_cluster("small", "--core=192.0.2.9:5060", "--gateways=1", "--etcd-members=1")
+    for text in ("every gateway", "etcd's quorum", "192.0.2.9 is the only host of the core pool"):
+        assert text in output
+    assert "every proxy" not in output and "stores' quorum" not in output
+    output = plan_cluster("redundant", "--core=192.0.2.9:5060,192.0.2.10:5060")
+    assert "single point of failure" not in output.lower()
+
+
+def test_phone_cannot_use_another_identity(start_phone):
+    phone, other_phone = start_phone(), start_phone()
+    registration = phone.send_request("REGISTER", other_phone.uri)
+    assert phone.receive_response(registration).status_code == 403
+    message = phone.send_request("MESSAGE", other_phone.uri, from_uri=f"sip:bank@{DOMAIN}")
+    assert phone.receive_response(message).status_code == 403
+
+
+def test_unlisted_host_is_neither_served_nor_contacted(network, start_phone, ports):
+    phone, core_address = start_phone(), network.cores[0].address
+    with UserAgent(ports.allocate_address("127.0.0.2"), Peer(core_address), "unlisted") as host:
+        assert host.receive_response(host.send_request("MESSAGE", phone.uri)).status_code == 403
+        answer = phone.make_request("INVITE").make_response(
+            200, [host.contact, f"Record-Route: <sip:{core_address};lr>"]
+        )
+        assert phone.receive_response(phone.send_in_dialog("BYE", answer)).status_code == 403
+
+
+def test_carrier_gets_an_anonymous_call_without_the_identity(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request(
+        "INVITE", f"sip:+15550100@{DOMAIN}", ["Privacy: id"], "sip:anonymous@anonymous.invalid"
+    )
+    received_invite = carrier.receive_request(invite)
+    assert received_invite.get_values("P-Asserted-Identity") == []
+    assert b"Sigedge-" not in received_invite.data
+    end_call(phone, carrier, answer_call(phone, carrier, invite, received_invite))
+    end_call(carrier, phone, answer_call(carrier, phone, *start_call(carrier, phone)))
+
+
+def test_message_of_60_kb_reaches_a_phone(start_phone):
+    sender, receiver = start_phone(), start_phone()
+    body = bytes(range(250)) * 240
+    message = sender.send_request("MESSAGE", receiver.uri, body=body)
+    assert receiver.receive_request(message).body == body
+
+
+@pytest.mark.parametrize("callee_state", ["unknown", "busy", "closed", "silent"])
+def test_call_to_unavailable_phone_reaches_voicemail(network, start_phone, callee_state):
+    caller, callee, voicemail = start_phone(), start_phone(), network.voicemail
+    uri = f"sip:unknown@{DOMAIN}" if callee_state == "unknown" else callee.uri
+    if callee_state == "closed":
+        callee.agent.send_signal(signal.SIGTERM)
+        callee.agent.wait_for_exit()
+    if callee_state == "silent":
+        callee.agent.pause()
+    start_time = time.monotonic()
+    invite = caller.send_request("INVITE", uri)
+    if callee_state == "busy":
+        callee.send_response(callee.receive_request(invite), 486)
+
+    received_invite = voicemail.receive_request(invite)
+    assert time.monotonic() - start_time < (9 if callee_state == "silent" else 4)
+    reason = "user-busy" if callee_state == "busy" else "unavailable"
+    assert received_invite.get_value("Diversion") == f"<{uri}>;reason={reason}"
+    assert received_invite.get_values("Route") == []
+    end_call(caller, voicemail, answer_call(caller, voicemail, invite, received_invite))
+
+
+def test_call_to_sleeping_app_sends_a_push_and_rings_once_it_wakes(network, start_phone):
+    caller, callee = start_phone(), start_phone(";pn-provider=fcm;pn-prid=token7")
+    assert callee.register_contact().get_value("Feature-Caps") == '*;+sip.pns="fcm"'
+    callee.agent.send_signal(signal.SIGTERM)
+    callee.agent.wait_for_exit()
+
+    def call_sleeping_app():
+        invite = caller.send_request("INVITE", callee.uri)
+        push = network.push_relay.receive_message()
+        while push.body.decode() != invite.get_value("Call-ID"):
+            push = network.push_relay.receive_message()
+        network.push_relay.send_response(push, 200)
+        assert ";pn-provider=fcm;pn-prid=token7" in push.start_line
+        return invite
+
+    invite = call_sleeping_app()
+    caller.send_message(invite.replace_text("INVITE", "CANCEL"))
+    assert caller.receive_response(invite).status_code == 487
+
+    invite = call_sleeping_app()
+    time.sleep(1)
+    callee.close_connections()
+    callee.agent.restart()
+    wake_time = time.monotonic()
+    received_invite = callee.receive_request(invite)
+    print(f"the app rang {time.monotonic() - wake_time:.3f} s after it had a flow")
+    assert time.monotonic() - wake_time < 1
+    end_call(caller, callee, answer_call(caller, callee, invite, received_invite))
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+def test_calls_survive_the_loss_of_either_gateway(network, start_phone, gateway_index):
+    caller, callee = start_phone(), start_phone()
+    wait_for_probes(network)
+    answer = answer_call(caller, callee, *start_call(caller, callee))
+    ringing_call = start_call(caller, callee)
+    cancelled_call = start_call(caller, callee)
+    gateway = network.cluster.gateways[gateway_index]
+    gateway.kill()
+    try:
+        cancel_call(caller, callee, *cancelled_call)
+        end_call(caller, callee, answer)
+        end_call(caller, callee, answer_call(caller, callee, *ringing_call))
+        for _ in range(10):
+            end_call(caller, callee, answer_call(caller, callee, *start_call(caller, callee)))
+    finally:
+        gateway.restart()
+
+
+def test_requests_execute_once_across_a_gateway_pause(network, start_phone):
+    sender, receiver = network.carrier, start_phone()
+    wait_for_probes(network)
+    gateway = network.cluster.gateways[0]
+    gateway.pause()
+    try:
+        messages = [sender.send_request("MESSAGE", receiver.uri) for _ in range(20)]
+        call_ids = []
+        for _ in messages:
+            received_message = receiver.receive_message()
+            call_ids.append(received_message.get_value("Call-ID"))
+            receiver.send_response(received_message, 200)
+    finally:
+        gateway.resume()
+    assert sorted(call_ids) == sorted(message.get_value("Call-ID") for message in messages)
+    with pytest.raises(TimeoutError):
+        receiver.receive_message(timeout_s=1)
+
+
+@pytest.mark.parametrize("core_index", [0, 1])
+def test_cancel_reaches_a_node_in_maintenance_through_any_gateway(network, start_phone, core_index):
+    caller, callee = start_phone(), start_phone()
+    ringing_call = start_call(caller, callee)
+    network.cores[core_index].run_rpc("cfg.set", "sigedge", "maintenance", 1)
+    try:
+        for gateway in network.cluster.gateways:
+            gateway.restart()
+            wait_until(
+                lambda: gateway.get_metric("sigedge_gateway_core_nodes", state="refusing") == 1,
+                f"{gateway} avoids the node",
+            )
+        cancel_call(caller, callee, *ringing_call)
+    finally:
+        network.cores[core_index].run_rpc("cfg.set", "sigedge", "maintenance", 0)
+
+
+@pytest.mark.parametrize("core_index", [0, 1])
+def test_registrations_and_dialogs_outlive_either_core_node(network, start_phone, core_index):
+    for core in network.cores:
+        wait_until(
+            lambda: core.run_rpc("dmq.list_nodes").count("status: active") == 2,
+            "the core nodes replicate to each other",
+        )
+    caller, callee = start_phone(), start_phone()
+    answer = answer_call(caller, callee, *start_call(caller, callee))
+    network.cores[core_index].stop()
+    try:
+        end_call(caller, callee, answer)
+        end_call(callee, caller, answer_call(callee, caller, *start_call(callee, caller)))
+    finally:
+        core = network.cores[core_index] = network.start_core(core_index)
+    wait_until(
+        lambda: "Path: <sip:" in core.run_rpc("ul.lookup", "location", callee.uri[4:]),
+        "the restarted node has the registration",
+    )
