@@ -1,4 +1,4 @@
-"""Places a call between two baresip phones, and kills the callee's proxy during it."""
+"""Places a call between two baresip phones, and kills a gateway and a proxy during it."""
 
 import contextlib
 import shutil
@@ -8,7 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness.call_setup import Subscriber, run_core, run_subscriber
+from harness.call_setup import Subscriber, find_busiest_gateway, run_core, run_subscriber
 from harness.cluster import Cluster
 from harness.ports import PortAllocator
 from harness.takeover import count_handshakes, count_store_writes, find_serving_proxy
@@ -29,22 +29,16 @@ def measure_reinvite_ms(sender: Subscriber, receiver: Subscriber, command: str) 
 
 def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
     """Return whether the call survived in time, with no handshake, REGISTER or store write."""
-    print("Starting etcd, 3 stores, 3 proxies, a gateway, and Kamailio as the SIP core")
+    print("Starting etcd, 3 stores, 3 proxies, 2 gateways, and Kamailio as the SIP core")
     ports = resources.enter_context(contextlib.closing(PortAllocator()))
-    cluster = resources.enter_context(
-        contextlib.closing(Cluster(directory, ports, core_transport="tcp"))
-    )
-    core = resources.enter_context(run_core(cluster))
+    cluster = resources.enter_context(contextlib.closing(Cluster(directory, ports, gateways=2)))
     cluster.wait_until_started()
+    core = resources.enter_context(run_core(cluster))
 
     print("Registering two baresip phones, alice and bob, through their agents")
     alice = resources.enter_context(run_subscriber(cluster, ports, "alice"))
+    gateway = find_busiest_gateway(cluster)
     bob = resources.enter_context(run_subscriber(cluster, ports, "bob"))
-    alice.start_call(bob)
-    bob.answer_call(alice)
-    print("alice calls bob, and bob answers")
-    baseline_ms = measure_reinvite_ms(bob, alice, "hold")
-    print(f"bob holds the call: his re-INVITE reaches alice in {baseline_ms:.0f} ms")
 
     def read_counts() -> dict[str, int]:
         return {
@@ -54,6 +48,17 @@ def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
         }
 
     initial_counts = read_counts()
+    alice.start_call(bob)
+    print("alice calls bob, and his phone rings")
+    print(f"Killing {gateway.name}, which carried her INVITE (kill -9 {gateway.pid})")
+    gateway.kill()
+    start_time = time.monotonic()
+    bob.answer_call(alice)
+    answer_ms = 1000 * (time.monotonic() - start_time)
+    print(f"bob answers: the call is established in {answer_ms:.0f} ms")
+
+    baseline_ms = measure_reinvite_ms(bob, alice, "hold")
+    print(f"bob holds the call: his re-INVITE reaches alice in {baseline_ms:.0f} ms")
     proxy = find_serving_proxy(cluster, bob.agent)
     print(f"Killing {proxy.name}, which serves bob (kill -9 {proxy.pid})")
     proxy.send_signal(signal.SIGKILL)
@@ -65,7 +70,7 @@ def run_demo(directory: Path, resources: contextlib.ExitStack) -> bool:
     print("alice hangs up, and bob receives the BYE\n")
 
     new_counts = {name: count - initial_counts[name] for name, count in read_counts().items()}
-    print("The call survived the crash of its proxy.")
+    print("The call survived the crashes of its gateway and its proxy.")
     print(f"  {'takeover delay:':20}{takeover_ms:.0f} ms")
     for name, count in new_counts.items():
         print(f"  {f'new {name}:':20}{count}")
