@@ -18,13 +18,13 @@ struct CallGroup {
 
 CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faults,
                         Duration recovery_time) {
+  if (call.has_access_outage) return {.name = "in_access_outage", .may_fail = true};
   if (call.callee_state == CalleeState::kClosed) {
     return {.name = "to_closed_phone", .max_voicemail_delay = 500ms};
   }
   if (call.callee_state == CalleeState::kPoweredOff) {
     return {.name = "to_powered_off_phone", .max_voicemail_delay = 7s};
   }
-  if (call.has_access_outage) return {.name = "in_access_outage", .may_fail = true};
 
   const auto has_fault = [&](Interval interval, bool requires_own_core_node = false) {
     return std::ranges::any_of(faults, [&](const CallFault& fault) {
@@ -36,7 +36,7 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
   if (has_fault({earliest_fault_time, call.final_response_at}, /*requires_own_core_node=*/true)) {
     return {.name = "ringing_on_failed_core", .may_fail = true, .may_stay_open = true};
   }
-  const Interval established{call.final_response_at, call.last_message_at};
+  const Interval established{call.final_response_at, call.ended_at};
   if (has_fault(established, /*requires_own_core_node=*/true)) {
     return {.name = "established_on_failed_core", .may_fail = true, .may_stay_open = true};
   }
@@ -77,6 +77,12 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   if (failure.empty() && call.has_reached_voicemail != group.max_voicemail_delay.has_value()) {
     failure = call.has_reached_voicemail ? "voicemail answered" : "voicemail did not answer";
   }
+  TimeBin& bin = record.get_nearest_bin(call.placed_at);
+  ++bin.sent_count;
+  if (!failure.empty()) {
+    ++bin.undelivered_count;
+    ++statistics.failure_counts_by_cause[std::string(failure)];
+  }
   count_defect(statistics.failed_count, "a call failed", failure, group.may_fail);
   count_defect(statistics.executed_twice_count, "a request was executed twice",
                call.repeated_request, /*is_excused=*/false);
@@ -88,6 +94,7 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   if (call.rang_at != kNever) {
     const Duration delay = call.rang_at - call.placed_at - call.caller_delay - call.callee_delay;
     statistics.ring_delay.add_value(delay);
+    bin.added_delay.add_value(delay, kTimeSeriesPrecisionBits);
     if (!group.may_fail) {
       check_delay(call, "added delay until ringing", delay, expectations.max_ring_delay, record);
     }

@@ -25,7 +25,7 @@ struct CallHistory {
   RunTime placed_at{};
   RunTime rang_at = kNever;
   RunTime final_response_at = kNever;  // At the caller, for the initial INVITE.
-  RunTime last_message_at{};
+  RunTime ended_at{};                  // With its last message or timeout.
 
   bool has_reached_voicemail = false;
   bool is_callee_ringing = false;

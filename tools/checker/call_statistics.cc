@@ -10,6 +10,9 @@ void CallStatistics::merge_from(const CallStatistics& other) {
   executed_twice_count += other.executed_twice_count;
   left_ringing_count += other.left_ringing_count;
   no_final_response_count += other.no_final_response_count;
+  for (const auto& [cause, count] : other.failure_counts_by_cause) {
+    failure_counts_by_cause[cause] += count;
+  }
   ring_delay.merge_from(other.ring_delay);
   voicemail_delay.merge_from(other.voicemail_delay);
 }

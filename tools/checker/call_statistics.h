@@ -16,6 +16,7 @@ struct CallStatistics {
   std::uint64_t executed_twice_count = 0;
   std::uint64_t left_ringing_count = 0;
   std::uint64_t no_final_response_count = 0;
+  std::map<std::string, std::uint64_t> failure_counts_by_cause;
   // Both are from the scheduled INVITE, minus the delay of the access networks.
   Histogram ring_delay;
   Histogram voicemail_delay;

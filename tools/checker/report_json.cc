@@ -147,6 +147,7 @@ std::string format_json_report(const RunDescription& description, const RunResul
   for (const auto& [group, calls] : add_call_total(record.calls_by_group)) {
     report["calls"][group] = {{"placed", calls.placed_count},
                               {"failed", calls.failed_count},
+                              {"failure_causes", calls.failure_counts_by_cause},
                               {"executed_twice", calls.executed_twice_count},
                               {"left_ringing", calls.left_ringing_count},
                               {"no_final_response", calls.no_final_response_count},

@@ -54,7 +54,7 @@ Call::Call(CallPlan plan, checker::CallHistory history, std::vector<CallMessage>
 }
 
 void Call::handle_message(RunTime now, Party receiver, const sip::Message& message) {
-  now_ = history_.last_message_at = now;
+  now_ = last_message_time_ = now;
   if (message.method == "ACK") return handle_ack(receiver, message);
   if (message.is_request()) return handle_request(receiver, message);
   handle_response(receiver, message);
@@ -86,13 +86,14 @@ RunTime Call::get_next_deadline() const {
   for (const UserAgent& agent : agents_.values) {
     if (agent.answer) deadline = std::min(deadline, agent.answer->get_deadline());
   }
-  const RunTime idle_deadline = history_.last_message_at + kCallIdleTimeout;
+  const RunTime idle_deadline = last_message_time_ + kCallIdleTimeout;
   const bool is_waiting = !pending_requests_.empty() || history_.is_callee_ringing;
   return is_waiting && now_ < idle_deadline ? std::min(deadline, idle_deadline) : deadline;
 }
 
 checker::CallHistory Call::get_history() const {
   checker::CallHistory history = history_;
+  history.ended_at = now_;
   if (!pending_requests_.empty()) {
     history.unanswered_request =
         pending_requests_.begin()->format_description() + " got no final response";
@@ -209,7 +210,7 @@ void Call::schedule_request(Party sender, std::string_view method, Duration dela
 }
 
 void Call::send_request(const Dialog& dialog, Request request) {
-  history_.last_message_at = now_;
+  last_message_time_ = now_;
   output_.push_back({request.sender, dialog.make_request(request.method, request.cseq_number)});
   pending_requests_.insert(std::move(request));
 }
@@ -226,8 +227,7 @@ void Call::send_response(Party sender, const sip::Message& request, sip::Status 
 }
 
 void Call::record_failure(std::string_view description) {
-  if (!history_.failure.empty()) return;
-  history_.failure = fmt::format("{} at {:.3f} s", description, checker::to_seconds(now_));
+  if (history_.failure.empty()) history_.failure = description;
 }
 
 }  // namespace sigedge::load

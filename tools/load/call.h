@@ -82,6 +82,7 @@ class Call {
   checker::CallHistory history_;
   std::vector<CallMessage>& output_;
   checker::RunTime now_;
+  checker::RunTime last_message_time_{};
 
   Dialog initial_dialog_;  // The caller's, before any response.
   PerParty<UserAgent> agents_;

@@ -56,6 +56,7 @@ void CallLane::schedule_calls(ArrivalSchedule& schedule) {
     if (index < first_powered_off_index_) {
       fleet_.close_phone(index);
     } else {
+      fleet_.withdraw_phone(index);
       fleet_.set_offline(index, true);
     }
   }

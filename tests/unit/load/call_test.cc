@@ -50,7 +50,7 @@ checker::CallHistory run_call(const CallNetwork& network, bool is_cancelled = fa
 checker::RunRecord judge_history(const checker::CallHistory& history,
                                  const std::vector<checker::CallFault>& faults = {},
                                  Duration recovery_time = 3s) {
-  checker::RunRecord record;
+  checker::RunRecord record(60s);
   judge_call(history, faults, {recovery_time, /*max_ring_delay=*/1s}, record);
   return record;
 }
@@ -58,7 +58,7 @@ checker::RunRecord judge_history(const checker::CallHistory& history,
 TEST(CallTest, AnsweredAndCancelledCallsPass) {
   const checker::CallHistory history = run_call(deliver_copies("BYE", 1));
   EXPECT_EQ(history.final_response_at, 12s);
-  EXPECT_EQ(history.last_message_at, 32s);
+  EXPECT_EQ(history.ended_at, 32s);
   EXPECT_THAT(judge_history(history).violations, IsEmpty());
   EXPECT_THAT(judge_history(run_call(deliver_copies("BYE", 0), true)).violations, IsEmpty());
 }
