@@ -8,3 +8,6 @@ endif()
 
 add_executable(sip_ping sip_ping.c)
 target_link_libraries(sip_ping PRIVATE sigedge::sigedge)
+
+add_executable(session_bridge session_bridge.c)
+target_link_libraries(session_bridge PRIVATE sigedge::sigedge)

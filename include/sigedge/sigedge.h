@@ -1,15 +1,17 @@
 /* libsigedge: a phone's connection to a sigedge cluster.
  *
  * A client carries whole messages to and from the SIP core, encrypted and acknowledged. It
- * handshakes, renews its flow, moves between proxies and falls back to TCP by itself. The
- * application calls sigedge_process() whenever sigedge_get_fd() is readable.
+ * handshakes, renews its flow, moves between proxies and falls back to TCP by itself. It has two
+ * forms. A sigedge_client owns its sockets and timers, and needs Linux. A sigedge_session leaves
+ * them to the application, and is portable. This comment applies to both.
  *
  * One thread at a time may use a client; different clients are independent. Pointer parameters must
  * not be NULL unless stated. The library does not terminate the process when a resource is
  * exhausted: it retries, or reports SIGEDGE_EVENT_CLIENT_FAILED.
  *
- * A client belongs to the process that first calls sigedge_process() on it. A copy made by fork()
- * sends nothing and fails when it is used. Closing the copy does not affect the owner.
+ * A client belongs to the process that first calls sigedge_process() or
+ * sigedge_session_handle_timeout() on it. A copy made by fork() sends nothing and fails when it is
+ * used. Closing the copy does not affect the owner.
  */
 #ifndef SIGEDGE_SIGEDGE_H
 #define SIGEDGE_SIGEDGE_H
@@ -22,12 +24,28 @@
 extern "C" {
 #endif
 
+#if !defined(_WIN32)
 #define SIGEDGE_API __attribute__((visibility("default")))
+#elif defined(SIGEDGE_BUILDING_LIBRARY)
+#define SIGEDGE_API __declspec(dllexport)
+#else
+#define SIGEDGE_API __declspec(dllimport)
+#endif
 
 /* The largest `size` that sigedge_send() accepts. */
 #define SIGEDGE_MAX_MESSAGE_SIZE 65536
 
+#define SIGEDGE_MAX_SIGNATURE_SIZE 256
+
 typedef struct sigedge_client sigedge_client;
+typedef struct sigedge_session sigedge_session;
+
+/* Writes the DER-encoded ECDSA signature of `digest` to `signature`, which has room for
+ * SIGEDGE_MAX_SIGNATURE_SIZE bytes, and returns its size. Returning 0 fails the handshake, which is
+ * then retried. It runs once per handshake, should return within 2 s, and must not use the client.
+ */
+typedef size_t (*sigedge_sign_function)(const uint8_t* digest, size_t digest_size,
+                                        uint8_t* signature, void* sign_data);
 
 /* Unset members must be zero, as with a designated initializer. */
 typedef struct sigedge_config {
@@ -48,6 +66,9 @@ typedef struct sigedge_config {
   /* Whether the three credentials are PEM text instead of paths. */
   bool credentials_are_pem;
   bool disable_tcp_fallback;
+  /* Replaces `key`, for an ECDSA key that stays in a keystore. */
+  sigedge_sign_function sign;
+  void* sign_data;
 } sigedge_config;
 
 typedef enum sigedge_state {
@@ -89,16 +110,46 @@ typedef enum sigedge_event_type {
   /* The last event: memory was exhausted, the TLS library failed, or another process owns the
    * client, as `error` describes. Pending sends are abandoned. Close the client and open another.
    */
-  SIGEDGE_EVENT_CLIENT_FAILED = 6
+  SIGEDGE_EVENT_CLIENT_FAILED = 6,
+  /* The certificate expires at `expiry_time`, and has less than a third of its lifetime and less
+     than 30 days left. Reported once per certificate. */
+  SIGEDGE_EVENT_CERTIFICATE_EXPIRING = 7,
+
+  /* The remaining types occur only in a session, and the application must perform them. */
+
+  /* Send `message` to `destination`, from one UDP socket per IP version. Ignore errors. */
+  SIGEDGE_EVENT_SEND_DATAGRAM = 8,
+  /* Connect `stream_id` to `destination` over TCP. If possible, set TCP_USER_TIMEOUT to
+     `stall_timeout_ms`, and TCP_MAXSEG to `max_segment_size` unless that is 0. */
+  SIGEDGE_EVENT_OPEN_STREAM = 9,
+  /* Queue `message` for `stream_id`, even while it connects. If the queue is full or the stream is
+     unknown, discard all of `message`. */
+  SIGEDGE_EVENT_WRITE_STREAM = 10,
+  /* Close `stream_id` if it is open. */
+  SIGEDGE_EVENT_CLOSE_STREAM = 11,
+  /* Optional: resolve the proxies' names and "ipv4only.arpa" again, and pass the results to
+     sigedge_session_set_proxies() and sigedge_session_set_nat64_address(). */
+  SIGEDGE_EVENT_RESOLVE_NAMES = 12
 } sigedge_event_type;
 
-/* Members that `type` does not mention are zero. */
+typedef struct sigedge_address {
+  bool is_ipv6;
+  uint8_t ip[16]; /* In network byte order. IPv4 uses the first 4 bytes. */
+  uint16_t port;
+} sigedge_address;
+
+/* Members that `type` does not mention are zero. Later versions may append members. */
 typedef struct sigedge_event {
   sigedge_event_type type;
   const uint8_t* message;
   size_t message_size;
   uint64_t message_id;
   const char* error;
+  int64_t expiry_time; /* Unix time in seconds. */
+  uint64_t stream_id;
+  sigedge_address destination;
+  int max_segment_size;
+  int stall_timeout_ms;
 } sigedge_event;
 
 /* Runs only inside sigedge_process(). `event` and what it points to are valid during the call. The
@@ -113,8 +164,8 @@ typedef enum sigedge_result {
   SIGEDGE_ERROR_CLIENT_FAILED = -3 /* See SIGEDGE_EVENT_CLIENT_FAILED. */
 } sigedge_result;
 
-/* Creates a client, which starts to connect in sigedge_process(). Copies `config`. This is the only
- * function that can block: it reads the credential files and resolves host names.
+/* Creates a client, which starts to connect in sigedge_process(). Copies `config`. It blocks
+ * while it reads the credential files and resolves host names.
  *
  * On failure, returns NULL and writes a terminated description of at most `error_size` bytes to
  * `error`, which may be NULL if `error_size` is 0. */
@@ -138,14 +189,73 @@ SIGEDGE_API void sigedge_process(sigedge_client* client);
 SIGEDGE_API sigedge_result sigedge_send(sigedge_client* client, const void* message, size_t size,
                                         uint64_t* message_id);
 
-/* Call when the device has moved to another network or address. The flow continues. */
+/* Call when the device has moved to another network. The flow continues. A client notices a new
+ * local address, and a resume, by itself. */
 SIGEDGE_API void sigedge_notify_network_change(sigedge_client* client);
 
 /* Call when the device or the application resumes, to reopen NAT mappings at once. */
 SIGEDGE_API void sigedge_notify_wake(sigedge_client* client);
 
+/* Replaces the certificate, key and authority with those of `config`, which must be valid for
+ * sigedge_open(). The certificate must have the same identity. The client renews its flow at once,
+ * and uses the current one until the new one works. On failure, changes nothing, and sets `error`
+ * as sigedge_open() does. */
+SIGEDGE_API bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* config,
+                                         char* error, size_t error_size);
+
 /* The result is valid until the next sigedge_get_status() or sigedge_close() on `client`. */
 SIGEDGE_API const sigedge_status* sigedge_get_status(sigedge_client* client);
+
+/* Sessions. A session opens no file or socket and starts no thread. After any call that has the
+ * parameter `now_us`, call sigedge_session_take_event() until it returns NULL, and then
+ * sigedge_session_get_deadline(). `now_us` counts microseconds from 0 or later, on a monotonic
+ * clock that also advances during suspend. */
+
+/* As sigedge_open(), but `proxies` must be IP addresses and `credentials_are_pem` must be true. */
+SIGEDGE_API sigedge_session* sigedge_session_create(const sigedge_config* config, char* error,
+                                                    size_t error_size);
+/* Optional: tells the proxies to release the flow. Take the remaining events, and then destroy it.
+ */
+SIGEDGE_API void sigedge_session_close_flow(sigedge_session* session);
+/* `session` may be NULL. */
+SIGEDGE_API void sigedge_session_destroy(sigedge_session* session);
+
+/* Returns the next event, which is valid until the next call of this function, or NULL. Handle the
+ * events in order, so that a message is delivered before its acknowledgement is sent. */
+SIGEDGE_API const sigedge_event* sigedge_session_take_event(sigedge_session* session);
+
+/* Returns the `now_us` at which to call sigedge_session_handle_timeout(), or INT64_MAX. */
+SIGEDGE_API int64_t sigedge_session_get_deadline(sigedge_session* session);
+SIGEDGE_API void sigedge_session_handle_timeout(sigedge_session* session, int64_t now_us);
+
+/* Input from the sockets. The source address of a datagram does not matter. */
+SIGEDGE_API void sigedge_session_receive_datagram(sigedge_session* session, int64_t now_us,
+                                                  bool is_ipv6, const void* datagram, size_t size);
+SIGEDGE_API void sigedge_session_receive_stream(sigedge_session* session, int64_t now_us,
+                                                uint64_t stream_id, const void* data, size_t size);
+/* The connection failed or the proxy closed it. SIGEDGE_EVENT_CLOSE_STREAM follows. */
+SIGEDGE_API void sigedge_session_notify_stream_closed(sigedge_session* session, int64_t now_us,
+                                                      uint64_t stream_id, const char* reason);
+
+/* `proxies` is as in sigedge_session_create(). */
+SIGEDGE_API bool sigedge_session_set_proxies(sigedge_session* session, const char* proxies,
+                                             char* error, size_t error_size);
+/* `address` is an IPv6 address of "ipv4only.arpa". Returns whether it has a NAT64 prefix, which
+ * then applies until the next network change. */
+SIGEDGE_API bool sigedge_session_set_nat64_address(sigedge_session* session,
+                                                   const uint8_t address[16]);
+
+/* These correspond to the functions of a sigedge_client. After a network change, also replace the
+ * UDP sockets. */
+SIGEDGE_API sigedge_result sigedge_session_send(sigedge_session* session, int64_t now_us,
+                                                const void* message, size_t size,
+                                                uint64_t* message_id);
+SIGEDGE_API void sigedge_session_notify_network_change(sigedge_session* session, int64_t now_us);
+SIGEDGE_API void sigedge_session_notify_wake(sigedge_session* session, int64_t now_us);
+SIGEDGE_API bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,
+                                                 const sigedge_config* config, char* error,
+                                                 size_t error_size);
+SIGEDGE_API const sigedge_status* sigedge_session_get_status(sigedge_session* session);
 
 /* Returns the library's version, as "MAJOR.MINOR.PATCH". */
 SIGEDGE_API const char* sigedge_get_version(void);

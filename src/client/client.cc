@@ -94,11 +94,15 @@ void Client::handle_admission(MonotonicTime now) {
 
 void Client::handle_network_change(MonotonicTime now) {
   // Failures on the previous network do not delay the next handshake.
-  if (handshake_allowed_at_ != kNoDeadline) handshake_allowed_at_ = now;
-  handshake_failure_count_ = 0;
+  reset_handshake_backoff(now);
   for (Flow* flow : {current_flow_.get(), next_flow_.get()}) {
     if (flow != nullptr) flow->handle_network_change(now);
   }
+}
+
+void Client::renew_flow(MonotonicTime now) {
+  reset_handshake_backoff(now);
+  if (Flow* flow = get_newest_flow()) flow->request_renewal();
 }
 
 void Client::handle_timeout(MonotonicTime now) {
@@ -238,6 +242,11 @@ void Client::start_handshake(MonotonicTime now) {
   }
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);
+}
+
+void Client::reset_handshake_backoff(MonotonicTime now) {
+  if (handshake_allowed_at_ != kNoDeadline) handshake_allowed_at_ = now;
+  handshake_failure_count_ = 0;
 }
 
 // Silence usually means that the network was down, and the flow's record is then intact. If phones

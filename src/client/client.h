@@ -40,6 +40,8 @@ class Client final : private SenderLink {
 
   // Call after the local address changed or the device woke: contacts the routes at once.
   void handle_network_change(MonotonicTime now);
+  // Obtains a new flow at once, and keeps using the current one until the new one answers.
+  void renew_flow(MonotonicTime now);
 
   void handle_timeout(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
@@ -77,6 +79,7 @@ class Client final : private SenderLink {
                        const FragmentFrame& fragment);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);
+  void reset_handshake_backoff(MonotonicTime now);
   void retry_silent_flow(MonotonicTime now);
   [[nodiscard]] Flow* get_newest_flow() const;
   [[nodiscard]] MonotonicTime get_handshake_deadline() const;

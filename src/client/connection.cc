@@ -57,7 +57,6 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void handle_network_change() {
     udp_carrier_.close_sockets();
-    session_.set_nat64_prefix({});
     session_.handle_network_change(start_input());
   }
 
@@ -101,6 +100,10 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const HandshakeFailure& failure) const {
     if (callbacks_.on_handshake_failure) callbacks_.on_handshake_failure(failure);
+  }
+
+  void perform_event(const CertificateExpiring& event) const {
+    if (callbacks_.on_certificate_expiring) callbacks_.on_certificate_expiring(event);
   }
 
   void perform_event(const SendDatagram& event) {
@@ -176,6 +179,10 @@ Result<std::uint64_t, SendError> Connection::send_message(Bytes message) {
 void Connection::handle_network_change() { state_->handle_network_change(); }
 
 void Connection::handle_wake() { state_->session_.handle_wake(state_->start_input()); }
+
+Result<> Connection::set_credentials(std::shared_ptr<const net::TlsContext> tls_context) {
+  return state_->session_.set_credentials(state_->start_input(), std::move(tls_context));
+}
 
 ClientStatus Connection::get_status() const { return state_->session_.get_status(); }
 

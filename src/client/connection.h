@@ -26,6 +26,8 @@ struct ConnectionCallbacks {
   std::function<void(const ClientStatus& status)> on_status_change;
   // The Connection retries by itself.
   std::function<void(const HandshakeFailure& failure)> on_handshake_failure;
+  // Once per certificate, when it should be replaced.
+  std::function<void(const CertificateExpiring& event)> on_certificate_expiring;
 };
 
 // A Session on Linux sockets. It notices address changes and resumes from suspend by itself.
@@ -54,6 +56,8 @@ class Connection {
   void handle_network_change();
   // Call after the device resumed from suspend, when its NAT mappings may have expired.
   void handle_wake();
+  // See Session::set_credentials().
+  Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context);
 
   [[nodiscard]] ClientStatus get_status() const;
   [[nodiscard]] const ConnectionCounters& get_counters() const;

@@ -83,6 +83,8 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   route->is_epoch_confirmed = true;
   route->is_loaded = true;
   route->is_unresponsive = false;
+  route->is_alerted = false;
+  is_latest_probe_unanswered_ = false;
   if (received.has_changed_epoch || std::ranges::any_of(received.frames, is_reply)) {
     silence_deadline_ = kNoDeadline;
     route->ack_deadline = kNoDeadline;

@@ -50,6 +50,7 @@ class Flow {
   // A message was lost repeatedly, possibly because of its size.
   void suspect_mtu(MonotonicTime now);
   void handle_network_change(MonotonicTime now);
+  void request_renewal() { renew_at_ = {}; }
   void close_routes();
 
   void handle_timeout(MonotonicTime now);
@@ -101,6 +102,7 @@ class Flow {
   void activate_routes(MonotonicTime now);
   void probe_silent_routes(MonotonicTime now);
   void handle_probe_timeout(MonotonicTime now, Route& route);
+  void verify_public_address(MonotonicTime now);
   void mark_suspect(MonotonicTime now, Route& route);
   void start_probe(MonotonicTime now, Route& route);
   void send_probe(MonotonicTime now, Route& route);
@@ -146,7 +148,8 @@ class Flow {
   std::optional<Nat64Prefix> inferred_nat64_prefix_;
   bool has_standby_;
   bool has_connected_ = false;
-  bool has_resynced_ = false;  // Since `offset_sampled_at_`.
+  bool is_latest_probe_unanswered_ = false;  // Nothing has arrived on any route since it was sent.
+  bool has_resynced_ = false;                // Since `offset_sampled_at_`.
   std::uint8_t recovery_attempt_count_ = 0;
 
   std::uint8_t discovery_datagram_count_ = 0;

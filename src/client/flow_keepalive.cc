@@ -202,6 +202,7 @@ void Flow::answer_challenge(MonotonicTime now, Route& route, ArrivalPath path,
 void Flow::handle_route_alert(MonotonicTime now, ProxyId proxy_id) {
   Route* route = routes_.find_route(proxy_id);
   if (route == nullptr || (route->health == RouteHealth::kUntried && !route->is_probing())) return;
+  route->is_alerted = true;
   if (route->health == RouteHealth::kSilent && (route->is_probing() || !route->is_listed)) return;
   route->health = RouteHealth::kSilent;
   route->is_unresponsive = true;
@@ -313,8 +314,19 @@ void Flow::handle_probe_timeout(MonotonicTime now, Route& route) {
   mark_suspect(now, route);
   if (route.health == RouteHealth::kSilent || route.probe_count == kMaxProbeCount) {
     mark_silent(route);
+    // Any other timeout may be congestion, which one more keepalive would sustain.
+    if (route.is_alerted || !route.is_listed) verify_public_address(now);
   } else {
     send_probe(now, route);
+  }
+}
+
+// A dead proxy cannot report that its keepalives came from a new address, so a live one is asked.
+void Flow::verify_public_address(MonotonicTime now) {
+  const auto route = std::ranges::find(routes_, RouteHealth::kAnswering, &Route::health);
+  if (is_latest_probe_unanswered_ && route != routes_.end() && !route->is_probing() &&
+      now >= route->busy_until) {
+    start_probe(now, *route);
   }
 }
 
@@ -338,6 +350,7 @@ void Flow::start_probe(MonotonicTime now, Route& route) {
 }
 
 void Flow::send_probe(MonotonicTime now, Route& route) {
+  is_latest_probe_unanswered_ = true;
   send_keepalives(now, route);
   set_probe_deadline(now, route, !is_connected());
 }

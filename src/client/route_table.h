@@ -29,10 +29,11 @@ struct Route {
   bool is_epoch_confirmed = false;        // By the proxy itself, so no route list overrides it.
   bool is_loaded = false;                 // The proxy has replied since it was last sent a close.
   bool is_unresponsive = false;           // A keepalive timed out, and nothing has arrived since.
-  bool has_policy = false;                // The proxy has sent a KeepalivePolicyFrame.
-  bool is_clock_behind = false;           // In its latest reply, compared with the flow's clock.
-  bool is_probe_routine = false;          // Nothing but the keepalive interval started the probe.
-  std::uint8_t probe_count = 0;           // Keepalives sent since the probe started.
+  bool is_alerted = false;  // Another proxy reported its failure, and nothing has arrived since.
+  bool has_policy = false;  // The proxy has sent a KeepalivePolicyFrame.
+  bool is_clock_behind = false;   // In its latest reply, compared with the flow's clock.
+  bool is_probe_routine = false;  // Nothing but the keepalive interval started the probe.
+  std::uint8_t probe_count = 0;   // Keepalives sent since the probe started.
   // 1 + the index of the configured address that reaches this proxy instead of entry.address, or 0.
   std::uint16_t configured_address_number = 0;
 

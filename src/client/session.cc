@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "client/certificate_expiry.h"
 #include "protocol/datagram.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/timing.h"
@@ -82,12 +83,19 @@ void Session::handle_timeout(MonotonicTime now) {
   now_ = now;
   if (get_handshake_deadline() <= now) finish_handshake(handshake_->state.make_timeout_failure());
   close_streams_unused_since(now - get_stream_idle_timeout());
+  if (expiry_report_deadline_ <= now) {
+    expiry_report_deadline_ = kNoDeadline;
+    has_reported_expiry_ = true;
+    application_events_.emplace_back(
+        CertificateExpiring{handshake_options_.tls_context->get_certificate_info().not_after});
+  }
   if (was_suspended) client_->handle_network_change(now);
   client_->handle_timeout(now);
 }
 
 MonotonicTime Session::get_next_deadline() const {
-  MonotonicTime deadline = std::min(client_->get_next_deadline(), get_handshake_deadline());
+  MonotonicTime deadline =
+      std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_});
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -96,11 +104,8 @@ MonotonicTime Session::get_next_deadline() const {
 
 void Session::handle_network_change(MonotonicTime now) {
   close_streams_unused_since(now);
-  if (handshake_) {
-    driver_events_.emplace_back(CloseStream{handshake_->stream_id});
-    handshake_.reset();
-    client_->handle_handshake_failure(now, std::nullopt);
-  }
+  cancel_handshake(now);
+  options_.nat64_prefix.reset();
   handle_wake(now);
   driver_events_.emplace_back(ResolveNames{});
 }
@@ -108,6 +113,23 @@ void Session::handle_network_change(MonotonicTime now) {
 void Session::handle_wake(MonotonicTime now) {
   now_ = now;
   client_->handle_network_change(now);
+}
+
+Result<> Session::set_credentials(MonotonicTime now,
+                                  std::shared_ptr<const net::TlsContext> tls_context) {
+  // Another identity is another endpoint, which registrations and pending messages do not address.
+  const std::string identity = tls_context->get_certificate_info().identity;
+  const std::string expected = handshake_options_.tls_context->get_certificate_info().identity;
+  if (identity != expected) {
+    return make_error("the certificate's identity is \"{}\", expected \"{}\"", identity, expected);
+  }
+  now_ = now;
+  handshake_options_.tls_context = std::move(tls_context);
+  expiry_report_deadline_ = kNoDeadline;
+  has_reported_expiry_ = false;
+  cancel_handshake(now);
+  client_->renew_flow(now);
+  return {};
 }
 
 void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
@@ -129,7 +151,11 @@ void Session::abandon_flow() {
 }
 
 std::optional<SessionEvent> Session::take_event() {
-  if (!is_closed_) update_status();
+  if (!is_closed_) {
+    update_status();
+  } else if (!application_events_.empty()) {
+    return std::nullopt;  // Input after close_flow() must not be acknowledged.
+  }
   std::deque<SessionEvent>& events =
       application_events_.empty() ? driver_events_ : application_events_;
   if (events.empty()) return std::nullopt;
@@ -199,6 +225,13 @@ void Session::close_streams_unused_since(MonotonicTime time) {
   });
 }
 
+void Session::cancel_handshake(MonotonicTime now) {
+  if (!handshake_) return;
+  driver_events_.emplace_back(CloseStream{handshake_->stream_id});
+  handshake_.reset();
+  client_->handle_handshake_failure(now, std::nullopt);
+}
+
 void Session::advance_handshake(ByteView input) {
   const std::optional<HandshakeResult> result = handshake_->state.handle_input(input);
   if (Bytes output = handshake_->state.take_output(); !output.empty()) {
@@ -215,6 +248,10 @@ void Session::finish_handshake(const HandshakeResult& result) {
     ++counters_.established_handshakes;
     last_handshake_failure_.reset();
     keepalive_interval_ = result->grant.keepalive.interval;
+    if (!has_reported_expiry_) {
+      expiry_report_deadline_ = now_ + (compute_replacement_time(*handshake_options_.tls_context) -
+                                        result->grant.issued_at);
+    }
     return client_->handle_handshake_success(now_, result->grant, result->secret);
   }
   if (request.reason == HandshakeReason::kAdmissionCheck && result.error().was_admitted) {

@@ -47,6 +47,8 @@ class Session final : private ClientOutput {
   void handle_network_change(MonotonicTime now);
   // The device resumed from suspend, so its NAT mappings may have expired.
   void handle_wake(MonotonicTime now);
+  // Renews the flow under `tls_context`, whose certificate must have the current identity.
+  Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context);
   // `addresses` must not be empty.
   void set_proxy_addresses(std::vector<SocketAddress> addresses);
   void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
@@ -96,6 +98,7 @@ class Session final : private ClientOutput {
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void close_streams_unused_since(MonotonicTime time);
+  void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
   void finish_handshake(const HandshakeResult& result);
   void update_status();
@@ -113,6 +116,8 @@ class Session final : private ClientOutput {
   std::map<StreamId, DatagramStream> streams_;
   RateLimiter stream_recovery_limiter_;
   Duration keepalive_interval_{};
+  MonotonicTime expiry_report_deadline_ = kNoDeadline;
+  bool has_reported_expiry_ = false;
 
   ClientStatus reported_status_;
   ConnectionCounters counters_;

@@ -22,6 +22,11 @@ struct StatusChanged {
   ClientStatus status;
 };
 
+// Once per certificate, at compute_replacement_time() or at the first handshake after it.
+struct CertificateExpiring {
+  ClusterTime not_after;
+};
+
 // Identifies a TCP connection. Never 0, and never reused.
 using StreamId = std::uint64_t;
 
@@ -52,6 +57,7 @@ struct CloseStream {
 struct ResolveNames {};
 
 using SessionEvent = std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
-                                  SendDatagram, OpenStream, WriteStream, CloseStream, ResolveNames>;
+                                  CertificateExpiring, SendDatagram, OpenStream, WriteStream,
+                                  CloseStream, ResolveNames>;
 
 }  // namespace sigedge::client

@@ -7,13 +7,11 @@
 #include <nettle/sha2.h>
 #include <openssl/crypto.h>
 
-#include "base/byte_io.h"
+#include "crypto/hkdf_label.h"
 #include "crypto/keyed_hmac.h"
 
 namespace sigedge {
 namespace {
-
-constexpr std::string_view kLabelPrefix = "sigedge ";
 
 void update_hmac(void* context, std::size_t size, const std::uint8_t* data) {
   hmac_sha256_update(static_cast<hmac_sha256_ctx*>(context), size, data);
@@ -63,17 +61,10 @@ void expand_label(const SecretKey& secret, std::string_view label, ByteView cont
 }
 
 void KeyedHmac::expand_label(std::string_view label, ByteView context, MutableByteView output) {
-  ByteArray<128> info_buffer;
-  ByteWriter info(info_buffer);
-  info.write_u16(output.size());
-  info.write_u8(kLabelPrefix.size() + label.size());
-  info.write_bytes(to_byte_view(kLabelPrefix));
-  info.write_bytes(to_byte_view(label));
-  info.write_u8(context.size());
-  info.write_bytes(context);
-
-  hkdf_expand(&context_, update_hmac, finish_hmac, sizeof(Digest), info.get_written().size(),
-              info.get_written().data(), output.size(), output.data());
+  HkdfLabelBuffer buffer;
+  const ByteView info = encode_hkdf_label(output.size(), label, context, buffer);
+  hkdf_expand(&context_, update_hmac, finish_hmac, sizeof(Digest), info.size(), info.data(),
+              output.size(), output.data());
 }
 
 }  // namespace sigedge

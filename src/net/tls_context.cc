@@ -3,14 +3,12 @@
 #include <absl/strings/str_replace.h>
 #include <openssl/err.h>
 
-#include "net/file.h"
 #include "net/tls_credentials.h"
 
 namespace sigedge::net {
 namespace {
 
 using CertificatePointer = OpensslPointer<X509, X509_free>;
-using KeyPointer = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
 
 // Accepts what concatenated files contain: a byte order mark or no line break between two blocks.
 OpensslPointer<BIO, BIO_free> open_pem(std::string_view pem) {
@@ -46,8 +44,9 @@ Result<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
   return certificates;
 }
 
-Result<KeyPointer> parse_private_key(std::string_view pem, const std::string& name) {
-  KeyPointer key(PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, refuse_passphrase, nullptr));
+Result<PrivateKeyPointer> parse_private_key(std::string_view pem, const std::string& name) {
+  PrivateKeyPointer key(
+      PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, refuse_passphrase, nullptr));
   ERR_clear_error();
   if (key) return key;
   const bool is_encrypted = pem.find("ENCRYPTED") != std::string_view::npos;
@@ -86,10 +85,10 @@ std::string take_openssl_error() {
 }
 
 Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
-    const TlsPem& pem, const TlsFiles& names) {
+    const TlsPem& pem, const TlsFiles& names, const KeyFactory& create_key) {
   const auto chain = parse_certificates(pem.certificate, names.certificate);
   if (!chain) return chain.error();
-  const auto key = parse_private_key(pem.key, names.key);
+  const auto key = create_key ? create_key(*chain->front()) : parse_private_key(pem.key, names.key);
   if (!key) return key.error();
   const auto authorities = parse_certificates(pem.authority, names.authority);
   if (!authorities) return authorities.error();
@@ -123,39 +122,17 @@ Result<> TlsContext::Credentials::check_exclusion(const CertificateInfo& peer) c
   return make_error("node {} is excluded", peer.identity);
 }
 
-Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
-  std::shared_ptr<TlsContext> context(new TlsContext);
-  context->files_ = files;
-  if (const Result<> result = context->reload(); !result) return result.error();
-  return context;
+Result<std::shared_ptr<TlsContext>> TlsContext::parse(const TlsPem& pem) {
+  return Credentials::create_context(pem, {});
 }
 
-Result<std::shared_ptr<TlsContext>> TlsContext::parse(const TlsPem& pem) {
-  auto credentials = Credentials::parse(pem, {"the certificate", "the key", "the authority"});
+Result<std::shared_ptr<TlsContext>> TlsContext::Credentials::create_context(
+    const TlsPem& pem, const KeyFactory& create_key) {
+  auto credentials = parse(pem, {"the certificate", "the key", "the authority"}, create_key);
   if (!credentials) return credentials.error();
   std::shared_ptr<TlsContext> context(new TlsContext);
   context->credentials_ = *std::move(credentials);
   return context;
-}
-
-Result<> TlsContext::reload(const CertificateCheck& check_certificate) {
-  const Result<std::string> certificate = read_text_file(files_.certificate);
-  if (!certificate) return certificate.error();
-  const Result<std::string> key = read_text_file(files_.key);
-  if (!key) return key.error();
-  const Result<std::string> authority = read_text_file(files_.authority);
-  if (!authority) return authority.error();
-  auto credentials = Credentials::parse({*certificate, *key, *authority}, files_);
-  if (!credentials) return credentials.error();
-  if (check_certificate) {
-    if (Result<> result = check_certificate((*credentials)->certificate_info); !result) {
-      return result;
-    }
-  }
-  const std::lock_guard lock(mutex_);
-  if (credentials_) (*credentials)->excluded_names = credentials_->excluded_names;
-  credentials_ = *std::move(credentials);
-  return {};
 }
 
 void TlsContext::exclude_nodes(std::set<std::string> names) {

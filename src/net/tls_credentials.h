@@ -9,9 +9,17 @@
 
 namespace sigedge::net {
 
+using PrivateKeyPointer = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
+
 struct TlsContext::Credentials {
+  // If set, provides the private key of `certificate` in place of TlsPem::key.
+  using KeyFactory = std::function<Result<PrivateKeyPointer>(X509& certificate)>;
+
   // `names` identifies the three inputs in errors.
-  static Result<std::shared_ptr<Credentials>> parse(const TlsPem& pem, const TlsFiles& names);
+  static Result<std::shared_ptr<Credentials>> parse(const TlsPem& pem, const TlsFiles& names,
+                                                    const KeyFactory& create_key = {});
+  static Result<std::shared_ptr<TlsContext>> create_context(const TlsPem& pem,
+                                                            const KeyFactory& create_key);
 
   [[nodiscard]] Result<> check_exclusion(const CertificateInfo& peer) const;
 

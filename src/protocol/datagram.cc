@@ -1,6 +1,8 @@
 #include "protocol/datagram.h"
 
-#include "protocol/traffic_key_deriver.h"
+#include <functional>
+
+#include "protocol/traffic_key_label.h"
 
 namespace sigedge {
 
@@ -21,7 +23,8 @@ std::optional<DatagramHeader> decode_datagram_header(ByteView datagram) {
 
 AeadKey derive_traffic_key(const SecretKey& flow_secret, Direction direction, const FlowId& flow_id,
                            const Epoch& epoch) {
-  return TrafficKeyDeriver().derive_key(flow_secret, direction, flow_id, epoch);
+  return expand_traffic_key(direction, flow_id, epoch,
+                            std::bind_front(expand_label, std::cref(flow_secret)));
 }
 
 std::optional<ByteView> open_datagram(const AeadKey& key, ByteView datagram,

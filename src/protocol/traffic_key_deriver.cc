@@ -1,5 +1,9 @@
 #include "protocol/traffic_key_deriver.h"
 
+#include <functional>
+
+#include "protocol/traffic_key_label.h"
+
 namespace sigedge {
 
 AeadKey TrafficKeyDeriver::derive_key(const SecretKey& flow_secret, Direction direction,
@@ -8,14 +12,8 @@ AeadKey TrafficKeyDeriver::derive_key(const SecretKey& flow_secret, Direction di
     hmac_.emplace(flow_secret);
     flow_id_ = flow_id;
   }
-  ByteArray<FlowId::kSize + Epoch::kSize> context;
-  ByteWriter writer(context);
-  writer.write_bytes(flow_id.bytes);
-  writer.write_bytes(epoch.bytes);
-  AeadKey key;
-  hmac_->expand_label(direction == Direction::kUplink ? "uplink" : "downlink", context,
-                      key.get_mutable_bytes());
-  return key;
+  return expand_traffic_key(direction, flow_id, epoch,
+                            std::bind_front(&KeyedHmac::expand_label, &*hmac_));
 }
 
 }  // namespace sigedge

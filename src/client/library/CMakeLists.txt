@@ -1,5 +1,6 @@
 # libsigedge, the shared library with the C API of include/sigedge/sigedge.h.
-add_library(libsigedge SHARED c_api.cc failure_guard.cc process_ownership.cc)
+add_library(libsigedge SHARED c_api.cc conversions.cc failure_guard.cc process_ownership.cc
+  session_api.cc ${PROJECT_SOURCE_DIR}/src/crypto/hash_backends/openssl.cc)
 add_library(sigedge::sigedge ALIAS libsigedge)
 set_target_properties(libsigedge PROPERTIES
   OUTPUT_NAME sigedge
@@ -11,7 +12,7 @@ set_target_properties(libsigedge PROPERTIES
 target_include_directories(libsigedge PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_definitions(libsigedge PRIVATE SIGEDGE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(libsigedge PRIVATE sigedge_client absl::strings)
+target_link_libraries(libsigedge PRIVATE sigedge_client absl::strings OpenSSL::Crypto)
 # nodelete keeps the code mapped after dlclose, because a DNS lookup may still be running.
 target_link_options(libsigedge PRIVATE
   LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map

@@ -1,24 +1,13 @@
-#include <absl/strings/str_split.h>
-#include <sigedge/sigedge.h>
-
-#include <cstdio>
-#include <numeric>
+// The C API in which the library owns sockets and timers.
 
 #include "client/connection.h"
+#include "client/library/conversions.h"
 #include "client/library/failure_guard.h"
-#include "protocol/limits.h"
+#include "net/file.h"
 
-using sigedge::ByteView;
 using sigedge::Result;
-using sigedge::SendOutcome;
-using sigedge::client::ClientStatus;
 using sigedge::client::Connection;
-using sigedge::client::Connectivity;
-
-static_assert(SIGEDGE_MAX_MESSAGE_SIZE == sigedge::kMaxApplicationMessageSize);
-static_assert(SIGEDGE_STATE_CONNECTED == static_cast<int>(Connectivity::kConnected));
-static_assert(SIGEDGE_STATE_INTERRUPTED == static_cast<int>(Connectivity::kInterrupted));
-static_assert(SIGEDGE_TRANSPORT_TCP == static_cast<int>(sigedge::Transport::kTcp));
+using sigedge::client::report_error;
 
 struct sigedge_client {
   // Returns whether `function` completed.
@@ -38,38 +27,32 @@ struct sigedge_client {
   void* user_data = nullptr;
   bool is_processing = false;
   bool is_closed = false;  // By a callback, so sigedge_process() frees the client.
-  sigedge_status status{};
-  std::string proxy_text;  // What `status.proxy` points to.
+  sigedge::client::StatusBuffer status;
 };
 
 namespace sigedge::client {
 namespace {
 
-Result<ConnectionOptions> convert_config(const sigedge_config& config) {
-  if (config.struct_size != sizeof(config)) {
-    return make_error("struct_size is {}, expected {}", config.struct_size, sizeof(config));
-  }
-  for (const auto& [name, value] : {std::pair{"proxies", config.proxies},
-                                    {"service_name", config.service_name},
-                                    {"certificate", config.certificate},
-                                    {"key", config.key},
-                                    {"authority", config.authority},
-                                    {"instance", config.instance}}) {
-    if (value == nullptr || *value == '\0') {
-      return make_error("{} is not set, expected a nonempty string", name);
-    }
-  }
-  const auto tls_context =
-      config.credentials_are_pem
-          ? net::TlsContext::parse({config.certificate, config.key, config.authority})
-          : net::TlsContext::load({config.certificate, config.key, config.authority});
+Result<std::shared_ptr<net::TlsContext>> load_credentials(const sigedge_config& config) {
+  if (config.credentials_are_pem)
+    return parse_credentials(config, config.certificate, config.authority);
+  if (config.sign == nullptr)
+    return net::TlsContext::load({config.certificate, config.key, config.authority});
+  const Result<std::string> certificate = net::read_text_file(config.certificate);
+  if (!certificate) return certificate.error();
+  const Result<std::string> authority = net::read_text_file(config.authority);
+  if (!authority) return authority.error();
+  return parse_credentials(config, *certificate, *authority);
+}
+
+Result<ConnectionOptions> convert_config(const sigedge_config* unchecked_config) {
+  const Result<sigedge_config> config = validate_config(unchecked_config);
+  if (!config) return config.error();
+  auto tls_context = load_credentials(*config);
   if (!tls_context) return tls_context.error();
-  return ConnectionOptions{
-      .proxies = absl::StrSplit(config.proxies, absl::ByAnyChar(", "), absl::SkipEmpty()),
-      .handshake = {.tls_context = *tls_context,
-                    .service_name = config.service_name,
-                    .instance = make_instance_id(config.instance)},
-      .has_tcp_fallback = !config.disable_tcp_fallback};
+  return ConnectionOptions{.proxies = split_proxy_list(config->proxies),
+                           .handshake = make_handshake_options(*config, *std::move(tls_context)),
+                           .has_tcp_fallback = !config->disable_tcp_fallback};
 }
 
 ConnectionCallbacks adapt_callback(sigedge_client* client) {
@@ -78,27 +61,20 @@ ConnectionCallbacks adapt_callback(sigedge_client* client) {
     client->guard.check_after_callback();
   };
   ConnectionCallbacks callbacks;
-  callbacks.on_message = [=](ByteView message) {
-    report_event(
-        {.type = SIGEDGE_EVENT_MESSAGE, .message = message.data(), .message_size = message.size()});
-  };
+  callbacks.on_message = [=](ByteView message) { report_event(make_message_event(message)); };
   callbacks.on_send_complete = [=](std::uint64_t message_number, SendOutcome outcome) {
-    report_event({.type = outcome == SendOutcome::kAcknowledged ? SIGEDGE_EVENT_SEND_ACKNOWLEDGED
-                                                                : SIGEDGE_EVENT_SEND_FAILED,
-                  .message_id = message_number});
+    report_event(convert_event(SendCompleted{message_number, outcome}));
   };
   callbacks.on_status_change = [=](const ClientStatus&) {
     report_event({.type = SIGEDGE_EVENT_STATUS_CHANGED});
   };
-  callbacks.on_handshake_failure = [=](const HandshakeFailure& failure) {
-    report_event({.type = failure.is_credential_error ? SIGEDGE_EVENT_CREDENTIAL_ERROR
-                                                      : SIGEDGE_EVENT_HANDSHAKE_FAILED,
-                  .error = failure.message.c_str()});
-  };
+  const auto convert_and_report = [=](const auto& event) { report_event(convert_event(event)); };
+  callbacks.on_handshake_failure = convert_and_report;
+  callbacks.on_certificate_expiring = convert_and_report;
   return callbacks;
 }
 
-Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config& config,
+Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config* config,
                                                       sigedge_callback callback, void* user_data) {
   if (callback == nullptr) return Error{"callback is NULL, expected a function"};
   Result<ConnectionOptions> options = convert_config(config);
@@ -113,20 +89,6 @@ Result<std::unique_ptr<sigedge_client>> create_client(const sigedge_config& conf
   return client;
 }
 
-void update_status(sigedge_client& client) {
-  const ClientStatus status = client.connection->get_status();
-  const ConnectionCounters& counters = client.connection->get_counters();
-  client.proxy_text =
-      status.connectivity == Connectivity::kConnected ? to_string(status.serving_address) : "";
-  client.status = {.state = static_cast<sigedge_state>(status.connectivity),
-                   .transport = static_cast<sigedge_transport>(status.transport),
-                   .proxy = client.proxy_text.c_str(),
-                   .answering_route_count = static_cast<unsigned>(status.answering_route_count),
-                   .handshake_count = counters.established_handshakes,
-                   .dropped_datagram_count = std::reduce(counters.dropped_datagrams.begin(),
-                                                         counters.dropped_datagrams.end())};
-}
-
 void free_client(sigedge_client* client) {
   // A process that shares the epoll set through fork() must not remove descriptors from it.
   if (!client->guard.is_owner()) client->loop.release_descriptor();
@@ -137,14 +99,15 @@ void free_client(sigedge_client* client) {
 }  // namespace sigedge::client
 
 sigedge_client* sigedge_open(const sigedge_config* config, sigedge_callback callback,
-                             void* user_data, char* error, size_t error_size) try {
-  auto client = sigedge::client::create_client(*config, callback, user_data);
-  if (client) return client->release();
-  std::ignore = std::snprintf(error, error_size, "%s", client.error().message.c_str());
-  return nullptr;
-} catch (const std::exception& exception) {
-  std::ignore = std::snprintf(error, error_size, "%s", exception.what());
-  return nullptr;
+                             void* user_data, char* error, size_t error_size) {
+  std::unique_ptr<sigedge_client> client;
+  report_error(error, error_size, [&]() -> Result<> {
+    auto created = sigedge::client::create_client(config, callback, user_data);
+    if (!created) return created.error();
+    client = *std::move(created);
+    return {};
+  });
+  return client.release();
 }
 
 void sigedge_close(sigedge_client* client) {
@@ -180,8 +143,7 @@ sigedge_result sigedge_send(sigedge_client* client, const void* message, size_t 
   client->run_guarded([&] {
     const auto message_number = client->connection->send_message(
         sigedge::copy_bytes({static_cast<const std::uint8_t*>(message), size}));
-    result = message_number ? SIGEDGE_OK : SIGEDGE_ERROR_QUEUE_FULL;
-    if (message_number && message_id != nullptr) *message_id = *message_number;
+    result = sigedge::client::convert_send_result(message_number, message_id);
   });
   return result;
 }
@@ -194,13 +156,22 @@ void sigedge_notify_wake(sigedge_client* client) {
   client->run_guarded([&] { client->connection->handle_wake(); });
 }
 
-const sigedge_status* sigedge_get_status(sigedge_client* client) {
-  if (!client->run_guarded([&] { sigedge::client::update_status(*client); })) {
-    client->status.state = SIGEDGE_STATE_INTERRUPTED;
-    client->status.proxy = "";
-    client->status.answering_route_count = 0;
-  }
-  return &client->status;
+bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* config, char* error,
+                             size_t error_size) {
+  return report_error(error, error_size, [&]() -> Result<> {
+    const auto options = sigedge::client::convert_config(config);
+    if (!options) return options.error();
+    Result<> result = sigedge::Error{"the client has failed"};
+    client->run_guarded(
+        [&] { result = client->connection->set_credentials(options->handshake.tls_context); });
+    return result;
+  });
 }
 
-const char* sigedge_get_version() { return SIGEDGE_VERSION; }
+const sigedge_status* sigedge_get_status(sigedge_client* client) {
+  const Connection& connection = *client->connection;
+  const bool is_updated = client->run_guarded(
+      [&] { client->status.update_status(connection.get_status(), connection.get_counters()); });
+  if (!is_updated) client->status.set_failed();
+  return client->status.get_status();
+}

@@ -10,7 +10,9 @@ namespace sigedge::client {
 
 ProcessOwnership::ProcessOwnership()
     : shared_owner_(map_word(MAP_SHARED)), private_owner_(map_word(MAP_PRIVATE)) {
+#ifdef __linux__
   madvise(private_owner_.get(), sizeof *private_owner_, MADV_WIPEONFORK);
+#endif
 }
 
 bool ProcessOwnership::try_claim() {

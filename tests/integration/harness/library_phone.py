@@ -22,8 +22,11 @@ LIBRARY_PATH = BINARY_DIRECTORY.parent / "lib/libsigedge.so"
 EventType = enum.IntEnum(
     "EventType",
     "MESSAGE SEND_ACKNOWLEDGED SEND_FAILED STATUS_CHANGED HANDSHAKE_FAILED CREDENTIAL_ERROR "
-    "CLIENT_FAILED",
+    "CLIENT_FAILED CERTIFICATE_EXPIRING",
     start=0,
+)
+SignFunction = ctypes.CFUNCTYPE(
+    ctypes.c_size_t, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p, ctypes.c_void_p
 )
 
 
@@ -38,6 +41,8 @@ class ConfigStruct(ctypes.Structure):
         ("instance", ctypes.c_char_p),
         ("credentials_are_pem", ctypes.c_bool),
         ("disable_tcp_fallback", ctypes.c_bool),
+        ("sign", SignFunction),
+        ("sign_data", ctypes.c_void_p),
     ]
 
 
@@ -58,6 +63,7 @@ class EventStruct(ctypes.Structure):
         ("message_size", ctypes.c_size_t),
         ("message_id", ctypes.c_uint64),
         ("error", ctypes.c_char_p),
+        ("expiry_time", ctypes.c_int64),
     ]
 
 
@@ -98,6 +104,7 @@ class LibraryPhone:
 
     def __init__(self, cluster: Cluster, **overrides: object) -> None:
         self.send_results: dict[int, EventType] = {}
+        self.expiry_times: list[int] = []
         self._errors: queue.Queue[tuple[EventType, str]] = queue.Queue()
         self._cluster = cluster
         self._messages: queue.Queue[SipMessage] = queue.Queue()
@@ -107,9 +114,7 @@ class LibraryPhone:
         self._library.sigedge_open.restype = ctypes.c_void_p
         self._library.sigedge_get_status.restype = ctypes.POINTER(StatusStruct)
 
-        config = ConfigStruct(struct_size=ctypes.sizeof(ConfigStruct), instance=b"%d" % id(self))
-        for name, value in (make_phone_config(cluster) | overrides).items():
-            setattr(config, name, value if isinstance(value, int) else str(value).encode())
+        config = self._make_config(overrides)
         error = ctypes.create_string_buffer(512)
         self._client = self._library.sigedge_open(
             ctypes.byref(config), self._callback, None, error, ctypes.c_size_t(len(error))
@@ -142,6 +147,13 @@ class LibraryPhone:
     def suspend_processing(self) -> Iterator[None]:
         with self._lock:
             yield
+
+    def set_credentials(self, **overrides: object) -> None:
+        self._library.sigedge_set_credentials.restype = ctypes.c_bool
+        error = ctypes.create_string_buffer(512)
+        config = ctypes.byref(self._make_config(overrides))
+        if not self.call_function("set_credentials", config, error, ctypes.c_size_t(len(error))):
+            raise ValueError(error.value.decode())
 
     def get_status(self) -> PhoneStatus:
         with self._lock:
@@ -198,10 +210,21 @@ class LibraryPhone:
     def handle_event(self, event: EventStruct) -> None:
         if event.type == EventType.MESSAGE:
             self._messages.put(SipMessage(ctypes.string_at(event.message, event.message_size)))
+        elif event.type == EventType.CERTIFICATE_EXPIRING:
+            self.expiry_times.append(event.expiry_time)
         elif event.message_id:
             self.send_results[event.message_id] = EventType(event.type)
         elif event.error:
             self._errors.put((EventType(event.type), event.error.decode()))
+
+    def _make_config(self, overrides: dict[str, object]) -> ConfigStruct:
+        # The first release's size also lets this class load that release's library.
+        size = ctypes.sizeof(ConfigStruct) if "sign" in overrides else ConfigStruct.sign.offset
+        config = ConfigStruct(struct_size=size, instance=b"%d" % id(self))
+        for name, value in (make_phone_config(self._cluster) | overrides).items():
+            is_text = value is not None and (name, ctypes.c_char_p) in ConfigStruct._fields_
+            setattr(config, name, str(value).encode() if is_text else value)
+        return config
 
     def _process_events(self) -> None:
         poller = select.poll()

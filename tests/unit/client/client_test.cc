@@ -89,6 +89,17 @@ TEST_F(ClientTest, AlertActivatesTheNextRouteWithoutTimeout) {
   EXPECT_LE(run_until_reachable_through(1, 2), 2 * kRtt);
 }
 
+TEST_F(ClientTest, NoticesAnAddressChangeWhileProbingADeadProxy) {
+  listed_indexes = {0, 1};
+  connect_phone();
+  run_for(1s);  // The reply to the MTU probe would confirm the address.
+  proxies[0].is_running = false;
+  send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}});
+  run_for(2 * kRtt);
+  ++mapping_number;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[1]); }), 1s);
+}
+
 TEST_F(ClientTest, RepeatedFalseAlertCostsOneKeepalive) {
   connect_phone();
   for (int count = 0; count < 5; ++count)

@@ -1,0 +1,176 @@
+/* The native methods of org.sigedge.Session. Input arrives in direct buffers. Text is passed as
+ * bytes, because the string encoding of JNI is not UTF-8. */
+#include <jni.h>
+#include <sigedge/sigedge.h>
+#include <stdlib.h>
+#include <string.h>
+
+#define SESSION_METHOD(type, name) JNIEXPORT type JNICALL Java_org_sigedge_Session_##name
+
+enum { CONFIG_TEXT_COUNT = 5, ERROR_SIZE = 512 };
+
+/* The call of receiveStream() in which the TLS handshake needs a signature. */
+static _Thread_local JNIEnv* calling_environment;
+static _Thread_local jobject calling_session;
+
+static sigedge_session* to_session(jlong handle) { return (sigedge_session*)(intptr_t)handle; }
+
+/* Returns NULL if `data` is NULL, or with an exception pending. */
+static jbyteArray copy_to_array(JNIEnv* env, const void* data, size_t size) {
+  if (data == NULL || (*env)->ExceptionCheck(env)) return NULL;
+  jbyteArray array = (*env)->NewByteArray(env, size);
+  if (array != NULL) (*env)->SetByteArrayRegion(env, array, 0, size, data);
+  return array;
+}
+
+static jbyteArray copy_text(JNIEnv* env, const char* text) {
+  return copy_to_array(env, text, text != NULL ? strlen(text) : 0);
+}
+
+static jobject construct_object(JNIEnv* env, const char* class_name, const char* signature, ...) {
+  jclass type = (*env)->ExceptionCheck(env) ? NULL : (*env)->FindClass(env, class_name);
+  jmethodID constructor = type == NULL ? NULL : (*env)->GetMethodID(env, type, "<init>", signature);
+  if (constructor == NULL) return NULL;
+  va_list arguments;
+  va_start(arguments, signature);
+  jobject object = (*env)->NewObjectV(env, type, constructor, arguments);
+  va_end(arguments);
+  return object;
+}
+
+static size_t sign_digest(const uint8_t* digest, size_t digest_size, uint8_t* signature,
+                          void* sign_data) {
+  (void)sign_data;
+  JNIEnv* env = calling_environment;
+  jmethodID method = (*env)->GetMethodID(env, (*env)->GetObjectClass(env, calling_session),
+                                         "signDigest", "([B)[B");
+  jbyteArray input = copy_to_array(env, digest, digest_size);
+  if (input == NULL) return 0;
+  jbyteArray output = (*env)->CallObjectMethod(env, calling_session, method, input);
+  if ((*env)->ExceptionCheck(env) || output == NULL) return 0;
+  const jsize size = (*env)->GetArrayLength(env, output);
+  if (size > SIGEDGE_MAX_SIGNATURE_SIZE) return 0;
+  (*env)->GetByteArrayRegion(env, output, 0, size, (jbyte*)signature);
+  return size;
+}
+
+/* `texts` is a direct buffer with CONFIG_TEXT_COUNT terminated strings. */
+static sigedge_config read_config(JNIEnv* env, jobject texts) {
+  sigedge_config config = {
+      .struct_size = sizeof config, .credentials_are_pem = true, .sign = sign_digest};
+  const char** members[CONFIG_TEXT_COUNT] = {&config.proxies, &config.service_name,
+                                             &config.certificate, &config.authority,
+                                             &config.instance};
+  const char* text = (*env)->GetDirectBufferAddress(env, texts);
+  for (int index = 0; index < CONFIG_TEXT_COUNT; ++index, text += strlen(text) + 1)
+    *members[index] = text;
+  return config;
+}
+
+static void throw_argument_error(JNIEnv* env, char* error) {
+  for (char* character = error; *character != '\0'; ++character) {
+    if ((*character & 0x80) != 0) *character = '?';
+  }
+  (*env)->ThrowNew(env, (*env)->FindClass(env, "java/lang/IllegalArgumentException"), error);
+}
+
+SESSION_METHOD(jlong, create)(JNIEnv* env, jclass type, jobject texts) {
+  char error[ERROR_SIZE];
+  const sigedge_config config = read_config(env, texts);
+  sigedge_session* session = sigedge_session_create(&config, error, sizeof error);
+  if (session == NULL) throw_argument_error(env, error);
+  return (intptr_t)session;
+}
+
+SESSION_METHOD(void, setCredentials)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jobject texts) {
+  char error[ERROR_SIZE];
+  const sigedge_config config = read_config(env, texts);
+  if (!sigedge_session_set_credentials(to_session(handle), now, &config, error, sizeof error)) {
+    throw_argument_error(env, error);
+  }
+}
+
+SESSION_METHOD(void, setProxies)(JNIEnv* env, jclass type, jlong handle, jobject text) {
+  char error[ERROR_SIZE];
+  if (!sigedge_session_set_proxies(to_session(handle), (*env)->GetDirectBufferAddress(env, text),
+                                   error, sizeof error)) {
+    throw_argument_error(env, error);
+  }
+}
+
+SESSION_METHOD(jboolean, setNat64Address)(JNIEnv* env, jclass type, jlong handle, jobject address) {
+  return sigedge_session_set_nat64_address(to_session(handle),
+                                           (*env)->GetDirectBufferAddress(env, address));
+}
+
+SESSION_METHOD(void, closeFlow)(JNIEnv* env, jclass type, jlong handle) {
+  sigedge_session_close_flow(to_session(handle));
+}
+
+SESSION_METHOD(void, destroy)(JNIEnv* env, jclass type, jlong handle) {
+  sigedge_session_destroy(to_session(handle));
+}
+
+SESSION_METHOD(jlong, getDeadline)(JNIEnv* env, jclass type, jlong handle) {
+  return sigedge_session_get_deadline(to_session(handle));
+}
+
+SESSION_METHOD(void, handleTimeout)(JNIEnv* env, jclass type, jlong handle, jlong now) {
+  sigedge_session_handle_timeout(to_session(handle), now);
+}
+
+SESSION_METHOD(void, notifyNetworkChange)(JNIEnv* env, jclass type, jlong handle, jlong now) {
+  sigedge_session_notify_network_change(to_session(handle), now);
+}
+
+SESSION_METHOD(void, notifyWake)(JNIEnv* env, jclass type, jlong handle, jlong now) {
+  sigedge_session_notify_wake(to_session(handle), now);
+}
+
+SESSION_METHOD(jlong, sendMessage)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jobject data, jint size) {
+  uint64_t message_id = 0;
+  const sigedge_result result = sigedge_session_send(
+      to_session(handle), now, (*env)->GetDirectBufferAddress(env, data), size, &message_id);
+  return result == SIGEDGE_OK ? (jlong)message_id : result;
+}
+
+SESSION_METHOD(void, receiveDatagram)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jboolean is_ipv6, jobject data, jint size) {
+  sigedge_session_receive_datagram(to_session(handle), now, is_ipv6,
+                                   (*env)->GetDirectBufferAddress(env, data), size);
+}
+
+SESSION_METHOD(void, receiveStream)
+(JNIEnv* env, jobject session, jlong handle, jlong now, jlong stream_id, jobject data, jint size) {
+  calling_environment = env;
+  calling_session = session;
+  sigedge_session_receive_stream(to_session(handle), now, stream_id,
+                                 (*env)->GetDirectBufferAddress(env, data), size);
+}
+
+SESSION_METHOD(void, notifyStreamClosed)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jlong stream_id, jobject reason) {
+  sigedge_session_notify_stream_closed(to_session(handle), now, stream_id,
+                                       (*env)->GetDirectBufferAddress(env, reason));
+}
+
+SESSION_METHOD(jobject, takeEvent)(JNIEnv* env, jclass type, jlong handle) {
+  const sigedge_event* event = sigedge_session_take_event(to_session(handle));
+  if (event == NULL) return NULL;
+  const sigedge_address* address = &event->destination;
+  return construct_object(env, "org/sigedge/Event", "(I[BJ[BJJ[BII)V", (jint)event->type,
+                          copy_to_array(env, event->message, event->message_size),
+                          (jlong)event->message_id, copy_text(env, event->error),
+                          (jlong)event->expiry_time, (jlong)event->stream_id,
+                          copy_to_array(env, address->ip, address->is_ipv6 ? 16 : 4),
+                          (jint)address->port, (jint)event->stall_timeout_ms);
+}
+
+SESSION_METHOD(jobject, getStatus)(JNIEnv* env, jclass type, jlong handle) {
+  const sigedge_status* status = sigedge_session_get_status(to_session(handle));
+  return construct_object(env, "org/sigedge/Status", "(II[BIJ)V", (jint)status->state,
+                          (jint)status->transport, copy_text(env, status->proxy),
+                          (jint)status->answering_route_count, (jlong)status->handshake_count);
+}

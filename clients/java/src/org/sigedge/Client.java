@@ -1,0 +1,210 @@
+package org.sigedge;
+
+import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.UnsupportedAddressTypeException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * A phone's connection to a sigedge cluster. One thread calls {@link #runEventLoop}, and any thread
+ * may call the other methods. They throw IllegalStateException once the loop has ended.
+ */
+public final class Client {
+  private final LongSupplier nanosecondClock;
+  private final long startTimeNs;
+  private final Selector selector;
+  private final Session session = new Session();
+  private final Map<Long, Stream> streams = new HashMap<>();
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
+  private DatagramChannel udpChannel;
+  private long handle;
+  private boolean isClosed;
+
+  /** `nanosecondClock` must advance during suspend, as SystemClock::elapsedRealtimeNanos does. */
+  public Client(Config config, LongSupplier nanosecondClock) throws IOException {
+    this.nanosecondClock = nanosecondClock;
+    startTimeNs = nanosecondClock.getAsLong();
+    session.privateKey = config.privateKey;
+    handle = Session.create(Session.encodeConfig(config));
+    try {
+      selector = Selector.open();
+    } catch (IOException error) {
+      Session.destroy(handle);
+      throw error;
+    }
+  }
+
+  /**
+   * Runs until {@link #close} or a CLIENT_FAILED event, and then frees the client. A message is
+   * acknowledged after `listener` has returned.
+   */
+  public void runEventLoop(Consumer<Event> listener) throws IOException {
+    try {
+      for (long timeoutMs; (timeoutMs = runIteration(listener)) > 0; ) selector.select(timeoutMs);
+    } finally {
+      releaseResources();
+    }
+  }
+
+  /** Returns the ID that a SEND_ACKNOWLEDGED or SEND_FAILED event will have. */
+  public synchronized long sendMessage(byte[] message) throws IOException {
+    long result =
+        Session.sendMessage(startUpdate(), readTime(), Session.copyToBuffer(message), message.length);
+    if (result == -1) {
+      throw new IllegalArgumentException(
+          "message has " + message.length + " bytes, expected 1 to 65536");
+    }
+    if (result < 0) throw new IOException(result == -2 ? "send queue is full" : "client has failed");
+    return result;
+  }
+
+  public synchronized void notifyNetworkChange() throws IOException {
+    Session.notifyNetworkChange(startUpdate(), readTime());
+    if (udpChannel != null) udpChannel.close();
+    udpChannel = null;
+  }
+
+  public synchronized void notifyWake() {
+    Session.notifyWake(startUpdate(), readTime());
+  }
+
+  /** Replaces the certificate, key and authority. The identity must stay the same. */
+  public synchronized void setCredentials(Config config) {
+    Session.setCredentials(startUpdate(), readTime(), Session.encodeConfig(config));
+    session.privateKey = config.privateKey;
+  }
+
+  /** Call after a RESOLVE_NAMES event, with the format of {@link Config#proxies}. */
+  public synchronized void setProxies(String proxies) {
+    Session.setProxies(getHandle(), Session.encodeTexts(proxies));
+  }
+
+  /** `address` is one of ipv4only.arpa. Returns whether it has a NAT64 prefix. */
+  public synchronized boolean setNat64Address(Inet6Address address) {
+    return Session.setNat64Address(getHandle(), Session.copyToBuffer(address.getAddress()));
+  }
+
+  public synchronized Status getStatus() {
+    return Session.getStatus(getHandle());
+  }
+
+  /** Releases the flow, and makes {@link #runEventLoop} return. */
+  public synchronized void close() {
+    if (!isClosed) Session.closeFlow(startUpdate());
+    isClosed = true;
+  }
+
+  private long readTime() {
+    return (nanosecondClock.getAsLong() - startTimeNs) / 1000;
+  }
+
+  private long getHandle() {
+    if (handle == 0) throw new IllegalStateException("the client is closed");
+    return handle;
+  }
+
+  /** Returns the handle, and wakes the loop for the events of the caller's update. */
+  private long startUpdate() {
+    if (handle != 0) selector.wakeup();
+    return getHandle();
+  }
+
+  /** Returns the milliseconds until the next deadline, or 0 if the client is closed. */
+  private synchronized long runIteration(Consumer<Event> listener) throws IOException {
+    for (SelectionKey key : selector.selectedKeys()) {
+      if (isClosed || !key.isValid()) continue;
+      buffer.clear();
+      if (key.attachment() == null) {
+        receiveDatagram();
+      } else {
+        transferStreamData((Stream) key.attachment());
+      }
+    }
+    selector.selectedKeys().clear();
+    if (!isClosed && Session.getDeadline(handle) <= readTime()) {
+      Session.handleTimeout(handle, readTime());
+    }
+    for (Event event; (event = Session.takeEvent(handle)) != null; ) performEvent(event, listener);
+    return isClosed ? 0 : Math.max((Session.getDeadline(handle) - readTime()) / 1000, 0) + 1;
+  }
+
+  private void receiveDatagram() throws IOException {
+    InetSocketAddress source = (InetSocketAddress) udpChannel.receive(buffer);
+    if (source == null) return;
+    boolean isIpv6 = source.getAddress() instanceof Inet6Address;
+    Session.receiveDatagram(handle, readTime(), isIpv6, buffer, buffer.position());
+  }
+
+  private void transferStreamData(Stream stream) {
+    try {
+      stream.flushQueue();
+      int size = stream.readData(buffer);
+      if (size > 0) session.receiveStream(handle, readTime(), stream.id, buffer, size);
+    } catch (IOException error) {
+      reportStreamError(stream.id, error);
+    }
+  }
+
+  private void performEvent(Event event, Consumer<Event> listener) {
+    switch (event.type) {
+      case SEND_DATAGRAM:
+        sendDatagram(event);
+        break;
+      case OPEN_STREAM:
+      case WRITE_STREAM:
+      case CLOSE_STREAM:
+        performStreamEvent(event);
+        break;
+      default:
+        isClosed |= event.type == Event.Type.CLIENT_FAILED;
+        listener.accept(event);
+    }
+  }
+
+  private void sendDatagram(Event event) {
+    try {
+      if (udpChannel == null) {
+        udpChannel = DatagramChannel.open();
+        udpChannel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+      }
+      udpChannel.send(ByteBuffer.wrap(event.message), event.destination);
+    } catch (IOException | UnsupportedAddressTypeException error) {
+      // The session treats it as a lost datagram.
+    }
+  }
+
+  private void performStreamEvent(Event event) {
+    Stream stream = streams.get(event.streamId);
+    try {
+      if (event.type == Event.Type.OPEN_STREAM) {
+        streams.put(event.streamId, new Stream(event, selector));
+      } else if (stream != null && event.type == Event.Type.WRITE_STREAM) {
+        stream.writeData(readTime(), event.message, getStatus().state != Status.State.CONNECTED);
+      } else if (stream != null) {
+        streams.remove(event.streamId).channel.close();
+      }
+    } catch (IOException | UnsupportedAddressTypeException error) {
+      reportStreamError(event.streamId, error);
+    }
+  }
+
+  private void reportStreamError(long streamId, Exception error) {
+    Session.notifyStreamClosed(handle, readTime(), streamId, Session.encodeTexts(error.toString()));
+  }
+
+  private synchronized void releaseResources() throws IOException {
+    isClosed = true;
+    Session.destroy(handle);
+    handle = 0;
+    for (SelectionKey key : selector.keys()) key.channel().close();
+    selector.close();
+  }
+}

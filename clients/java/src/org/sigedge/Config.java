@@ -1,0 +1,17 @@
+package org.sigedge;
+
+import java.security.PrivateKey;
+
+/** The members are those of sigedge_config in sigedge.h. All are required. */
+public final class Config {
+  /** "IP:PORT", or several separated by commas. */
+  public String proxies;
+
+  public String serviceName;
+  public String certificatePem;
+  public String authorityPem;
+  public String instance;
+
+  /** An EC key that can sign with NONEwithECDSA. It is never exported. */
+  public PrivateKey privateKey;
+}

@@ -1,0 +1,217 @@
+/* Drives a sigedge_session with POSIX or Windows sockets. It relays SIP messages between the
+ * cluster and a SIP stack at 127.0.0.1:STACK_PORT, over UDP from 127.0.0.1:LOCAL_PORT.
+ *
+ *   session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT
+ */
+#include <sigedge/sigedge.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "sockets.h"
+
+enum { MAX_STREAM_COUNT = 32, BUFFER_SIZE = 1 << 17 };
+
+struct stream {
+  uint64_t id; /* 0 if the entry is free. */
+  socket_t socket;
+  size_t unsent_size;
+  char unsent[BUFFER_SIZE];
+};
+
+static sigedge_session* session;
+static socket_t stack_socket;
+static socket_t udp_sockets[2] = {INVALID_SOCKET, INVALID_SOCKET}; /* Indexed by is_ipv6. */
+static struct stream streams[MAX_STREAM_COUNT];
+static char buffer[BUFFER_SIZE];
+
+static void exit_with_error(const char* operation, const char* cause) {
+  fprintf(stderr, "%s: %s\n", operation, cause);
+  exit(1);
+}
+
+static char* read_file(const char* path) {
+  FILE* file = fopen(path, "rb");
+  char* text = calloc(BUFFER_SIZE, 1);
+  if (file == NULL || text == NULL || fread(text, 1, BUFFER_SIZE - 1, file) == 0) {
+    exit_with_error("cannot read", path);
+  }
+  fclose(file);
+  return text;
+}
+
+static struct stream* find_stream(uint64_t id) {
+  for (int index = 0; index < MAX_STREAM_COUNT; ++index) {
+    if (streams[index].id == id) return &streams[index];
+  }
+  return NULL;
+}
+
+static void send_datagram(const sigedge_event* event) {
+  const struct system_address address = convert_address(&event->destination);
+  socket_t* udp_socket = &udp_sockets[event->destination.is_ipv6];
+  if (*udp_socket == INVALID_SOCKET) *udp_socket = open_socket(&address, SOCK_DGRAM);
+  sendto(*udp_socket, (const char*)event->message, event->message_size, 0, &address.as.generic,
+         address.size);
+}
+
+static void open_stream(const sigedge_event* event) {
+  const struct system_address address = convert_address(&event->destination);
+  struct stream* stream = find_stream(0);
+  if (stream != NULL) stream->socket = open_socket(&address, SOCK_STREAM);
+  if (stream == NULL || stream->socket == INVALID_SOCKET) {
+    sigedge_session_notify_stream_closed(session, read_time_us(), event->stream_id,
+                                         "no socket is free");
+    return;
+  }
+  stream->id = event->stream_id;
+  stream->unsent_size = 0;
+  set_stream_options(stream->socket, event);
+  /* select() reports the result. */
+  (void)connect(stream->socket, &address.as.generic, address.size);
+}
+
+static void queue_stream_data(const sigedge_event* event) {
+  struct stream* stream = find_stream(event->stream_id);
+  if (stream == NULL || stream->unsent_size + event->message_size > BUFFER_SIZE) return;
+  memcpy(stream->unsent + stream->unsent_size, event->message, event->message_size);
+  stream->unsent_size += event->message_size;
+}
+
+static void close_stream(uint64_t id) {
+  struct stream* stream = find_stream(id);
+  if (stream == NULL) return;
+  close_socket(stream->socket);
+  stream->id = 0;
+}
+
+static void print_status(void) {
+  const sigedge_status* status = sigedge_session_get_status(session);
+  printf("proxy=%s transport=%s routes=%u handshakes=%u\n", status->proxy,
+         status->transport == SIGEDGE_TRANSPORT_UDP ? "UDP" : "TCP", status->answering_route_count,
+         (unsigned)status->handshake_count);
+  fflush(stdout);
+}
+
+static void perform_event(const sigedge_event* event) {
+  switch (event->type) {
+    case SIGEDGE_EVENT_MESSAGE:
+      send(stack_socket, (const char*)event->message, event->message_size, 0);
+      break;
+    case SIGEDGE_EVENT_STATUS_CHANGED:
+      print_status();
+      break;
+    case SIGEDGE_EVENT_SEND_DATAGRAM:
+      send_datagram(event);
+      break;
+    case SIGEDGE_EVENT_OPEN_STREAM:
+      open_stream(event);
+      break;
+    case SIGEDGE_EVENT_WRITE_STREAM:
+      queue_stream_data(event);
+      break;
+    case SIGEDGE_EVENT_CLOSE_STREAM:
+      close_stream(event->stream_id);
+      break;
+    case SIGEDGE_EVENT_CLIENT_FAILED:
+      exit_with_error("cannot continue", event->error);
+      break;
+    default:
+      if (event->error != NULL) fprintf(stderr, "%s\n", event->error);
+  }
+}
+
+/* Returns false if the connection has ended. */
+static bool transfer_stream_data(struct stream* stream, bool is_readable, bool is_writable) {
+  if (is_readable) {
+    const int size = recv(stream->socket, buffer, sizeof buffer, 0);
+    if (size <= 0) return false;
+    sigedge_session_receive_stream(session, read_time_us(), stream->id, buffer, size);
+  }
+  if (is_writable) {
+    const int size = send(stream->socket, stream->unsent, stream->unsent_size, MSG_NOSIGNAL);
+    if (size < 0) return false;
+    stream->unsent_size -= size;
+    memmove(stream->unsent, stream->unsent + size, stream->unsent_size);
+  }
+  return true;
+}
+
+static void wait_for_input(void) {
+  fd_set readable, writable;
+  FD_ZERO(&readable);
+  FD_ZERO(&writable);
+  FD_SET(stack_socket, &readable);
+  for (int is_ipv6 = 0; is_ipv6 < 2; ++is_ipv6) {
+    if (udp_sockets[is_ipv6] != INVALID_SOCKET) FD_SET(udp_sockets[is_ipv6], &readable);
+  }
+  for (struct stream* stream = streams; stream < streams + MAX_STREAM_COUNT; ++stream) {
+    if (stream->id != 0) FD_SET(stream->socket, &readable);
+    if (stream->id != 0 && stream->unsent_size != 0) FD_SET(stream->socket, &writable);
+  }
+  fd_set failed = writable; /* Windows reports a failed connect() here. */
+  int64_t timeout_us = sigedge_session_get_deadline(session) - read_time_us();
+  if (timeout_us < 0) timeout_us = 0;
+  struct timeval timeout = {timeout_us / 1000000, timeout_us % 1000000};
+  if (select(FD_SETSIZE, &readable, &writable, &failed, &timeout) <= 0) return;
+
+  if (FD_ISSET(stack_socket, &readable)) {
+    const int size = recv(stack_socket, buffer, sizeof buffer, 0);
+    if (size > 0) sigedge_session_send(session, read_time_us(), buffer, size, NULL);
+  }
+  for (int is_ipv6 = 0; is_ipv6 < 2; ++is_ipv6) {
+    const int size = recv(udp_sockets[is_ipv6], buffer, sizeof buffer, 0);
+    if (size > 0) sigedge_session_receive_datagram(session, read_time_us(), is_ipv6, buffer, size);
+  }
+  for (struct stream* stream = streams; stream < streams + MAX_STREAM_COUNT; ++stream) {
+    if (stream->id == 0) continue;
+    if (FD_ISSET(stream->socket, &failed) ||
+        !transfer_stream_data(stream, FD_ISSET(stream->socket, &readable),
+                              FD_ISSET(stream->socket, &writable))) {
+      sigedge_session_notify_stream_closed(session, read_time_us(), stream->id,
+                                           "the connection has ended");
+    }
+  }
+}
+
+static struct system_address make_loopback_address(const char* port) {
+  const sigedge_address address = {.ip = {127, 0, 0, 1}, .port = strtol(port, NULL, 10)};
+  return convert_address(&address);
+}
+
+int main(int argc, char** argv) {
+  if (argc != 8) {
+    exit_with_error(
+        "usage",
+        "session_bridge PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY LOCAL_PORT STACK_PORT");
+  }
+  const sigedge_config config = {.struct_size = sizeof config,
+                                 .proxies = argv[1],
+                                 .service_name = argv[2],
+                                 .certificate = read_file(argv[3]),
+                                 .key = read_file(argv[4]),
+                                 .authority = read_file(argv[5]),
+                                 .instance = argv[6],
+                                 .credentials_are_pem = true};
+  session = sigedge_session_create(&config, buffer, sizeof buffer);
+  if (session == NULL) exit_with_error("cannot create a session", buffer);
+
+  initialize_sockets();
+  const struct system_address local_address = make_loopback_address(argv[6]);
+  const struct system_address stack_address = make_loopback_address(argv[7]);
+  stack_socket = open_socket(&local_address, SOCK_DGRAM);
+  if (bind(stack_socket, &local_address.as.generic, local_address.size) != 0 ||
+      connect(stack_socket, &stack_address.as.generic, stack_address.size) != 0) {
+    exit_with_error("cannot use LOCAL_PORT", argv[6]);
+  }
+
+  for (;;) {
+    if (sigedge_session_get_deadline(session) <= read_time_us()) {
+      sigedge_session_handle_timeout(session, read_time_us());
+    }
+    for (const sigedge_event* event; (event = sigedge_session_take_event(session)) != NULL;) {
+      perform_event(event);
+    }
+    wait_for_input();
+  }
+}

@@ -1,0 +1,15 @@
+// Windows has no fork(), so every object belongs to the process that has it.
+
+#include "client/library/process_ownership.h"
+
+namespace sigedge::client {
+
+ProcessOwnership::ProcessOwnership() = default;
+
+bool ProcessOwnership::try_claim() { return true; }
+
+bool ProcessOwnership::is_owner() const { return true; }
+
+void ProcessOwnership::Unmapper::operator()(std::atomic<pid_t>* /*word*/) const {}
+
+}  // namespace sigedge::client

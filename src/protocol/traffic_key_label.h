@@ -1,0 +1,21 @@
+#pragma once
+
+#include "protocol/datagram.h"
+
+namespace sigedge {
+
+// Returns the traffic key that `expand_label(label, context, output)` derives from a flow secret.
+template <typename Function>
+AeadKey expand_traffic_key(Direction direction, const FlowId& flow_id, const Epoch& epoch,
+                           const Function& expand_label) {
+  ByteArray<FlowId::kSize + Epoch::kSize> context;
+  ByteWriter writer(context);
+  writer.write_bytes(flow_id.bytes);
+  writer.write_bytes(epoch.bytes);
+  AeadKey key;
+  expand_label(direction == Direction::kUplink ? "uplink" : "downlink", context,
+               key.get_mutable_bytes());
+  return key;
+}
+
+}  // namespace sigedge

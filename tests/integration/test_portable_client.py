@@ -1,0 +1,145 @@
+"""The session API on each platform, keys in a keystore, and certificate replacement."""
+
+import ctypes
+import re
+import time
+
+import pytest
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, utils
+
+from harness.library_phone import LibraryPhone, SignFunction, make_phone_config, open_tcp_core
+from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, ChildProcess, run_command
+from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.waiting import wait_until
+
+# scripts/test-platforms builds all but the first.
+PLATFORMS = ["native"] + [
+    pytest.param(name, marks=pytest.mark.slow) for name in ("arm64", "armhf", "java", "windows")
+]
+
+
+@pytest.fixture(params=PLATFORMS)
+def bridge_command(request):
+    if request.param == "native":
+        return [BINARY_DIRECTORY / "session_bridge"]
+    path = REPOSITORY_ROOT / "build/platforms" / request.param / "command"
+    if not path.exists():
+        pytest.skip(f"run scripts/test-platforms {request.param}")
+    return path.read_text().splitlines()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(core_transport="tcp")
+
+
+@pytest.fixture(scope="module")
+def core(cluster):
+    with open_tcp_core(cluster) as core:
+        yield core
+
+
+def find_serving_proxy(cluster, bridge, transport):
+    """Return the running proxy that the bridge uses, if it has a standby and its first flow."""
+    bridge.check_running()
+    statuses = re.findall(r"proxy=.*handshakes=\d+", bridge.read_log())
+    for proxy in cluster.proxies:
+        expected = f"proxy={proxy.address} transport={transport} routes=[23] handshakes=1"
+        if statuses and proxy.is_running() and re.fullmatch(expected, statuses[-1]):
+            return proxy
+
+
+def make_dialog_request(invite, method, sequence_number):
+    request = invite.replace_text("INVITE sip:", f"{method} sip:")
+    request = request.replace_text("CSeq: 1 INVITE", f"CSeq: {sequence_number} {method}")
+    to_header = f"To: {invite.get_value('To')}"
+    request = request.replace_text(to_header, f"{to_header};tag=callee")
+    return request.replace_text("branch=z9hG4bK", f"branch=z9hG4bK{method}")
+
+
+@pytest.mark.parametrize("transport", ["UDP", "TCP"])
+@run_in_network_namespace
+def test_call_survives_the_loss_of_both_its_proxies(
+    start_cluster, ports, tmp_path, bridge_command, transport
+):
+    cluster = start_cluster(core_transport="tcp")
+    if transport == "TCP":
+        drop_packets(*(f"udp dport {proxy.address.port}" for proxy in cluster.proxies))
+    bridge_address, phone_address = ports.allocate_address(), ports.allocate_address()
+    arguments = [*make_phone_config(cluster).values(), bridge_address.port, phone_address.port]
+    with (
+        open_tcp_core(cluster) as core,
+        SipSocket(phone_address, Peer(bridge_address)) as phone,
+        ChildProcess([*bridge_command, *arguments], tmp_path / "bridge.log") as bridge,
+    ):
+        def wait_for_routes():
+            return wait_until(
+                lambda: find_serving_proxy(cluster, bridge, transport), "two routes answer", 180
+            )
+
+        wait_for_routes()
+        invite = register_phone(phone, core).make_request(core, "INVITE")
+        core.send_message(invite)
+        phone.send_message(phone.receive_message(like=invite).make_response())
+        wait_until(lambda: core.receive_message(like=invite).status_code == 200, "it is answered")
+        core.send_message(make_dialog_request(invite, "ACK", 1))
+        assert phone.receive_message().start_line.startswith("ACK ")
+
+        for sequence_number, method in [(2, "UPDATE"), (3, "BYE")]:
+            wait_for_routes().kill()
+            start_time = time.monotonic()
+            complete_transaction(core, phone, make_dialog_request(invite, method, sequence_number))
+            elapsed_s = time.monotonic() - start_time
+            print(f"{method} after the serving proxy was killed: {elapsed_s * 1000:.0f} ms")
+            assert elapsed_s < 5
+        assert set(re.findall(r"handshakes=(\d+)", bridge.read_log())) == {"1"}
+        assert "WARNING" not in bridge.read_log()  # From -Xcheck:jni.
+
+
+def test_session_refuses_a_host_name(cluster):
+    config = make_phone_config(cluster) | {"proxies": "localhost:7400"}
+    command = [BINARY_DIRECTORY / "session_bridge", *config.values(), 0, 0]
+    assert "expected IPV4:PORT" in run_command(*command, expected_status=1).stderr
+
+
+def test_handshake_is_signed_by_the_application_once_its_keystore_is_unlocked(cluster, core):
+    key = serialization.load_pem_private_key(make_phone_config(cluster)["key"].read_bytes(), None)
+    is_locked = True
+
+    @SignFunction
+    def sign_digest(digest, digest_size, output, _sign_data):
+        if is_locked:
+            return 0
+        algorithm = ec.ECDSA(utils.Prehashed(hashes.SHA256()))
+        signature = key.sign(ctypes.string_at(digest, digest_size), algorithm)
+        ctypes.memmove(output, signature, len(signature))
+        return len(signature)
+
+    with pytest.raises(ValueError, match="key and sign are set"):
+        LibraryPhone(cluster, sign=sign_digest)
+    with LibraryPhone(cluster, key=None, sign=sign_digest) as phone:
+        assert "missing private key" in phone.receive_error()[1]
+        is_locked = False
+        complete_transaction(phone, core, phone.make_request())
+
+
+def test_certificate_is_replaced_before_it_expires_without_losing_a_message(cluster, core):
+    identity, lifetime_s = "sip:replaced@sigedge.test", 8
+    new_certificate, new_key = cluster.issue_phone_credential(identity)
+    certificate, key = cluster.issue_phone_credential(identity, "--lifetime", f"{lifetime_s}s")
+    latest_expiry_time = time.time() + lifetime_s
+    with LibraryPhone(cluster, certificate=certificate, key=key) as phone:
+        binding = register_phone(phone, core)
+        (expiry_time,) = wait_until(lambda: phone.expiry_times, "the expiry is announced")
+        assert time.time() < expiry_time <= latest_expiry_time
+
+        with pytest.raises(ValueError, match=f"expected .{identity}"):
+            phone.set_credentials()
+        phone.set_credentials(certificate=new_certificate, key=new_key)
+        while time.time() < expiry_time + 1:
+            assert phone.get_status().state == "connected"
+            complete_transaction(core, phone, binding.make_request(core))
+            time.sleep(0.1)
+        assert phone.expiry_times == [expiry_time]
