@@ -96,12 +96,18 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   proxied.get_editor().add_header(
       HeaderType::kAssertedIdentity,
       {"<", make_identity_uri(identity, options_.identity_domain), ">"});
-  if (phone_address && message.is_request() &&
-      (options_.reports_address_in_all_requests || message.method == "REGISTER")) {
+  if (phone_address && needs_phone_address(text)) {
     proxied.get_editor().add_header(HeaderType::kPhoneAddress, {to_string(*phone_address)});
   }
   return message.is_request() ? route_uplink_request(endpoint, proxied)
                               : route_uplink_response(endpoint, proxied);
+}
+
+bool GatewayRules::needs_phone_address(std::string_view text) const {
+  text = trim_whitespace(text);
+  const std::string_view method = consume_token(text);
+  const bool is_request = text.starts_with(' ');
+  return is_request && (options_.reports_address_in_all_requests || method == "REGISTER");
 }
 
 DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& frame) const {

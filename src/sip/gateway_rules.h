@@ -63,6 +63,8 @@ class GatewayRules {
   [[nodiscard]] UplinkDecision route_uplink(
       const EndpointId& endpoint, std::string_view identity, std::string_view text,
       const std::optional<SocketAddress>& phone_address = {}) const;
+  // Returns whether route_uplink() would report the phone's address in `text`.
+  [[nodiscard]] bool needs_phone_address(std::string_view text) const;
   // The caller has checked that `source` belongs to the core.
   [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame) const;
 

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.ports import Address
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
@@ -182,6 +183,27 @@ def test_core_sees_only_the_certificates_identity(peers):
     request = peers.phone.make_request(headers=["P-Asserted-Identity: <sip:bob@sigedge.test>"])
     received = complete_transaction(peers.phone, peers.core, request)
     assert received.get_values("P-Asserted-Identity") == ["<sip:alice@sigedge.test>"]
+
+
+@only_udp
+def test_registrar_sees_only_the_validated_address(peers):
+    forged_header = "Sigedge-Phone-Address: 192.0.2.1:1"
+    request = peers.phone.make_request("REGISTER", headers=[forged_header])
+    received = complete_transaction(peers.phone, peers.core, request)
+    address = Address.parse(received.get_value("Sigedge-Phone-Address"))
+    assert address.host == peers.agent.address.host
+
+    request = peers.binding.make_request(peers.core)
+    request = request.replace_text("Max-Forwards", f"{forged_header}\r\nMax-Forwards")
+    assert b"Phone-Address" not in complete_transaction(peers.core, peers.phone, request).data
+
+    # The port is that of the agent's flow, so it is bound exactly while the agent runs.
+    assert address != peers.agent.address
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        with pytest.raises(OSError, match="in use"):
+            probe.bind(address)
+        peers.agent.kill()
+        probe.bind(address)
 
 
 @only_udp
