@@ -46,7 +46,9 @@ One agent registered through Kamailio with 8 TCP processes and a 10 ms sleep, in
 | 200 | 90 | 200 |
 | 500 | 88 | 465 |
 
-A phone's responses must use their request's connection, so they get fair turns but no isolation.
+Nothing answers a response, and it belongs on its request's connection. Responses therefore move to the overflow
+connection only while their identity has 256 KiB unacknowledged, and a flood of them delays others once, by that much
+plus the core's receive buffer.
 
 A connection gives the kernel at most 128 KiB. The rest waits in a `FairQueue`, where it can be overtaken, withdrawn
 or expire. A `FairPool` per worker bounds the sum over connections and the responses posted to other workers.

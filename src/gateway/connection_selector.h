@@ -30,6 +30,11 @@ class ConnectionSelector {
                                     now, awaits_response ? kWindowLimit : kAckLimit, token_count)) {
       return call_id_hash % common_count_;
     }
+    return select_overflow_connection(identity);
+  }
+
+  [[nodiscard]] std::size_t select_overflow_connection(IdentityHash identity) const {
+    if (overflow_count_ == 0) return 0;
     return common_count_ + static_cast<std::uint64_t>(identity) / kWindowCount % overflow_count_;
   }
 

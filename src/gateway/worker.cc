@@ -11,6 +11,10 @@ namespace {
 using sip_transport::DeliveryOutcome;
 using sip_transport::OutgoingMessage;
 
+// An identity with a larger backlog sends its responses on an overflow connection, because other
+// phones' responses share the request's connection.
+constexpr std::size_t kMaxResponseBacklogSize = std::size_t{256} << 10;
+
 sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
   if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
   return outcome == DeliveryOutcome::kUnconfirmed ? sip::RequestProgress::kUnconfirmed
@@ -127,8 +131,23 @@ void Worker::handle_uplink(const UplinkMessage& message) {
                                 now + std::min(message.time_to_deadline, timing::kSendTimeout)};
   if (!decision.return_path) {
     forward_request(now, sip::parse_message(text), std::move(decision), delivery);
-  } else if (auto response = admit_uplink(delivery, std::move(decision.message))) {
-    send_response(endpoint, *decision.return_path, *std::move(response));
+  } else {
+    forward_response(std::move(decision), delivery);
+  }
+}
+
+void Worker::forward_response(sip::UplinkDecision decision, const UplinkDelivery& delivery) {
+  auto response = admit_uplink(delivery, std::move(decision.message));
+  if (!response) return;
+  const sip::ReturnPath& path = *decision.return_path;
+  const sip::Peer node{{path.source.address.ip, path.listening_port}, Transport::kTcp};
+  if (path.source.transport == Transport::kTcp &&
+      uplink_bytes_.get_usage(delivery.identity) > kMaxResponseBacklogSize &&
+      core_.get_pool().has_node(node.address)) {
+    send_to_core(delivery.key.peer, node, *std::move(response),
+                 core_.get_connection_selector().select_overflow_connection(delivery.identity));
+  } else {
+    send_response(delivery.key.peer, path, *std::move(response));
   }
 }
 

@@ -63,6 +63,7 @@ class Worker final : private sip::TransactionOutput {
   };
 
   void handle_uplink(const UplinkMessage& message);
+  void forward_response(sip::UplinkDecision decision, const UplinkDelivery& delivery);
   void forward_request(MonotonicTime now, const sip::Message& request, sip::UplinkDecision decision,
                        UplinkDelivery delivery);
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.

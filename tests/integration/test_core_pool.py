@@ -12,7 +12,7 @@ import pytest
 from harness.core_node import CoreNode
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.ports import Address
-from harness.sip_socket import Peer, SipSocket
+from harness.sip_socket import Peer, SipSocket, register_phone
 from harness.waiting import wait_until
 
 
@@ -200,3 +200,19 @@ def test_one_phones_backlog_does_not_delay_another_phones_requests(tcp_cluster, 
         print(f"delays_s={sorted(delays_s.values())}")
         assert len(delays_s) == 20
         assert max(delays_s.values()) < 3
+
+
+def test_one_phones_responses_leave_a_connection_that_they_have_filled(tcp_cluster, ports):
+    gateway = Peer(tcp_cluster.gateways[0].address, "tcp")
+    with (
+        SipSocket(tcp_cluster.core_address, gateway) as core,
+        open_phone(tcp_cluster, ports, "responder") as phone,
+        socket.create_connection(gateway.address) as unread_connection,
+    ):
+        invite = register_phone(phone, core).make_request(core, "INVITE")
+        unread_connection.sendall(invite.data)
+        received_invite = phone.receive_message(like=invite)
+        for index in range(40):
+            phone.send_message(received_invite.make_response(183, body=bytes(30_000 + index)))
+            time.sleep(0.01)
+        assert core.receive_message(like=invite, timeout_s=8).status_code == 183
