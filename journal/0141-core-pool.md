@@ -17,6 +17,10 @@ lookup. The connection's queue was first in, first out, without deadlines.
 `CorePool` has no I/O. Each worker has its own, and probes by itself: 2 probes a second and node cost less than a shared
 view would. The simulator runs it, and checks that no gateway selects a node 3 s after its failure.
 
+A returning node first got its phones back with its first probe response. At 2,000 calls/s, a Kamailio node that resumed
+after 20 s then sent 570 new calls to voicemail: it corrects its clock every 5 s, and all its timers jumped. It now ranks
+behind the other available nodes for 7 s.
+
 Whether the *gateway* is usable is a different question from which node is best. On TCP it depends on TCP's
 acknowledgements only. If it depended on probes, a core that ignores OPTIONS would make every gateway rank itself last,
 and a drain could no longer move messages away. On UDP, probes are the only evidence.

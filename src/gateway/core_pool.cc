@@ -13,6 +13,9 @@ namespace sigedge::gateway {
 namespace {
 
 constexpr Duration kRemovedNodeRetentionTime = 1h;
+// A node that returns first works off its backlog or fetches registrations. Kamailio's timers also
+// jump by the length of a hang up to 5 s after its end.
+constexpr Duration kNodeRecoveryTime = 7s;
 
 std::uint64_t make_core_node_id(const SocketAddress& address) {
   const Digest digest = compute_sha256({to_byte_view(to_string(address))});
@@ -124,6 +127,7 @@ CorePool::Node* CorePool::find_node(const SocketAddress& address) {
 const CorePool::Node& CorePool::find_best_node(const EndpointId& endpoint) const {
   return *std::ranges::min_element(nodes_, {}, [&](const Node& node) {
     return std::tuple(get_state_rank(node.state), !node.is_member(),
+                      last_tick_at_ < node.recovered_at,
                       compute_rendezvous_weight(endpoint, node.id));
   });
 }
@@ -145,6 +149,11 @@ void CorePool::update_states(MonotonicTime now) {
   for (Node& node : nodes_) {
     const CoreNodeState state = evaluate_node(now, node);
     is_reachable |= state != CoreNodeState::kUnreachable;
+    if (!is_answering(state)) {
+      node.has_failed |= is_answering(node.state);
+    } else if (std::exchange(node.has_failed, false)) {
+      node.recovered_at = now + kNodeRecoveryTime;
+    }
     if (std::exchange(node.state, state) != state) {
       output_.report_node_state(node.member.address, state);
     }

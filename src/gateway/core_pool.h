@@ -93,6 +93,8 @@ class CorePool {
     // When the first probe after the latest response, or TCP acknowledgement, was sent.
     MonotonicTime unanswered_since = kNoDeadline;
     MonotonicTime unacknowledged_since = kNoDeadline;
+    bool has_failed = false;  // It has stopped answering probes, and not answered since.
+    MonotonicTime recovered_at;
     MonotonicTime removed_at = kNoDeadline;
 
     [[nodiscard]] bool is_member() const { return removed_at == kNoDeadline; }

@@ -110,6 +110,11 @@ void Worker::handle_uplink(const UplinkMessage& message) {
   }
   const EndpointId& endpoint = message.key.peer;
   const std::string_view text = to_string_view(message.content);
+  // A new flow's first message precedes path validation, which its retransmission follows. A proxy
+  // of version 1 reports neither field.
+  if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
+    return relay_.cancel_delivery(message.key);
+  }
   sip::UplinkDecision decision =
       rules_.route_uplink(endpoint, message.identity, text, message.phone_address);
   metrics_.count_uplink(decision.outcome);

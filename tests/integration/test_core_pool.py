@@ -1,11 +1,11 @@
 """How gateways use the nodes of the core, and share them among phones."""
 
 import contextlib
+import functools
 import re
 import select
 import socket
 import time
-from types import SimpleNamespace
 
 import pytest
 
@@ -44,61 +44,42 @@ def make_bye(phone, node):
     return request.replace_text("@sigedge.test>\r\n", "@sigedge.test>;tag=callee\r\n")
 
 
-@pytest.fixture(scope="module", params=["tcp", "udp"])
-def pool_cluster(request, start_module_cluster, module_ports):
-    addresses = [module_ports.allocate_address() for _ in range(2)]
-    cluster = start_module_cluster(
-        proxies=1, gateway_workers=2, core_transport=request.param,
-        overrides={"gateway.core.address": list(map(str, addresses))},
-    )
-    with open_phone(cluster, module_ports) as phone:
-        yield cluster, addresses, phone
-    cluster.close()
-
-
-@pytest.fixture
-def pool(pool_cluster):
-    """Two available nodes, of which `own_node` serves `phone`."""
-    cluster, addresses, phone = pool_cluster
-    (gateway,) = cluster.gateways
-    wait_for_nodes(gateway, unreachable=2)
-    with CoreNode(addresses[0]) as first_node, CoreNode(addresses[1]) as second_node:
-        nodes = [first_node, second_node]
-        wait_for_nodes(gateway, available=2)
-        own_node = find_serving_node(phone, nodes)
-        other_node = second_node if own_node is first_node else first_node
-        yield SimpleNamespace(
-            gateway=gateway, phone=phone, own_node=own_node, other_node=other_node,
-            find_serving_node=lambda request=None: find_serving_node(phone, nodes, request),
+@pytest.mark.parametrize("transport", ["tcp", "udp"])
+def test_phone_keeps_its_node_until_it_answers_503_hangs_or_exits(start_cluster, ports, transport):
+    with contextlib.ExitStack() as cleanup:
+        nodes = [cleanup.enter_context(CoreNode(ports.allocate_address())) for _ in range(2)]
+        cluster = start_cluster(
+            proxies=1, gateway_workers=2, core_transport=transport,
+            overrides={"gateway.core.address": [str(node.address) for node in nodes]},
         )
+        (gateway,) = cluster.gateways
+        phone = cleanup.enter_context(open_phone(cluster, ports))
+        find_node = functools.partial(find_serving_node, phone, nodes)
+        wait_for_nodes(gateway, available=2)
+        (own_node,) = {find_node() for _ in range(10)}
+        (other_node,) = set(nodes) - {own_node}
+        assert [find_node(make_bye(phone, node)) for node in nodes] == nodes
 
+        invite = phone.make_request("INVITE")
+        assert find_node(invite) is own_node
+        own_node.status_code = 503
+        wait_until(lambda: find_node() is other_node, "the phone leaves its node", timeout_s=3)
+        assert find_node(invite.replace_text("INVITE", "CANCEL")) is own_node
+        assert find_node(make_bye(phone, own_node)) is own_node
+        own_node.status_code = 200
+        wait_for_nodes(gateway, available=2)
+        assert find_node() is own_node
 
-def test_phone_stays_on_its_node_and_a_dialog_on_the_node_that_it_names(pool):
-    for _ in range(10):
-        assert pool.find_serving_node() is pool.own_node
-    for node in (pool.own_node, pool.other_node):
-        assert pool.find_serving_node(make_bye(pool.phone, node)) is node
-
-
-def test_phone_leaves_a_node_that_answers_503_hangs_or_exits(pool):
-    invite = pool.phone.make_request("INVITE")
-    assert pool.find_serving_node(invite) is pool.own_node
-    pool.own_node.status_code = 503
-    wait_for_nodes(pool.gateway, refusing=1)
-    time.sleep(1)  # The metric shows the worker that notices first.
-    assert pool.find_serving_node() is pool.other_node
-    assert pool.find_serving_node(invite.replace_text("INVITE", "CANCEL")) is pool.own_node
-    assert pool.find_serving_node(make_bye(pool.phone, pool.own_node)) is pool.own_node
-
-    for start_fault in (lambda: setattr(pool.own_node, "is_hung", True), pool.own_node.close):
-        pool.own_node.status_code, pool.own_node.is_hung = 200, False
-        wait_for_nodes(pool.gateway, available=2)
-        assert pool.find_serving_node() is pool.own_node
-        start_fault()
+        own_node.is_hung = True
         time.sleep(3)
-        assert pool.find_serving_node() is pool.other_node
-        assert pool.find_serving_node(make_bye(pool.phone, pool.own_node)) is pool.other_node
-        assert pool.gateway.get_metric("sigedge_gateway_core_reachable") == 1
+        assert find_node() is find_node(make_bye(phone, own_node)) is other_node
+        own_node.is_hung = False
+        wait_for_nodes(gateway, available=2)
+        assert find_node() is other_node
+        other_node.close()
+        time.sleep(3)
+        assert find_node() is find_node(make_bye(phone, other_node)) is own_node
+        assert gateway.get_metric("sigedge_gateway_core_reachable") == 1
 
 
 @run_in_network_namespace

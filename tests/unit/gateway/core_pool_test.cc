@@ -86,7 +86,10 @@ TEST_F(CorePoolTest, MovesOnlyThePhonesOfAFailedNodeAndMovesThemBack) {
     }
     EXPECT_EQ(withdrawn_nodes.contains(first), behavior == Behavior::kCutOff);
     behaviors.clear();
-    advance_time(1s);
+    advance_time(6s);
+    EXPECT_EQ(select_nodes(), behavior == Behavior::kRefusing ? initial_nodes : nodes);
+    EXPECT_EQ(select_dialog_node("192.0.2.1"), first);
+    advance_time(2s);
     EXPECT_EQ(select_nodes(), initial_nodes);
   }
 }
