@@ -15,6 +15,8 @@ constexpr Duration kRecordLifetime = kTransactionTimeout + timing::kSendTimeout;
 constexpr Duration kRingingRecordLifetime = 3min + kRecordLifetime;  // Timer C.
 // Precedes the phone's own timeout, whose 408 would end an established call.
 constexpr Duration kResponseTimeout = kTransactionTimeout - 2s;
+// An overloaded core can lose a response without closing its connection.
+constexpr Duration kLostResponseTimeout = 7s;
 // A running phone responds to an INVITE within 200 ms (RFC 3261 section 17.2.1), and to another
 // request within 3.5 s (RFC 4320 section 4.1).
 constexpr Duration kSilentPhoneInviteTimeout = 5s;
@@ -190,7 +192,10 @@ Reception TransactionLayer::receive_repeated_request(MonotonicTime now, const En
   // A peer on UDP remembers a transaction after its response, and absorbs the copy itself. One on
   // TCP need not (timer J is zero), except that it keeps an INVITE until the ACK.
   const std::string_view method = request.method;
-  const bool may_have_lost_response = !record.has_final_response() && next_hop != record.next_hop;
+  const bool is_overdue =
+      method != "INVITE" && now >= record.expires_at - kRecordLifetime + kLostResponseTimeout;
+  const bool may_have_lost_response =
+      !record.has_final_response() && (is_overdue || next_hop != record.next_hop);
   const bool is_repeatable =
       is_idempotent_method(method) || method == "INVITE" || method == "CANCEL";
   const bool has_arrived =

@@ -230,6 +230,15 @@ TEST_F(GatewayTransactionTest, RepeatsOnlyHarmlessRequestsAfterALostConnection) 
   }
 }
 
+TEST_F(GatewayTransactionTest, RepeatsOnlyHarmlessRequestsWhoseResponseIsOverdue) {
+  for (const std::string& request : {text_message, bye, invite}) {
+    EXPECT_EQ(receive_message(request), kForward);
+    record_progress(request, RequestProgress::kDelivered);
+    advance_time(7500ms);
+    EXPECT_EQ(receive_message(request), request == bye ? kForward : kAbsorb);
+  }
+}
+
 TEST_F(GatewayTransactionTest, FindsTheNodeOfAnInviteForItsCancelAndAck) {
   next_hop.peer.address.port = 5062;
   receive_message(invite);
