@@ -3,13 +3,17 @@
 import contextlib
 import json
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.cluster import Cluster
 from harness.processes import run_sigedge
+from harness.sip_socket import Peer, SipSocket
 from harness.takeover import count_handshakes
 from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
 
 
 def read_status(cluster, expected_status):
@@ -17,10 +21,28 @@ def read_status(cluster, expected_status):
     return json.loads(result.stdout)
 
 
-def test_status_follows_failures_and_recovery(cluster):
+@pytest.fixture
+def answering_core(cluster):
+    is_finished = threading.Event()
+
+    def answer_probes():
+        while not is_finished.is_set():
+            with contextlib.suppress(TimeoutError):
+                core.receive_message(timeout_s=0.1)
+
+    gateway = Peer(cluster.gateways[0].address)
+    with SipSocket(cluster.core_address, gateway) as core, ThreadPoolExecutor(1) as executor:
+        executor.submit(answer_probes)
+        yield
+        is_finished.set()
+
+
+def test_status_follows_failures_and_recovery(cluster, answering_core):
     roles = sorted(node.role for node in cluster.nodes.values())
     assert roles == ["control", "gateway"] + ["proxy"] * 3 + ["store"] * 3
     assert all(node.is_ready() for node in cluster.nodes.values())
+    cluster.assert_healthy()
+    wait_until(lambda: not cluster.list_problems(), "the gateway reaches the core", interval_s=0.3)
     status = read_status(cluster, expected_status=0)
     assert status["healthy"]
     assert len({node["epoch"] for node in status["nodes"] if node["role"] == "proxy"}) == 3
@@ -65,7 +87,7 @@ def test_directory_is_exclusive_while_running_and_reusable_afterwards(cluster, p
         "cluster", "up", "--core", cluster.core_address, expected_status=1
     )
     assert "a cluster is running" in result.stderr
-    cluster.run_admin_command("status")
+    cluster.assert_healthy()
 
     cluster.supervisor.stop()
     with contextlib.closing(Cluster(cluster.directory, ports, proxies=1)) as second_cluster:
