@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
+
 namespace sigedge::checker {
 namespace {
 
@@ -18,20 +20,24 @@ struct CallGroup {
 
 CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faults,
                         Duration recovery_time) {
-  if (call.has_access_outage) return {.name = "in_access_outage", .may_fail = true};
-  if (call.callee_state == CalleeState::kClosed) {
-    return {.name = "to_closed_phone", .max_voicemail_delay = 500ms};
-  }
-  if (call.callee_state == CalleeState::kPoweredOff) {
-    return {.name = "to_powered_off_phone", .max_voicemail_delay = 7s};
-  }
-
   const auto has_fault = [&](Interval interval, bool requires_own_core_node = false) {
     return std::ranges::any_of(faults, [&](const CallFault& fault) {
       return interval.start <= fault.time && fault.time <= interval.end &&
              (!requires_own_core_node || (fault.failed_core_nodes & call.core_nodes).any());
     });
   };
+
+  if (call.has_access_outage) return {.name = "in_access_outage", .may_fail = true};
+  if (call.callee_state == CalleeState::kClosed) {
+    if (has_fault({call.placed_at - timing::kMaxTakeoverDelay, call.final_response_at})) {
+      return {.name = "to_closed_phone_in_takeover", .max_voicemail_delay = 7s};
+    }
+    return {.name = "to_closed_phone", .max_voicemail_delay = 500ms};
+  }
+  if (call.callee_state == CalleeState::kPoweredOff) {
+    return {.name = "to_powered_off_phone", .max_voicemail_delay = 7s};
+  }
+
   const RunTime earliest_fault_time = call.placed_at - recovery_time;
   if (has_fault({earliest_fault_time, call.final_response_at}, /*requires_own_core_node=*/true)) {
     return {.name = "ringing_on_failed_core", .may_fail = true, .may_stay_open = true};

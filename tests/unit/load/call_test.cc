@@ -112,6 +112,7 @@ TEST(CallTest, DelaysUntilRingingAndVoicemailAreBounded) {
   history.final_response_at = 601ms;
   EXPECT_THAT(judge_history(history).violations,
               ElementsAre(Key("a call's delay until voicemail is over 500 ms")));
+  EXPECT_THAT(judge_history(history, {{0s}}).violations, IsEmpty());
   history.callee_state = checker::CalleeState::kOnline;
   EXPECT_THAT(judge_history(history).violations, ElementsAre(Key("a call failed (other)")));
 }
