@@ -50,7 +50,7 @@ groups:
       - alert: SigedgeProxyOverloaded
         expr: |
           sum without (reason) (
-            rate(sigedge_datagrams_dropped_total{reason=~"overload|receive_buffer|send_error"}[5m]))
+            rate(sigedge_datagrams_dropped_total{reason=~"overload|.+_buffer|send_error"}[5m]))
           / rate(sigedge_datagrams_received_total[5m]) > 0.001
         for: 5m
         labels: {severity: warning}
@@ -86,7 +86,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The disk of {{ $labels.instance }} is full or failing."
+          summary: "{{ $labels.instance }} refuses writes. Check its disk, and that it reaches etcd."
 
       - alert: SigedgeStoreCorrupt
         expr: |
@@ -118,7 +118,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot reach etcd, so it misses revocations."
+          summary: "{{ $labels.instance }} cannot reach etcd, so it misses membership changes."
 
       - alert: SigedgeCertificateExpiring
         expr: sigedge_certificate_expiry_timestamp_seconds - time() < 14 * 86400
@@ -133,3 +133,50 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} rejected a file on SIGHUP, and would fail to restart."
+
+      - alert: SigedgeCoreUnreachable
+        expr: sigedge_gateway_core_reachable == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no node of the SIP core."
+
+      - alert: SigedgeCoreNodeDown
+        expr: sigedge_gateway_core_nodes{state=~"silent|refusing|unreachable"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node of the SIP core is {{ $labels.state }} for {{ $labels.instance }}."
+
+      - alert: SigedgeGatewayDroppingFragments
+        expr: rate(sigedge_gateway_frames_dropped_total{reason!="duplicate"}[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} discards fragments of messages: {{ $labels.reason }}."
+
+      - alert: SigedgeProxyShedding
+        expr: sigedge_overloaded_workers > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} sheds work. Add workers or proxies."
+
+      - alert: SigedgeNameConflict
+        expr: increase(sigedge_name_conflicts_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Another process uses the node name of {{ $labels.instance }}. Stop one of them."
+
+      - alert: SigedgeRevocationsDiffer
+        expr: min(sigedge_admin_records_digest) != max(sigedge_admin_records_digest)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes have different revocations. Compare sigedge_admin_records_digest."
+
+      - alert: SigedgePhoneCertificatesExpiring
+        expr: sum(increase(sigedge_expiring_phone_certificates_total[6h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Phones use certificates that expire within 14 days. Check their renewal."

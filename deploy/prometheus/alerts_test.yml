@@ -208,3 +208,85 @@ tests:
       - expr: *firing
         eval_time: 20m
         exp_samples: [{labels: '{alertname="SigedgeReloadFailed", instance="a"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_gateway_core_reachable{instance="a"}
+        values: 0x30
+      - series: sigedge_gateway_core_reachable{instance="b"}
+        values: 1x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeCoreUnreachable", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_gateway_core_nodes{instance="a", state="silent"}
+        values: 1x30
+      - series: sigedge_gateway_core_nodes{instance="b", state="available"}
+        values: 2x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeCoreNodeDown", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_gateway_frames_dropped_total{instance="a", reason="rejected"}
+        values: 0+600x30
+      - series: sigedge_gateway_frames_dropped_total{instance="b", reason="duplicate"}
+        values: 0+600x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeGatewayDroppingFragments", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_overloaded_workers{instance="a"}
+        values: 1x30
+      - series: sigedge_overloaded_workers{instance="b"}
+        values: 0x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeProxyShedding", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_name_conflicts_total{instance="a"}
+        values: 0+1x30
+      - series: sigedge_name_conflicts_total{instance="b"}
+        values: 1x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeNameConflict", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_admin_records_digest{instance="a"}
+        values: 7x40
+      - series: sigedge_admin_records_digest{instance="b"}
+        values: 7x20 9x20
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SigedgeRevocationsDiffer"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_expiring_phone_certificates_total{instance="a"}
+        values: 0x20 1x20
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: []}
+      - expr: *firing
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="SigedgePhoneCertificatesExpiring"}', value: 1}]
