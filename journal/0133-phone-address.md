@@ -16,3 +16,10 @@ phone must not be able to forge it, and a callee must never see it.
 We add it to REGISTER, and to every request if the operator states that the core removes it. The proxy
 reports the flow's validated path, not a datagram's source, which anyone who captures a datagram could
 choose.
+
+## Wrong guess
+
+We first omitted the header when no path was validated, and expected that to be rare. An application
+queues its REGISTER before its flow exists, so 8 of 8 first registrations had no address. The gateway
+now leaves such a request unacknowledged, and forwards its retransmission. Holding it in the proxy
+until validation would be quicker, but proxies do not read SIP, and would delay every cold takeover.

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from harness.library_phone import LibraryPhone
 from harness.ports import Address
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
@@ -204,6 +205,13 @@ def test_registrar_sees_only_the_validated_address(peers):
             probe.bind(address)
         peers.agent.kill()
         probe.bind(address)
+
+
+@only_udp
+def test_first_message_of_a_flow_has_the_address(peers, shared_cluster):
+    with LibraryPhone(shared_cluster) as phone:
+        received = complete_transaction(phone, peers.core, phone.make_request("REGISTER"))
+    assert received.get_values("Sigedge-Phone-Address")
 
 
 @only_udp
