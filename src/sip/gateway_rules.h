@@ -49,8 +49,7 @@ class GatewayRules {
                std::uint8_t worker_index = 0);
 
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring) { key_ring_ = std::move(key_ring); }
-  // Makes OPTIONS probes fail, so that the core selects another gateway.
-  void start_drain() { probe_status_ = {503, "Service Unavailable"}; }
+  // Selects the response to the core's OPTIONS probes.
   void set_probe_status(Status status) { probe_status_ = status; }
 
   // While a gateway of token version 1 runs, this one issues only tokens that both can read.

@@ -184,7 +184,7 @@ TEST_F(GatewayRulesTest, AbsorbsOnlyTheCoresAckOfItsOwn480) {
 TEST_F(GatewayRulesTest, AnswersOptionsProbeUntilDrain) {
   const std::string probe = make_request({.method = "OPTIONS", .uri = "sip:edge.test"});
   EXPECT_EQ(get_status_code(send_downlink(probe)), 200);
-  rules_.start_drain();
+  rules_.set_probe_status({503, "Service Unavailable"});
   EXPECT_EQ(get_status_code(send_downlink(probe)), 503);
 }
 
