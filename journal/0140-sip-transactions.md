@@ -78,3 +78,6 @@ several gateways, the 430 now has a fixed To tag, and whichever gateway gets its
 The gateway parses each message once more, and copies a downlink message until it is acknowledged. In one profile at
 6,000 messages/s, the layer's functions and tables had 9% of a worker's user-space samples, without the parse. The
 machine was overloaded and the run invalid, so that is only an indication.
+
+On 32 cores at 6,300 messages/s, three alternating runs gave the gateway 0.44 to 0.46 cores, against 0.30 to 0.33 on
+aa7a684. That includes redundant delivery and the stricter parser; we did not separate them.
