@@ -20,8 +20,9 @@ static_assert(kSendTimeout >= 2 * kMaxTakeoverDelay, "a message must outlast two
 static_assert(kMaxTimeToDeadline >= 2 * kSendTimeout,
               "a receiver must allow for a sender whose cluster time is ahead");
 
-inline constexpr Duration kTrunkHeartbeatInterval = 1s;
-inline constexpr Duration kTrunkSilenceTimeout = 3s;
+inline constexpr Duration kTrunkHeartbeatInterval = 500ms;
+// Also tolerates the heartbeats of a version 1 proxy, which are 1 s apart.
+inline constexpr Duration kTrunkSilenceTimeout = 2500ms;
 // A longer gap between two clock readings means that the process was paused.
 inline constexpr Duration kPauseThreshold = 2s;
 // How long every proxy may need to learn that a gateway has joined, or that it is draining.

@@ -246,7 +246,7 @@ TEST_F(GatewayOverloadTest, AnswersActiveTrunkWhoseHeartbeatIsDelayed) {
     ASSERT_LT(now_ - trunks_[0].last_status_at, kTrunkSilenceTimeout - 1s);
   }
   // The proxy must still be able to detect that its direction has failed.
-  offer_load({}, 2500ms);
+  offer_load({}, 2200ms);
   EXPECT_GT(now_ - trunks_[0].last_status_at, 2s);
 }
 
