@@ -1,5 +1,6 @@
 #include "load/call_lane.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "load/kamailio_pool.h"
@@ -31,6 +32,13 @@ std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
     for (const std::size_t index : event.core_indexes) faults.back().failed_core_nodes.set(index);
   }
   return faults;
+}
+
+bool is_core_node_killed(const Scenario& scenario, std::size_t core_index, RunTime earliest_time) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return event.action == Action::kKill && event.time >= earliest_time &&
+           std::ranges::count(event.core_indexes, core_index) > 0;
+  });
 }
 
 }  // namespace
@@ -104,16 +112,29 @@ MonotonicTime CallLane::get_next_deadline() const {
   return std::min(deadline, registration_retries_.front().first);
 }
 
+std::size_t CallLane::get_open_call_count() const {
+  if (net::read_monotonic_time() - state_.origin < state_.scenario.duration) {
+    return deadlines_.size();
+  }
+  return std::ranges::count_if(deadlines_, [this](const auto& deadline) {
+    return !calls_[deadline.second].has_killed_core_node;
+  });
+}
+
 void CallLane::finish_run() {
   const std::vector<checker::CallFault> faults = list_call_faults(state_.scenario);
   for (const CallEntry& entry : calls_) {
-    if (entry.deadline != checker::kNever) continue;
-    judge_call(entry.call.get_history(), faults, settings_.expectations, state_.record);
+    checker::CallHistory history = entry.call.get_history();
+    if (entry.deadline != checker::kNever) {
+      if (!entry.has_killed_core_node) continue;
+      history.ended_at = checker::kNever;
+      if (history.failure.empty()) history.failure = "it outlasted the run";
+    }
+    judge_call(history, faults, settings_.expectations, state_.record);
   }
-  if (calls_.empty() || !deadlines_.empty()) {
+  if (const std::size_t open_count = get_open_call_count(); calls_.empty() || open_count > 0) {
     state_.record.invalid_reasons.push_back(fmt::format("a phone thread finished {} of {} calls",
-                                                        calls_.size() - deadlines_.size(),
-                                                        calls_.size()));
+                                                        calls_.size() - open_count, calls_.size()));
   }
 }
 
@@ -188,6 +209,8 @@ void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& de
     for (std::size_t index = 0; index < core_addresses_.size(); ++index) {
       if (message.text.find(core_addresses_[index]) != std::string_view::npos) {
         entry.call.record_core_node(index);
+        entry.has_killed_core_node |=
+            is_core_node_killed(state_.scenario, index, now - state_.origin);
       }
     }
   }

@@ -20,7 +20,8 @@ class CallLane {
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] std::size_t get_registered_count() const { return registered_count_; }
-  [[nodiscard]] std::size_t get_open_call_count() const { return deadlines_.size(); }
+  // Once arrivals have ended, it omits the calls of a killed core node, which can only time out.
+  [[nodiscard]] std::size_t get_open_call_count() const;
   // Judges every call.
   void finish_run();
 
@@ -29,6 +30,7 @@ class CallLane {
     PerParty<std::uint32_t> phone_indexes;
     Call call;
     RunTime deadline = checker::kNever;
+    bool has_killed_core_node = false;
   };
 
   void send_registration(MonotonicTime now, std::uint32_t phone_index);
