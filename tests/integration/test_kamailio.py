@@ -172,6 +172,28 @@ def test_phone_cannot_use_another_identity(start_phone):
     message = phone.send_request("MESSAGE", other_phone.uri, from_uri=f"sip:bank@{DOMAIN}")
     assert phone.receive_response(message).status_code == 403
 
+    answer = answer_call(phone, other_phone, *start_call(phone, other_phone))
+    forged_answer = answer.make_call_id_unique().replace_text(phone.uri, f"sip:bank@{DOMAIN}")
+    message = phone.send_in_dialog("MESSAGE", forged_answer)
+    received_message = other_phone.receive_request(message)
+    assert received_message.get_value("From") == f"<{phone.uri}>;tag=caller"
+    other_phone.send_response(received_message, 200)
+    assert phone.receive_response(message).status_code == 200
+
+
+def test_one_identity_cannot_take_all_transaction_memory(network, ports):
+    with UserAgent(ports.allocate_address(), Peer(network.cores[0].address, "tcp"), "") as gateway:
+
+        def send_large_request(user):
+            headers = [f"P-Asserted-Identity: <sip:{user}@{DOMAIN}>"]
+            request = gateway.make_request("MESSAGE", headers=headers, body=b"x" * 60_000)
+            gateway.send_message(request)
+            return gateway.receive_response(request).status_code
+
+        assert send_large_request("flooding") == 403
+        assert any(send_large_request("flooding") == 503 for _ in range(1000))
+        assert send_large_request("other") == 403
+
 
 def test_unlisted_host_is_neither_served_nor_contacted(network, start_phone, ports):
     phone, core_address = start_phone(), network.cores[0].address
