@@ -45,17 +45,17 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
   gateway_outages_ = find_outages(Role::kGateway);
   proxy_outages_ = find_outages(Role::kProxy);
   store_outages_ = find_intervals([&](RunTime time) { return lacks_replica(time); });
-  for (const Fault& fault : faults_) {
-    if (fault.kind == FaultKind::kOverload) overloads_.push_back(fault.interval);
-  }
 
   repair_outages_ = find_intervals([&](RunTime time) {
     const NodeCount stopped = count_faulty_nodes(Role::kProxy, time, &Fault::stops_service);
     return stopped.node_count + topology_.get_open_route_count() >
            topology_.node_counts[Role::kProxy];
   });
-  for (const auto* outages : {&gateway_outages_, &store_outages_, &overloads_}) {
+  for (const auto* outages : {&gateway_outages_, &store_outages_}) {
     repair_outages_.insert(repair_outages_.end(), outages->begin(), outages->end());
+  }
+  for (const Fault& fault : faults_) {
+    if (fault.kind == FaultKind::kOverload) repair_outages_.push_back(fault.interval);
   }
   absl::c_sort(repair_outages_, [](const Interval& left, const Interval& right) {
     return left.start < right.start;
@@ -101,8 +101,17 @@ bool FaultTimeline::has_any_fault(const Interval& interval) const {
 std::optional<Exemption> FaultTimeline::find_cluster_exemption(RunTime time) const {
   if (affects_message(gateway_outages_, time)) return Exemption::kNoGateway;
   if (affects_message(proxy_outages_, time, /*recovery_time=*/0s)) return Exemption::kNoProxy;
-  if (affects_message(overloads_, time, kOverloadRecoveryTime)) return Exemption::kOverload;
+  for (std::size_t index = 0; index < topology_.node_counts[Role::kGateway]; ++index) {
+    if (is_overloaded({Role::kGateway, index}, time)) return Exemption::kOverload;
+  }
   return std::nullopt;
+}
+
+bool FaultTimeline::is_overloaded(const NodeId& node, RunTime time) const {
+  return absl::c_any_of(faults_, [&](const Fault& fault) {
+    return fault.kind == FaultKind::kOverload && fault.node == node &&
+           affects_message({fault.interval}, time, kOverloadRecoveryTime);
+  });
 }
 
 bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) const {

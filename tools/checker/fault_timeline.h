@@ -88,6 +88,8 @@ class FaultTimeline {
 
   // Returns why P2 covers no phone's message that was scheduled at `time`.
   [[nodiscard]] std::optional<Exemption> find_cluster_exemption(RunTime time) const;
+  // Returns whether a packet rate limit of `node` can delay a message scheduled at `time`.
+  [[nodiscard]] bool is_overloaded(const NodeId& node, RunTime time) const;
   // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
   [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
   // Returns the start of an outage that has not ended.
@@ -138,7 +140,6 @@ class FaultTimeline {
   std::vector<Interval> gateway_outages_;
   std::vector<Interval> proxy_outages_;
   std::vector<Interval> store_outages_;
-  std::vector<Interval> overloads_;
   std::vector<Interval> repair_outages_;  // No phone can gain a route in these. Ordered by start.
   std::map<std::size_t, std::vector<ProxyFailure>> failures_by_proxy_;
   std::vector<Interval> quorum_losses_;

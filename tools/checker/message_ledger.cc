@@ -226,16 +226,18 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   }
 
   const bool is_lost = entry.delivered_at == kNever;
-  if (is_lost && entry.acknowledged_at != kNever && !entry.is_rejected) {
+  if (is_lost && entry.acknowledged_at != kNever) {
     record_.add_violation("P5: an acknowledged message was not delivered",
                           describe_message(message));
   }
+  const auto cluster_exemption = timeline.find_cluster_exemption(message.scheduled_at);
+  const bool is_in_outage = cluster_exemption && cluster_exemption != Exemption::kOverload;
   // A gateway that got no acknowledgement answers the core, unless it failed itself.
   if (is_lost && message.direction == Direction::kDownlink && !entry.is_rejected &&
       !has_stalled_gateway(entry, timeline) &&
       !timeline.has_failure(Role::kGateway,
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
-      !timeline.find_cluster_exemption(message.scheduled_at)) {
+      !is_in_outage) {
     record_.add_violation("P5: a message was neither delivered nor reported as failed",
                           describe_message(message));
   }

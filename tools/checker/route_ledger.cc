@@ -102,6 +102,14 @@ std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, 
     if (exemption == Exemption::kNoOpenRoute && direction == Direction::kUplink) continue;
     if (interval.overlaps({scheduled_at, scheduled_at + kDeliveryBound})) return exemption;
   }
+  const PhoneRoutes& routes = phones_[phone_index].routes;
+  const auto used_proxies =
+      std::span(routes.proxy_indexes).first(std::min<int>(routes.count, open_route_count_));
+  const auto is_overloaded = [&](std::size_t index) {
+    return timeline_->is_overloaded({Role::kProxy, index}, scheduled_at);
+  };
+  if (!used_proxies.empty() && std::ranges::all_of(used_proxies, is_overloaded))
+    return Exemption::kOverload;
   return std::nullopt;
 }
 
