@@ -1,5 +1,6 @@
 #include "proxy/flow_table.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -92,6 +93,13 @@ std::vector<Flow*> FlowTable::list_segment(std::size_t segment_index) const {
   flows.reserve(flows_[segment_index].size());
   for (const FlowHandle handle : flows_[segment_index]) flows.push_back(&arena_.get_flow(handle));
   return flows;
+}
+
+std::vector<FlowId> FlowTable::list_segment_ids(std::size_t segment_index) const {
+  const std::vector<Flow*> flows = list_segment(segment_index);
+  std::vector<FlowId> flow_ids(flows.size());
+  std::ranges::transform(flows, flow_ids.begin(), &Flow::id);
+  return flow_ids;
 }
 
 // Bytes 4 to 7 are uniformly distributed in both a flow ID and an endpoint ID.

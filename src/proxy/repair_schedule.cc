@@ -29,27 +29,36 @@ std::optional<RepairSchedule::Step> RepairSchedule::start_step(MonotonicTime now
   if (now < deadline) return std::nullopt;
   pacer_.postpone_until(deadline);
 
-  Step step{.segment_index = next_segment_index_};
-  next_segment_index_ = (next_segment_index_ + 1) % segment_count_;
-  for (Loss& loss : losses_) {
-    if (now < loss.pass_starts_at) continue;
-    step.lost_proxies.push_back(loss.proxy);
-    if (--loss.remaining_step_count % segment_count_ == 0) loss.pass_starts_at = now + kPassGap;
-  }
-  std::erase_if(losses_, [](const Loss& loss) { return loss.remaining_step_count == 0; });
-  return step;
+  if (backlog_.is_empty()) start_segment(now);
+  return Step{backlog_.take_batch(), lost_proxies_};
 }
 
-void RepairSchedule::finish_step(MonotonicTime now, std::size_t flow_count, Duration min_delay) {
-  const auto even_delay =
-      std::min<Duration>(kPassDuration / segment_count_, kMaxDelayPerFlow * flow_count);
+void RepairSchedule::finish_step(MonotonicTime now, const Step& step, Duration min_delay) {
+  const auto even_delay = std::chrono::round<Duration>(delay_per_flow_ * std::ssize(step.flow_ids));
   pacer_.add_delay(now, std::max(even_delay, min_delay));
 }
 
 MonotonicTime RepairSchedule::get_next_deadline() const {
+  if (!backlog_.is_empty()) return pacer_.get_deadline();
   MonotonicTime deadline = kNoDeadline;
   for (const Loss& loss : losses_) deadline = std::min(deadline, loss.pass_starts_at);
   return std::max(deadline, pacer_.get_deadline());
+}
+
+void RepairSchedule::start_segment(MonotonicTime now) {
+  backlog_ = FlowBacklog(list_segment_(next_segment_index_));
+  next_segment_index_ = (next_segment_index_ + 1) % segment_count_;
+  const std::size_t estimated_flow_count = segment_count_ * backlog_.get_size() + 1;
+  delay_per_flow_ = std::min<std::chrono::nanoseconds>(
+      std::chrono::nanoseconds(kPassDuration) / estimated_flow_count, kMaxDelayPerFlow);
+
+  lost_proxies_.clear();
+  for (Loss& loss : losses_) {
+    if (now < loss.pass_starts_at) continue;
+    lost_proxies_.push_back(loss.proxy);
+    if (--loss.remaining_segment_count % segment_count_ == 0) loss.pass_starts_at = now + kPassGap;
+  }
+  std::erase_if(losses_, [](const Loss& loss) { return loss.remaining_segment_count == 0; });
 }
 
 }  // namespace sigedge::proxy

@@ -35,7 +35,8 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       path_validator_(random),
       trunks_(output),
       peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
-      repair_schedule_(flows_.get_segment_count()),
+      repair_schedule_(flows_.get_segment_count(),
+                       std::bind_front(&FlowTable::list_segment_ids, &flows_)),
       hints_(output),
       hints_expire_at_(now + options_.idle_timeout) {
   set_view(std::move(view));
@@ -143,7 +144,7 @@ void Worker::start_drain(MonotonicTime now) {
 }
 
 bool Worker::is_drained() const {
-  return drain_segment_index_ == flows_.get_segment_count() &&
+  return !has_pending_drain_notices() &&
          (flows_.get_flow_count() == 0 || now_ >= drain_pacer_.get_deadline() + kDrainGracePeriod);
 }
 

@@ -110,6 +110,7 @@ class Worker {
   void send_drain_notices();
   void send_route_alerts();
   void send_resync_prompts();
+  std::vector<Flow*> find_reachable_flows(std::span<const FlowId> flow_ids) const;
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   bool use_restored_hint(const EndpointId& endpoint, ByteView frame);
   void send_prompt(const Flow& flow, const PhonePath& path);
@@ -117,6 +118,7 @@ class Worker {
   [[nodiscard]] Duration compute_notice_delay(std::size_t notice_count,
                                               std::size_t rate_per_s) const;
   [[nodiscard]] bool can_repair_routes() const;
+  [[nodiscard]] bool has_pending_drain_notices() const;
   [[nodiscard]] bool has_pending_prompts() const;
 
   const WorkerOptions options_;
@@ -150,8 +152,10 @@ class Worker {
   MonotonicTime idle_eviction_resumes_at_;
   bool is_draining_ = false;
   std::size_t drain_segment_index_ = 0;
+  FlowBacklog drain_backlog_;
   Pacer drain_pacer_;
   std::size_t unprompted_segment_count_ = 0;
+  FlowBacklog prompt_backlog_;
   Pacer prompt_pacer_;
 };
 

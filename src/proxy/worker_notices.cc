@@ -12,20 +12,14 @@ static_assert(Pacer::kMaxLag >= Worker::kTickInterval, "ticks alone must keep th
 
 // Each prompt, and two alerts in three, cost some worker a store read and two or three exchanges.
 constexpr std::size_t kAlertsPerSecond = 45'000;
-// After a mass failure, the survivors need their capacity for messages.
-constexpr std::size_t kAlertsPerSecondAfterMassFailure = 12'000;
+// After a mass failure, the survivors need their capacity for messages. Most phones of a large
+// proxy then repair their routes at their next keepalive.
+constexpr std::size_t kAlertsPerSecondAfterMassFailure = 5000;
 // A prompt is not urgent: a phone that is being called gets its own at once.
 constexpr std::size_t kPromptsPerSecond = 5000;
 constexpr std::size_t kNoticesPerSecondDuringCongestion = 2000;
 // More waiting loads mean that the stores are not keeping up.
 constexpr std::size_t kCongestedLoadCount = 2048;
-
-// Hash order would differ between simulations of one seed.
-std::vector<Flow*> select_flows(std::vector<Flow*> flows, const auto& is_selected) {
-  std::erase_if(flows, [&](Flow* flow) { return !flow->has_path || !is_selected(*flow); });
-  std::ranges::sort(flows, {}, &Flow::id);
-  return flows;
-}
 
 // Includes the third route, which a phone uses while another is silent. Leaves room for a route
 // list.
@@ -53,8 +47,7 @@ void Worker::send_notices(MonotonicTime now) {
 
 MonotonicTime Worker::get_notice_deadline() const {
   if (is_draining_) {
-    return drain_segment_index_ < flows_.get_segment_count() ? drain_pacer_.get_deadline()
-                                                             : kNoDeadline;
+    return has_pending_drain_notices() ? drain_pacer_.get_deadline() : kNoDeadline;
   }
   if (!can_repair_routes()) return kNoDeadline;
   return std::min(repair_schedule_.get_next_deadline(),
@@ -62,10 +55,11 @@ MonotonicTime Worker::get_notice_deadline() const {
 }
 
 void Worker::send_drain_notices() {
-  while (drain_segment_index_ < flows_.get_segment_count() && drain_pacer_.is_due(now_)) {
-    const std::vector<Flow*> flows =
-        select_flows(flows_.list_segment(drain_segment_index_++),
-                     [&](Flow& flow) { return !check_validity(flow); });
+  while (has_pending_drain_notices() && drain_pacer_.is_due(now_)) {
+    if (drain_backlog_.is_empty()) {
+      drain_backlog_ = FlowBacklog(flows_.list_segment_ids(drain_segment_index_++));
+    }
+    const std::vector<Flow*> flows = find_reachable_flows(drain_backlog_.take_batch());
     for (const Flow* flow : flows) send_with_routes(*flow, {UnavailableFrame{}});
     drain_pacer_.add_delay(now_, Duration(1s) * flows.size() / options_.drain_flows_per_s);
   }
@@ -76,32 +70,48 @@ void Worker::send_route_alerts() {
   const bool is_mass_failure = 3 * lost_count >= view_.route_planner->get_proxy_count();
   const std::size_t rate = is_mass_failure ? kAlertsPerSecondAfterMassFailure : kAlertsPerSecond;
   while (const std::optional<RepairSchedule::Step> step = repair_schedule_.start_step(now_)) {
-    const auto make_alerts = [&](const Flow& flow) {
-      return make_route_alerts(flow.endpoint, peers_.get_settled_placement(), step->lost_proxies);
-    };
-    const std::vector<Flow*> segment = flows_.list_segment(step->segment_index);
-    const std::vector<Flow*> flows = select_flows(
-        segment, [&](Flow& flow) { return !make_alerts(flow).empty() && !check_validity(flow); });
-    for (const Flow* flow : flows) send_with_routes(*flow, make_alerts(*flow));
-    statistics_.route_alert_count += flows.size();
-    repair_schedule_.finish_step(now_, segment.size(), compute_notice_delay(flows.size(), rate));
+    std::size_t alert_count = 0;
+    for (const Flow* flow : find_reachable_flows(step->flow_ids)) {
+      FrameList alerts =
+          make_route_alerts(flow->endpoint, peers_.get_settled_placement(), step->lost_proxies);
+      if (alerts.empty()) continue;
+      send_with_routes(*flow, std::move(alerts));
+      ++alert_count;
+    }
+    statistics_.route_alert_count += alert_count;
+    repair_schedule_.finish_step(now_, *step, compute_notice_delay(alert_count, rate));
   }
 }
 
 void Worker::send_resync_prompts() {
   while (has_pending_prompts() && prompt_pacer_.is_due(now_)) {
-    std::size_t prompt_count = 1;
-    if (unprompted_segment_count_ != 0) {
-      const std::vector<Flow*> flows = select_flows(
-          flows_.list_segment(--unprompted_segment_count_),
-          [&](Flow& flow) { return flow.epoch_number != epoch_number_ && !check_validity(flow); });
-      for (const Flow* flow : flows) send_prompt(*flow, flow->path);
-      prompt_count = flows.size();
+    std::size_t flow_count = 1;
+    if (prompt_backlog_.is_empty() && unprompted_segment_count_ != 0) {
+      prompt_backlog_ = FlowBacklog(flows_.list_segment_ids(--unprompted_segment_count_));
+      continue;
+    }
+    if (!prompt_backlog_.is_empty()) {
+      // Flows that need no prompt count too, or a search through many of them would have no pause.
+      const std::vector<FlowId> flow_ids = prompt_backlog_.take_batch();
+      for (const Flow* flow : find_reachable_flows(flow_ids)) {
+        if (flow->epoch_number != epoch_number_) send_prompt(*flow, flow->path);
+      }
+      flow_count = flow_ids.size();
     } else if (const RestoredHint* hint = hints_.visit_next_hint()) {
       if (hint->next_prompt_at == MonotonicTime{}) use_restored_hint(hint->endpoint, {});
     }
-    prompt_pacer_.add_delay(now_, compute_notice_delay(prompt_count, kPromptsPerSecond));
+    prompt_pacer_.add_delay(now_, compute_notice_delay(flow_count, kPromptsPerSecond));
   }
+}
+
+std::vector<Flow*> Worker::find_reachable_flows(std::span<const FlowId> flow_ids) const {
+  flows_.prefetch_flows(flow_ids);
+  std::vector<Flow*> flows;
+  for (const FlowId& flow_id : flow_ids) {
+    Flow* flow = flows_.find_flow(flow_id);
+    if (flow != nullptr && flow->has_path && !check_validity(*flow)) flows.push_back(flow);
+  }
+  return flows;
 }
 
 // Returns null, and discards the hint, if its flow is known to be of no use for `endpoint`.
@@ -165,8 +175,13 @@ bool Worker::can_repair_routes() const {
   return trunks_.is_serving() && overload_.get_level() < ShedLevel::kRouteRepair;
 }
 
+bool Worker::has_pending_drain_notices() const {
+  return drain_segment_index_ < flows_.get_segment_count() || !drain_backlog_.is_empty();
+}
+
 bool Worker::has_pending_prompts() const {
-  return unprompted_segment_count_ != 0 || hints_.has_unvisited_hints();
+  return unprompted_segment_count_ != 0 || !prompt_backlog_.is_empty() ||
+         hints_.has_unvisited_hints();
 }
 
 }  // namespace sigedge::proxy

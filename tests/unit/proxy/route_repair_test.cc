@@ -159,15 +159,18 @@ TEST_F(RouteRepairTest, BacklogSlowsAlertsAndThenPostponesThem) {
 }
 
 TEST(RepairScheduleTest, SpreadsEachPassOverLargeTableEvenly) {
-  RepairSchedule schedule(1024);
+  RepairSchedule schedule(1024, [](std::size_t) { return std::vector<FlowId>(250); });
   schedule.add_loss({}, {});
-  std::map<std::int64_t, int> step_counts_by_second;
+  std::map<std::int64_t, std::size_t> flow_counts_by_second;
   for (MonotonicTime now; now != kNoDeadline; now = schedule.get_next_deadline()) {
-    ASSERT_TRUE(schedule.start_step(now));
-    schedule.finish_step(now, 250, 0s);
-    ++step_counts_by_second[now.time_since_epoch() / 1s];
+    const RepairSchedule::Step step = schedule.start_step(now).value();
+    ASSERT_LE(step.flow_ids.size(), 32);
+    schedule.finish_step(now, step, 0s);
+    flow_counts_by_second[now.time_since_epoch() / 1s] += step.flow_ids.size();
   }
-  for (const int second : {0, 1, 2, 4, 5, 6}) EXPECT_NEAR(step_counts_by_second[second], 341, 3);
+  for (const int second : {0, 1, 2, 4, 5, 6}) {
+    EXPECT_NEAR(flow_counts_by_second[second], 85'333, 1000);
+  }
 }
 
 TEST(RoutePlannerTest, ListsLostProxiesLastUnlessTheyAreTheMajority) {
