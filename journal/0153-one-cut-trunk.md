@@ -21,3 +21,6 @@ acknowledgement and the response have no path to the phone, although A and B agr
 **Costs.** A count does not say which trunk is missing, so all of A's fragments are redirected unless their message is already complete.
 Both copies then depend on B; if B also fails, messages wait for 1.75 s and a retransmission. Two proxies that lack different trunks,
 equally many, still cause the duplicates that P5 allows.
+
+**Result.** With the trunk cut for 60 s, none of 29,938 messages was duplicated or lost. That run failed the scenario's limit of 50 ms on
+added delay (1.7 s), on a saturated machine with 445 ms of generator lag, so it does not show that none was delayed.
