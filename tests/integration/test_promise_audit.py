@@ -19,6 +19,9 @@ from harness.ports import Address
 from harness.processes import BINARY_DIRECTORY, SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
+from promise_audit.call_checks import CALL_CHECKS, format_call_summary
+from promise_audit.call_mutations import generate_call_mutations
+from promise_audit.call_recorder import record_calls
 from promise_audit.checks import CHECKS
 from promise_audit.mutations import generate_mutations
 from promise_audit.recorder import record_run
@@ -51,22 +54,33 @@ def assert_delivered_once(core, requests):
     assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
 
 
-@run_in_network_namespace
-def test_promises_hold_under_faults_and_each_check_can_fail(start_cluster):
-    record = record_run(start_cluster)
-    print(format_summary(record))
+def assert_checks_pass_and_can_fail(record, checks, mutations):
     failures = [
         "\n  ".join([f"{check.__name__}: {len(violations)} violations", *violations[:5]])
-        for check in CHECKS
+        for check in checks
         if (violations := list(check(record)))
     ]
     assert not failures, "\n".join(failures)
 
-    mutations = list(generate_mutations(record))
-    assert {check for check, _ in mutations} == set(CHECKS)
+    mutations = list(mutations)
+    assert {check for check, _ in mutations} == set(checks)
     for index, (check, mutated_record) in enumerate(mutations):
         assert any(check(mutated_record)), f"{check.__name__} accepts mutation {index}"
-    print(f"{len(CHECKS)} checks passed, and rejected {len(mutations)} mutated records")
+    print(f"{len(checks)} checks passed, and rejected {len(mutations)} mutated records")
+
+
+@run_in_network_namespace
+def test_promises_hold_under_faults_and_each_check_can_fail(start_cluster):
+    record = record_run(start_cluster)
+    print(format_summary(record))
+    assert_checks_pass_and_can_fail(record, CHECKS, generate_mutations(record))
+
+
+@run_in_network_namespace
+def test_calls_survive_faults_and_each_check_can_fail(start_cluster, ports):
+    record = record_calls(start_cluster, ports)
+    print(format_call_summary(record))
+    assert_checks_pass_and_can_fail(record, CALL_CHECKS, generate_call_mutations(record))
 
 
 def test_gateway_delivers_each_message_once_to_a_core_that_stalls(start_cluster, ports):
@@ -187,7 +201,7 @@ def test_agents_that_share_a_configuration_get_only_their_own_messages(cluster, 
         SipSocket(ports.allocate_address(), Peer(agents[1].address, "tcp")) as tcp_phone,
     ):
         bindings = {phone: register_phone(phone, core) for phone in (udp_phone, tcp_phone)}
-        assert core.last_source.transport == "udp"
+        assert core.last_source.transport == "tcp"
         for phone, other_phone in ((udp_phone, tcp_phone), (tcp_phone, udp_phone)):
             request = bindings[phone].make_request(core)
             complete_transaction(core, phone, request)

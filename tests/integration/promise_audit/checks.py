@@ -7,7 +7,8 @@ import re
 from collections.abc import Callable, Iterator
 
 from promise_audit.record import (
-    KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect, Fault, ProbeKind, Record, SentMessage,
+    MAX_DELAY_S, TIMESTAMP_ERROR_S, UNKNOWN_GATEWAY_PORT, Effect, Fault, FaultRecord, ProbeKind,
+    Record, SentMessage,
 )
 
 Check = Callable[[Record], Iterator[str]]
@@ -16,10 +17,8 @@ MAX_RECORD_SIZE = 255
 # A record, its digest update and the framing of the write-ahead log.
 MAX_LOG_BYTES_PER_FLOW = 384
 MAX_AMPLIFICATION = 3
-# A gateway treats a core that makes no progress for this long as unreachable.
-MAX_SEND_LAG_S = 1.5
-# Bounds the delay between an event and the time that the recorder gives it.
-TIMESTAMP_ERROR_S = 0.5
+# After this long (timer T1), an agent repeats a request, which the record shows as a duplicate.
+MAX_SEND_LAG_S = 0.5
 # Proxies keep sending to a paused gateway for at least this long.
 MIN_TRUNK_TIMEOUT_S = 2
 
@@ -28,20 +27,20 @@ def overlaps_fault(fault: Fault, start_time: float, end_time: float) -> bool:
     return start_time <= fault.end_time and fault.start_time <= end_time
 
 
+def is_held_by_failed_gateway(message: SentMessage, fault: Fault) -> bool:
+    if message.gateway_port == UNKNOWN_GATEWAY_PORT:  # It has just delivered the request.
+        return abs(message.time - fault.start_time) <= TIMESTAMP_ERROR_S
+    return message.gateway_port in fault.ports and fault.affects_send(message.time)
+
+
 def compute_bounded_delays(record: Record) -> dict[SentMessage, float]:
     """Return the delay of each message to which P2 applies; infinity if it was not delivered."""
     outages = record.get_faults(Effect.NO_ROUTE)
     gateway_failures = record.get_faults(Effect.GATEWAY_FAILURE)
 
     def is_exempt(message: SentMessage) -> bool:
-        deadline = message.time + MAX_DELAY_S
-        # A restarted proxy learns a phone's address from the next keepalive.
-        recovery_s = KEEPALIVE_INTERVAL_S if message.gateway_port else 0
-        return any(
-            overlaps_fault(fault, message.time - recovery_s, deadline) for fault in outages
-        ) or any(
-            message.gateway_port in fault.ports and overlaps_fault(fault, message.time, deadline)
-            for fault in gateway_failures
+        return any(fault.affects_send(message.time) for fault in outages) or any(
+            is_held_by_failed_gateway(message, fault) for fault in gateway_failures
         )
 
     delivery_times = {entry.message_id: entry.time for entry in reversed(record.deliveries)}
@@ -186,13 +185,21 @@ def check_acknowledgements(record: Record) -> Iterator[str]:
         yield f"message {message_id} was acknowledged, but not delivered"
 
 
+def check_refusals(record: Record) -> Iterator[str]:
+    """A request that a gateway has reported as not sent never reaches the phone."""
+    delivered_ids = {delivery.message_id for delivery in record.deliveries}
+    for refusal in record.refusals:
+        if refusal.reason != "timeout" and refusal.message_id in delivered_ids:
+            yield f"{refusal} was delivered"
+
+
 def check_duplicates(record: Record) -> Iterator[str]:
     """I6, I8: only a gateway's failure duplicates a message, once, and only towards the core."""
     delivery_counts = collections.Counter(delivery.message_id for delivery in record.deliveries)
     failures = record.get_faults(Effect.GATEWAY_FAILURE)
     for message in record.sent_messages:
         may_repeat = message.gateway_port is None and any(
-            overlaps_fault(fault, message.time, message.time + MAX_DELAY_S) for fault in failures
+            fault.affects_send(message.time) for fault in failures
         )
         if (count := delivery_counts[message.message_id]) > 1 + may_repeat:
             yield f"{message} was delivered {count} times"
@@ -254,7 +261,7 @@ def check_catch_up(record: Record) -> Iterator[str]:
             yield f"{catch_up} was ready before it had caught up"
 
 
-def check_exits(record: Record) -> Iterator[str]:
+def check_exits(record: FaultRecord) -> Iterator[str]:
     yield from (f"{name} exited without a signal from the audit" for name in record.exited_nodes)
 
 
@@ -263,8 +270,11 @@ def check_coverage(record: Record) -> Iterator[str]:
     if record.max_send_lag_s > MAX_SEND_LAG_S:
         yield f"invalid run: max_send_lag_s={record.max_send_lag_s:.1f} exceeds {MAX_SEND_LAG_S}"
     probe_counts = collections.Counter(probe.kind for probe in record.probes)
+    delays = compute_bounded_delays(record)
+    idle_phones = set(record.idle_phones)
     for name, count, min_count in (
-        ("messages to which P2 applies", len(compute_bounded_delays(record)), 20_000),
+        ("messages to which P2 applies", len(delays), 20_000),
+        ("such messages of idle phones", sum(entry.phone in idle_phones for entry in delays), 1000),
         ("acknowledgements", len(record.acknowledged_message_ids), 1000),
         ("datagrams", len(record.datagrams), 2 * len(record.deliveries)),
         ("grants", sum(bool(entry.flow_id) for entry in record.handshakes), 100),
@@ -283,5 +293,5 @@ CHECKS: list[Check] = [
     check_flow_count, check_nonces, check_epochs, check_proxy_fencing, check_gateway_fencing,
     check_integrity, check_forgeries, check_replays, check_acknowledgements, check_duplicates,
     check_retry_hints, check_store_writes, check_amplification, check_routing_headers,
-    check_catch_up, check_exits, check_coverage,
+    check_refusals, check_catch_up, check_exits, check_coverage,
 ]

@@ -7,18 +7,19 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.network_namespace import drop_packets
 from harness.node import Node
+from promise_audit.fault_injector import FaultInjector
 from promise_audit.probes import flood_handshakes
 from promise_audit.record import (
-    KEEPALIVE_INTERVAL_S, MAX_DELAY_S, CatchUp, Effect, Fault, Record, StoreGrowth,
+    CRASH_REPAIR_S, MAX_DELAY_S, SILENT_REPAIR_S, SLOW_REPAIR_S, CatchUp, Effect, Record,
+    StoreGrowth,
 )
 from promise_audit.store_files import contains_flow_id, find_record_size, read_store_files
 
 # Exceeds MAX_DELAY_S, so that a message that waits for the node's recovery is late.
 FAULT_DURATION_S = MAX_DELAY_S + 1
-# P2 requires a keepalive interval between the failures of a primary and of its standby.
-FAULT_GAP_S = KEEPALIVE_INTERVAL_S + 0.5
+# Two of them are less than a third, so P2's short repair times apply.
+PROXY_COUNT = 7
 
 
 def get_data_directory(store: Node) -> Path:
@@ -27,17 +28,18 @@ def get_data_directory(store: Node) -> Path:
 
 
 class FaultSchedule:
-    """`on_fault` is called whenever a fault has just started."""
+    """`on_fault` is called whenever every phone must be reachable despite a new fault."""
 
     def __init__(self, cluster: Cluster, record: Record, on_fault: Callable[[], object]) -> None:
         self._cluster = cluster
         self._record = record
         self._on_fault = on_fault
+        self._injector = FaultInjector(cluster.nodes, record)
 
     def run_faults(self) -> None:
-        time.sleep(FAULT_GAP_S)
+        time.sleep(CRASH_REPAIR_S)
         snapshot_directory = self._cluster.directory / "store-snapshot"
-        with self._pause_nodes(["store:2"]):
+        with self._injector.pause_nodes(["store:2"]):
             shutil.copytree(get_data_directory(self._cluster.stores[2]), snapshot_directory)
         with self._measure_store_growth():
             self._fail_proxies()
@@ -45,111 +47,95 @@ class FaultSchedule:
         self._fail_stores(snapshot_directory)
         self._fail_control_plane()
         self._fail_gateways()
-        with self._record_fault("handshake flood", []):
+        with self._injector.record_fault("handshake flood", []):
             self._record.flood_verdicts = flood_handshakes(self._cluster.proxies[0].address)
         self._change_membership()
-        names = [node.name for node in self._cluster.nodes.values() if node.role != "agent"]
-        with self._kill_nodes(names, Effect.NO_ROUTE, Effect.GATEWAY_FAILURE):
-            time.sleep(1)
-        time.sleep(2 * FAULT_GAP_S)
-        self._record_exits(list(self._cluster.nodes.values()))
+        self._restart_at_once([proxy.name for proxy in self._cluster.proxies])
+        servers = [name for name, node in self._cluster.nodes.items() if node.role != "agent"]
+        self._restart_at_once(servers, Effect.GATEWAY_FAILURE)
+        self._injector.record_exits(list(self._cluster.nodes))
 
     def _fail_proxies(self) -> None:
-        self._hold_faults(self._kill_nodes(["proxy:0"]))
-        self._hold_faults(self._pause_nodes(["proxy:1"], Effect.FENCING))
-        self._hold_faults(self._isolate_proxy("proxy:2"))
+        # The second proxy of each pair fails as soon as P2 requires the routes to be repaired.
+        # Nothing is sent to the idle phones before then.
+        with self._injector.kill_nodes(["proxy:0"]):
+            time.sleep(CRASH_REPAIR_S)
+            self._hold_faults(self._injector.kill_nodes(["proxy:1"]), gap_s=0)
+        time.sleep(CRASH_REPAIR_S)
+        with self._injector.pause_nodes(["proxy:2"], Effect.FENCING):
+            time.sleep(SILENT_REPAIR_S)
+            self._hold_faults(self._injector.pause_nodes(["proxy:3"], Effect.FENCING), gap_s=0)
+        time.sleep(CRASH_REPAIR_S)
+        # The proxy still receives from phones, and its trunks stay live.
+        port = self._cluster.nodes["proxy:4"].address.port
+        with self._injector.isolate_nodes(["proxy:4"], [f"udp sport {port}", f"tcp sport {port}"]):
+            time.sleep(SLOW_REPAIR_S)
+            self._hold_faults(self._injector.kill_nodes(["proxy:5"]), gap_s=0)
+        time.sleep(CRASH_REPAIR_S)
         # Too short for fencing: the proxy forwards copies that a standby has already delivered.
-        self._hold_faults(self._pause_nodes(["proxy:0"]), duration_s=1)
-        self._hold_faults(self._kill_nodes(["proxy:1"]), duration_s=0)
+        self._hold_faults(self._injector.pause_nodes(["proxy:0"]), duration_s=1)
+        # The first proxy is back with its address hints before the repair time.
+        with self._injector.kill_nodes(["proxy:6"]):
+            pass
+        self._hold_faults(self._injector.kill_nodes(["proxy:1"]))
 
     def _fail_stores(self, snapshot_directory: Path) -> None:
-        self._hold_faults(self._kill_nodes(["proxy:0", "store:0", "control:0"]))
+        zone = ["proxy:0", "proxy:3", "proxy:6", "store:0", "control:0", "gateway:0"]
+        repair_deadline = time.monotonic() + SLOW_REPAIR_S
+        self._hold_faults(self._injector.kill_nodes(zone, Effect.GATEWAY_FAILURE))
         self._replace_disk("store:1")
         self._replace_disk("store:2", snapshot_directory)
-        with self._kill_nodes(["proxy:2"]):
+        time.sleep(max(0, repair_deadline - time.monotonic()))
+        with self._injector.kill_nodes(["proxy:2"]):
             self._on_fault()
             self._replace_disk("store:2", snapshot_directory, pauses_peers=True)
-        time.sleep(FAULT_GAP_S)
+        time.sleep(CRASH_REPAIR_S)
 
     def _fail_control_plane(self) -> None:
-        self._hold_faults(
-            self._kill_nodes(["control:0", "control:1", "control:2"]),
-            self._pause_nodes(["proxy:0"], Effect.FENCING),
-        )
+        with self._injector.kill_nodes(["control:0", "control:1", "control:2"]):
+            with self._injector.kill_nodes(["proxy:4"]):
+                time.sleep(CRASH_REPAIR_S)
+                self._hold_faults(self._injector.pause_nodes(["proxy:0"], Effect.FENCING), gap_s=0)
+            self._on_fault()
+            time.sleep(MAX_DELAY_S)
+        time.sleep(CRASH_REPAIR_S)
 
     def _fail_gateways(self) -> None:
-        self._hold_faults(self._kill_nodes(["gateway:0"], Effect.GATEWAY_FAILURE))
+        self._hold_faults(self._injector.kill_nodes(["gateway:0"], Effect.GATEWAY_FAILURE))
         self._hold_faults(
-            self._pause_nodes(["gateway:1"], Effect.GATEWAY_FAILURE, Effect.FENCING),
-            self._kill_nodes(["proxy:1"]),
+            self._injector.pause_nodes(["gateway:1"], Effect.GATEWAY_FAILURE, Effect.FENCING),
+            self._injector.kill_nodes(["proxy:1"]),
         )
 
     def _change_membership(self) -> None:
-        for name in ("store:3", "proxy:3"):
-            with self._record_fault(f"add {name}", []):
+        for name in ("store:3", f"proxy:{PROXY_COUNT}"):
+            with self._injector.record_fault(f"add {name}", []):
                 self._cluster.run_admin_command("add", name)
         self._cluster.load_nodes()
         for name in ("store:0", "proxy:0"):
-            with self._record_fault("drain", [name]) as (node,):
+            with self._injector.record_fault("drain", [name]):
                 self._cluster.run_admin_command("drain", name)
-                node.wait_for_exit()
+                self._cluster.nodes[name].wait_for_exit()
             self._cluster.nodes.pop(name).close()
-        # Keeps the drain's messages out of the interval that the next fault exempts.
-        time.sleep(MAX_DELAY_S)
+        self._hold_faults(gap_s=0)
+
+    def _restart_at_once(self, names: Sequence[str], *effects: Effect) -> None:
+        with self._injector.kill_nodes(names, Effect.NO_ROUTE, *effects):
+            time.sleep(1)
+        self._hold_faults(self._injector.record_fault("use address hints", []))
 
     def _hold_faults(
-        self, *faults: contextlib.AbstractContextManager[None], duration_s: float = FAULT_DURATION_S
+        self,
+        *faults: contextlib.AbstractContextManager[object],
+        duration_s: float = FAULT_DURATION_S,
+        gap_s: float = CRASH_REPAIR_S,
     ) -> None:
         with contextlib.ExitStack() as active_faults:
             for fault in faults:
                 active_faults.enter_context(fault)
             self._on_fault()
             time.sleep(duration_s)
-        time.sleep(FAULT_GAP_S)
-
-    @contextlib.contextmanager
-    def _record_fault(
-        self, action: str, names: Sequence[str], *effects: Effect
-    ) -> Iterator[list[Node]]:
-        nodes = [self._cluster.nodes[name] for name in names]
-        self._record_exits(nodes)
-        start_time = time.monotonic()
-        yield nodes
-        ports = tuple(node.address.port for node in nodes)
-        description = " ".join([action, *names])
-        self._record.faults.append(Fault(description, start_time, time.monotonic(), effects, ports))
-
-    def _record_exits(self, nodes: Sequence[Node]) -> None:
-        self._record.exited_nodes += [node.name for node in nodes if not node.is_running()]
-
-    @contextlib.contextmanager
-    def _kill_nodes(self, names: Sequence[str], *effects: Effect) -> Iterator[None]:
-        with self._record_fault("kill", names, Effect.NEW_EPOCH, *effects) as nodes:
-            for node in nodes:
-                node.kill()
-            yield
-            for node in nodes:
-                node.restart(wait=False)
-            for node in nodes:
-                node.wait_until_ready()
-
-    @contextlib.contextmanager
-    def _pause_nodes(self, names: Sequence[str], *effects: Effect) -> Iterator[None]:
-        # The recorded interval is inside the real one.
-        for name in names:
-            self._cluster.nodes[name].pause()
-        with self._record_fault("pause", names, *effects) as nodes:
-            yield
-        for node in nodes:
-            node.resume()
-
-    @contextlib.contextmanager
-    def _isolate_proxy(self, name: str) -> Iterator[None]:
-        """Drop what the proxy sends to phones. It still receives, and its trunks stay live."""
-        with self._record_fault("isolate", [name]) as (proxy,):
-            drop_packets(f"udp sport {proxy.address.port}", f"tcp sport {proxy.address.port}")
-            yield
-            drop_packets()
+        time.sleep(gap_s)
 
     def _replace_disk(
         self, name: str, snapshot_directory: Path | None = None, pauses_peers: bool = False
@@ -161,13 +147,13 @@ class FaultSchedule:
         assert expected_flow_ids, f"the peers of {name} have no common record"
         was_ready_without_peers = False
         action = "roll back" if snapshot_directory else "wipe"
-        with self._record_fault(action, [name], Effect.DISK_LOSS):
+        with self._injector.record_fault(action, [name], Effect.DISK_LOSS):
             store.kill()
             shutil.rmtree(get_data_directory(store))
             if snapshot_directory:
                 shutil.copytree(snapshot_directory, get_data_directory(store))
         if pauses_peers:
-            with self._pause_nodes([peer.name for peer in peers], Effect.NO_QUORUM):
+            with self._injector.pause_nodes([peer.name for peer in peers], Effect.NO_QUORUM):
                 store.restart(wait=False)
                 deadline = time.monotonic() + FAULT_DURATION_S
                 while time.monotonic() < deadline:

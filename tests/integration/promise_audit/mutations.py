@@ -1,29 +1,35 @@
 """Edits of a passing record, each of which one check must report."""
 
 import base64
+import copy
 import dataclasses
 from collections.abc import Iterator
+from typing import TypeVar
 
 from promise_audit import checks
 from promise_audit.record import (
-    MAX_DELAY_S, CatchUp, Effect, ProbeKind, ProbeReply, Record, Verdict,
+    MAX_DELAY_S, CatchUp, Effect, FaultRecord, ProbeKind, ProbeReply, Record, Refusal, SentMessage,
+    Verdict,
 )
 
 Mutations = Iterator[tuple[checks.Check, Record]]
+RecordType = TypeVar("RecordType", bound=FaultRecord)
 
 
 def generate_mutations(record: Record) -> Mutations:
     yield from _mutate_stores(record)
     yield from _mutate_messages(record)
     yield from _mutate_datagrams(record)
-    yield checks.check_retry_hints, _append_entry(record, "flood_verdicts", Verdict(False, 0))
-    yield checks.check_exits, _append_entry(record, "exited_nodes", "proxy:0")
+    yield checks.check_retry_hints, append_entry(record, "flood_verdicts", Verdict(False, 0))
+    yield checks.check_exits, append_entry(record, "exited_nodes", "proxy:0")
     yield checks.check_coverage, dataclasses.replace(record, max_send_lag_s=2)
     yield checks.check_coverage, dataclasses.replace(record, datagrams=record.datagrams[:1000])
 
 
-def _append_entry(record: Record, field_name: str, entry: object) -> Record:
-    return dataclasses.replace(record, **{field_name: [*getattr(record, field_name), entry]})
+def append_entry(record: RecordType, field_name: str, entry: object) -> RecordType:
+    mutated_record = copy.copy(record)
+    setattr(mutated_record, field_name, [*getattr(record, field_name), entry])
+    return mutated_record
 
 
 def _mutate_stores(record: Record) -> Mutations:
@@ -34,17 +40,17 @@ def _mutate_stores(record: Record) -> Mutations:
         (checks.check_quorum, grant._replace(start_time=outage_time, end_time=outage_time)),
         (checks.check_durability, grant._replace(flow_id="00" * 16)),
     ):
-        yield check, _append_entry(record, "handshakes", handshake)
-    yield checks.check_record_size, _append_entry(record, "record_sizes", 256)
+        yield check, append_entry(record, "handshakes", handshake)
+    yield checks.check_record_size, append_entry(record, "record_sizes", 256)
 
     growth = record.store_growths[0]
     for excess in (
         growth._replace(write_count=growth.write_count + len(record.phones)),
         growth._replace(byte_count=3 * growth.byte_count),
     ):
-        yield checks.check_store_writes, _append_entry(record, "store_growths", excess)
+        yield checks.check_store_writes, append_entry(record, "store_growths", excess)
     for catch_up in (CatchUp("store:0", True, 0), CatchUp("store:0", False, 1)):
-        yield checks.check_catch_up, _append_entry(record, "catch_ups", catch_up)
+        yield checks.check_catch_up, append_entry(record, "catch_ups", catch_up)
 
 
 def _mutate_messages(record: Record) -> Mutations:
@@ -55,7 +61,12 @@ def _mutate_messages(record: Record) -> Mutations:
     yield checks.check_acknowledgements, undelivered
     yield checks.check_delay, undelivered
     late_delivery = delivery._replace(time=delivery.time + MAX_DELAY_S)
-    yield checks.check_delay, _append_entry(undelivered, "deliveries", late_delivery)
+    yield checks.check_delay, append_entry(undelivered, "deliveries", late_delivery)
+    yield checks.check_refusals, append_entry(record, "refusals", Refusal(message_id, "no-trunk"))
+    # Nothing is exempt once the proxies are back with their address hints.
+    ready_time = record.get_faults(Effect.NO_ROUTE)[0].end_time + 0.001
+    lost_message = SentMessage(ready_time, "lost", record.idle_phones[0], "", gateway_port=1)
+    yield checks.check_delay, append_entry(record, "sent_messages", lost_message)
 
     datagram = next(datagram for datagram in record.datagrams if datagram.is_downlink)
     token = base64.urlsafe_b64encode(b"\1" + bytes.fromhex(datagram.flow_id)).decode()
@@ -72,7 +83,7 @@ def _mutate_messages(record: Record) -> Mutations:
         (checks.check_routing_headers, delivery._replace(routing_headers=f"Path: <sip:{token}@a>")),
         (checks.check_routing_headers, delivery._replace(routing_headers=via)),
     ):
-        yield check, _append_entry(record, "deliveries", extra_delivery)
+        yield check, append_entry(record, "deliveries", extra_delivery)
 
 
 def _mutate_datagrams(record: Record) -> Mutations:
@@ -84,7 +95,7 @@ def _mutate_datagrams(record: Record) -> Mutations:
         (checks.check_epochs, datagram._replace(time=restart.end_time + 1)),
         (checks.check_flow_count, datagram._replace(flow_id="00" * 16)),
     ):
-        yield check, _append_entry(record, "datagrams", extra_datagram)
+        yield check, append_entry(record, "datagrams", extra_datagram)
 
     pause = record.get_faults(Effect.FENCING)[0]
     queued_probe = next(
@@ -102,4 +113,4 @@ def _mutate_datagrams(record: Record) -> Mutations:
         (checks.check_proxy_fencing, reply._replace(accepted_number=queued_probe.number)),
         (checks.check_amplification, ProbeReply(None, 3 * altered_probe.size + 1)),
     ):
-        yield check, _append_entry(record, "probe_replies", extra_reply)
+        yield check, append_entry(record, "probe_replies", extra_reply)

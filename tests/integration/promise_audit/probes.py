@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import resource
 import socket
 import ssl
 import struct
@@ -27,7 +28,8 @@ HANDSHAKE_INTERVAL_S = 0.2
 HANDSHAKE_TIMEOUT_S = 10
 PROBE_INTERVAL_S = 0.02
 BUSY_FLOW_COUNT = 4
-FLOOD_CONNECTION_COUNT = 900
+# Exceeds the default handshake.source_burst.
+FLOOD_CONNECTION_COUNT = 6000
 
 
 class Prober:
@@ -165,9 +167,12 @@ def flood_handshakes(address: Address) -> list[Verdict]:
         context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="audit.test").do_handshake()
     first_flight = handshake.NEW_FLOW_PREAMBLE + output.read()
 
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    source_address = (INJECTION_HOST, 0)
     with contextlib.ExitStack() as cleanup:
         connections = [
-            cleanup.enter_context(socket.create_connection(address, MAX_DELAY_S))
+            cleanup.enter_context(socket.create_connection(address, MAX_DELAY_S, source_address))
             for _ in range(FLOOD_CONNECTION_COUNT)
         ]
         for connection in connections:

@@ -6,8 +6,16 @@ from enum import StrEnum, auto
 from pathlib import Path
 from typing import NamedTuple
 
-KEEPALIVE_INTERVAL_S = 2
+KEEPALIVE_INTERVAL_S = 30  # The product's default.
+# The bounds of P2.
 MAX_DELAY_S = 5
+CRASH_REPAIR_S = 5
+SILENT_REPAIR_S = 10
+SLOW_REPAIR_S = KEEPALIVE_INTERVAL_S + 5
+# Bounds the delay between an event and the time that the recorder gives it.
+TIMESTAMP_ERROR_S = 0.5
+# For a response of the core. Gateways share their advertised address, so no header names one.
+UNKNOWN_GATEWAY_PORT = 0
 
 
 class Effect(StrEnum):
@@ -17,6 +25,9 @@ class Effect(StrEnum):
     GATEWAY_FAILURE = auto()
     FENCING = auto()
     NEW_EPOCH = auto()
+    SILENT_GATEWAY = auto()
+    CORE_FAILURE = auto()  # Of the first affected node.
+    CORE_REFUSAL = auto()
 
 
 class Fault(NamedTuple):
@@ -25,6 +36,10 @@ class Fault(NamedTuple):
     end_time: float
     effects: tuple[Effect, ...]
     ports: tuple[int, ...]  # Of the affected nodes.
+
+    def affects_send(self, send_time: float) -> bool:
+        """Return whether a message was in flight when the fault started, or was sent during it."""
+        return self.start_time - TIMESTAMP_ERROR_S <= send_time <= self.end_time
 
 
 class SentMessage(NamedTuple):
@@ -41,6 +56,11 @@ class Delivery(NamedTuple):
     phone: str  # The receiving phone, or the identity asserted to the core.
     digest: str
     routing_headers: str
+
+
+class Refusal(NamedTuple):
+    message_id: str
+    reason: str  # The Sigedge-Reason of a gateway's or agent's own response.
 
 
 class Datagram(NamedTuple):
@@ -101,12 +121,25 @@ class CatchUp(NamedTuple):
 
 
 @dataclass
-class Record:
-    phones: list[str] = field(default_factory=list)
+class FaultRecord:
     max_send_lag_s: float = 0
     faults: list[Fault] = field(default_factory=list)
+    exited_nodes: list[str] = field(default_factory=list)
+
+    def get_faults(self, *effects: Effect) -> list[Fault]:
+        return [fault for fault in self.faults if set(effects) & set(fault.effects)]
+
+    def write_json(self, path: Path) -> None:
+        path.write_text(json.dumps(vars(self)))
+
+
+@dataclass
+class Record(FaultRecord):
+    phones: list[str] = field(default_factory=list)
+    idle_phones: list[str] = field(default_factory=list)  # Of `phones`. Only faults call them.
     sent_messages: list[SentMessage] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
+    refusals: list[Refusal] = field(default_factory=list)
     acknowledged_message_ids: list[str] = field(default_factory=list)
     datagrams: list[Datagram] = field(default_factory=list)
     handshakes: list[Handshake] = field(default_factory=list)
@@ -117,10 +150,3 @@ class Record:
     catch_ups: list[CatchUp] = field(default_factory=list)
     record_sizes: list[int] = field(default_factory=list)
     surviving_flow_ids: list[str] = field(default_factory=list)
-    exited_nodes: list[str] = field(default_factory=list)
-
-    def get_faults(self, effect: Effect) -> list[Fault]:
-        return [fault for fault in self.faults if effect in fault.effects]
-
-    def write_json(self, path: Path) -> None:
-        path.write_text(json.dumps(vars(self)))

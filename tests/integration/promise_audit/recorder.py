@@ -10,12 +10,14 @@ import sigedge
 from harness.cluster import Cluster
 from harness.ports import Address
 from promise_audit.capture import run_capture
-from promise_audit.fault_schedule import FaultSchedule, get_data_directory
+from promise_audit.fault_schedule import PROXY_COUNT, FaultSchedule, get_data_directory
 from promise_audit.probes import Prober
-from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Record
+from promise_audit.record import MAX_DELAY_S, Record
 from promise_audit.sip_traffic import SipTraffic
 
-AGENT_COUNT = 12
+BUSY_AGENT_COUNT = 12
+# About four have their routes on any two proxies of different zones.
+IDLE_AGENT_COUNT = 64
 LIBRARY_IDENTITY = "sip:library@audit.test"
 REGISTRATION_TIMEOUT_S = 30
 # Gateways retry every 200 ms. Until they reach the core they have failed, and may duplicate.
@@ -25,15 +27,15 @@ CORE_CONNECT_DELAY_S = 1
 def record_run(start_cluster: Callable[..., Cluster]) -> Record:
     """Also writes the record to record.json in the cluster's directory."""
     cluster = start_cluster(
-        proxies=3, spare_proxies=1, spare_stores=1, gateways=2, etcd_members=3, proxy_workers=2,
-        gateway_workers=2, core_transport="tcp", keepalive_interval_s=KEEPALIVE_INTERVAL_S,
-        # One Python process cannot fill the default queue of 200 ms.
-        overrides={"proxy:0.handshake.max_queue_delay_ms": 20},
+        proxies=PROXY_COUNT, spare_proxies=1, spare_stores=1, gateways=2, etcd_members=3,
+        proxy_workers=2, gateway_workers=2, core_transport="tcp",
     )
-    identities = [f"sip:phone{index}@audit.test" for index in range(AGENT_COUNT)]
+    agent_count = BUSY_AGENT_COUNT + IDLE_AGENT_COUNT
+    identities = [f"sip:phone{index}@audit.test" for index in range(agent_count)]
     agent_addresses = {identity: cluster.start_agent(identity).address for identity in identities}
     # Traffic decreases in this order.
-    record = Record(phones=[*identities[:2], LIBRARY_IDENTITY, *identities[2:]])
+    phones = [*identities[:2], LIBRARY_IDENTITY, *identities[2:]]
+    record = Record(phones=phones, idle_phones=identities[BUSY_AGENT_COUNT:])
     asyncio.run(_record_events(cluster, agent_addresses, record))
     record.write_json(cluster.directory / "record.json")
     return record

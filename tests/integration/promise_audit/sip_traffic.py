@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import random
-import re
 import socket
 import time
 from collections.abc import Callable
@@ -12,7 +11,7 @@ from dataclasses import dataclass
 
 import sigedge
 from harness.ports import Address
-from promise_audit.record import Delivery, Record, SentMessage
+from promise_audit.record import UNKNOWN_GATEWAY_PORT, Delivery, Record, Refusal, SentMessage
 from promise_audit.sip_wire import (
     CoreConnection, build_message, build_response, compute_digest, get_header, get_header_lines,
     get_message_id,
@@ -96,7 +95,11 @@ class SipTraffic:
 
     async def send_requests(self) -> None:
         """Send at Poisson times that do not depend on earlier deliveries."""
-        phones = [self._phones[identity] for identity in self._record.phones]
+        phones = [
+            self._phones[identity]
+            for identity in self._record.phones
+            if identity not in self._record.idle_phones
+        ]
         weights = [(index + 1) ** -ZIPF_EXPONENT for index in range(len(phones))]
         send_time = time.monotonic()
         while True:
@@ -159,8 +162,8 @@ class SipTraffic:
         if message.startswith(b"OPTIONS "):  # A gateway's probe.
             return connection.send_message(build_response(message))
         # A gateway's own response to an undelivered request. The checker judges that request.
-        if get_header(message, "Sigedge-Reason"):
-            return
+        if reason := get_header(message, "Sigedge-Reason"):
+            return self._record.refusals.append(Refusal(get_header(message, "Call-ID"), reason))
         identity = get_header(message, "P-Asserted-Identity").strip("<>")
         self._record_delivery(message, identity)
         if message.startswith(b"REGISTER"):
@@ -170,8 +173,7 @@ class SipTraffic:
         if not message.startswith(b"SIP/") and message_id not in self._answered_message_ids:
             self._answered_message_ids.add(message_id)
             response = build_response(message)
-            gateway_port = int(re.findall(r":(\d+)", get_header(message, "Via"))[0])
-            self._record_send(response, identity, gateway_port)
+            self._record_send(response, identity, UNKNOWN_GATEWAY_PORT)
             connection.send_message(response)
 
     def _record_send(self, message: bytes, identity: str, gateway_port: int | None) -> None:

@@ -27,6 +27,7 @@ def format_summary(record: Record) -> str:
         "exempt from P2": len(record.sent_messages) - len(delays),
         "undelivered": len(record.sent_messages) - delivered_count,
         "duplicated": len(record.deliveries) - delivered_count,
+        **collections.Counter(f"refused with {entry.reason}" for entry in record.refusals),
         "acknowledgements": len(record.acknowledged_message_ids),
         "datagram headers": len(record.datagrams),
         "grants": sum(bool(handshake.flow_id) for handshake in record.handshakes),

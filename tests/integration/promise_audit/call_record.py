@@ -1,0 +1,62 @@
+"""What the parties of the audit's calls observe."""
+
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import NamedTuple
+
+from promise_audit.record import FaultRecord
+
+INITIAL_CSEQ = "1 INVITE"
+
+
+class Outcome(IntEnum):
+    """The status that a call's INVITE is meant to get."""
+
+    ANSWERED = 200
+    BUSY = 486
+    CANCELLED = 487
+
+
+class Call(NamedTuple):
+    call_id: str
+    start_time: float
+    caller: str
+    callee: str
+    outcome: Outcome
+    ring_s: float
+    talk_s: float
+
+
+class Transaction(NamedTuple):
+    call_id: str
+    cseq: str  # The two parties of a call use different numbers.
+    start_time: float
+    end_time: float
+    status_code: int | None  # None without a final response.
+    expected_status_code: int
+
+
+class Execution(NamedTuple):
+    """A request that its receiver did not recognize as a retransmission."""
+
+    call_id: str
+    cseq: str
+    time: float
+    receiver: str
+    asserted_identity: str
+
+
+class Ringing(NamedTuple):
+    call_id: str
+    start_time: float
+    via_ports: tuple[int, ...]  # They include the core nodes that have the INVITE's transaction.
+
+
+@dataclass
+class CallRecord(FaultRecord):
+    calls: list[Call] = field(default_factory=list)
+    transactions: list[Transaction] = field(default_factory=list)
+    executions: list[Execution] = field(default_factory=list)
+    ringings: list[Ringing] = field(default_factory=list)
+    ringing_end_times: dict[str, float] = field(default_factory=dict)  # By Call-ID.
+    extra_handshake_count: int = 0

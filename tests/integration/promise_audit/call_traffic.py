@@ -1,0 +1,122 @@
+"""Calls between phones behind agents, and from those phones to a carrier."""
+
+import asyncio
+import itertools
+import random
+import socket
+import time
+
+from harness.kamailio import DOMAIN
+from harness.ports import Address
+from promise_audit.call_record import INITIAL_CSEQ, Call, CallRecord, Outcome
+from promise_audit.sip_wire import CoreConnection
+from promise_audit.user_agent import (
+    TRANSACTION_TIMEOUT_S, ClientTransaction, Dialog, UserAgent, wait_for_event,
+)
+
+CALLS_PER_S = 40
+RING_RANGE_S = (2, 10)
+TALK_RANGE_S = (10, 20)
+OUTCOME_WEIGHTS = {Outcome.ANSWERED: 60, Outcome.CANCELLED: 30, Outcome.BUSY: 10}
+# An agent would hide a request that the core has executed twice. The carrier has none.
+CARRIER_URI = f"sip:+15550100@{DOMAIN}"
+
+
+class CallTraffic:
+    """`tasks` ends once every call has ended."""
+
+    def __init__(self, record: CallRecord, tasks: asyncio.TaskGroup) -> None:
+        self._record = record
+        self._tasks = tasks
+        self._random = random.Random(4)
+        self._calls: dict[str, Call] = {}
+        self._phones: list[UserAgent] = []
+        self._carrier = UserAgent(CARRIER_URI, "udp", record, self._calls, tasks)
+
+    async def run_phone(self, uri: str, transport: str, agent_address: Address) -> None:
+        phone = UserAgent(uri, transport, self._record, self._calls, self._tasks)
+        self._phones.append(phone)
+        socket_type = socket.SOCK_DGRAM if transport == "udp" else socket.SOCK_STREAM
+        with socket.socket(type=socket_type) as phone_socket:
+            phone_socket.connect(agent_address)
+            phone.host_port = str(Address(*phone_socket.getsockname()))
+            if transport == "udp":
+                phone.send_bytes = phone_socket.send
+                await _receive_datagrams(phone, phone_socket)
+            connection = CoreConnection(phone_socket)
+            phone.send_bytes = connection.send_message
+            await connection.run_transfers(
+                lambda message, _: phone.handle_message(message, connection.send_message)
+            )
+            raise ConnectionError(f"the agent of {uri} has closed its connection")
+
+    async def run_carrier(self, address: Address) -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+            udp_socket.bind(address)
+            self._carrier.host_port = str(address)
+            await _receive_datagrams(self._carrier, udp_socket)
+
+    async def register_phones(self) -> None:
+        """No phone registers again, so every later call depends on these bindings."""
+        for phone in self._phones:
+            dialog = Dialog(phone.uri, f"<{phone.uri}>;tag=1", f"<{phone.uri}>", f"sip:{DOMAIN}")
+            client = ClientTransaction(dialog, "1 REGISTER")
+            await phone.run_transaction(client)
+            assert client.status_code == 200, f"REGISTER of {phone.uri} got {client.status_code}"
+        self._record.transactions.clear()
+
+    async def place_calls(self) -> None:
+        """Call at Poisson times. Callees have a Zipf distribution."""
+        callees = [self._carrier, *self._phones]
+        weights = [1 / (index + 1) for index in range(len(callees))]
+        start_time = time.monotonic()
+        for number in itertools.count():
+            start_time += self._random.expovariate(CALLS_PER_S)
+            await asyncio.sleep(start_time - time.monotonic())
+            lag_s = time.monotonic() - start_time
+            self._record.max_send_lag_s = max(self._record.max_send_lag_s, lag_s)
+            (callee,) = self._random.choices(callees, weights)
+            caller = self._random.choice([phone for phone in self._phones if phone is not callee])
+            (outcome,) = self._random.choices(list(OUTCOME_WEIGHTS), list(OUTCOME_WEIGHTS.values()))
+            call = Call(
+                f"call-{number}", time.monotonic(), caller.uri, callee.uri, outcome,
+                self._random.uniform(*RING_RANGE_S), self._random.uniform(*TALK_RANGE_S),
+            )
+            self._calls[call.call_id] = call
+            self._record.calls.append(call)
+            ending_party = callee if number % 2 and callee is not self._carrier else caller
+            self._tasks.create_task(self._run_call(call, caller, ending_party))
+
+    async def _run_call(self, call: Call, caller: UserAgent, ending_party: UserAgent) -> None:
+        dialog = Dialog(call.call_id, f"<{call.caller}>;tag=1", f"<{call.callee}>", call.callee)
+        invite = ClientTransaction(dialog, INITIAL_CSEQ)
+        if call.outcome == Outcome.CANCELLED:
+            self._tasks.create_task(_cancel_call(call, caller, invite))
+        await caller.run_transaction(invite, call.outcome)
+        if invite.status_code != 200:
+            return
+        for party, cseq, delay_s in (
+            (caller, "2 INFO", call.talk_s / 2),
+            (ending_party, "3 INVITE", call.talk_s / 2),
+            (ending_party, "4 BYE", 1),
+        ):
+            await asyncio.sleep(delay_s)
+            await party.run_transaction(ClientTransaction(party.dialogs[call.call_id], cseq))
+
+
+async def _cancel_call(call: Call, caller: UserAgent, invite: ClientTransaction) -> None:
+    await asyncio.sleep(call.ring_s)
+    has_response = await wait_for_event(invite.has_response, TRANSACTION_TIMEOUT_S)
+    if has_response and not invite.is_complete.is_set():
+        await caller.run_transaction(ClientTransaction(invite.dialog, "1 CANCEL", invite.branch))
+
+
+async def _receive_datagrams(party: UserAgent, udp_socket: socket.socket) -> None:
+    udp_socket.setblocking(False)
+    udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+
+    def handle_datagram(message: bytes, source: tuple[str, int]) -> None:
+        party.handle_message(message, lambda response: udp_socket.sendto(response, source))
+
+    while True:
+        handle_datagram(*await asyncio.get_running_loop().sock_recvfrom(udp_socket, 65536))
