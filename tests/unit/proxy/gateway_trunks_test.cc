@@ -12,7 +12,7 @@ class GatewayTrunksTest : public testing::Test, public TrunkOutput {
  protected:
   GatewayTrunksTest() {
     for (TrunkId id = 0; id < 4; ++id) {
-      trunks_.add_trunk({}, id, {});
+      trunks_.add_trunk({}, id, {.worker_count = 1});
       trunks_.update_status({}, id, {.worker = {id / 2, static_cast<std::uint16_t>(id % 2), 2}});
     }
   }
