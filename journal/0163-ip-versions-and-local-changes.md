@@ -17,5 +17,5 @@ address that embeds a listed one. Taking the first 96 bits of any working IPv6 a
 that sends datagrams to strangers.
 
 **Local changes.** Reacting to every netlink notification would replace the sockets whenever a container starts. The client
-compares the source address that the kernel selects for its proxy. A resume cancels a `TFD_TIMER_CANCEL_ON_SET` timer; that
-path is untested, because a test cannot suspend its machine. A timer that is 5 s late counts as a resume on every platform.
+compares the source address that the kernel selects for its proxy. A resume cancels a `TFD_TIMER_CANCEL_ON_SET` timer, and
+a timer that is 5 s late counts as a resume on every platform. No real suspend was tested.

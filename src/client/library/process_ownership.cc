@@ -25,6 +25,8 @@ bool ProcessOwnership::try_claim() {
 
 bool ProcessOwnership::is_owner() const { return *private_owner_ == getpid(); }
 
+bool ProcessOwnership::has_other_owner() const { return *shared_owner_ != 0 && !is_owner(); }
+
 void ProcessOwnership::Unmapper::operator()(std::atomic<pid_t>* word) const {
   munmap(word, sizeof *word);
 }

@@ -16,7 +16,7 @@ class ProcessOwnership {
   // Makes this process the owner if there is none. Returns whether this process is the owner.
   [[nodiscard]] bool try_claim();
   [[nodiscard]] bool is_owner() const;
-  [[nodiscard]] bool has_other_owner() const { return *shared_owner_ != 0 && !is_owner(); }
+  [[nodiscard]] bool has_other_owner() const;
 
  private:
   struct Unmapper {

@@ -10,6 +10,8 @@ bool ProcessOwnership::try_claim() { return true; }
 
 bool ProcessOwnership::is_owner() const { return true; }
 
+bool ProcessOwnership::has_other_owner() const { return false; }
+
 void ProcessOwnership::Unmapper::operator()(std::atomic<pid_t>* /*word*/) const {}
 
 }  // namespace sigedge::client
