@@ -56,6 +56,7 @@ async def record_upgrade(cluster, agent_addresses, roles):
         sender_task.cancel()
         traffic.send_to_all_phones()
         await asyncio.sleep(MAX_DELAY_S)
+        record.write_json(cluster.directory / "record.json")
         for task in receiver_tasks:
             task.cancel()
     return record
