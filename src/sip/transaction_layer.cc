@@ -12,7 +12,9 @@ using StoredMessages = TransactionRecord::Messages;
 
 // A requester's last copy can spend the send timeout on the flow.
 constexpr Duration kRecordLifetime = kTransactionTimeout + timing::kSendTimeout;
-constexpr Duration kRingingRecordLifetime = 3min + kRecordLifetime;  // Timer C.
+// Timer C ends a ringing call whose core node has died, so it exceeds the core's 3 minutes.
+constexpr Duration kRingingTimeout = 190s;
+constexpr Duration kRingingRecordLifetime = kRingingTimeout + kRecordLifetime;
 // Precedes the phone's own timeout, whose 408 would end an established call.
 constexpr Duration kResponseTimeout = kTransactionTimeout - 2s;
 // An overloaded core can lose a response without closing its connection.
@@ -266,7 +268,13 @@ bool TransactionLayer::admit_response(MonotonicTime now, const EndpointId& endpo
   }
   if (!is_agent_) return true;
 
-  is_invite || is_final ? timers_.stop_timers(key) : timers_.extend_timers(key, kResponseTimeout);
+  if (is_final) {
+    timers_.stop_timers(key);
+  } else if (is_invite) {
+    timers_.restart_timeout(now, key, kRingingTimeout);
+  } else {
+    timers_.extend_timers(key, kResponseTimeout);
+  }
   // The callee itself repeats a 2xx response, on any transport.
   if (is_invite && response.status_code >= 300 && needs_retransmission) {
     start_timers(now, make_transaction_key(endpoint, response, requester, "ACK"), response,

@@ -26,6 +26,16 @@ void TransactionTimers::extend_timers(const TransactionKey& key, Duration timeou
   entry->second.schedule.timeout = timeout;
 }
 
+void TransactionTimers::restart_timeout(MonotonicTime now, const TransactionKey& key,
+                                        Duration timeout) {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) return;
+  entry->second.started_at = now;
+  entry->second.schedule.retransmits = false;
+  entry->second.schedule.timeout = timeout;
+  update_deadline(now, key, entry->second);
+}
+
 void TransactionTimers::stop_timers(const TransactionKey& key) {
   const auto entry = entries_.find(key);
   if (entry == entries_.end()) return;

@@ -10,7 +10,7 @@
 
 namespace sigedge::sip {
 
-// The retransmission and timeout timers of RFC 3261 section 17: A and B, E and F, G and H.
+// The retransmission and timeout timers of RFC 3261 sections 16 and 17: A to C, E and F, G and H.
 class TransactionTimers {
  public:
   struct Schedule {
@@ -32,6 +32,8 @@ class TransactionTimers {
   // For a provisional response to a request other than INVITE: the interval becomes T2, and the
   // timeout becomes `timeout` after the start.
   void extend_timers(const TransactionKey& key, Duration timeout);
+  // Ends the retransmissions of running timers, which then time out `timeout` from now.
+  void restart_timeout(MonotonicTime now, const TransactionKey& key, Duration timeout);
   void stop_timers(const TransactionKey& key);
 
   std::optional<Expiration> take_expiration(MonotonicTime now);

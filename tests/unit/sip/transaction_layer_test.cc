@@ -140,6 +140,28 @@ TEST_F(AgentTransactionTest, LetsACallRingBeyondTheTransactionTimeout) {
   EXPECT_THAT(peer_messages, IsEmpty());
 }
 
+TEST_F(AgentTransactionTest, EndsAPlacedCallThatHasHadNoResponseForTimerC) {
+  send_message(invite);
+  for (int count = 0; count < 2; ++count) {
+    receive_message(make_answer(invite, 180));
+    advance_time(185s);
+  }
+  EXPECT_THAT(peer_messages, IsEmpty());
+  advance_time(10s);
+  EXPECT_THAT(peer_messages, ElementsAre(StartsWith("SIP/2.0 504 ")));
+  EXPECT_THAT(flow_messages, ElementsAre(invite, cancel));
+}
+
+TEST_F(AgentTransactionTest, StopsAPhoneThatHasRungForTimerC) {
+  receive_message(invite, kUdp);
+  send_message(make_answer(invite, 180), kUdp);
+  advance_time(185s);
+  EXPECT_THAT(peer_messages, IsEmpty());
+  advance_time(10s);
+  EXPECT_THAT(peer_messages, ElementsAre(cancel));
+  EXPECT_THAT(flow_messages, ElementsAre(HasSubstr(" 180 "), StartsWith("SIP/2.0 480 ")));
+}
+
 TEST_F(AgentTransactionTest, RetransmitsToAUdpPhoneAndReportsItsSilence) {
   EXPECT_EQ(receive_message(invite, kUdp), kForward);
   advance_time(6s);
