@@ -19,6 +19,7 @@ Each worker decides alone, so no state crosses threads. A proxy is lost when no 
 - A report counts only if its own trunk is still open 250 ms later, because an exiting gateway reports every proxy as lost.
 - A new gateway's silence about a proxy counts only after 3 s.
 - After three losses in succession, a proxy stays unlisted and causes no more alerts. In a unit test, 30 losses cost a phone 6 datagrams.
+  Where too few others remain, it stays listed, and only a loss that lasts 2 s causes an alert.
 
 A proxy that sees a majority lost cannot tell two dead zones from its own partition. It lists one lost proxy second, so that a phone that
 reaches both sides keeps a route on each. If that proxy is really dead, it costs one keepalive per interval.
@@ -41,5 +42,10 @@ entries, which adds half as many datagrams and no store read.
 An alert is not acknowledged: that would cost two more datagrams, where sending it twice costs one. It carries the new route list, which
 released clients obey. With 9 proxies of a million resident flows and 4 workers, a worker has about 42,000 phones that need a new standby.
 One pass takes 3 s, in steps of 2 ms; a step per 50 ms tick would be a burst of a thousand datagrams. The rate is capped at 45,000/s, at
-12,000/s once a third of the proxies are lost, and at 2,000/s while the worker's sockets or store reads are behind. Survivors share the
+5,000/s once a third of the proxies are lost, and at 2,000/s while the worker's sockets or store reads are behind. Survivors share the
 work evenly, so their own congestion stands for that of the others. These rates are estimates from the unit costs, not tuned values.
+
+**Second wrong guess.** The first version handled a whole segment of the flow table in each step, which we took for 250 flows, and allowed
+12,000 alerts/s after a mass failure. `mobile-takeover.toml` has a million flows on one worker. A step then took about 6 ms, at the same
+instants on both survivors, so both copies of a message waited, and after 2 s the workers were also near saturation. Takeover p99.9 was 19,
+26 and 22 ms uplink and 16, 18 and 16 ms downlink, against a maximum of 6 ms without a fault. A step is now 32 flows.

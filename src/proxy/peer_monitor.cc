@@ -15,6 +15,8 @@ constexpr Duration kLossConfirmationDelay = 250ms;
 // A proxy that fails this often, each time within the settling time of the last, is flapping. It
 // stays unlisted and causes no more alerts.
 constexpr int kFlappingLossCount = 3;
+// A cluster with too few others still lists it, and alerts phones only of a loss that lasts.
+constexpr Duration kFlappingAlertDelay = 2s;
 
 }  // namespace
 
@@ -67,10 +69,16 @@ std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool h
       ++peer.recent_loss_count;
       peer.loss_count_expires_at = now + settling_time_;
       needs_alert |= now < peer.in_use_until;
+      if (peer.recent_loss_count > kFlappingLossCount && !unlisted_.contains(proxy_id)) {
+        peer.deferred_alert_at = now + kFlappingAlertDelay;
+      }
     }
-    if (needs_alert && peer.recent_loss_count <= kFlappingLossCount) {
-      alerted_proxies.push_back({proxy_id, peer.zone});
+    needs_alert &= peer.recent_loss_count <= kFlappingLossCount;
+    if (now >= peer.deferred_alert_at) {
+      peer.deferred_alert_at = kNoDeadline;
+      needs_alert |= peer.is_lost;
     }
+    if (needs_alert) alerted_proxies.push_back({proxy_id, peer.zone});
   }
   update_listing(now, has_flows);
   std::erase_if(peers_, [&](const auto& entry) {

@@ -59,6 +59,7 @@ class PeerMonitor {
     bool is_lost = false;
     int recent_loss_count = 0;
     MonotonicTime loss_count_expires_at;
+    MonotonicTime deferred_alert_at = kNoDeadline;
     MonotonicTime settled_at = kNoDeadline;  // kNoDeadline while it is unlisted.
     MonotonicTime in_use_until;
   };

@@ -130,6 +130,21 @@ TEST_F(RouteRepairTest, FlappingProxyCausesFewAlertsAndIsUnlistedUntilItIsStable
   EXPECT_EQ(plan_routes(), routes_);
 }
 
+TEST_F(RouteRepairTest, AlertsAboutLastingLossOfFlappingProxyThatIsStillListed) {
+  report_proxies(true, routes_);
+  advance_time(10s);
+  for (int count = 0; count < 10; ++count) {
+    replies_.clear();
+    report_proxies(true, {routes_[1]});
+    advance_time(1s);
+    report_proxies(false, {routes_[1]});
+    advance_time(1s);
+  }
+  EXPECT_TRUE(replies_.empty());
+  advance_time(2s);
+  EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
+}
+
 TEST_F(RouteRepairTest, AlertsAboutReturnIfPhoneHasNoStandby) {
   report_proxies(true, {routes_[0]});
   advance_time(20s);
