@@ -1,57 +1,57 @@
-"""Compares the CPU time and memory of a sigedge proxy, Kamailio, HAProxy and a bare UDP echo."""
+"""Compares the phones per core of sigedge, Kamailio, HAProxy and a bare UDP echo.
+
+Each line has a load in phones per proxy, the user and kernel CPU time of the whole edge per proxy,
+and the delay that it adds to messages. A system's series ends at the first load that it fails.
+"""
 
 import argparse
-import logging
 import sys
 import tempfile
 from pathlib import Path
 
 from peer_servers import COMMANDS, measure_peer
-from sigedge_proxy import measure_sigedge
-from workloads import MESSAGE_SIZE, WORKLOADS, Measurement, Settings
+from sigedge_cluster import measure_sigedge
+from workloads import KEEPALIVE_INTERVAL_S, PRODUCTION_PHONE_COUNT, Settings
 
 SYSTEMS = [*COMMANDS, "sigedge"]
 
 
-def print_table(settings: Settings, measurements: list[Measurement]) -> None:
-    print(
-        "Server CPU microseconds per operation (user + kernel) @ operations/s; "
-        f"{settings.connection_count} connections, {MESSAGE_SIZE}-byte messages"
-    )
-    titles = [name + ("" if rate else ", max") for name, rate in settings.workloads]
-    rows = [["", *titles, "bytes/connection"]]
-    for measurement in measurements:
-        cells = [str(measurement.samples.get(workload, "-")) for workload in settings.workloads]
-        rows.append([measurement.name, *cells, str(measurement.bytes_per_connection or "-")])
-    for name, *cells in rows:
-        print(name.ljust(10) + "".join(cell.rjust(18) for cell in cells))
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="bench/peers/run", description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--phones", nargs="+", type=int, default=[PRODUCTION_PHONE_COUNT],
+                        help="the loads, in phones per proxy, in ascending order")
+    parser.add_argument("--workers", type=int, default=2, help="of each proxy; the echo has one")
+    parser.add_argument("--connections", type=int, default=8000,
+                        help="a peer's TLS connections, which carry the traffic of all phones, and "
+                             "the sockets of the echo's clients")
+    parser.add_argument("--max-flows", type=int,
+                        help="scale sigedge too: this many phones per proxy carry the traffic")
+    parser.add_argument("--duration-s", type=float, default=KEEPALIVE_INTERVAL_S,
+                        help="of each load")
+    parser.add_argument("--handshakes", action="store_true", help="also measure handshakes")
+    return parser.parse_args()
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="bench/peers/run", description=__doc__)
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
-    parser.add_argument("--connections", type=int, default=8000, help="default: %(default)s")
-    parser.add_argument("--duration-s", type=float, default=5, help="of each workload; default: 5")
-    parser.add_argument("--no-saturation", action="store_true", help="run only the fixed rates")
-    arguments = parser.parse_args()
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%T")
-    workloads = [entry for entry in WORKLOADS if entry.rate_per_s or not arguments.no_saturation]
-    settings = Settings(arguments.connections, arguments.duration_s, workloads)
-
-    measurements: list[Measurement] = []
+    arguments = parse_arguments()
+    settings = Settings(arguments.phones, arguments.workers, arguments.connections,
+                        arguments.max_flows, arguments.duration_s, arguments.handshakes)
+    exit_status = 0
     for name in arguments.systems:
-        logging.info("measuring %s", name)
         with tempfile.TemporaryDirectory() as directory:
+            if name == "sigedge":
+                results = measure_sigedge(settings, Path(directory))
+            else:
+                results = measure_peer(name, settings, Path(directory))
             try:
-                if name == "sigedge":
-                    measurements += measure_sigedge(settings, Path(directory))
-                else:
-                    measurements.append(measure_peer(name, settings, Path(directory)))
+                for result in results:
+                    print(name, result, flush=True)
             except RuntimeError as error:
-                logging.error("cannot measure %s: %s", name, error)
-                measurements.append(Measurement(name, has_failed=True))
-    print_table(settings, measurements)
-    return int(any(measurement.has_failed for measurement in measurements))
+                print(name, "failed:", error, flush=True)
+                exit_status = 1
+    return exit_status
 
 
 if __name__ == "__main__":

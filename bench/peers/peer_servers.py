@@ -3,6 +3,8 @@
 import re
 import socket
 import subprocess
+from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from string import Template
 
@@ -10,7 +12,8 @@ from harness.ports import Address, PortAllocator
 from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
 from harness.waiting import wait_until
 from workloads import (
-    BATCH_INTERVAL_MS, GENERATOR_THREAD_COUNT, MESSAGE_SIZE, Measurement, Sample, Settings,
+    GENERATOR_THREAD_COUNT, HANDSHAKE_DURATION_S, HANDSHAKES_PER_S, KEEPALIVE_INTERVAL_S,
+    MESSAGES_PER_PHONE_PER_S, SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, Settings, format_cost,
 )
 
 COMMANDS = {
@@ -58,18 +61,9 @@ def format_load_config(settings: Settings, edge: Address, core: Address, uses_tl
         core_address = "{core}"
         connections = {settings.connection_count}
         threads = {GENERATOR_THREAD_COUNT}
-        batch_interval_ms = {BATCH_INTERVAL_MS}
-        message_size = {MESSAGE_SIZE}
     """
     if uses_tls:
         text += 'tls = {certificate = "phone.crt", key = "phone.key", authority = "authority.crt"}'
-    for workload in settings.workloads:
-        text += f"""
-            [[phase]]
-            operation = "{workload.operation}"
-            rate_per_s = {workload.rate_per_s}
-            duration_s = {settings.duration_s}
-        """
     return text
 
 
@@ -78,33 +72,46 @@ def is_listening(address: Address) -> bool:
         return probe.connect_ex(address) == 0
 
 
-def measure_phases(name: str, server_pid: int, settings: Settings, config: Path) -> Measurement:
-    measurement = Measurement(name)
-    initial_bytes = read_proportional_set_bytes(server_pid)
-    workloads = iter(settings.workloads)
-    command = [BINARY_DIRECTORY / "edge_load", config]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as load:
-        for line in load.stdout or []:
-            if line.startswith("start"):
-                start_cpu_s = read_cpu_s(server_pid)
-                if not measurement.samples:
-                    added_bytes = read_proportional_set_bytes(server_pid) - initial_bytes
-                    measurement.bytes_per_connection = added_bytes // settings.connection_count
-            else:
-                measurement.samples[next(workloads)] = Sample(
-                    int(line.split()[1]), settings.duration_s, read_cpu_s(server_pid) - start_cpu_s
-                )
-    if load.returncode != 0:
-        raise RuntimeError(f"edge_load exited with status {load.returncode}, expected 0")
-    return measurement
+def run_phase(
+    load: subprocess.Popen[str], server_pid: int, duration_s: float,
+    keepalives_per_s: float = 0, messages_per_s: float = 0, handshakes_per_s: float = 0,
+) -> tuple[float, int, float]:
+    """Return the server's CPU seconds, the operation count, and the messages' p99 delay in ms."""
+    assert load.stdout
+    initial_cpu_s = read_cpu_s(server_pid)
+    print(duration_s, keepalives_per_s, messages_per_s, handshakes_per_s, file=load.stdin)
+    if not (line := load.stdout.readline()):
+        raise RuntimeError(f"edge_load exited with status {load.wait()}")
+    started_count, completed_count, p99_ms = line.split()
+    if completed_count != started_count:
+        raise RuntimeError(f"{completed_count} operations completed, expected {started_count}")
+    return read_cpu_s(server_pid) - initial_cpu_s, int(completed_count), float(p99_ms)
 
 
-def measure_peer(name: str, settings: Settings, directory: Path) -> Measurement:
+def measure_phases(
+    load: subprocess.Popen[str], server_pid: int, settings: Settings, uses_tls: bool
+) -> Iterator[str]:
+    for phone_count in settings.phone_counts:
+        if uses_tls:
+            rates = phone_count / KEEPALIVE_INTERVAL_S, phone_count * MESSAGES_PER_PHONE_PER_S
+        else:
+            rates = phone_count * SIGEDGE_DATAGRAMS_PER_PHONE_PER_S, 0
+        cpu_s, _, p99_ms = run_phase(load, server_pid, settings.duration_s, *rates)
+        yield format_cost(phone_count, cpu_s / settings.duration_s, p99_ms)
+    if uses_tls and settings.measures_handshakes:
+        cpu_s, handshake_count, _ = run_phase(
+            load, server_pid, HANDSHAKE_DURATION_S, handshakes_per_s=HANDSHAKES_PER_S
+        )
+        yield f"handshake: {cpu_s / handshake_count * 1000:.2f} ms"
+
+
+def measure_peer(name: str, settings: Settings, directory: Path) -> Iterator[str]:
     ports = PortAllocator()
     edge, core = ports.allocate_address(), ports.allocate_address()
     variables = {
         "directory": directory, "edge_address": edge, "core_host": core.host,
-        "core_port": core.port, "max_connections": settings.connection_count + 100,
+        "core_port": core.port, "max_connections": settings.connection_count + 1500,
+        "worker_count": settings.worker_count,
     }
     uses_tls = name != "udp"
     if uses_tls:
@@ -114,11 +121,17 @@ def measure_peer(name: str, settings: Settings, directory: Path) -> Measurement:
     (directory / "load.toml").write_text(format_load_config(settings, edge, core, uses_tls))
 
     command = [Template(argument).substitute(variables) for argument in COMMANDS[name]]
-    with ChildProcess(command, directory / "server.log") as server:
+    with closing(ports), ChildProcess(command, directory / "server.log") as server:
         if uses_tls:
             wait_until(lambda: server.check_running() and is_listening(edge), f"{name} listens")
-        measurement = measure_phases(name, server.pid, settings, directory / "load.toml")
-    ports.close()
-    if not uses_tls:
-        measurement.bytes_per_connection = None
-    return measurement
+        initial_bytes = read_proportional_set_bytes(server.pid)
+        with subprocess.Popen(
+            [BINARY_DIRECTORY / "edge_load", directory / "load.toml"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1,
+        ) as load:
+            if not load.stdout or load.stdout.readline() != "ready\n":
+                raise RuntimeError(f"edge_load exited with status {load.wait()}")
+            if uses_tls:
+                added_bytes = read_proportional_set_bytes(server.pid) - initial_bytes
+                yield f"{added_bytes // settings.connection_count} B/phone"
+            yield from measure_phases(load, server.pid, settings, uses_tls)

@@ -1,52 +1,32 @@
-"""What is offered to every system, and what is measured."""
+"""What is offered to every system, and how its cost is reported."""
 
 import os
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from dataclasses import dataclass
 
-MESSAGE_SIZE = 800
-BATCH_INTERVAL_MS = 1  # The timer resolution of sigedge-load; edge_load uses the same.
 GENERATOR_THREAD_COUNT = 8 if len(os.sched_getaffinity(0)) >= 16 else 1
 
-
-class Workload(NamedTuple):
-    operation: str  # "keepalive" or "message"
-    rate_per_s: int  # 0 saturates the server.
-
-    def __str__(self) -> str:
-        return f"{self.rate_per_s} {self.operation}s/s"
-
-
-# The fixed rates are those of a proxy with 500,000 phones.
-WORKLOADS = [
-    Workload("keepalive", 16_700),
-    Workload("message", 2_100),
-    Workload("keepalive", 0),
-    Workload("message", 0),
-]
+# Production has 12 million phones on 24 proxies, 50,000 messages and 4,000 handshakes a second.
+PRODUCTION_PHONE_COUNT = 500_000
+KEEPALIVE_INTERVAL_S = 30
+MESSAGES_PER_PHONE_PER_S = 2100 / PRODUCTION_PHONE_COUNT
+HANDSHAKES_PER_S = 167
+HANDSHAKE_DURATION_S = 5
+# What proxies receive: a keepalive on two routes at 98% of the interval, and 3 datagrams a message.
+SIGEDGE_DATAGRAMS_PER_PHONE_PER_S = 2 / (0.98 * KEEPALIVE_INTERVAL_S) + 3 * MESSAGES_PER_PHONE_PER_S
 
 
 @dataclass
 class Settings:
+    phone_counts: list[int]  # Per proxy.
+    worker_count: int
     connection_count: int
+    max_flow_count: int | None
     duration_s: float
-    workloads: list[Workload]
+    measures_handshakes: bool
 
 
-@dataclass
-class Sample:
-    operation_count: int
-    duration_s: float
-    cpu_s: float
-
-    def __str__(self) -> str:
-        rate_per_s = self.operation_count / self.duration_s
-        return f"{self.cpu_s / self.operation_count * 1e6:.1f} @ {rate_per_s / 1000:.1f}k"
-
-
-@dataclass
-class Measurement:
-    name: str
-    samples: dict[Workload, Sample] = field(default_factory=dict)
-    bytes_per_connection: int | None = None
-    has_failed: bool = False
+def format_cost(phone_count: int, core_count: float, p99_ms: float) -> str:
+    """`p99_ms` is 0 for a load without messages."""
+    text = f"{phone_count / 1000:.0f}k: {core_count:.3f} cores, "
+    text += f"{phone_count / core_count / 1000:.0f}k/core"
+    return f"{text}, p99 {p99_ms:.1f} ms" if p99_ms else text
