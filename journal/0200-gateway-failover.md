@@ -30,6 +30,33 @@ message leaves a silent gateway after 0.5 s, before any probe has failed.
 The first 100 and the first 503 are hidden from tm. That covers a gateway that dies after its 100, at
 the cost of a second copy for a phone that takes over 0.5 s to respond.
 
+## Where the gateways run
+
+- **(a)** Two on each core host, sharing 127.0.0.1:5070 with `SO_REUSEPORT`
+  (`alternatives/0200-gateways-on-core-hosts.patch`). It keeps the selector's retransmissions.
+- **(b)** On their own hosts, with the dispatcher and probes.
+
+`alternatives/0200-gateway-faults.toml` runs 71,647 calls at 2,000/s through six gateways and three
+core nodes. It kills one gateway, and pauses two in turn for 12 s. Three alternating runs on 32 cores:
+
+| | (a) | (b) |
+|---|---|---|
+| Failed calls at the kill | 0, 0, 0 | 0, 0, 0 |
+| Longest delay until ringing at the kill | 369, 465, 406 ms | 472, 501, 260 ms |
+| Failed calls in the pauses | 280, 4,765, 311 | 0, 0, 0 |
+| Of those, established ones | 0, 3, 0 | |
+| Longest delay from 3 s after a fault | 1.5, 8.1, 1.5 s | 41, 16, 18 ms |
+| Median delay | 2.8, 2.6, 2.7 ms | 2.8, 2.7, 2.7 ms |
+| CPU time of the whole machine | 958, 939, 928 s | 966, 949, 950 s |
+
+We chose (b). Behind one address, a hung gateway keeps the core's connection and its share of new
+ones, and no probe can select its sibling. (a) would need a watchdog that kills it, and still could
+not route around a host that is cut off from some proxies. We expected the local hop to be faster, but
+one machine cannot show that: both designs crossed only loopback and veth.
+
+In both, a call whose *uplink* hashes to a paused gateway waits up to 3.5 s, until the proxies close
+that trunk and the phone retransmits.
+
 ## What went wrong
 
 - **One selector process,** to keep messages in order. It carried three nodes' load, but saturated
