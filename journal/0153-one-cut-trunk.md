@@ -22,5 +22,5 @@ acknowledgement and the response have no path to the phone, although A and B agr
 Both copies then depend on B; if B also fails, messages wait for 1.75 s and a retransmission. Two proxies that lack different trunks,
 equally many, still cause the duplicates that P5 allows.
 
-**Result.** With the trunk cut for 60 s, none of 29,938 messages was duplicated or lost. That run failed the scenario's limit of 50 ms on
-added delay (1.7 s), on a saturated machine with 445 ms of generator lag, so it does not show that none was delayed.
+**Result.** On a 32-core VM, with the trunk cut for 60 s, none of 30,230 messages was duplicated or lost, and the largest added delay was
+23 ms. A run on 2 saturated cores, with 445 ms of generator lag, had no duplicate either, but failed the limit of 50 ms with 1.7 s.
