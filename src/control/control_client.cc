@@ -117,8 +117,8 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
 };
 
 ControlClient::ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
-                             std::shared_ptr<net::TlsContext> tls_context)
-    : state_(std::make_shared<State>(loop, config, std::move(tls_context))) {}
+                             const std::shared_ptr<net::TlsContext>& tls_context)
+    : state_(std::make_shared<State>(loop, config, tls_context)) {}
 
 ControlClient::~ControlClient() = default;
 

@@ -28,7 +28,7 @@ class ControlClient {
  public:
   // Excludes nodes from `tls_context` as the administrator's records say.
   ControlClient(net::EventLoop& loop, const service::NodeConfig& config,
-                std::shared_ptr<net::TlsContext> tls_context);
+                const std::shared_ptr<net::TlsContext>& tls_context);
   ControlClient(const ControlClient&) = delete;
   ControlClient& operator=(const ControlClient&) = delete;
   ~ControlClient();
