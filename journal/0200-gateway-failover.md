@@ -71,7 +71,8 @@ that trunk and the phone retransmits.
   INVITEs that the phones had answered through another. It now cancels only once the core has
   acknowledged its 430.
 - **A CANCEL got 481** when its INVITE's node had just gone into maintenance. A gateway without that
-  transaction picks another node, which now copies the CANCEL to the others.
+  transaction picks another node, which now copies the CANCEL to the others. At first the copy
+  skipped a node in maintenance, which also refused its peers' probes; a fast machine hid that.
 - **A core node that resumed after 20 s** got new calls at once, and 570 went to voicemail after about
   1 s. Kamailio corrects its tick counter only every few seconds, so we believe that its timers jumped.
   Gateways now wait 7 s, and the next run had none; it also had the four selector processes.

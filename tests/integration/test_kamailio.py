@@ -320,6 +320,7 @@ def test_cancel_reaches_a_node_in_maintenance_through_any_gateway(network, start
     ringing_call = start_call(caller, callee)
     network.cores[core_index].run_rpc("cfg.set", "sigedge", "maintenance", 1)
     try:
+        time.sleep(1.5)  # The other node probes each second.
         for gateway in network.cluster.gateways:
             gateway.restart()
             wait_until(
