@@ -50,9 +50,15 @@ Result<> enter_network_namespace() {
   return result;
 }
 
+// A new namespace inherits the host's arp_ignore, which can reject these point-to-point addresses.
+Result<> answer_all_arp_requests() {
+  return write_kernel_setting("/proc/sys/net/ipv4/conf/all/arp_ignore", "0");
+}
+
 // Moves the calling thread into a new network namespace, and returns a descriptor of it.
 Result<net::FileDescriptor> create_thread_namespace() {
   if (unshare(CLONE_NEWNET) == 0) {
+    if (const Result<> written = answer_all_arp_requests(); !written) return written.error();
     net::FileDescriptor descriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
     if (descriptor) return descriptor;
   }
@@ -73,8 +79,7 @@ bool is_selected_peer(std::optional<Role> role, Role peer_role, checker::PeerMas
 Result<VirtualNetwork> VirtualNetwork::enter(const Scenario& scenario) {
   Result<> result = enter_network_namespace();
   if (result) result = write_kernel_setting("/proc/sys/net/ipv4/ip_forward", "1");
-  // The namespace inherits the host's setting, and the router's address is not on the nodes' links.
-  if (result) result = write_kernel_setting("/proc/sys/net/ipv4/conf/all/arp_ignore", "0");
+  if (result) result = answer_all_arp_requests();
   if (result) {
     result = run_with_input("ip -batch -", fmt::format("link set lo up\n"
                                                        "address add {} dev lo\n"
