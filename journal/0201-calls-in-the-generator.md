@@ -26,7 +26,13 @@ back. And a closed phone had to reach voicemail in 0.5 s even during a takeover,
 ## Runs
 
 One 32-core VM, two runs at a time, which used up to 85% of it. docs/kamailio.md has the last run of
-each scenario. These earlier ones failed; 0200 has the fixes.
+each scenario. The first runs had 6 proxies, and the very first two 60,000 phones. We moved to 9
+proxies because a sigedge process was at 90% of a core and we took it for a proxy; the proxies in fact
+used 2.5 cores in all, so it was probably a gateway. gateway-kill, gateway-without-proxies,
+gateway-without-core, core-maintenance and access-outages were not run again after that, or after the
+fixes below.
+
+These runs failed; 0200 has the fixes.
 
 | Scenario | Result | Cause |
 |---|---|---|
@@ -37,3 +43,8 @@ each scenario. These earlier ones failed; 0200 has the fixes.
 | gateway-without-proxies | 37 calls rang after 250 to 527 ms, the first placed 3.02 s after the cut | A silent trunk closed after 3 s, which left no margin; now 2.5 s |
 | access-outages | 82 unaffected calls rang after 250 to 325 ms as 1,200 phones returned | Not established; the selector still had one process |
 | voicemail | 68 calls over 0.5 s | The wrong rule above |
+
+The small two-zones-dead first expected every call to ring after 3 s, which P2 does not promise for a
+phone without either route: 13 of 186 and 59 of 223 calls went to voicemail. In the second run one
+INVITE got 504, probably because the core node that died had it. The scenario now has one core node,
+in the zone that survives.

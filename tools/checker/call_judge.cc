@@ -20,10 +20,10 @@ struct CallGroup {
 
 CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faults,
                         Duration recovery_time) {
-  const auto has_fault = [&](Interval interval, bool requires_own_core_node = false) {
+  const auto has_fault = [&](Interval interval, std::optional<CoreNodeSet> core_nodes = {}) {
     return std::ranges::any_of(faults, [&](const CallFault& fault) {
       return interval.start <= fault.time && fault.time <= interval.end &&
-             (!requires_own_core_node || (fault.failed_core_nodes & call.core_nodes).any());
+             (!core_nodes || (fault.failed_core_nodes & *core_nodes).any());
     });
   };
 
@@ -39,16 +39,19 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
   }
 
   const RunTime earliest_fault_time = call.placed_at - recovery_time;
-  if (has_fault({earliest_fault_time, call.final_response_at}, /*requires_own_core_node=*/true)) {
+  if (has_fault({earliest_fault_time, call.final_response_at}, call.core_nodes)) {
     return {.name = "ringing_on_failed_core", .may_fail = true, .may_stay_open = true};
   }
   const Interval established{call.final_response_at, call.ended_at};
-  if (has_fault(established, /*requires_own_core_node=*/true)) {
+  if (has_fault(established, call.core_nodes)) {
     return {.name = "established_on_failed_core", .may_fail = true, .may_stay_open = true};
   }
-  if (recovery_time > 0s &&
-      has_fault({earliest_fault_time, std::min(call.rang_at, call.final_response_at)})) {
-    return {.name = "placed_during_recovery", .may_fail = true, .may_stay_open = true};
+  const Interval set_up{earliest_fault_time, std::min(call.rang_at, call.final_response_at)};
+  if (recovery_time > 0s && has_fault(set_up)) {
+    // A call that never rang may have been on the failed core node.
+    return {.name = "placed_during_recovery",
+            .may_fail = true,
+            .may_stay_open = has_fault(set_up, ~CoreNodeSet())};
   }
   if (has_fault({call.rang_at, call.final_response_at})) return {.name = "ringing_at_fault"};
   return {.name = has_fault(established) ? "established_at_fault" : "other"};

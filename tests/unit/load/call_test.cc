@@ -91,9 +91,11 @@ TEST(CallTest, FailureIsExcusedOnlyDuringRecoveryOrOnTheFailedCoreNode) {
   const auto is_excused = [&](const checker::CallFault& fault, Duration recovery_time = 3s) {
     return judge_history(history, {fault}, recovery_time).violations.empty();
   };
-  EXPECT_TRUE(is_excused({7s}));
-  EXPECT_FALSE(is_excused({6999ms}));
-  EXPECT_FALSE(is_excused({10s}, 0s));
+  EXPECT_TRUE(is_excused({7s, 0b10}));
+  EXPECT_THAT(judge_history(history, {{7s}}).violations,
+              ElementsAre(Key("a transaction has no final response (placed_during_recovery)")));
+  EXPECT_FALSE(is_excused({6999ms, 0b10}));
+  EXPECT_FALSE(is_excused({10s, 0b10}, 0s));
   for (const RunTime time : {11s, 20s}) {
     EXPECT_FALSE(is_excused({time, 0b10}));
     EXPECT_TRUE(is_excused({time, 0b01}));
