@@ -22,7 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--phones", nargs="+", type=int, default=[PRODUCTION_PHONE_COUNT],
                         help="the loads, in phones per proxy, in ascending order")
-    parser.add_argument("--workers", type=int, default=2, help="of each proxy; the echo has one")
+    parser.add_argument("--workers", type=int, default=1, help="of each proxy; the echo has one")
     parser.add_argument("--connections", type=int, default=8000,
                         help="a peer's TLS connections, which carry the traffic of all phones, and "
                              "the sockets of the echo's clients")
@@ -31,13 +31,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=KEEPALIVE_INTERVAL_S,
                         help="of each load")
     parser.add_argument("--handshakes", action="store_true", help="also measure handshakes")
+    parser.add_argument("--set", dest="overrides", action="append", default=[],
+                        metavar="TARGET.KEY=VALUE", help="change a setting of sigedge's nodes")
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
     settings = Settings(arguments.phones, arguments.workers, arguments.connections,
-                        arguments.max_flows, arguments.duration_s, arguments.handshakes)
+                        arguments.max_flows, arguments.duration_s, arguments.handshakes,
+                        arguments.overrides)
     exit_status = 0
     for name in arguments.systems:
         with tempfile.TemporaryDirectory() as directory:

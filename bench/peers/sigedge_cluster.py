@@ -16,7 +16,7 @@ Report = dict[str, Any]
 # The smallest cluster in which each proxy is also the standby of as many phones as it serves.
 PROXY_COUNT = 2
 ROLES = ["proxy", "gateway", "store"]
-MIN_CONNECT_RATE_PER_S = 1000 * GENERATOR_THREAD_COUNT
+MIN_CONNECT_RATE_PER_S = 500 * GENERATOR_THREAD_COUNT
 
 
 def run_scenario(
@@ -31,6 +31,7 @@ def run_scenario(
         proxies = {PROXY_COUNT}
         proxy_workers = {settings.worker_count}
         handshake_threads = {1 if handshakes_per_s else GENERATOR_THREAD_COUNT}
+        overrides = {json.dumps(settings.overrides)}
         [phones]
         count = {PROXY_COUNT * flow_count}
         keepalive_interval_s = {keepalive_interval_s}

@@ -23,6 +23,7 @@ class Settings:
     max_flow_count: int | None
     duration_s: float
     measures_handshakes: bool
+    overrides: list[str]
 
 
 def format_cost(phone_count: int, core_count: float, p99_ms: float) -> str:
