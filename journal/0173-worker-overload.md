@@ -36,3 +36,10 @@ unauthenticated one. Its repeated keepalives are merged in the load queue instea
 
 Handshakes are also still refused above `max_data_path_load`, because a worker that waits for a shared core has no backlog (0070). The
 interval for batching messages is still a fixed setting.
+
+## Miss
+
+Only unit tests cover the order above; no run has offered a worker three times its keepalives. With nine nearly saturated workers, the load
+stayed high after a fault (0192). Two probable causes, neither verified: a busy notice reaches a phone only in a reply, so a phone whose
+keepalives are late or dropped retransmits them and opens its third route first; and a worker that catches up once per tick sheds nothing,
+and keeps sending alerts and prompts.

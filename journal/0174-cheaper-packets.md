@@ -21,3 +21,6 @@ bytes per resident flow.
 On the 2-core machine, while it was compiling, 9,000 keepalives/s and 520 messages/s gave 10.4 to 15.4 us per datagram with both changes,
 11.7 to 12.5 without batching, and 13.3 to 14.7 without the cache, in three alternating runs each. That shows nothing: a worker that waits
 for a core batches anyway.
+
+Neither gain has been measured on 32 cores. With both changes, nine proxies of 500,000 phones used 8.9 cores for 347,000 datagrams and
+1,450 handshakes a second (0192), which is far from the roofline. That run was not profiled.
