@@ -82,7 +82,7 @@ def measure_mix(directory: Path, settings: Settings, phone_count: int) -> str:
     datagrams_per_s = report["proxy"]["datagrams_received"] / proxy_time_s
     bytes_per_phone = "+".join(str(report[role]["rss_bytes"] // report["flows"]) for role in ROLES)
     result = (
-        f"{format_cost(phone_count, core_count, report['unfiltered_added_delay_ms']['p99'])}; "
+        f"{format_cost(phone_count, core_count, report['added_delay_ms']['p99'])}; "
         f"{format_role_shares(report)}; {datagrams_per_s:.0f} datagrams/s; "
         f"{bytes_per_phone} B/phone; generator lag {report['generator_lag_ms']['p99']:.1f} ms"
     )

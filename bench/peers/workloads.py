@@ -11,8 +11,10 @@ KEEPALIVE_INTERVAL_S = 30
 MESSAGES_PER_PHONE_PER_S = 2100 / PRODUCTION_PHONE_COUNT
 HANDSHAKES_PER_S = 167
 HANDSHAKE_DURATION_S = 5
-# What proxies receive: a keepalive on two routes at 98% of the interval, and 3 datagrams a message.
-SIGEDGE_DATAGRAMS_PER_PHONE_PER_S = 2 / (0.98 * KEEPALIVE_INTERVAL_S) + 3 * MESSAGES_PER_PHONE_PER_S
+# Proxies receive on both routes: a keepalive at 98% of the interval, and 1.1 datagrams a message.
+SIGEDGE_DATAGRAMS_PER_PHONE_PER_S = 2 * (
+    1 / (0.98 * KEEPALIVE_INTERVAL_S) + 1.1 * MESSAGES_PER_PHONE_PER_S
+)
 
 
 @dataclass
