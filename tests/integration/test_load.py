@@ -91,7 +91,7 @@ def test_isolation_needs_no_privileges():
     event = """[[event]]
     at_s = 1
     action = "isolate"
-    target = "proxy:0"
+    target = "proxy:all"
     duration_s = 2
     from = ["phones"]"""
     with tempfile.TemporaryDirectory() as name:
@@ -103,12 +103,12 @@ def test_isolation_needs_no_privileges():
             command = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", *command]
         report = run_scenario(write_scenario(directory, event), command=command)
     assert_lossless_takeover(report)
-    # Only a retransmission timeout reveals packets that were silently dropped.
-    assert min(takeover["max"] for takeover in report["takeover_ms"].values()) > 50
+    # The delay shows that packets were dropped. A second copy would hide one proxy's isolation.
+    assert min(takeover["max"] for takeover in report["takeover_ms"].values()) > 1000
 
 
 def test_exceeded_expectation_exits_with_1(tmp_path):
-    suffix = """expect.max_takeover_ms = 1
+    suffix = """expect.max_takeover_ms = 0.001
     event = [{at_s = 0.5, action = "kill", target = "proxy:0"}]"""
     report = run_scenario(write_scenario(tmp_path, suffix, duration_s=2), expected_status=1)
     assert not report["passed"]
