@@ -143,7 +143,7 @@ def test_only_a_starting_proxy_waits_for_a_write_quorum_to_be_ready(cluster):
     started_at = time.monotonic()
     starting_proxy.restart()
     assert time.monotonic() - started_at >= WRITE_QUORUM_TIMEOUT_S
-    assert "no write quorum" in starting_proxy.read_log()
+    wait_until(lambda: "no write quorum" in starting_proxy.read_log(), "the cause is logged")
     assert running_proxy.is_ready()
 
 

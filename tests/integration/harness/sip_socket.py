@@ -12,6 +12,9 @@ from harness.ports import Address
 from harness.sip_message import SipMessage, make_request
 
 
+CLOSE_TIMEOUT_S = 2
+
+
 class Peer(NamedTuple):
     address: Address
     transport: str = "udp"
@@ -40,9 +43,25 @@ class SipSocket:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self.close_connections()
+        """Wait until the peers have seen the close.
+
+        They could otherwise write the first message for the next SipSocket at this address into a
+        closed connection, and scripted senders do not retransmit.
+        """
+        connections = list(self._connections.values())
         for server_socket in self._server_sockets:
+            server_socket.setblocking(False)
+            with contextlib.suppress(OSError):
+                while True:
+                    connections.append(server_socket.accept()[0])
             server_socket.close()
+        deadline = time.monotonic() + CLOSE_TIMEOUT_S
+        for connection in connections:
+            with connection, contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_WR)
+                connection.settimeout(max(deadline - time.monotonic(), 0))
+                while connection.recv(1 << 18):
+                    pass
 
     def close_connections(self) -> None:
         for connection in self._connections.values():
