@@ -4,7 +4,7 @@
 #include <latch>
 
 #include "control/control_client.h"
-#include "gateway/worker.h"
+#include "gateway/worker_runtime.h"
 #include "net/loop_thread.h"
 #include "service/descriptor_guard.h"
 
@@ -49,18 +49,18 @@ class GatewayProcess {
     add_core_metrics();
     register_gateway();
     control_.watch_revocations([this](const std::shared_ptr<const Revocations>& revocations) {
-      post_to_workers(&Worker::set_revocations, revocations);
+      post_to_workers(&WorkerRuntime::set_revocations, revocations);
     });
     control_.watch_gateways(
         [this](const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
-          post_to_workers(&Worker::set_gateways, gateways);
+          post_to_workers(&WorkerRuntime::set_gateways, gateways);
         });
     control_.add_metrics(node_.get_metrics());
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });
     node_.add_reload_hook([this] {
-      post_to_workers(&Worker::set_key_ring, node_.get_key_ring());
+      post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring());
       const Result<GatewayConfig> config = load_gateway_config(config_.path);
       return config ? configure_hep(*config) : config.error();
     });
@@ -91,8 +91,8 @@ class GatewayProcess {
       thread.get_loop().post([&, &loop = thread.get_loop(), index] {
         loop.set_batch_interval(config_.batch_interval);
         context_.workers[index] =
-            std::make_unique<Worker>(loop, context_, index, std::move(sockets[index].first),
-                                     std::move(sockets[index].second));
+            std::make_unique<WorkerRuntime>(loop, context_, index, std::move(sockets[index].first),
+                                            std::move(sockets[index].second));
         // Workers call each other, so none may run before all exist.
         workers_created_.arrive_and_wait();
       });
@@ -110,7 +110,7 @@ class GatewayProcess {
       exporter = *std::move(new_exporter);
     }
     hep_config_ = config.hep;
-    post_to_workers(&Worker::set_hep_exporter, exporter);
+    post_to_workers(&WorkerRuntime::set_hep_exporter, exporter);
     return {};
   }
 
@@ -120,7 +120,7 @@ class GatewayProcess {
       service::log_warning("cannot resolve an entry of core.address", {{"error", error}});
     }
     const std::vector<CoreMember> members = core_resolver_.list_members();
-    if (members != previous_members) post_to_workers(&Worker::set_core_members, members);
+    if (members != previous_members) post_to_workers(&WorkerRuntime::set_core_members, members);
   }
 
   // Each worker has its own view of the core, and the worst one is exported.
@@ -157,7 +157,7 @@ class GatewayProcess {
 
   // A core opens few connections, which SO_REUSEPORT's hash would spread unevenly.
   void assign_connection(net::FileDescriptor socket, const SocketAddress& remote_address) {
-    Worker& worker = *context_.workers[connection_count_++ % context_.workers.size()];
+    WorkerRuntime& worker = *context_.workers[connection_count_++ % context_.workers.size()];
     worker.post_task([&worker, remote_address,
                       socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
       worker.accept_connection(std::move(*socket), remote_address);
@@ -171,7 +171,8 @@ class GatewayProcess {
   }
 
   [[nodiscard]] Result<> check_readiness() const {
-    const std::size_t ready_count = std::ranges::count_if(context_.workers, &Worker::has_trunk);
+    const std::size_t ready_count =
+        std::ranges::count_if(context_.workers, &WorkerRuntime::has_trunk);
     if (ready_count == config_.worker_count) return {};
     return make_error("{} workers have a trunk from a proxy, expected {}", ready_count,
                       config_.worker_count);
@@ -179,7 +180,7 @@ class GatewayProcess {
 
   void start_drain() {
     sip_listener_.reset();
-    post_to_workers(&Worker::start_drain);
+    post_to_workers(&WorkerRuntime::start_drain);
     drain_ = {net::read_monotonic_time(), config_.drain_timeout};
     drain_timer_.start_periodic(kGatewayTickInterval);
   }

@@ -1,4 +1,4 @@
-#include "gateway/worker.h"
+#include "gateway/worker_runtime.h"
 
 #include <absl/hash/hash.h>
 
@@ -28,8 +28,8 @@ sip::Status get_probe_status(bool is_draining, bool has_trunk) {
 
 }  // namespace
 
-Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
-               net::FileDescriptor trunk_listener, net::UdpSocket sip_socket)
+WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
+                             net::FileDescriptor trunk_listener, net::UdpSocket sip_socket)
     : loop_(loop),
       context_(context),
       rules_(context.config.sip, context.node.get_key_ring(), index),
@@ -45,19 +45,20 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
           "Requests that were forwarded without transaction state, for lack of memory.")),
       relay_(
           loop, context.node, index, context.config.worker_count, std::move(trunk_listener),
-          {.on_message = std::bind_front(&Worker::handle_uplink, this),
+          {.on_message = std::bind_front(&WorkerRuntime::handle_uplink, this),
            .on_transmission =
                [this](ByteView message) {
                  if (to_string_view(message).starts_with("INVITE ")) {
                    answer_core_request(message, kTryingResponse);
                  }
                },
-           .on_send_complete = std::bind_front(&Worker::complete_downlink, this),
+           .on_send_complete = std::bind_front(&WorkerRuntime::complete_downlink, this),
            .on_throttle_change =
                [this](bool is_throttled) { core_.get_transport().set_read_paused(is_throttled); }}),
       core_(loop, context.config, context.node.get_metrics(), std::move(sip_socket),
-            {.on_frame = std::bind_front(&Worker::handle_downlink, this),
-             .on_reachability_change = std::bind_front(&Worker::handle_reachability_change, this)}),
+            {.on_frame = std::bind_front(&WorkerRuntime::handle_downlink, this),
+             .on_reachability_change =
+                 std::bind_front(&WorkerRuntime::handle_reachability_change, this)}),
       last_tick_at_(net::read_monotonic_time()),
       trunks_expected_at_(last_tick_at_ + timing::kJoinPropagationTime),
       tick_timer_(loop, [this] { handle_tick(); }) {
@@ -65,19 +66,21 @@ Worker::Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
   tick_timer_.start_periodic(kGatewayTickInterval);
 }
 
-void Worker::accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address) {
+void WorkerRuntime::accept_connection(net::FileDescriptor socket,
+                                      const SocketAddress& remote_address) {
   core_.get_transport().accept_connection(std::move(socket), remote_address);
 }
 
-void Worker::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
+void WorkerRuntime::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
   rules_.set_key_ring(std::move(key_ring));
 }
 
-void Worker::set_revocations(std::shared_ptr<const Revocations> revocations) {
+void WorkerRuntime::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
 }
 
-void Worker::set_gateways(const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
+void WorkerRuntime::set_gateways(
+    const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
   has_other_gateway_ = std::ranges::any_of(*gateways, [&](const GatewayMember& gateway) {
     return gateway.name != context_.config.node.name;
   });
@@ -86,21 +89,21 @@ void Worker::set_gateways(const std::shared_ptr<const std::vector<GatewayMember>
       [](const GatewayMember& gateway) { return gateway.sip_token_version < sip::kTokenVersion; }));
 }
 
-void Worker::set_core_members(const std::vector<CoreMember>& members) {
+void WorkerRuntime::set_core_members(const std::vector<CoreMember>& members) {
   core_.get_pool().set_members(net::read_monotonic_time(), members);
 }
 
-void Worker::set_hep_exporter(std::shared_ptr<HepExporter> exporter) {
+void WorkerRuntime::set_hep_exporter(std::shared_ptr<HepExporter> exporter) {
   hep_exporter_ = std::move(exporter);
 }
 
-void Worker::start_drain() {
+void WorkerRuntime::start_drain() {
   is_draining_ = true;
   rules_.set_probe_status(get_probe_status(is_draining_, has_trunk_));
   relay_.start_drain();
 }
 
-void Worker::handle_uplink(const UplinkMessage& message) {
+void WorkerRuntime::handle_uplink(const UplinkMessage& message) {
   if (revocations_ && (message.flow_created_at
                            ? revocations_->is_revoked(message.identity, *message.flow_created_at)
                            : revocations_->is_blocked(message.identity))) {
@@ -141,7 +144,7 @@ void Worker::handle_uplink(const UplinkMessage& message) {
   }
 }
 
-void Worker::forward_response(sip::UplinkDecision decision, const UplinkDelivery& delivery) {
+void WorkerRuntime::forward_response(sip::UplinkDecision decision, const UplinkDelivery& delivery) {
   auto response = admit_uplink(delivery, std::move(decision.message));
   if (!response) return;
   const sip::ReturnPath& path = *decision.return_path;
@@ -156,8 +159,8 @@ void Worker::forward_response(sip::UplinkDecision decision, const UplinkDelivery
   }
 }
 
-void Worker::forward_request(MonotonicTime now, const sip::Message& request,
-                             sip::UplinkDecision decision, UplinkDelivery delivery) {
+void WorkerRuntime::forward_request(MonotonicTime now, const sip::Message& request,
+                                    sip::UplinkDecision decision, UplinkDelivery delivery) {
   const EndpointId& endpoint = delivery.key.peer;
   const sip::NextHop next_hop = core_.select_next_hop(
       endpoint, request, transactions_.find_transaction_peer(endpoint, request), decision);
@@ -179,7 +182,8 @@ void Worker::forward_request(MonotonicTime now, const sip::Message& request,
   }
 }
 
-std::optional<OutgoingMessage> Worker::admit_uplink(const UplinkDelivery& delivery, Bytes content) {
+std::optional<OutgoingMessage> WorkerRuntime::admit_uplink(const UplinkDelivery& delivery,
+                                                           Bytes content) {
   if (!uplink_bytes_.try_acquire(delivery.identity, delivery.size)) {
     core_.get_transport().count_delivery(DeliveryOutcome::kQueueFull);
     complete_uplink(delivery, DeliveryOutcome::kQueueFull, {});
@@ -195,8 +199,8 @@ std::optional<OutgoingMessage> Worker::admit_uplink(const UplinkDelivery& delive
 }
 
 // A message that may not have arrived stays unacknowledged, so that its send times out (P5).
-void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome outcome,
-                             ByteView unsent_message) {
+void WorkerRuntime::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome outcome,
+                                    ByteView unsent_message) {
   if (delivery.transaction) {
     transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
   }
@@ -225,29 +229,30 @@ void Worker::complete_uplink(const UplinkDelivery& delivery, DeliveryOutcome out
   }
 }
 
-void Worker::report_response(MonotonicTime now, IdentityHash identity, Duration response_time) {
+void WorkerRuntime::report_response(MonotonicTime now, IdentityHash identity,
+                                    Duration response_time) {
   core_.get_connection_selector().record_response(now, identity, response_time);
 }
 
-void Worker::send_to_phone(const EndpointId& endpoint, Bytes message) {
+void WorkerRuntime::send_to_phone(const EndpointId& endpoint, Bytes message) {
   if (message.empty()) return;
   transactions_.send_message(net::read_monotonic_time(), endpoint, Transport::kUdp,
                              std::move(message));
 }
 
-void Worker::send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
-                          OutgoingMessage message, std::size_t connection_hash) {
+void WorkerRuntime::send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
+                                 OutgoingMessage message, std::size_t connection_hash) {
   if (hep_exporter_) {
     hep_exporter_->export_uplink(endpoint, message.identity, destination, message.content);
   }
   core_.get_transport().send_message(destination, std::move(message), connection_hash);
 }
 
-void Worker::send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
-                           OutgoingMessage response) {
+void WorkerRuntime::send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
+                                  OutgoingMessage response) {
   const bool is_tcp = path.source.transport == Transport::kTcp;
   // The index may be that of another gateway's worker.
-  Worker& owner = *context_.workers[path.worker_index % context_.workers.size()];
+  WorkerRuntime& owner = *context_.workers[path.worker_index % context_.workers.size()];
   if (is_tcp && &owner != this) {
     if (response.on_complete) {
       response.on_complete = [this, on_complete = std::move(response.on_complete)](
@@ -267,7 +272,7 @@ void Worker::send_response(const EndpointId& endpoint, const sip::ReturnPath& pa
                absl::HashOf(endpoint) % context_.config.core_connection_count);
 }
 
-void Worker::answer_core_request(ByteView forwarded_message, const LocalResponse& response) {
+void WorkerRuntime::answer_core_request(ByteView forwarded_message, const LocalResponse& response) {
   auto decision = sip::GatewayRules::answer_undelivered_downlink(
       forwarded_message, response.status, sip::make_reason_header(response.reason));
   if (decision && decision->return_path) {
@@ -275,7 +280,7 @@ void Worker::answer_core_request(ByteView forwarded_message, const LocalResponse
   }
 }
 
-void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
+void WorkerRuntime::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
   const MonotonicTime now = net::read_monotonic_time();
   const bool is_request = !frame.text.starts_with("SIP/");
   // The core has given up a request that waited for this long a pause.
@@ -307,7 +312,7 @@ void Worker::handle_downlink(const sip::Peer& source, const sip::Frame& frame) {
 }
 
 // The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
-void Worker::handle_probe_response(Transport transport, const ProbeResponse& response) {
+void WorkerRuntime::handle_probe_response(Transport transport, const ProbeResponse& response) {
   for (const auto& worker : context_.workers) {
     const auto record_response = [&pool = worker->core_.get_pool(), response] {
       pool.record_probe_response(response.node, response.status_code);
@@ -320,7 +325,7 @@ void Worker::handle_probe_response(Transport transport, const ProbeResponse& res
   }
 }
 
-bool Worker::send_on_flow(sip::FlowMessage message) {
+bool WorkerRuntime::send_on_flow(sip::FlowMessage message) {
   // While proxies are connecting, a missing trunk is about to open. After a pause, a 503 could also
   // end a transaction that the core has meanwhile continued through another gateway.
   if (message.fails_fast) {
@@ -332,7 +337,8 @@ bool Worker::send_on_flow(sip::FlowMessage message) {
   return true;
 }
 
-void Worker::complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome) {
+void WorkerRuntime::complete_downlink(const sip::TransactionKey& key,
+                                      std::optional<SendOutcome> outcome) {
   metrics_.count_send(outcome);
   const auto message = transactions_.complete_send(last_tick_at_, key, outcome);
   if (!message) return;
@@ -352,7 +358,7 @@ void Worker::complete_downlink(const sip::TransactionKey& key, std::optional<Sen
   }
 }
 
-void Worker::handle_reachability_change(bool is_reachable) {
+void WorkerRuntime::handle_reachability_change(bool is_reachable) {
   relay_.set_core_reachable(is_reachable);
   // Another gateway now delivers the phones' retransmissions, so the kernel must not deliver the
   // first copies when the network heals.
@@ -361,7 +367,7 @@ void Worker::handle_reachability_change(bool is_reachable) {
   }
 }
 
-void Worker::handle_tick() {
+void WorkerRuntime::handle_tick() {
   const MonotonicTime now = net::read_monotonic_time();
   const Duration gap = now - std::exchange(last_tick_at_, now);
   if (gap > timing::kPauseThreshold) trunks_expected_at_ = now + timing::kJoinPropagationTime;

@@ -19,22 +19,22 @@
 
 namespace sigedge::gateway {
 
-class Worker;
+class WorkerRuntime;
 
 // What all workers of a gateway refer to. It outlives them.
 struct WorkerContext {
   const GatewayConfig& config;
   service::Node& node;
   control::PhoneDiagnostics diagnostics{node};
-  std::vector<std::unique_ptr<Worker>> workers;
+  std::vector<std::unique_ptr<WorkerRuntime>> workers;
 };
 
 // One thread's share of a gateway. It joins its own trunks to its own SIP sockets through the proxy
 // rules and the transaction layer. Except where noted, use it only on its loop's thread.
-class Worker final : private sip::TransactionOutput {
+class WorkerRuntime final : private sip::TransactionOutput {
  public:
-  Worker(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
-         net::FileDescriptor trunk_listener, net::UdpSocket sip_socket);
+  WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
+                net::FileDescriptor trunk_listener, net::UdpSocket sip_socket);
 
   // These four are thread-safe.
   void post_task(net::Task task) { loop_.post(std::move(task)); }

@@ -1,0 +1,159 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are not
+updated when the code changes; the [manual](../README.md#documentation) describes the present.
+[alternatives/](alternatives/) has the code of designs that lost, and [baseline.md](baseline.md) the first baseline.
+
+## Design
+
+- [0001](0001-main-job-and-target.md) Main job and target
+- [0002](0002-takeover-without-a-coordinator.md) Takeover without a coordinator
+- [0003](0003-flow-record-store.md) Flow record store
+- [0004](0004-handshake-and-transport.md) Handshake and transport
+- [0005](0005-flow-id-layout.md) What a flow ID carries
+- [0006](0006-placement-and-finding-a-phone.md) Placement, and how a gateway finds a phone
+- [0007](0007-address-changes.md) Address changes and unvalidated paths
+- [0008](0008-renewal-proof.md) Proving a renewal without a store read
+
+## Takeover and data path cost in release 0.1.0
+
+- [0010](0010-retransmission-timeout.md) The retransmission timeout, and sending on both routes
+- [0011](0011-standby-or-cold-takeover.md) Standby keepalives or cold takeover
+- [0012](0012-data-path-cost.md) The cost of a datagram
+- [0013](0013-baseline-comparison.md) The tuned data path against the baseline
+- [0014](0014-full-size-runs.md) Full-size runs on one machine
+- [0015](0015-congestion.md) Recovering from congestion
+- [0016](0016-memory-per-phone.md) Memory per phone
+- [0017](0017-burst-at-a-crash.md) 500,000 messages at the instant of a crash
+- [0018](0018-proxy-cpu-regression.md) The proxy's CPU time after the memory and congestion changes
+- [0019](0019-twelve-million-flows.md) 12 million flows on one machine
+- [0020](0020-segmentation-offload.md) UDP segmentation offload in the proxy
+
+## Node runtime, etcd and sockets
+
+- [0025](0025-proxy-readiness.md) Whether a proxy needs a write quorum to be ready
+- [0026](0026-races-in-integration-tests.md) Races in the integration tests
+- [0027](0027-descriptor-exhaustion.md) Running out of file descriptors
+- [0028](0028-partial-trunk-loss.md) A proxy that reaches only some workers of a gateway
+- [0029](0029-protocol-document-check.md) Checking the protocol document with a second implementation
+- [0030](0030-event-loop-and-node-runtime.md) Event loop, HTTP and metrics
+- [0031](0031-etcd-views.md) Membership views over etcd
+- [0032](0032-udp-interfaces.md) recvmmsg, io_uring or AF_XDP
+- [0033](0033-comparison-with-peers.md) Comparison with Kamailio, HAProxy and bare UDP
+
+## Plans, packages and CI
+
+- [0040](0040-free-ports.md) Free ports for local clusters
+- [0041](0041-plan-directory.md) One plan directory for local and multi-host clusters
+- [0042](0042-packages-and-units.md) Debian packages and systemd units
+- [0043](0043-lint-time.md) clang-tidy within the CI budget
+
+## Store
+
+- [0050](0050-store-layout.md) Store layout: the flow ID is the key, the partition and the expiry unit
+- [0051](0051-catch-up-and-partition-moves.md) Catch-up and partition moves
+- [0052](0052-cluster-time-on-stores.md) Where cluster time comes from
+- [0053](0053-store-speed.md) Store speed: hedged reads caused a congestion collapse
+- [0054](0054-store-catch-up-time.md) Store catch-up time
+
+## Gateway and SIP
+
+- [0060](0060-sip-routing-state.md) Where the SIP routing state lives
+- [0061](0061-confirming-delivery-on-tcp.md) Confirming delivery to a core on TCP
+- [0062](0062-gateway-cpu.md) Gateway CPU per message
+- [0063](0063-hep-export.md) HEP export
+- [0064](0064-hash-library.md) The library behind SHA-256, HMAC and HKDF
+- [0065](0065-gateway-rate.md) 100,000 SIP messages/s on one gateway worker
+- [0066](0066-placement-lookup-time.md) Placement lookup time
+- [0067](0067-gateway-overload.md) A gateway worker above its capacity
+
+## Handshakes and the client library
+
+- [0070](0070-handshake-admission.md) Handshake admission
+- [0071](0071-handshake-cpu.md) Handshake CPU time
+- [0072](0072-client-library-interface.md) The client library's interface
+- [0073](0073-flow-establishment-cost.md) The cost of establishing a flow
+
+## Load generator
+
+- [0080](0080-judging-from-outside.md) Judging the promises from outside, in constant memory
+- [0081](0081-isolating-processes.md) Telling the processes' packets apart
+- [0082](0082-generator-cost.md) The load generator's CPU and memory
+- [0083](0083-what-the-scenarios-found.md) What the first scenario runs found
+- [0084](0084-generator-data-path.md) A cheaper data path for simulated phones
+- [0085](0085-generator-memory.md) Allocators, huge pages and first accesses
+
+## Verification and scale of release 0.1.0
+
+- [0090](0090-deterministic-simulator.md) 0090 The deterministic simulator
+- [0091](0091-model-fuzzers-and-sanitizers.md) 0091 The Spin model, fuzzers and sanitizers
+- [0092](0092-failures-in-100000-seeds.md) Failures in 100,000 seeds
+- [0100](0100-faults-on-separate-machines.md) Faults that need separate machines
+- [0101](0101-scaling-with-machine-count.md) Scaling with the machine count
+- [0110](0110-independent-promise-check.md) An independent check of the promises
+- [0120](0120-design-review.md) Review of the code's design
+
+## SIP parsing and privacy
+
+- [0130](0130-agreeing-with-the-cores-parser.md) Agreeing with the core's parser
+- [0131](0131-anonymous-calls.md) Anonymous calls without dialog state
+- [0132](0132-rfc-3261-review.md) Agent and gateway against RFC 3261
+- [0133](0133-phone-address.md) Telling the core the phone's address
+
+## Transactions and the core pool
+
+- [0140](0140-sip-transactions.md) Transactions across UDP, TCP and the flow
+- [0141](0141-core-pool.md) The core pool
+
+## Fairness and redundant delivery
+
+- [0150](0150-share-per-identity.md) One rule for a share per identity
+- [0151](0151-trunk-versions-and-outcomes.md) Changing the trunk format, and what a failed send means
+- [0152](0152-redundant-delivery.md) Each message on two routes
+- [0153](0153-one-cut-trunk.md) Two copies, and a proxy that lacks a trunk
+- [0154](0154-correcting-cluster-time.md) When cluster time goes back
+
+## Phones
+
+- [0160](0160-fork-and-library-failures.md) A library that neither reuses a nonce nor ends its host
+- [0161](0161-old-flow-before-handshake.md) Trying the old flow before a handshake
+- [0162](0162-adaptive-keepalive.md) NATs that expire before the keepalive
+- [0163](0163-ip-versions-and-local-changes.md) Changes of IP version and of the local address
+- [0164](0164-small-path-mtu.md) Paths that drop large datagrams
+- [0165](0165-fewer-keepalives.md) Fewer keepalive packets
+- [0166](0166-portable-client.md) A portable client
+
+## Repair, restart and overload at proxies
+
+- [0170](0170-proxy-policies-and-shares.md) A proxy's policies in the simulator, and its shares per identity
+- [0171](0171-prompt-repair.md) Telling idle phones that a route is gone
+- [0172](0172-warm-restart.md) Reaching phones after a proxy's restart
+- [0173](0173-worker-overload.md) What an overloaded worker gives up
+- [0174](0174-cheaper-packets.md) Cheaper keepalives at the proxy
+
+## Keys, revocation and diagnosis
+
+- [0180](0180-signed-control-records.md) Signed control records
+- [0181](0181-revocations-that-hold.md) Revocations that hold
+- [0182](0182-node-keys-and-connections.md) Each role's keys, and connections that are verified again
+- [0183](0183-diagnosing-one-phone.md) Diagnosing one phone
+
+## The checker and takeover measurements
+
+- [0190](0190-exemptions-per-phone.md) Exemptions from P2, phone by phone
+- [0191](0191-acknowledgements-under-congestion.md) Acknowledged messages under congestion
+- [0192](0192-takeover-measurements.md) Measuring hitless takeover
+
+## Calls through Kamailio
+
+- [0200](0200-gateway-failover.md) Gateway failover at the core
+- [0201](0201-calls-in-the-generator.md) Calls in the load generator
+
+## Disks, hostile environments and upgrades
+
+- [0210](0210-foreign-and-rolled-back-disks.md) A store that starts on the wrong disk
+- [0211](0211-hostile-environments.md) Full pipes, missing instructions and exhausted watches (A15)
+
+## Phones per core
+
+- [0230](0230-phones-per-core.md) Phones per core of the whole edge
