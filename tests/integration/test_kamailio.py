@@ -217,6 +217,16 @@ def test_carrier_gets_an_anonymous_call_without_the_identity(network, start_phon
     end_call(carrier, phone, answer_call(carrier, phone, *start_call(carrier, phone)))
 
 
+def test_repeated_answer_of_a_carrier_reaches_the_phone(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    wait_for_probes(network)
+    invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
+    received_invite = carrier.receive_request(invite)
+    for _ in range(2):
+        carrier.send_response(received_invite, 200)
+        assert phone.receive_response(invite).status_code == 200
+
+
 def test_message_of_60_kb_reaches_a_phone(start_phone):
     sender, receiver = start_phone(), start_phone()
     body = bytes(range(250)) * 240
