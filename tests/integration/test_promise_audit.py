@@ -13,6 +13,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.call_setup import run_core
+from harness.kamailio import CoreNode
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.node import Node
 from harness.ports import Address
@@ -52,6 +54,14 @@ def assert_delivered_once(core, requests):
         while True:
             call_ids.append(core.receive_message(timeout_s=3).get_value("Call-ID"))
     assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
+
+
+def wait_until_status_succeeds(directory):
+    wait_until(
+        lambda: run_sigedge("status", "--dir", directory, expected_status=None).returncode == 0,
+        "sigedge status exits with status 0",
+        interval_s=0.3,
+    )
 
 
 def assert_checks_pass_and_can_fail(record, checks, mutations):
@@ -153,8 +163,9 @@ def test_gateway_delivers_each_message_once_after_its_core_queue_overflows(start
 
 @pytest.mark.parametrize("stop_signal, proxy_count", [(signal.SIGINT, 1), (signal.SIGTERM, 4)])
 def test_cluster_up_lists_ready_processes_and_stops_them(tmp_path, ports, stop_signal, proxy_count):
+    core_address = ports.allocate_address()
     command = [SIGEDGE, "cluster", "up", "--dir", "relative directory", "--proxies", proxy_count,
-               "--core", ports.allocate_address()]
+               "--core", core_address]
     manifest_path = tmp_path / "relative directory/cluster.json"
     with ChildProcess(command, tmp_path / "cluster-up.log") as supervisor:
         wait_until(lambda: supervisor.check_running() and manifest_path.exists(), "it has started")
@@ -172,7 +183,8 @@ def test_cluster_up_lists_ready_processes_and_stops_them(tmp_path, ports, stop_s
             status, metrics = node.fetch_page("/metrics")
             assert status == 200
             assert [name for name in REQUIRED_SERIES[node.role] if f"\n{name}" not in metrics] == []
-        run_sigedge("status", "--dir", manifest_path.parent)
+        with CoreNode(manifest_path.parent, 0, core_address):
+            wait_until_status_succeeds(manifest_path.parent)
 
         nodes[-1].pause()
         supervisor.send_signal(stop_signal)
@@ -183,14 +195,16 @@ def test_cluster_up_lists_ready_processes_and_stops_them(tmp_path, ports, stop_s
 
 
 def test_status_fails_until_a_killed_process_is_restarted_by_its_command(cluster):
-    for role in REQUIRED_SERIES:
-        node = cluster.get_nodes(role)[0]
-        node.kill()
-        cluster.run_admin_command("status", expected_status=1)
-        assert json.loads(cluster.run_admin_command("status", "--json", expected_status=1).stdout)
-        assert not node.is_ready()
-        node.restart()
-        cluster.wait_until_healthy()
+    with run_core(cluster):
+        wait_until_status_succeeds(cluster.directory)
+        for role in REQUIRED_SERIES:
+            node = cluster.get_nodes(role)[0]
+            node.kill()
+            cluster.run_admin_command("status", expected_status=1)
+            assert cluster.list_problems()
+            assert not node.is_ready()
+            node.restart()
+            wait_until_status_succeeds(cluster.directory)
 
 
 def test_agents_that_share_a_configuration_get_only_their_own_messages(cluster, ports):
