@@ -4,6 +4,7 @@ Usage: scripts/test -m slow -rP tests/integration/test_promise_audit.py
 """
 
 import contextlib
+import gc
 import json
 import re
 import signal
@@ -56,6 +57,14 @@ def assert_delivered_once(core, requests):
     assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
 
 
+@pytest.fixture
+def disable_garbage_collection():
+    """A full collection would pause the recorder for longer than SIP's timers allow."""
+    gc.disable()
+    yield
+    gc.enable()
+
+
 def wait_until_status_succeeds(directory):
     wait_until(
         lambda: run_sigedge("status", "--dir", directory, expected_status=None).returncode == 0,
@@ -80,14 +89,18 @@ def assert_checks_pass_and_can_fail(record, checks, mutations):
 
 
 @run_in_network_namespace
-def test_promises_hold_under_faults_and_each_check_can_fail(start_cluster):
+def test_promises_hold_under_faults_and_each_check_can_fail(
+    start_cluster, disable_garbage_collection
+):
     record = record_run(start_cluster)
     print(format_summary(record))
     assert_checks_pass_and_can_fail(record, CHECKS, generate_mutations(record))
 
 
 @run_in_network_namespace
-def test_calls_survive_faults_and_each_check_can_fail(start_cluster, ports):
+def test_calls_survive_faults_and_each_check_can_fail(
+    start_cluster, ports, disable_garbage_collection
+):
     record = record_calls(start_cluster, ports)
     print(format_call_summary(record))
     assert_checks_pass_and_can_fail(record, CALL_CHECKS, generate_call_mutations(record))

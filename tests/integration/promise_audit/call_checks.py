@@ -11,6 +11,7 @@ from promise_audit.record import TIMESTAMP_ERROR_S, Effect, Fault
 CallCheck = Callable[[CallRecord], Iterator[str]]
 
 MAX_RING_DELAY_S = 1
+MAX_ANSWER_DELAY_S = 10
 # New calls work this long after a gateway has fallen silent or a core node has failed.
 RECOVERY_S = 3
 MAX_SEND_LAG_S = 0.25
@@ -89,6 +90,18 @@ def check_final_responses(record: CallRecord) -> Iterator[str]:
     for transaction in list_transactions_of_live_cores(record):
         if transaction.status_code is None:
             yield f"{transaction} did not end"
+
+
+def check_answer_delay(record: CallRecord) -> Iterator[str]:
+    """A 200 and its ACK do not wait for a gateway that hangs."""
+    outages = record.get_faults(Effect.NO_ROUTE)
+    for entry in list_transactions_of_live_cores(record):
+        if (
+            entry.cseq.endswith("ACK")
+            and entry.end_time - entry.start_time > MAX_ANSWER_DELAY_S
+            and not any(overlaps_fault(item, entry.start_time, entry.end_time) for item in outages)
+        ):
+            yield f"{entry} took over {MAX_ANSWER_DELAY_S} s"
 
 
 def check_ring_delay(record: CallRecord) -> Iterator[str]:
@@ -182,5 +195,5 @@ def format_call_summary(record: CallRecord) -> str:
 
 CALL_CHECKS: list[CallCheck] = [
     check_responses, check_final_responses, check_ring_delay, check_ringing_ends, check_executions,
-    check_parties, check_handshakes, check_exits, check_call_coverage,
+    check_answer_delay, check_parties, check_handshakes, check_exits, check_call_coverage,
 ]

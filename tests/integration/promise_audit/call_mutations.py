@@ -21,6 +21,8 @@ def generate_call_mutations(
         end_time = record.get_faults(effect)[0].end_time
         failure = bye._replace(start_time=end_time, end_time=end_time, status_code=status_code)
         yield check, append_entry(record, "transactions", failure)
+    late_ack = bye._replace(cseq="3 ACK", end_time=bye.end_time + call_checks.MAX_ANSWER_DELAY_S)
+    yield call_checks.check_answer_delay, append_entry(record, "transactions", late_ack)
 
     ringing, *other_ringings = record.ringings
     late_ringing = ringing._replace(start_time=ringing.start_time + call_checks.MAX_RING_DELAY_S)

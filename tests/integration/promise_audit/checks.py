@@ -186,7 +186,7 @@ def check_acknowledgements(record: Record) -> Iterator[str]:
 
 
 def check_refusals(record: Record) -> Iterator[str]:
-    """A request that a gateway has reported as not sent never reaches the phone."""
+    """A request that a gateway has reported as not sent is never delivered."""
     delivered_ids = {delivery.message_id for delivery in record.deliveries}
     for refusal in record.refusals:
         if refusal.reason != "timeout" and refusal.message_id in delivered_ids:

@@ -154,6 +154,8 @@ class SipTraffic:
         phone.send_bytes(message)
 
     def _handle_downlink(self, phone: Phone, message: bytes) -> None:
+        if self._record_refusal(message):
+            return
         self._record_delivery(message, phone.identity)
         if not message.startswith(b"SIP/"):
             self._send_uplink(phone, build_response(message))
@@ -161,9 +163,8 @@ class SipTraffic:
     def _handle_uplink(self, message: bytes, connection: CoreConnection) -> None:
         if message.startswith(b"OPTIONS "):  # A gateway's probe.
             return connection.send_message(build_response(message))
-        # A gateway's own response to an undelivered request. The checker judges that request.
-        if reason := get_header(message, "Sigedge-Reason"):
-            return self._record.refusals.append(Refusal(get_header(message, "Call-ID"), reason))
+        if self._record_refusal(message):
+            return
         identity = get_header(message, "P-Asserted-Identity").strip("<>")
         self._record_delivery(message, identity)
         if message.startswith(b"REGISTER"):
@@ -181,6 +182,12 @@ class SipTraffic:
         self._record.sent_messages.append(
             SentMessage(time.monotonic(), message_id, identity, digest, gateway_port)
         )
+
+    def _record_refusal(self, message: bytes) -> bool:
+        """Return whether `message` is a gateway's or agent's own response."""
+        if reason := get_header(message, "Sigedge-Reason"):
+            self._record.refusals.append(Refusal(get_header(message, "Call-ID"), reason))
+        return bool(reason)
 
     def _record_delivery(self, message: bytes, identity: str) -> None:
         message_id, digest = get_message_id(message), compute_digest(message)
