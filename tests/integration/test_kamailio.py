@@ -217,13 +217,20 @@ def test_carrier_gets_an_anonymous_call_without_the_identity(network, start_phon
     end_call(carrier, phone, answer_call(carrier, phone, *start_call(carrier, phone)))
 
 
-def test_repeated_answer_of_a_carrier_reaches_the_phone(network, start_phone):
-    phone, carrier = start_phone(), network.carrier
+@pytest.mark.parametrize(
+    "server_name, user, node_count", [("carrier", "+15550100", 1), ("voicemail", "unknown", 2)]
+)
+def test_call_to_a_server_passes_the_expected_nodes_and_its_answer_is_repeated(
+    network, start_phone, server_name, user, node_count
+):
+    phone, server = start_phone(), getattr(network, server_name)
     wait_for_probes(network)
-    invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
-    received_invite = carrier.receive_request(invite)
+    invite = phone.send_request("INVITE", f"sip:{user}@{DOMAIN}")
+    received_invite = server.receive_request(invite)
+    # The phone and the gateway add the other two.
+    assert ",".join(received_invite.get_values("Via")).count("SIP/2.0/") == 2 + node_count
     for _ in range(2):
-        carrier.send_response(received_invite, 200)
+        server.send_response(received_invite, 200)
         assert phone.receive_response(invite).status_code == 200
 
 
