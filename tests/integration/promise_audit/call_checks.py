@@ -28,7 +28,7 @@ def list_calls_of_failed_cores(record: CallRecord) -> set[str]:
         ringing.call_id
         for fault in record.get_faults(Effect.CORE_FAILURE)
         for ringing in record.ringings
-        if fault.ports[0] in ringing.via_ports
+        if fault.ports[0] == ringing.core_port
         and calls[ringing.call_id].start_time - TIMESTAMP_ERROR_S <= fault.start_time
         and fault.start_time <= ringing.start_time + calls[ringing.call_id].ring_s
         + TIMESTAMP_ERROR_S
@@ -49,13 +49,13 @@ def list_calls_during_recovery(record: CallRecord) -> set[str]:
 def list_transactions_of_live_cores(record: CallRecord) -> list[Transaction]:
     """Omit those that a core node may have held when it failed, or before it was avoided."""
     lost_call_ids = list_calls_of_failed_cores(record)
-    via_ports = {ringing.call_id: ringing.via_ports for ringing in record.ringings}
+    core_ports = {ringing.call_id: ringing.core_port for ringing in record.ringings}
     start_times = {call.call_id: call.start_time for call in record.calls}
 
     def is_lost(transaction: Transaction, fault: Fault) -> bool:
         call_id, is_setup = transaction.call_id, transaction.cseq.startswith("1 ")
         send_time = start_times[call_id] if is_setup else transaction.start_time
-        uses_node = fault.ports[0] in via_ports.get(call_id, fault.ports)
+        uses_node = core_ports.get(call_id) in (fault.ports[0], None)
         return (is_setup and call_id in lost_call_ids) or (
             uses_node and is_in_recovery(fault, send_time)
         )

@@ -49,7 +49,7 @@ class Execution(NamedTuple):
 class Ringing(NamedTuple):
     call_id: str
     start_time: float
-    via_ports: tuple[int, ...]  # They include the core nodes that have the INVITE's transaction.
+    core_port: int  # Of the core node to which the caller's gateway sent the INVITE.
 
 
 @dataclass

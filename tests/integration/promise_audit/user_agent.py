@@ -176,10 +176,9 @@ class UserAgent:
 
     async def _ring_and_answer(self, server: ServerTransaction, call: Call) -> None:
         request = server.request
+        # The list ends with the caller's core node, its gateway and the caller.
         ports = re.findall(r"P [\d.]+:(\d+)", get_header(request, "Via"))
-        self._record.ringings.append(
-            Ringing(call.call_id, time.monotonic(), tuple(map(int, ports)))
-        )
+        self._record.ringings.append(Ringing(call.call_id, time.monotonic(), int(ports[-3])))
         self.dialogs[call.call_id] = Dialog(
             call.call_id, f"{get_header(request, 'To')};tag=callee", get_header(request, "From"),
             get_header(request, "Contact").strip("<>"),
