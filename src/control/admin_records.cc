@@ -78,6 +78,12 @@ Revocations AdminRecords::make_revocations() const {
 Result<> AdminRecords::check_store_changes(const PartitionMap& current,
                                            const PartitionMap& next) const {
   if (!verifier_.requires_signatures()) return {};
+  // No map could follow one with the highest version.
+  constexpr std::uint64_t kMaxVersionStep = 1'000'000;
+  if (next.version - std::min(next.version, current.version) > kMaxVersionStep) {
+    return make_error("map version is {}, expected at most {} more than {}", next.version,
+                      kMaxVersionStep, current.version);
+  }
   const auto is_listed = [&](const StoreNode& store) {
     return std::ranges::count(store_list_.stores, store) != 0;
   };

@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "net/file.h"
 #include "net/socket.h"
@@ -79,13 +80,17 @@ void StateFiles::write_values(const std::string& file_name, NamedValues values,
 
 void StateFiles::finish_write(const std::string& file_name) {
   std::unique_lock lock(mutex_);
-  const PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
+  PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
   lock.unlock();
-  if (const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
-      !result) {
-    service::log_error("state file not saved", {{"error", result.error()}});
+  const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
+  if (result) return write.on_finished();
+
+  service::log_error("state file not saved", {{"error", result.error()}});
+  std::this_thread::sleep_for(250ms);
+  lock.lock();
+  if (pending_writes_.try_emplace(file_name, std::move(write)).second) {
+    thread_->get_loop().post([this, file_name] { finish_write(file_name); });
   }
-  write.on_finished();
 }
 
 }  // namespace sigedge::control

@@ -21,14 +21,14 @@ Result<std::optional<NamedValues>> read_value_file(const std::string& path);
 Result<> write_value_file(const std::string& path, const NamedValues& values);
 
 // A node's files in its `state_directory`. A thread writes them, so that a slow disk cannot block
-// the main loop. Errors are logged.
+// the main loop. A failed write is logged and repeated.
 class StateFiles {
  public:
   // With an empty `directory` there are no files.
   explicit StateFiles(std::string directory);
 
   [[nodiscard]] std::optional<NamedValues> read_values(const std::string& file_name) const;
-  // `on_finished` runs on any thread, unless a later write of the file supersedes this one.
+  // `on_finished` runs on any thread once the file is synced, unless a later write supersedes it.
   void write_values(
       const std::string& file_name, NamedValues values, net::Task on_finished = [] {});
 

@@ -1,5 +1,7 @@
 #include "control/admin_records.h"
 
+#include <future>
+
 #include "control/record_exchange.h"
 #include "support/certificate_directory.h"
 #include "support/result_matchers.h"
@@ -72,6 +74,23 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   EXPECT_THAT(records_.check_store_changes(initial, drained), Succeeds());
   EXPECT_THAT(records_.check_store_changes(draining, drained), Succeeds());
   EXPECT_THAT(records_.check_store_changes(draining, {.version = 3}), FailsWith("removes a"));
+  EXPECT_THAT(
+      records_.check_store_changes(initial, {.version = UINT64_MAX, .nodes = initial.nodes}),
+      FailsWith("map version is"));
+}
+
+TEST(StateFilesTest, FailedWriteIsConfirmedOnlyAfterARetrySucceeds) {
+  const test::TemporaryDirectory directory;
+  const std::string path = directory.get_path("state");
+  std::promise<void> confirmation;
+  const std::future<void> confirmed = confirmation.get_future();
+  StateFiles files(path);
+  files.write_values("records", {{"name", "value"}}, [&] { confirmation.set_value(); });
+  EXPECT_EQ(confirmed.wait_for(100ms), std::future_status::timeout);
+
+  std::filesystem::create_directory(path);
+  ASSERT_EQ(confirmed.wait_for(30s), std::future_status::ready);
+  EXPECT_EQ(files.read_values("records"), (NamedValues{{"name", "value"}}));
 }
 
 TEST_F(AdminRecordsTest, FetcherReceivesEveryPageFromAStore) {
