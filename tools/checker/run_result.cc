@@ -141,12 +141,25 @@ std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>&
   return 100 * (get_peak(3) / get_peak(1) - 1);
 }
 
+TimeBin merge_window_bins(const RunRecord& record, const WindowExpectations& window) {
+  TimeBin total;
+  for (std::size_t index = 0; index < record.bins.size(); ++index) {
+    const RunTime start = record.bin_width * static_cast<std::int64_t>(index);
+    if (start < window.start || start >= window.end) continue;
+    const TimeBin& bin = record.bins[index];
+    total.undelivered_count += bin.undelivered_count;
+    total.established_count += bin.established_count;
+    total.added_delay.merge_from(bin.added_delay);
+  }
+  return total;
+}
+
 void check_expectations(const Expectations& expected, RunResult& result) {
   RunRecord& record = result.record;
   const Counters& counters = record.counters;
   const auto check_limit = [&](std::string_view key, std::string_view quantity, double value,
                                double limit) {
-    const bool is_maximum = key.starts_with("max_");
+    const bool is_maximum = key.starts_with("max_") || key.starts_with("window.max_");
     if (is_maximum ? value <= limit : value >= limit) return;
     record.add_violation(fmt::format("expect.{}", key),
                          fmt::format("{} is {:g}, expected at {} {:g}", quantity, value,
@@ -208,6 +221,22 @@ void check_expectations(const Expectations& expected, RunResult& result) {
   if (expected.min_goodput_percent) {
     check_limit("min_goodput_percent", "the handshake goodput under overload",
                 100 * result.goodput.overload / result.goodput.peak, *expected.min_goodput_percent);
+  }
+  if (expected.window) {
+    const WindowExpectations& window = *expected.window;
+    const TimeBin total = merge_window_bins(record, window);
+    check_limit("window", "the number of delivered messages", total.added_delay.get_count(), 1);
+    check_delay("window.max_added_delay_p99_ms", "the added delay",
+                total.added_delay.get_quantile(0.99), window.max_added_delay_p99);
+    if (window.max_undelivered) {
+      check_limit("window.max_undelivered", "the count", total.undelivered_count,
+                  *window.max_undelivered);
+    }
+    if (window.min_handshakes_per_s) {
+      check_limit("window.min_handshakes_per_s", "the rate of established flows",
+                  total.established_count / to_seconds(window.end - window.start),
+                  *window.min_handshakes_per_s);
+    }
   }
   if (expected.max_rss_growth_percent) {
     // The proxies are checked even if no record has a sample of them.

@@ -10,6 +10,15 @@ namespace sigedge::checker {
 // A valid run's generator never lags by more than this multiple of its limit at p99.
 inline constexpr int kMaxLagToP99Ratio = 20;
 
+// Limits on the time bins that start at or after `start` and before `end`.
+struct WindowExpectations {
+  RunTime start{};
+  RunTime end{};
+  std::optional<std::uint64_t> max_undelivered;
+  std::optional<Duration> max_added_delay_p99;
+  std::optional<double> min_handshakes_per_s;
+};
+
 // A scenario's own limits, which apply in addition to the promises.
 struct Expectations {
   std::optional<Duration> max_takeover;
@@ -27,6 +36,7 @@ struct Expectations {
   std::uint64_t min_handshakes_refused = 0;
   std::optional<double> min_goodput_percent;
   std::optional<double> max_rss_growth_percent;
+  std::optional<WindowExpectations> window;
 };
 
 struct EventSummary {

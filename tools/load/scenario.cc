@@ -129,7 +129,20 @@ void read_generator_settings(const ConfigValue& table, GeneratorSettings& genera
       1'000'000 * table["prefault_mb"].read_integer<std::size_t>(0, 1'000'000, 0);
 }
 
-checker::Expectations read_expectations(const ConfigValue& table) {
+std::optional<checker::WindowExpectations> read_window(const ConfigValue& table,
+                                                       Duration run_duration) {
+  if (!table.is_present()) return std::nullopt;
+  const Duration start = table["from_s"].read_duration(0s, run_duration - 1s);
+  return checker::WindowExpectations{
+      .start = start,
+      .end = table["to_s"].read_duration(start + 1s, run_duration, run_duration),
+      .max_undelivered = read_optional_count(table["max_undelivered"]),
+      .max_added_delay_p99 = read_optional_duration(table["max_added_delay_p99_ms"]),
+      .min_handshakes_per_s = read_optional_number(table["min_handshakes_per_s"]),
+  };
+}
+
+checker::Expectations read_expectations(const ConfigValue& table, Duration run_duration) {
   return {
       .max_takeover = read_optional_duration(table["max_takeover_ms"]),
       .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
@@ -146,6 +159,7 @@ checker::Expectations read_expectations(const ConfigValue& table) {
       .min_handshakes_refused = read_optional_count(table["min_handshakes_refused"]).value_or(0),
       .min_goodput_percent = read_optional_number(table["min_goodput_percent"]),
       .max_rss_growth_percent = read_optional_number(table["max_rss_growth_percent"]),
+      .window = read_window(table["window"], run_duration),
   };
 }
 
@@ -178,7 +192,7 @@ Result<Scenario> parse_scenario(std::string_view text, const std::string& path,
     if (scenario.calls) scenario.traffic.rates_per_s = {};
     read_generator_settings(root["generator"], scenario.generator);
     read_events(root, scenario);
-    scenario.expectations = read_expectations(root["expect"]);
+    scenario.expectations = read_expectations(root["expect"], scenario.duration);
     const auto max_undelivered =
         read_optional_count(root["expect"]["default_keepalive"]["max_undelivered"]);
     if (!uses_default_keepalive) return;
