@@ -25,7 +25,9 @@ class MinimalTlsClientTest : public testing::Test {
   // Returns the server's first flight.
   Bytes start_handshake(const net::TlsContext& server_context) {
     client_.emplace(crypto_, *phone_context_,
-                    net::TlsSessionOptions{{net::NodeRole::kProxy}, "test/1", "edge.example.org"});
+                    net::TlsSessionOptions{.peer_roles = {net::NodeRole::kProxy},
+                                           .alpn = "test/1",
+                                           .server_name = "edge.example.org"});
     server_.emplace(server_context, net::TlsSide::kServer,
                     net::TlsSessionOptions{.alpn = "test/1"});
     EXPECT_THAT(pass_input(*server_, take_output(*client_)), Succeeds());
