@@ -49,3 +49,10 @@ work evenly, so their own congestion stands for that of the others. These rates 
 12,000 alerts/s after a mass failure. `mobile-takeover.toml` has a million flows on one worker. A step then took about 6 ms, at the same
 instants on both survivors, so both copies of a message waited, and after 2 s the workers were also near saturation. Takeover p99.9 was 19,
 26 and 22 ms uplink and 16, 18 and 16 ms downlink, against a maximum of 6 ms without a fault. A step is now 32 flows.
+
+## A fault that only two dead zones showed
+
+Alerts and grants used the list without lost proxies, but keepalive replies still used etcd's. A phone that missed its alert therefore
+never learned of a replacement, and one that got it was sent the old list again. While etcd works, the lease expires after 15 s and hides
+this. With two zones dead, a third of 24,000 phones still had one route after 108 s (`calls/two-zones-dead.toml`). The small version of that
+scenario has one surviving proxy, so it had nothing to repair, and the integration test's phones send no periodic keepalive.

@@ -172,7 +172,7 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
   const bool is_busy = is_available && overload_.get_level() >= ShedLevel::kKeepaliveReplies;
   if (is_busy) reply.emplace_back(BusyFrame{options_.idle_timeout});
 
-  const RoutePlanner& planner = *view_.route_planner;
+  const RoutePlanner& planner = *get_route_planner();
   const IpAddress& phone_ip = source.address.ip;
   const bool needs_routes = keepalive.membership_digest != 0 &&
                             keepalive.membership_digest != planner.get_membership_digest(phone_ip);

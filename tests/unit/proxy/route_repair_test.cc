@@ -71,6 +71,19 @@ TEST_F(RouteRepairTest, AlertsTwiceWithListThatOmitsLostStandbyUntilItReturns) {
   EXPECT_EQ(list_proxy_ids(replies_.back().get_frame<RoutesFrame>().value().routes), routes_);
 }
 
+TEST_F(RouteRepairTest, KeepaliveReplyOmitsLostProxyThatIsStillRegistered) {
+  report_proxies(true, all_proxies_);
+  report_proxies(false, {routes_[1]});
+  advance_time(1min);
+  const std::uint32_t old_digest = view_.route_planner->get_membership_digest({});
+  send_from_phone(seal_frame(KeepaliveFrame{.membership_digest = old_digest}));
+  const RouteList routes = replies_.back().get_frame<RoutesFrame>().value().routes;
+  EXPECT_THAT(list_proxy_ids(routes), Not(Contains(routes_[1])));
+
+  send_from_phone(seal_frame(KeepaliveFrame{.membership_digest = routes.membership_digest}));
+  EXPECT_FALSE(replies_.back().get_frame<RoutesFrame>());
+}
+
 TEST_F(RouteRepairTest, AlertsAboutUnlistedProxyOnlyWhilePhoneMayStillUseIt) {
   report_proxies(true, all_proxies_);
   const auto restart_proxy = [&](ProxyId proxy_id, Duration downtime) {
