@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from harness.call_setup import run_core
-from harness.kamailio import CoreNode
+from harness.kamailio import Kamailio
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.node import Node
 from harness.ports import Address
@@ -196,7 +196,7 @@ def test_cluster_up_lists_ready_processes_and_stops_them(tmp_path, ports, stop_s
             status, metrics = node.fetch_page("/metrics")
             assert status == 200
             assert [name for name in REQUIRED_SERIES[node.role] if f"\n{name}" not in metrics] == []
-        with CoreNode(manifest_path.parent, 0, core_address):
+        with Kamailio(tmp_path / "kamailio", core_address):
             wait_until_status_succeeds(manifest_path.parent)
 
         nodes[-1].pause()

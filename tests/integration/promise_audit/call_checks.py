@@ -15,6 +15,7 @@ MAX_ANSWER_DELAY_S = 10
 # New calls work this long after a gateway has fallen silent or a core node has failed.
 RECOVERY_S = 3
 MAX_SEND_LAG_S = 0.25
+MAX_BACKLOG_LAG_S = 1.5
 
 
 def is_in_recovery(fault: Fault, send_time: float) -> bool:
@@ -146,8 +147,12 @@ def check_handshakes(record: CallRecord) -> Iterator[str]:
 
 def check_call_coverage(record: CallRecord) -> Iterator[str]:
     """The recorder had enough CPU time, and each fault met ringing calls."""
-    if record.max_send_lag_s > MAX_SEND_LAG_S:
-        yield f"invalid run: max_send_lag_s={record.max_send_lag_s:.2f} exceeds {MAX_SEND_LAG_S}"
+    # When an outage ends, its whole backlog reaches the recorder's one thread at once.
+    backlog_times = [fault.end_time for fault in record.get_faults(Effect.NO_ROUTE)]
+    for call in record.calls:
+        has_backlog = any(abs(call.start_time - time) < MAX_BACKLOG_LAG_S for time in backlog_times)
+        if call.lag_s > (MAX_BACKLOG_LAG_S if has_backlog else MAX_SEND_LAG_S):
+            yield f"invalid run: {call} was placed late"
     for fault in record.faults:
         ringing_count = sum(
             entry.start_time < fault.start_time < record.ringing_end_times.get(entry.call_id, 0)
@@ -181,7 +186,7 @@ def format_call_summary(record: CallRecord) -> str:
             f"{1000 * max(finite_delays, default=0):17.0f}  {fault.description}"
         )
     figures = {
-        "recorder's maximum lag in ms": round(1000 * record.max_send_lag_s),
+        "recorder's maximum lag in ms": round(1000 * max(call.lag_s for call in record.calls)),
         "calls": len(record.calls),
         "placed during a recovery or outage": len(list_calls_during_recovery(record)),
         "ringing on a core node that failed": len(list_calls_of_failed_cores(record)),

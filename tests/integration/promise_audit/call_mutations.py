@@ -42,5 +42,6 @@ def generate_call_mutations(
 
     yield call_checks.check_handshakes, dataclasses.replace(record, extra_handshake_count=1)
     yield checks.check_exits, append_entry(record, "exited_nodes", "core:0")
-    yield call_checks.check_call_coverage, dataclasses.replace(record, max_send_lag_s=1)
+    late_call = record.calls[0]._replace(lag_s=0.3)
+    yield call_checks.check_call_coverage, append_entry(record, "calls", late_call)
     yield call_checks.check_call_coverage, dataclasses.replace(record, ringings=[ringing])

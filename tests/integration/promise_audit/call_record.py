@@ -25,6 +25,7 @@ class Call(NamedTuple):
     outcome: Outcome
     ring_s: float
     talk_s: float
+    lag_s: float  # Of `start_time` behind the schedule.
 
 
 class Transaction(NamedTuple):

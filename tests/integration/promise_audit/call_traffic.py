@@ -72,15 +72,15 @@ class CallTraffic:
         start_time = time.monotonic()
         for number in itertools.count():
             start_time += self._random.expovariate(CALLS_PER_S)
-            await asyncio.sleep(start_time - time.monotonic())
-            lag_s = time.monotonic() - start_time
-            self._record.max_send_lag_s = max(self._record.max_send_lag_s, lag_s)
+            if (delay_s := start_time - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
             (callee,) = self._random.choices(callees, weights)
             caller = self._random.choice([phone for phone in self._phones if phone is not callee])
             (outcome,) = self._random.choices(list(OUTCOME_WEIGHTS), list(OUTCOME_WEIGHTS.values()))
             call = Call(
                 f"call-{number}", time.monotonic(), caller.uri, callee.uri, outcome,
                 self._random.uniform(*RING_RANGE_S), self._random.uniform(*TALK_RANGE_S),
+                lag_s=time.monotonic() - start_time,
             )
             self._calls[call.call_id] = call
             self._record.calls.append(call)

@@ -122,7 +122,6 @@ class CatchUp(NamedTuple):
 
 @dataclass
 class FaultRecord:
-    max_send_lag_s: float = 0
     faults: list[Fault] = field(default_factory=list)
     exited_nodes: list[str] = field(default_factory=list)
 
@@ -137,6 +136,7 @@ class FaultRecord:
 class Record(FaultRecord):
     phones: list[str] = field(default_factory=list)
     idle_phones: list[str] = field(default_factory=list)  # Of `phones`. Only faults call them.
+    max_send_lag_s: float = 0
     sent_messages: list[SentMessage] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     refusals: list[Refusal] = field(default_factory=list)
