@@ -35,3 +35,6 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sigedge.pc
   DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
 
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
+
+# The library replaces single object files of these two, so a unity build must not merge them.
+set_target_properties(sigedge_base sigedge_crypto PROPERTIES UNITY_BUILD_BATCH_SIZE 1)
