@@ -105,7 +105,8 @@ bool Placement::would_list_proxy(const EndpointId& endpoint, const Node& other) 
   return rank < kRouteCount;
 }
 
-RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies)
+    : registered_count_(proxies.size()) {
   for (const ProxyMember& proxy : proxies) {
     if (!proxy.is_draining && !proxy.addresses.empty()) members_[make_proxy_id(proxy.name)] = proxy;
   }

@@ -36,7 +36,7 @@ using timing::kTrunkSilenceTimeout;
 
 // What a gateway needs of the proxies' membership and settings.
 struct ClusterSummary {
-  std::uint32_t proxy_count = 0;        // Of the proxies in route lists.
+  std::uint32_t proxy_count = 0;        // Includes draining proxies.
   std::uint8_t active_route_count = 1;  // Of each phone: 2 with a standby.
   Duration keepalive_interval{};
 };

@@ -293,12 +293,11 @@ ProxyStatus Worker::make_status() const {
           .worker_count = static_cast<std::uint16_t>(options_.worker_count),
           .cluster_time = cluster_time_,
           .zone = options_.zone,
-          .cluster =
-              ClusterSummary{
-                  .proxy_count = static_cast<std::uint32_t>(view_.route_planner->get_proxy_count()),
-                  .active_route_count =
-                      static_cast<std::uint8_t>(options_.keepalive.has_standby ? 2 : 1),
-                  .keepalive_interval = options_.keepalive.interval},
+          .cluster = ClusterSummary{.proxy_count = static_cast<std::uint32_t>(
+                                        view_.route_planner->get_registered_count()),
+                                    .active_route_count = static_cast<std::uint8_t>(
+                                        options_.keepalive.has_standby ? 2 : 1),
+                                    .keepalive_interval = options_.keepalive.interval},
           .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies};
 }
 

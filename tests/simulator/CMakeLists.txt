@@ -12,3 +12,5 @@ add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 500)
 # Abseil's hash order differs between processes, so this fails if any behaviour depends on it.
 add_test(NAME simulator_determinism
   COMMAND bash -c "diff <($0 --count 200) <($0 --count 200)" $<TARGET_FILE:sigedge-simulator>)
+# A new gateway's first trunk is that of a draining proxy.
+add_test(NAME simulator_seed_76228 COMMAND sigedge-simulator --seed 76228)
