@@ -36,5 +36,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sigedge.pc
 
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
 
-# The library replaces single object files of these two, so a unity build must not merge them.
-set_target_properties(sigedge_base sigedge_crypto PROPERTIES UNITY_BUILD_BATCH_SIZE 1)
+# The library takes only some object files of these, so a unity build must not merge them.
+set_target_properties(
+  sigedge_base sigedge_client sigedge_crypto sigedge_net sigedge_protocol
+  PROPERTIES UNITY_BUILD_BATCH_SIZE 1)
