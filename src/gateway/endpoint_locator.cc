@@ -143,6 +143,7 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   search.last_search_at = now;
   search.next_search_at = now + kSearchInterval;
   search.awaited_absence_count = 0;
+  search.has_skipped_proxy = trunks_.get_route_losses(now, endpoint).has_missing_trunk;
   search.is_exhaustive = is_full || proxy_count <= kPartialSearchProxyCount;
 
   const PresenceQuery query{endpoint, ++search.search_count};
@@ -181,7 +182,11 @@ SearchResult EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
 
   // The next search asks the same proxies, so the messages that wait need not.
   search.absence_expires_at = search.next_search_at + kAbsenceLifetime / 2;
-  if (search.is_exhaustive) return interpret_absence(now, report.endpoint);
+  if (search.is_exhaustive) {
+    const SearchResult result = interpret_absence(now, report.endpoint);
+    const bool has_unasked_proxy = result == SearchResult::kNoFlow && search.has_skipped_proxy;
+    return has_unasked_proxy ? SearchResult::kUndecided : result;
+  }
   if (search.search_count == 1) {
     search.next_search_at = now;
     start_search(now, report.endpoint);

@@ -20,7 +20,8 @@ struct SearchState {
   MonotonicTime next_search_at;
   std::uint32_t search_count = 0;
   std::uint32_t awaited_absence_count = 0;  // 0 once the latest search has ended.
-  bool is_exhaustive = false;  // The latest search has asked every proxy that has a trunk.
+  bool is_exhaustive = false;      // The latest search has asked every proxy that has a trunk.
+  bool has_skipped_proxy = false;  // When it started, one that may have the endpoint had none.
 };
 
 // What a gateway knows about an endpoint with recent messages. It holds nothing for other phones.
