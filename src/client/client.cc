@@ -66,7 +66,7 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
   next_flow_ = std::make_unique<Flow>(
       now, grant, secret, options_, random_, output_,
       get_ip_version(addresses[(handshake_address_number_ - 1) % addresses.size()]));
-  if (current_flow_) next_flow_->inherit_interval(*current_flow_);
+  if (current_flow_) next_flow_->inherit_state(*current_flow_);
   if (!current_flow_) promote_next_flow(now);
 }
 

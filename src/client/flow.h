@@ -28,8 +28,8 @@ class Flow {
        const ClientOptions& options, RandomSource& random, ClientOutput& output,
        IpVersion ip_version = IpVersion::kIpv4);
 
-  // Continues with what `previous` has learned about the phone's NAT.
-  void inherit_interval(const Flow& previous) { interval_.inherit_state(previous.interval_); }
+  // Continues with what `previous` has learned about the phone's NAT and the cluster's time.
+  void inherit_state(const Flow& previous);
 
   // The returned frames refer to `buffer`.
   Result<ReceivedFrames, DropReason> receive_datagram(MonotonicTime now,
@@ -139,6 +139,7 @@ class Flow {
   ClusterTime expires_at_;
   Duration cluster_time_offset_;
   MonotonicTime offset_sampled_at_;
+  Duration max_rejected_offset_ = Duration::min();  // Since `offset_sampled_at_`.
   DatagramSealer sealer_{Direction::kUplink, 1};
 
   RouteTable routes_;

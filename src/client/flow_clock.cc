@@ -22,12 +22,22 @@ MonotonicTime Flow::to_monotonic_time(ClusterTime time) const {
   return MonotonicTime(time.time_since_epoch() - cluster_time_offset_);
 }
 
+void Flow::inherit_state(const Flow& previous) {
+  interval_.inherit_state(previous.interval_);
+  // The grant has one proxy's time, which may have frozen.
+  if (previous.is_connected()) {
+    cluster_time_offset_ = std::max(cluster_time_offset_, previous.cluster_time_offset_);
+  }
+}
+
 void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt) {
   if (rtt > kMaxClockSampleRtt) return;
-  const Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
+  Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
   const bool was_behind = route.is_clock_behind;
   route.is_clock_behind = offset < cluster_time_offset_ - kMaxClockSampleRtt;
   if (route.is_clock_behind) {
+    // Proxies that are behind by different amounts confirm only the smaller step.
+    offset = max_rejected_offset_ = std::max(max_rejected_offset_, offset);
     if (!is_step_back_confirmed(now)) {
       if (!was_behind) probe_answering_routes(now);
       return;
@@ -36,6 +46,7 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
   }
   cluster_time_offset_ = offset;
   offset_sampled_at_ = now;
+  max_rejected_offset_ = Duration::min();
   has_resynced_ = false;
 }
 
