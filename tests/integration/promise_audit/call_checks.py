@@ -15,7 +15,6 @@ MAX_ANSWER_DELAY_S = 10
 # New calls work this long after a gateway has fallen silent or a core node has failed.
 RECOVERY_S = 3
 MAX_SEND_LAG_S = 0.25
-MAX_BACKLOG_LAG_S = 1.5
 
 
 def is_in_recovery(fault: Fault, send_time: float) -> bool:
@@ -147,11 +146,8 @@ def check_handshakes(record: CallRecord) -> Iterator[str]:
 
 def check_call_coverage(record: CallRecord) -> Iterator[str]:
     """The recorder had enough CPU time, and each fault met ringing calls."""
-    # When an outage ends, its whole backlog reaches the recorder's one thread at once.
-    backlog_times = [fault.end_time for fault in record.get_faults(Effect.NO_ROUTE)]
     for call in record.calls:
-        has_backlog = any(abs(call.start_time - time) < MAX_BACKLOG_LAG_S for time in backlog_times)
-        if call.lag_s > (MAX_BACKLOG_LAG_S if has_backlog else MAX_SEND_LAG_S):
+        if call.lag_s > MAX_SEND_LAG_S:
             yield f"invalid run: {call} was placed late"
     for fault in record.faults:
         ringing_count = sum(
