@@ -22,6 +22,12 @@ TEST(LogTest, EscapesFieldsAndLimitsEachMessageSeparately) {
   log_info("other message", {{"identity", "a\nlevel=error \"b\""}, {"count", 3}});
   std::this_thread::sleep_for(1s);
   log_warning("repeated");
+  // Another thread writes the lines.
+  const MonotonicTime deadline = net::read_monotonic_time() + 10s;
+  while (net::read_text_file("/dev/stderr")->find("suppressed=") == std::string::npos &&
+         net::read_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
   const std::string output = testing::internal::GetCapturedStderr();
   EXPECT_LT(std::count(output.begin(), output.end(), '\n'), 30);
   EXPECT_THAT(output, HasSubstr(R"(level=info message="other message" )"
