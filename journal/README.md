@@ -153,7 +153,18 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 
 - [0210](0210-foreign-and-rolled-back-disks.md) A store that starts on the wrong disk
 - [0211](0211-hostile-environments.md) Full pipes, missing instructions and exhausted watches (A15)
+- [0212](0212-final-verification.md) What the checks found once the parts were combined
+
+## Independent checks
+
+- [0221](0221-review-of-changed-tests.md) Review of the tests that changed after release 0.1.0
 
 ## Phones per core
 
 - [0230](0230-phones-per-core.md) Phones per core of the whole edge
+- [0231](0231-figures-of-the-first-release.md) The figures of release 0.1.0
+
+## Congestion
+
+- [0240](0240-saturated-links.md) Links at 85% of their limit still collapse
+- [0241](0241-gateway-admission.md) Refusing a gateway's excess load
