@@ -12,6 +12,7 @@ replaced by one as strict. A reviewer who wrote none of the changes read them.
 reduced to the hunks that remove a line. Checker rules, scenarios and the simulator's checkers and fault
 schedule were read with their additions, because an added line can be an exemption. Not read: report
 formatting, the simulator's process wiring, and the harness files `etcd.py` and `library_phone.py`.
+The review ends at 9a795b3.
 
 ## Weaker without a changed promise
 
@@ -19,6 +20,7 @@ formatting, the simulator's process wiring, and the harness files `etcd.py` and 
 |---|---|---|
 | The checker's P5 ignored an acknowledged, undelivered message if it also had a failure response. | A gateway that acknowledges and then answers 503 passed. | Restored in 328d32c. |
 | A packet limit on one node exempted every phone from P2, and turned off "delivered or reported as failed". | An exemption for the whole cluster is the fault of journal 0190 again. | 328d32c keeps the P5 rule, and exempts a phone only if all of its routes are limited. A limit on one gateway still exempts all phones; `max_undelivered` bounds that. |
+| `test_isolation_needs_no_privileges` isolates every proxy instead of one. | It shows that packets are dropped, which a second copy would hide, but no longer a takeover or that the filter spares other nodes. | Accepted. `faults/proxy-isolation.toml` and the audit have the takeover, outside CI. |
 
 ## Changed, and justified
 
@@ -37,7 +39,9 @@ formatting, the simulator's process wiring, and the harness files `etcd.py` and 
 | The simulator allows a prompt to an unvalidated address. | Warm restart. It checks the rate, and that the same proxy had validated the address. |
 | The simulator draws other faults for a seed. | New kinds of fault; every former kind remains, and the second failure comes sooner. |
 | `AnswersActiveTrunkWhoseHeartbeatIsDelayed` idles for 2.2 s, not 2.5 s. | The trunk timeout fell from 3 s to 2.5 s. The assertion is unchanged. |
-| Two mutations were rewritten. | The same defects in moved code, with the same expected violations. |
+| Three mutations were rewritten. | The same defects in moved code, with the same expected violations. `no-duplicate-suppression` now also has to disable the SIP transactions. |
+| The limit that a run must exceed fell from 1 ms to 0.001 ms. | It tests the exit status, and a takeover can now be faster than 1 ms. |
+| A test waits for a log line; a scripted core closes gracefully between tests. | Logs are written by a thread now; the second is teardown only. |
 | The model lets a worker load a flow at any time. | A superset of the former behaviours. |
 | 12 scenarios gained `max_undelivered`. | They had no limit. Some are generous: 5% in `random.toml`. |
 

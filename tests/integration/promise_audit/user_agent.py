@@ -141,7 +141,9 @@ class UserAgent:
             client.is_complete.set()
             if client.cseq.endswith("INVITE"):
                 client.ack = self._build_ack(client, response)
-        if client.ack:
+        if client.ack and status_code == 200 != client.status_code:  # It crossed a CANCEL.
+            self.send_bytes(self._build_ack(client, response))
+        elif client.ack:
             self.send_bytes(client.ack)
 
     def _build_ack(self, invite: ClientTransaction, response: bytes) -> bytes:
