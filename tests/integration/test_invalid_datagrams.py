@@ -74,8 +74,8 @@ def test_invalid_datagrams_are_dropped_at_every_proxy_and_at_the_phone(start_clu
         find_serving_proxy(cluster, agent)
         binding = register_phone(phone, core)
         complete_transaction(core, phone, binding.make_request(core))
-        # Keepalives and acknowledgements are smaller.
-        fragments = [item for item in capture.read_datagrams() if len(item.payload) > 300]
+        # Keepalives and acknowledgements are smaller, and MTU probes are larger.
+        fragments = [item for item in capture.read_datagrams() if 300 < len(item.payload) < 1200]
         downlink = next(item for item in fragments if item.payload[0] == 0x11)
         uplink = next(item for item in fragments if item.destination == downlink.source)
         (accepting_proxy,) = (

@@ -50,8 +50,8 @@ class SipSocket:
         """
         connections = list(self._connections.values())
         for server_socket in self._server_sockets:
-            server_socket.setblocking(False)
             with contextlib.suppress(OSError):
+                server_socket.setblocking(False)
                 while True:
                     connections.append(server_socket.accept()[0])
             server_socket.close()
