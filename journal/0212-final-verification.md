@@ -29,7 +29,24 @@ within 173 ms, and no new handshake.
 
 The first repetitions of the call scenarios shared a machine with 16 other scenarios, at 30% steal time. `zone-kill` was invalid once,
 and failed once with 5,472 failed calls on healthy nodes; its median delay was 229 ms before the fault. Without those scenarios it passed.
-`access-outages` was invalid beside a build.
+`access-outages` was invalid three times on that machine, always with other work on it: the generator lagged, once already before the fault.
+Whether that is the machine or a regression is not established.
+
+## Two dead zones at 2,000 calls/s: open
+
+The delay rose from 8 ms to over 1 s when the first calls began to end, and 25,221 of 100,397 failed. The one remaining Kamailio node is
+probably saturated, but its CPU time is not recorded. After the fix of the route lists, the only run was invalid. In it, all but 25 phones
+repaired their routes in time. It also reported twice that **a phone received a malformed message or another call's**. The report does not
+say which, and the cause is unknown.
+
+## Results at 679e2a3, the last product commit
+
+| Check | Result |
+|---|---|
+| `faults` and `membership`, with both keepalive settings | 66 of 66 pass, `short-nat-timeout` included |
+| `overload` | 10 of 10 pass |
+| ASan with UBSan; TSan | No report. Under TSan, one test raced with the log's writer, and now waits for it. |
+| 18 fuzz targets, 5 minutes each | No finding |
 
 ## Build time
 

@@ -157,6 +157,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 
 ## Independent checks
 
+- [0220](0220-second-promise-check.md) The second independent promise check
 - [0221](0221-review-of-changed-tests.md) Review of the tests that changed after release 0.1.0
 
 ## Phones per core
