@@ -48,6 +48,12 @@ say which, and the cause is unknown.
 | ASan with UBSan; TSan | No report. Under TSan, one test raced with the log's writer, and now waits for it. |
 | 18 fuzz targets, 5 minutes each | No finding |
 
+**`takeover/kill.toml` failed, in a valid run.** 9,833 of 346,484 messages were lost, the takeover p99.9 was 815 ms uplink and 25 ms
+downlink, and 633,214 phones missed the repair deadline. The proxies used 3.5 cores before the fault, against 2.1 in 0192's runs on another
+machine. After it, both surviving workers stayed at 100% until the end, at about 65,000 datagrams/s each, and losses began after 7 s.
+0192's runs ended 10 s after the fault, and predate the keepalive socket and the shedding of 0173, so a regression is not excluded. Shedding
+did not protect messages. The next step is an alternating comparison of aa7a684, 4f77061 and this commit, with the drop counters sampled.
+
 ## Build time
 
 A build from scratch had grown to 23 CPU-minutes. CI now uses a unity build. That first broke the client library, which replaces
