@@ -47,6 +47,7 @@ say which, and the cause is unknown.
 | `overload` | 10 of 10 pass |
 | ASan with UBSan; TSan | No report. Under TSan, one test raced with the log's writer, and now waits for it. |
 | 18 fuzz targets, 5 minutes each | No finding |
+| The audit's calls (0220) | One run beside `access-outages` was invalid. One on the idle machine passed, with 10,457 calls. |
 
 **`takeover/kill.toml` failed, in a valid run.** 9,833 of 346,484 messages were lost, the takeover p99.9 was 815 ms uplink and 25 ms
 downlink, and 633,214 phones missed the repair deadline. The proxies used 3.5 cores before the fault, against 2.1 in 0192's runs on another
