@@ -2,6 +2,7 @@
 
 #include "protocol/datagram.h"
 #include "protocol/flow_id.h"
+#include "proxy/keepalive_size.h"
 
 namespace sigedge::load {
 namespace {
@@ -56,6 +57,8 @@ void SegmentingSender::flush() {
 SegmentingSender::Group* SegmentingSender::find_group(std::size_t destination_index,
                                                       std::size_t datagram_size,
                                                       std::size_t flow_hash) {
+  // Within one machine, the kernel would select the worker's message socket by the group's size.
+  if (datagram_size <= proxy::kMaxKeepaliveSize) return nullptr;
   Group* group = latest_groups_[destination_index];
   for (int count = 0; group != nullptr && count < kMaxSearchedGroupCount; ++count) {
     if (group->segment_size == datagram_size) {

@@ -8,7 +8,8 @@ namespace sigedge::load {
 
 // Sends the datagrams of many phones from one socket. Datagrams of equal size for one proxy worker
 // form a group, which crosses the kernel's IP layer once (UDP_SEGMENT) and arrives as ordinary
-// datagrams. Each flow's datagrams to one proxy keep their order. Not thread-safe.
+// datagrams. Keepalives are never grouped. Each flow's datagrams to one proxy keep their order. Not
+// thread-safe.
 class SegmentingSender {
  public:
   // `socket` and `proxy_addresses` must outlive the sender. Every proxy must have `worker_count`

@@ -7,6 +7,7 @@
 #include "load/timer_wheel.h"
 #include "load/zipf_sampler.h"
 #include "protocol/flow_id.h"
+#include "proxy/keepalive_size.h"
 #include "proxy/phone_socket.h"
 
 namespace sigedge::load {
@@ -167,7 +168,7 @@ TEST(DelayLineTest, ReleasesInTimeOrderAndNeverEarly) {
   EXPECT_THAT(release_texts(line.get_next_release_time()), ElementsAre("3 d"));
 }
 
-TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWorker) {
+TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWorkersSockets) {
   constexpr std::size_t kWorkerCount = 3;
   constexpr std::size_t kDatagramCount = 150;
   const SocketAddress loopback{IpAddress::from_ipv4({127, 0, 0, 1})};
@@ -182,9 +183,12 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
 
   // With 4 flows, one worker gets half of the datagrams, which exceeds both limits of a group.
   const std::pair<std::size_t, std::vector<std::size_t>> cases[] = {
-      {4, {100}}, {4, {kMaxDatagramSize}}, {40, {100, 100, 101, 500, kMaxDatagramSize}}};
+      {4, {200}},
+      {4, {kMaxDatagramSize}},
+      {4, {proxy::kMaxKeepaliveSize}},
+      {40, {proxy::kMinKeepaliveSize, 200, 200, 201, 500, kMaxDatagramSize}}};
   for (const auto& [flow_count, sizes] : cases) {
-    // By worker index and shard.
+    // By socket index and shard.
     std::map<std::pair<std::size_t, int>, std::vector<Bytes>> expected, received;
     for (std::size_t count = 0; count < kDatagramCount; ++count) {
       const int shard = random.generate_index(flow_count);
@@ -192,13 +196,14 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
       datagram.front() = static_cast<std::uint8_t>(Direction::kUplink);
       datagram.back() = count;
       sender.queue_datagram(0, datagram);
-      expected[{select_worker(shard, kWorkerCount), shard}].push_back(datagram);
+      const std::size_t first_index = datagram.size() > proxy::kMaxKeepaliveSize ? 0 : kWorkerCount;
+      expected[{first_index + select_worker(shard, kWorkerCount), shard}].push_back(datagram);
     }
     sender.flush();
 
     const MonotonicTime deadline = net::read_monotonic_time() + 10s;
     for (std::size_t count = 0; count < kDatagramCount && net::read_monotonic_time() < deadline;) {
-      for (std::size_t index = 0; index < kWorkerCount; ++index) {
+      for (std::size_t index = 0; index < workers->size(); ++index) {
         for (const net::ReceivedDatagram& datagram : receiver.receive_batch((*workers)[index])) {
           const int shard = datagram.payload[kDatagramFlowIdOffset + kFlowIdShardOffset];
           received[{index, shard}].push_back(copy_bytes(datagram.payload));
