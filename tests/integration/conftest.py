@@ -1,10 +1,24 @@
 import contextlib
+import os
 import shutil
 
 import pytest
 
 from harness.cluster import Cluster
+from harness.network_namespace import enter_network_namespace, enter_user_namespace
 from harness.ports import PortAllocator
+
+
+def pytest_configure():
+    # Runs before xdist starts threads and workers, which inherit the namespace.
+    if os.geteuid() != 0:
+        enter_user_namespace()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def isolate_network():
+    """Gives the module all ports, and the kernel's default range of ephemeral ones."""
+    enter_network_namespace()
 
 
 @contextlib.contextmanager

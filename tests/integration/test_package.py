@@ -2,6 +2,7 @@
 
 import os
 import re
+from pathlib import Path
 
 import pytest
 
@@ -55,7 +56,10 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
     check_call_survives_proxy_crash(cluster, ports)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can assign files to other users")
+@pytest.mark.skipif(
+    Path("/proc/self/uid_map").read_text().split()[2] == "1",
+    reason="the user namespace of an unprivileged run has no second user",
+)
 def test_each_system_user_reads_only_the_keys_of_its_role(tmp_path):
     run_sigedge(
         "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--core", "127.0.0.1:5060"

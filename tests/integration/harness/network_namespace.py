@@ -1,5 +1,6 @@
-"""A private network for a test that filters, captures or reroutes packets."""
+"""Network namespaces: one for each module, and one for a test that alters the network."""
 
+import ctypes
 import functools
 import os
 import socket
@@ -7,6 +8,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Callable
+from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
 from harness.ports import Address
@@ -15,10 +17,34 @@ from harness.processes import REPOSITORY_ROOT, run_command
 Parameters = ParamSpec("Parameters")
 
 NAMESPACE_VARIABLE = "SIGEDGE_TEST_NAMESPACE"
+CLONE_NEWUSER = 0x10000000
+CLONE_NEWNET = 0x40000000
+
+
+def _unshare_namespaces(flags: int) -> None:
+    # os.unshare requires Python 3.12.
+    if ctypes.CDLL(None, use_errno=True).unshare(flags) != 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, f"unshare(flags={flags:#x}): {os.strerror(error_number)}")
+
+
+def enter_user_namespace() -> None:
+    """Become root of a new user namespace. The process must have only one thread."""
+    user_id, group_id = os.geteuid(), os.getegid()
+    _unshare_namespaces(CLONE_NEWUSER)
+    Path("/proc/self/setgroups").write_text("deny")
+    Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
+    Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+
+
+def enter_network_namespace() -> None:
+    """Move this thread, and the threads and processes that it starts, to an empty network."""
+    _unshare_namespaces(CLONE_NEWNET)
+    run_command("ip", "link", "set", "lo", "up")
 
 
 def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Parameters, None]:
-    """Run `test` in a second pytest process, in a network namespace that needs no privileges.
+    """Run `test` in a second pytest process, which shares no network or mount with other tests.
 
     Its fixtures are set up in both processes, so use `start_cluster` instead of `cluster`.
     """
@@ -26,11 +52,10 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
     @functools.wraps(test)
     def run_test(*arguments: Parameters.args, **keywords: Parameters.kwargs) -> None:
         if NAMESPACE_VARIABLE in os.environ:
-            configure_network("ip link set lo up")
             return test(*arguments, **keywords)
         test_id = os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)")
         result = subprocess.run(
-            ["unshare", "--map-root-user", "--net", "--mount", sys.executable, "-m", "pytest",
+            ["unshare", "--mount", sys.executable, "-m", "pytest",
              test_id, "--quiet", "--capture=no", "-m", "", "-p", "no:cacheprovider"],
             cwd=REPOSITORY_ROOT,
             env={**os.environ, NAMESPACE_VARIABLE: "1", "PATH": f"{os.environ['PATH']}:/usr/sbin"},
