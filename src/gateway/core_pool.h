@@ -79,6 +79,7 @@ class CorePool {
   [[nodiscard]] SocketAddress select_dialog_node(const EndpointId& endpoint,
                                                  const sip::HostPort& next_hop) const;
 
+  [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool has_node(const SocketAddress& address) const;
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
   [[nodiscard]] std::size_t count_members(CoreNodeState state) const;

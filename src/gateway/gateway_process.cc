@@ -4,6 +4,7 @@
 #include <latch>
 
 #include "control/control_client.h"
+#include "crypto/system_random.h"
 #include "gateway/worker_runtime.h"
 #include "net/loop_thread.h"
 #include "service/descriptor_guard.h"
@@ -25,7 +26,8 @@ class GatewayProcess {
       : config_(config),
         node_(node),
         workers_created_(static_cast<std::ptrdiff_t>(config.worker_count)),
-        context_{config, node},
+        context_{config, node, get_system_random().generate_u64(),
+                 get_system_random().generate_u64()},
         control_(node.get_loop(), config.node, node.get_tls_context()),
         drain_timer_(node.get_loop(), [this] { check_drain(); }),
         core_resolver_(config.core_resolver) {}
@@ -135,14 +137,16 @@ class GatewayProcess {
           "sigedge_gateway_core_nodes", "Members of the core pool, by state.", {{"state", state}}));
     }
     metrics.add_scrape_hook([this, &reachable, node_counts] {
-      const CoreLink& core =
+      const WorkerStatus& worst =
           (*std::ranges::min_element(context_.workers, {}, [](const auto& worker) {
-            const CoreLink& link = worker->get_core_link();
-            return std::pair(link.is_reachable(), link.count_members(CoreNodeState::kAvailable));
-          }))->get_core_link();
-      reachable.set_value(core.is_reachable());
+            const WorkerStatus& status = worker->get_status();
+            return std::pair<bool, std::size_t>(
+                status.is_core_reachable,
+                status.core_member_counts[static_cast<std::size_t>(CoreNodeState::kAvailable)]);
+          }))->get_status();
+      reachable.set_value(worst.is_core_reachable.load());
       for (std::size_t index = 0; index < node_counts.size(); ++index) {
-        node_counts[index]->set_value(core.count_members(static_cast<CoreNodeState>(index)));
+        node_counts[index]->set_value(worst.core_member_counts[index].load());
       }
     });
   }
@@ -171,8 +175,8 @@ class GatewayProcess {
   }
 
   [[nodiscard]] Result<> check_readiness() const {
-    const std::size_t ready_count =
-        std::ranges::count_if(context_.workers, &WorkerRuntime::has_trunk);
+    const std::size_t ready_count = std::ranges::count_if(
+        context_.workers, [](const auto& worker) { return worker->get_status().has_trunk.load(); });
     if (ready_count == config_.worker_count) return {};
     return make_error("{} workers have a trunk from a proxy, expected {}", ready_count,
                       config_.worker_count);
@@ -188,7 +192,7 @@ class GatewayProcess {
   void check_drain() {
     MonotonicTime last_busy_time;
     for (const auto& worker : context_.workers) {
-      last_busy_time = std::max(last_busy_time, worker->get_last_busy_time());
+      last_busy_time = std::max(last_busy_time, worker->get_status().last_busy_time.load());
     }
     const DrainState state = drain_.get_state(net::read_monotonic_time(), last_busy_time);
     if (state == DrainState::kBusy) return;

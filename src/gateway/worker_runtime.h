@@ -1,21 +1,17 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
-#include <optional>
 #include <vector>
 
-#include "base/fair_pool.h"
 #include "control/phone_diagnostics.h"
 #include "gateway/config.h"
-#include "gateway/core_link.h"
-#include "gateway/drain_policy.h"
+#include "gateway/gateway_worker.h"
 #include "gateway/hep_exporter.h"
-#include "gateway/local_responses.h"
-#include "gateway/relay_driver.h"
-#include "protocol/membership.h"
-#include "sip/transaction_layer.h"
-#include "sip_transport/message_metrics.h"
+#include "net/message_channel.h"
+#include "service/node.h"
+#include "sip_transport/transport_layer.h"
 
 namespace sigedge::gateway {
 
@@ -25,22 +21,31 @@ class WorkerRuntime;
 struct WorkerContext {
   const GatewayConfig& config;
   service::Node& node;
+  // These two are random.
+  std::uint64_t process_id = 0;
+  std::uint64_t probe_secret = 0;
   control::PhoneDiagnostics diagnostics{node};
   std::vector<std::unique_ptr<WorkerRuntime>> workers;
 };
 
-// One thread's share of a gateway. It joins its own trunks to its own SIP sockets through the proxy
-// rules and the transaction layer. Except where noted, use it only on its loop's thread.
-class WorkerRuntime final : private sip::TransactionOutput {
+// What a worker publishes to the main thread.
+struct WorkerStatus {
+  std::atomic<bool> has_trunk = false;
+  std::atomic<bool> is_core_reachable = true;
+  std::atomic<MonotonicTime> last_busy_time;
+  std::array<std::atomic<std::size_t>, kCoreNodeStateNames.size()> core_member_counts{};
+};
+
+// Runs a GatewayWorker on an event loop, with its own TLS trunks and SIP sockets. Except where
+// noted, use it only on the loop's thread.
+class WorkerRuntime final : private GatewayWorkerOutput {
  public:
   WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::uint8_t index,
                 net::FileDescriptor trunk_listener, net::UdpSocket sip_socket);
 
-  // These four are thread-safe.
+  // These two are thread-safe.
   void post_task(net::Task task) { loop_.post(std::move(task)); }
-  [[nodiscard]] bool has_trunk() const { return has_trunk_; }
-  [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
-  [[nodiscard]] const CoreLink& get_core_link() const { return core_; }
+  [[nodiscard]] const WorkerStatus& get_status() const { return status_; }
 
   void accept_connection(net::FileDescriptor socket, const SocketAddress& remote_address);
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring);
@@ -51,69 +56,53 @@ class WorkerRuntime final : private sip::TransactionOutput {
   void start_drain();
 
  private:
-  // A phone's message on its way to the core.
-  struct UplinkDelivery {
-    MessageKey key;
-    IdentityHash identity{};
-    std::size_t size = 0;
-    MonotonicTime deadline;
-    // These two are set for a request.
-    SocketAddress node;
-    std::optional<sip::TransactionKey> transaction;
-  };
+  bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
+  void close_trunk(TrunkId trunk_id) override;
+  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId trunk_id) const override;
+  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
 
-  void handle_uplink(const UplinkMessage& message);
-  void forward_response(sip::UplinkDecision decision, const UplinkDelivery& delivery);
-  void forward_request(MonotonicTime now, const sip::Message& request, sip::UplinkDecision decision,
-                       UplinkDelivery delivery);
-  // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
-  std::optional<sip_transport::OutgoingMessage> admit_uplink(const UplinkDelivery& delivery,
-                                                             Bytes content);
-  void complete_uplink(const UplinkDelivery& delivery, sip_transport::DeliveryOutcome outcome,
-                       ByteView unsent_message);
-  void report_response(MonotonicTime now, IdentityHash identity, Duration response_time) override;
-  void send_to_phone(const EndpointId& endpoint, Bytes message);
+  void maintain_connections(const SocketAddress& node, std::size_t count) override;
+  void release_connections(const SocketAddress& node) override;
+  [[nodiscard]] std::uint32_t count_lost_connections(const SocketAddress& node) const override;
+  void send_to_core(const sip::Peer& destination, std::size_t connection_index,
+                    CoreMessage message) override;
+  void send_response(const sip::ReturnPath& path, CoreMessage response) override;
+  void fail_unsent_messages(const SocketAddress& node) override;
+  void reset_connections(Duration min_stall_duration, const Error& reason) override;
+  void set_core_reads_paused(bool is_paused) override;
+  void share_probe_response(const ProbeResponse& response) override;
 
-  void send_to_core(const EndpointId& endpoint, const sip::Peer& destination,
-                    sip_transport::OutgoingMessage message, std::size_t connection_hash);
-  // Sends `response` from the worker that owns the request's connection. Its `on_complete` runs on
-  // this worker.
-  void send_response(const EndpointId& endpoint, const sip::ReturnPath& path,
-                     sip_transport::OutgoingMessage response);
-  // Does nothing for a response or an ACK.
-  void answer_core_request(ByteView forwarded_message, const LocalResponse& response);
+  void report_node_state(const SocketAddress& node, CoreNodeState state) override;
+  void report_queue_overflow() override;
+  void report_phone_event(std::string_view identity, const EndpointId& endpoint,
+                          std::string_view text) override;
+  void trace_identity(const EndpointId& endpoint, std::string_view identity) override;
+  void trace_downlink(const EndpointId& endpoint, const sip::Peer& source,
+                      std::string_view text) override;
 
-  void handle_downlink(const sip::Peer& source, const sip::Frame& frame);
-  void handle_probe_response(Transport transport, const ProbeResponse& response);
-  bool send_on_flow(sip::FlowMessage message) override;
-  void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome);
-
-  void handle_reachability_change(bool is_reachable);
-  void handle_tick();
+  net::ChannelServerCallbacks make_trunk_callbacks();
+  sip_transport::TransportCallbacks make_transport_callbacks();
+  sip_transport::OutgoingMessage make_outgoing_message(CoreMessage message);
+  // Requires that this worker owns the connection of `path`, if it has one.
+  void write_response(const EndpointId& endpoint, const sip::ReturnPath& path,
+                      sip_transport::OutgoingMessage response);
+  void write_message(const EndpointId& endpoint, const sip::Peer& destination,
+                     sip_transport::OutgoingMessage message, std::size_t connection_index);
+  // Returns the `now` argument for a call of the worker, and schedules the end of its batch.
+  MonotonicTime prepare_worker_call();
+  void finish_batch();
+  void handle_timeout();
 
   net::EventLoop& loop_;
   WorkerContext& context_;
-  sip::GatewayRules rules_;
-  sip::TransactionLayer transactions_{sip::TransactionRole::kGateway, *this};
-  sip_transport::MessageMetrics metrics_;
-  service::Counter& revoked_message_count_;
-  service::Counter& absorbed_request_count_;
-  service::Counter& untracked_request_count_;
-  RelayDriver relay_;
-  CoreLink core_;
-
-  std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.
-  std::shared_ptr<HepExporter> hep_exporter_;       // Null if export is off.
-  bool has_other_gateway_ = false;
-  bool is_draining_ = false;
-  // Of the messages that are posted to another worker, queued or unacknowledged.
-  FairPool uplink_bytes_{sip_transport::kQueuedByteLimits};
-  WorkerActivity activity_;
-  MonotonicTime last_tick_at_;
-  MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
-  std::atomic<bool> has_trunk_ = false;
-  std::atomic<MonotonicTime> last_busy_time_;
-  net::Timer tick_timer_;
+  GatewayWorker worker_;
+  net::ChannelServer trunks_;
+  sip_transport::TransportLayer transport_;
+  std::shared_ptr<HepExporter> hep_exporter_;  // Null if export is off.
+  WorkerStatus status_;
+  service::Gauge& connection_count_;
+  net::DeferredTask batch_task_{loop_, [this] { finish_batch(); }};
+  net::Timer timer_{loop_, [this] { handle_timeout(); }};
 };
 
 }  // namespace sigedge::gateway

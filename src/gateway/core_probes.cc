@@ -1,0 +1,32 @@
+#include "gateway/core_probes.h"
+
+namespace sigedge::gateway {
+
+CoreProbes::CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret)
+    : options_(options), call_id_prefix_(fmt::format("{:016x}.", secret)) {}
+
+Bytes CoreProbes::make_probe(const SocketAddress& node, std::uint64_t probe_id) const {
+  return copy_bytes(to_byte_view(
+      fmt::format("OPTIONS sip:{0}{1} SIP/2.0\r\n"
+                  "Via: SIP/2.0/{2} {3};branch=z9hG4bK{4:016x};rport\r\n"
+                  "Max-Forwards: 70\r\n"
+                  "From: <sip:sigedge-probe@{3}>;tag={4:x}\r\n"
+                  "To: <sip:{0}>\r\n"
+                  "Call-ID: {5}{4:x}@{0}\r\n"
+                  "CSeq: 1 OPTIONS\r\n"
+                  "Content-Length: 0\r\n\r\n",
+                  to_string(node), sip::get_transport_parameter(options_.core_transport),
+                  options_.core_transport == Transport::kTcp ? "TCP" : "UDP",
+                  options_.advertised_address, probe_id, call_id_prefix_)));
+}
+
+std::optional<ProbeResponse> CoreProbes::parse_response(std::string_view text) const {
+  const sip::Message response = sip::parse_message(text);
+  const std::string_view call_id = response.get_value(sip::HeaderType::kCallId);
+  if (response.status_code == 0 || !call_id.starts_with(call_id_prefix_)) return std::nullopt;
+  const auto node = parse_socket_address(call_id.substr(call_id.find('@') + 1));
+  if (!node) return std::nullopt;
+  return ProbeResponse{*node, response.status_code};
+}
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sip/gateway_rules.h"
+
+namespace sigedge::gateway {
+
+struct ProbeResponse {
+  SocketAddress node;
+  std::uint32_t status_code = 0;
+};
+
+// The OPTIONS requests with which a gateway process probes the nodes of the core.
+class CoreProbes {
+ public:
+  // `secret` starts the Call-ID of every probe. Only the core sees it, so no caller can make the
+  // core relay a response that passes for one to a probe. `options` must outlive this object.
+  CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret);
+
+  [[nodiscard]] Bytes make_probe(const SocketAddress& node, std::uint64_t probe_id) const;
+  // Returns nothing unless `text` is a response to a probe with this secret.
+  [[nodiscard]] std::optional<ProbeResponse> parse_response(std::string_view text) const;
+
+ private:
+  const sip::GatewayOptions& options_;
+  std::string call_id_prefix_;
+};
+
+}  // namespace sigedge::gateway

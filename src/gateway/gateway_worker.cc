@@ -1,0 +1,232 @@
+#include "gateway/gateway_worker.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace sigedge::gateway {
+namespace {
+
+// `handle_entry` may append to `queue` if it takes its entry by value.
+template <typename Entry>
+void drain_queue(std::vector<Entry>& queue, auto prefetch_entry, auto handle_entry) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  std::size_t prefetched_count = 0;
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    while (prefetched_count < std::min(index + kPrefetchDistance, queue.size())) {
+      prefetch_entry(queue[prefetched_count++]);
+    }
+    handle_entry(std::move(queue[index]));
+  }
+  queue.clear();
+}
+
+}  // namespace
+
+GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
+                             std::shared_ptr<const KeyRing> key_ring, RandomSource& random,
+                             service::MetricsRegistry& metrics, GatewayWorkerOutput& output)
+    : options_(std::move(options)),
+      random_(random),
+      output_(output),
+      metrics_(metrics),
+      relay_(random, *this, options_.id),
+      rules_(options_.sip, std::move(key_ring), options_.id.worker_index),
+      pool_(options_.sip.core_transport, *this),
+      probes_(options_.sip, options_.probe_secret),
+      connection_selector_(options_.core_connection_count),
+      now_(now),
+      last_tick_at_(now),
+      next_tick_at_(now),
+      trunks_expected_at_(now + timing::kJoinPropagationTime) {
+  update_probe_status();
+}
+
+void GatewayWorker::set_core_members(MonotonicTime now, std::span<const CoreMember> members) {
+  pool_.set_members(now, members);
+}
+
+void GatewayWorker::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
+  rules_.set_key_ring(std::move(key_ring));
+}
+
+void GatewayWorker::set_revocations(std::shared_ptr<const Revocations> revocations) {
+  revocations_ = std::move(revocations);
+}
+
+void GatewayWorker::set_gateways(std::span<const GatewayMember> gateways) {
+  has_other_gateway_ = std::ranges::any_of(gateways, [&](const GatewayMember& gateway) {
+    return gateway.name != options_.gateway_name;
+  });
+  rules_.set_legacy_gateway_present(std::ranges::any_of(gateways, [](const GatewayMember& gateway) {
+    return gateway.sip_token_version < sip::kTokenVersion;
+  }));
+}
+
+void GatewayWorker::start_drain(MonotonicTime now) {
+  is_draining_ = true;
+  update_probe_status();
+  relay_.start_drain(now);
+}
+
+void GatewayWorker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
+                                      std::optional<ProxyId> certified_id) {
+  relay_.handle_trunk_open(now, trunk_id, certified_id);
+}
+
+void GatewayWorker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
+  now_ = now;
+  throttle_.count_trunk_message(trunk_id, message.size());
+  relay_.handle_trunk_message(now, trunk_id, message);
+}
+
+void GatewayWorker::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
+  relay_.handle_trunk_close(now, trunk_id);
+}
+
+void GatewayWorker::prefetch_for_trunk_message(ByteView message) const {
+  relay_.prefetch_for_trunk_message(message);
+}
+
+// The source port of a TCP connection is arbitrary, so only a datagram's port is checked.
+bool GatewayWorker::is_core(const sip::Peer& source) const {
+  return (source.transport == Transport::kTcp ? pool_.has_node_ip(source.address.ip)
+                                              : pool_.has_node(source.address)) ||
+         std::ranges::count(options_.additional_core_ips, source.address.ip) > 0;
+}
+
+void GatewayWorker::handle_probe_response(const ProbeResponse& response) {
+  pool_.record_probe_response(response.node, response.status_code);
+}
+
+void GatewayWorker::handle_connect_failure(const SocketAddress& node) {
+  pool_.record_connect_failure(node);
+}
+
+void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome,
+                                      ByteView unsent_message) {
+  now_ = now;
+  const auto entry = deliveries_.extract(id);
+  SIGEDGE_CHECK(!entry.empty());
+  const Delivery& delivery = entry.mapped();
+  if (outcome == DeliveryOutcome::kDelivered) pool_.record_tcp_acknowledgement(delivery.node);
+  if (!delivery.key) return;
+  activity_.finish_uplink_message();
+  uplink_bytes_.release(delivery.identity, delivery.size);
+  complete_uplink(delivery, outcome, unsent_message);
+}
+
+void GatewayWorker::handle_timeout(MonotonicTime now) {
+  now_ = now;
+  relay_.handle_timeout(now);
+  if (next_tick_at_ <= now) handle_tick();
+}
+
+void GatewayWorker::finish_batch(MonotonicTime now) {
+  now_ = now;
+  drain_queue(
+      queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
+      [&](const MessageKey& key) { relay_.confirm_delivery(now, key); });
+  for (const MessageKey& key : std::exchange(queued_cancellations_, {})) {
+    relay_.cancel_delivery(key);
+  }
+  drain_queue(
+      queued_messages_,
+      [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
+      std::bind_front(&GatewayWorker::submit_downlink, this));
+
+  if (throttle_.has_trunk_backlog()) relay_.report_saturation(now);
+  const bool was_throttled = std::exchange(is_throttled_, throttle_.finish_iteration());
+  if (is_throttled_ != was_throttled) output_.set_core_reads_paused(is_throttled_);
+}
+
+MonotonicTime GatewayWorker::get_next_deadline() const {
+  // The throttle needs a next batch even if no trunk has more input.
+  return is_throttled_ ? now_ : std::min(next_tick_at_, relay_.get_next_deadline());
+}
+
+bool GatewayWorker::send_trunk_message(TrunkId trunk_id, ByteView message) {
+  return output_.send_trunk_message(trunk_id, message);
+}
+
+void GatewayWorker::close_trunk(TrunkId trunk_id) { output_.close_trunk(trunk_id); }
+
+TrunkVersion GatewayWorker::get_trunk_version(TrunkId trunk_id) const {
+  return output_.get_trunk_version(trunk_id);
+}
+
+std::size_t GatewayWorker::get_queued_byte_count(TrunkId trunk_id) const {
+  return output_.get_queued_byte_count(trunk_id);
+}
+
+void GatewayWorker::open_connections(const SocketAddress& node) {
+  if (options_.sip.core_transport != Transport::kTcp) return;
+  output_.maintain_connections(node, connection_selector_.get_connection_count());
+}
+
+void GatewayWorker::close_connections(const SocketAddress& node) {
+  if (options_.sip.core_transport == Transport::kTcp) output_.release_connections(node);
+}
+
+// Probes take random connections, which keeps the core from closing any as idle. Every second one
+// avoids the overflow connections, whose backlog says nothing about the node.
+void GatewayWorker::send_probe(const SocketAddress& node) {
+  const std::uint64_t probe_id = random_.generate_u64();
+  const std::size_t connection_count = now_.time_since_epoch() / kCoreProbeInterval % 2 == 0
+                                           ? options_.core_connection_count
+                                           : connection_selector_.get_connection_count();
+  output_.send_to_core({node, options_.sip.core_transport}, probe_id % connection_count,
+                       {.id = add_delivery({.node = node}),
+                        .content = probes_.make_probe(node, probe_id),
+                        .deadline = now_ + 2 * kCoreProbeInterval,
+                        .is_probe = true});
+}
+
+void GatewayWorker::report_node_state(const SocketAddress& node, CoreNodeState state) {
+  output_.report_node_state(node, state);
+}
+
+void GatewayWorker::withdraw_unsent_messages(const SocketAddress& node) {
+  if (options_.sip.core_transport == Transport::kTcp) output_.fail_unsent_messages(node);
+}
+
+void GatewayWorker::set_core_reachable(bool is_reachable) {
+  relay_.set_core_reachable(now_, is_reachable);
+  // Another gateway now delivers the phones' retransmissions, so the kernel must not deliver the
+  // first copies when the network heals.
+  if (!is_reachable && has_other_gateway_) {
+    output_.reset_connections(1us, {"the core is unreachable"});
+  }
+}
+
+DeliveryId GatewayWorker::add_delivery(const Delivery& delivery) {
+  deliveries_.emplace(++last_delivery_id_, delivery);
+  return last_delivery_id_;
+}
+
+void GatewayWorker::handle_tick() {
+  next_tick_at_ = now_ + kGatewayTickInterval;
+  const Duration gap = now_ - std::exchange(last_tick_at_, now_);
+  if (gap > timing::kPauseThreshold) trunks_expected_at_ = now_ + timing::kJoinPropagationTime;
+  if (gap > timing::kSendTimeout) {
+    output_.reset_connections(0us, {"its input is too old after a pause"});
+  }
+  rules_.advance_time(now_);
+  pool_.handle_tick(now_);
+  transactions_.handle_timeout(now_);
+  update_probe_status();
+
+  const RelayStatistics statistics = relay_.get_statistics();
+  last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
+  metrics_.publish_statistics(statistics);
+  metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
+  metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
+}
+
+void GatewayWorker::update_probe_status() {
+  if (is_draining_) return rules_.set_probe_status({503, "Draining"});
+  rules_.set_probe_status(has_trunk() ? sip::Status{200, "OK"} : sip::Status{503, "No Trunk"});
+}
+
+}  // namespace sigedge::gateway

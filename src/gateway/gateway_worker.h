@@ -1,0 +1,158 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "gateway/connection_selector.h"
+#include "gateway/downlink_throttle.h"
+#include "gateway/drain_policy.h"
+#include "gateway/local_responses.h"
+#include "gateway/relay.h"
+#include "gateway/worker_metrics.h"
+#include "gateway/worker_types.h"
+#include "protocol/membership.h"
+#include "protocol/revocations.h"
+#include "sip/transaction_layer.h"
+
+namespace sigedge::gateway {
+
+// One thread's share of a gateway. It joins a Relay to the core through the proxy rules, the
+// transaction layer and the core pool, and decides when a message is acknowledged or reported as
+// not sent (P5). It performs no I/O and reads no clock. `now` must not decrease. Not thread-safe.
+//
+// Call finish_batch() after any other calls, before waiting for input.
+class GatewayWorker final : private RelayOutput,
+                            private CorePoolOutput,
+                            private sip::TransactionOutput {
+ public:
+  // `random`, `metrics` and `output` must outlive the worker. Calls no method of `output`.
+  GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
+                std::shared_ptr<const KeyRing> key_ring, RandomSource& random,
+                service::MetricsRegistry& metrics, GatewayWorkerOutput& output);
+
+  // Requires at least one member, and precedes any other call.
+  void set_core_members(MonotonicTime now, std::span<const CoreMember> members);
+  void set_key_ring(std::shared_ptr<const KeyRing> key_ring);
+  void set_revocations(std::shared_ptr<const Revocations> revocations);
+  void set_gateways(std::span<const GatewayMember> gateways);
+  void start_drain(MonotonicTime now);
+
+  // These four are as in Relay.
+  void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
+                         std::optional<ProxyId> certified_id = {});
+  void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
+  void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
+  void prefetch_for_trunk_message(ByteView message) const;
+
+  [[nodiscard]] bool is_core(const sip::Peer& source) const;
+  // Requires is_core(source).
+  void handle_core_frame(MonotonicTime now, const sip::Peer& source, const sip::Frame& frame);
+  void handle_probe_response(const ProbeResponse& response);
+  // An attempt to connect has failed, and `node` has no open connection.
+  void handle_connect_failure(const SocketAddress& node);
+  // Call it once for each CoreMessage with an ID. `unsent_message` is its content if a request has
+  // the outcome kUnreachable.
+  void complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome,
+                         ByteView unsent_message = {});
+
+  void handle_timeout(MonotonicTime now);
+  // Sends the acknowledgements and downlink messages that the preceding calls have queued.
+  void finish_batch(MonotonicTime now);
+  // Any other call may change the result.
+  [[nodiscard]] MonotonicTime get_next_deadline() const;
+
+  [[nodiscard]] bool has_trunk() const { return relay_.has_trunk(); }
+  [[nodiscard]] const CorePool& get_core_pool() const { return pool_; }
+  [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
+  [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
+    return relay_.find_identity(endpoint);
+  }
+
+ private:
+  // A phone's message or a probe, on its way to the core.
+  struct Delivery {
+    std::optional<MessageKey> key;  // Empty for a probe.
+    IdentityHash identity{};
+    std::size_t size = 0;
+    MonotonicTime deadline;
+    SocketAddress node;
+    std::optional<sip::TransactionKey> transaction;  // Set for a request.
+  };
+
+  // gateway_worker_uplink.cc
+  void deliver_message(const UplinkMessage& message) override;
+  void forward_response(sip::UplinkDecision decision, const Delivery& delivery);
+  void forward_request(const sip::Message& request, sip::UplinkDecision decision,
+                       Delivery delivery);
+  [[nodiscard]] sip::NextHop select_next_hop(const EndpointId& endpoint,
+                                             const sip::Message& request,
+                                             const sip::UplinkDecision& decision);
+  // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
+  std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
+  void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
+  void report_response(MonotonicTime now, IdentityHash identity, Duration response_time) override;
+
+  // gateway_worker_downlink.cc
+  void send_to_phone(const EndpointId& endpoint, Bytes message);
+  bool send_on_flow(sip::FlowMessage message) override;
+  void submit_downlink(sip::FlowMessage message);
+  void report_transmission(std::uint64_t message_number, ByteView message) override;
+  void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
+  // `outcome` is empty if the Relay refused the message.
+  void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome);
+  // Does nothing for a response or an ACK.
+  void answer_core_request(ByteView forwarded_message, const LocalResponse& response);
+
+  // gateway_worker.cc
+  bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
+  void close_trunk(TrunkId trunk_id) override;
+  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId trunk_id) const override;
+  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
+  void open_connections(const SocketAddress& node) override;
+  void close_connections(const SocketAddress& node) override;
+  void send_probe(const SocketAddress& node) override;
+  void report_node_state(const SocketAddress& node, CoreNodeState state) override;
+  void withdraw_unsent_messages(const SocketAddress& node) override;
+  void set_core_reachable(bool is_reachable) override;
+  DeliveryId add_delivery(const Delivery& delivery);
+  void handle_tick();
+  void update_probe_status();
+
+  const GatewayWorkerOptions options_;
+  RandomSource& random_;
+  GatewayWorkerOutput& output_;
+  WorkerMetrics metrics_;
+  Relay relay_;
+  sip::GatewayRules rules_;
+  sip::TransactionLayer transactions_{sip::TransactionRole::kGateway, *this};
+  CorePool pool_;
+  CoreProbes probes_;
+  ConnectionSelector connection_selector_;
+  DownlinkThrottle throttle_;
+  WorkerActivity activity_;
+
+  absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
+  DeliveryId last_delivery_id_ = 0;
+  FairPool uplink_bytes_{sip_transport::kQueuedByteLimits};  // Of `deliveries_`.
+  absl::flat_hash_map<std::uint64_t, sip::TransactionKey> keys_by_message_number_;
+  // For the Relay, which its own output must not call.
+  std::vector<sip::FlowMessage> queued_messages_;
+  std::vector<MessageKey> queued_confirmations_;
+  std::vector<MessageKey> queued_cancellations_;
+
+  std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.
+  bool has_other_gateway_ = false;
+  bool is_draining_ = false;
+  bool is_throttled_ = false;
+  MonotonicTime now_;
+  MonotonicTime last_tick_at_;
+  MonotonicTime next_tick_at_;
+  MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
+  MonotonicTime last_busy_time_;
+};
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,105 @@
+// The part of GatewayWorker that carries messages from the core to phones.
+#include <utility>
+
+#include "base/check.h"
+#include "gateway/gateway_worker.h"
+
+namespace sigedge::gateway {
+
+void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source,
+                                      const sip::Frame& frame) {
+  now_ = now;
+  const bool is_request = !frame.text.starts_with("SIP/");
+  // The core has given up a request that waited for this long a pause.
+  if (is_request && now - last_tick_at_ > timing::kSendTimeout) return;
+
+  sip::DownlinkDecision decision = rules_.route_downlink(source, frame);
+  if (!decision.is_forwarded() && !is_request) {
+    if (const auto response = probes_.parse_response(frame.text)) {
+      // The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
+      if (source.transport == Transport::kUdp) output_.share_probe_response(*response);
+      return handle_probe_response(*response);
+    }
+  }
+  metrics_.messages.count_downlink(decision.outcome);
+  const EndpointId& endpoint = decision.endpoint;
+  output_.trace_downlink(endpoint, source, frame.text);
+  if (decision.is_forwarded()) {
+    activity_.record_downlink_message();
+    if (decision.status_code != 0) {
+      activity_.record_invite_response(decision.invite_branch, decision.status_code);
+    }
+    if (is_request && source.transport == Transport::kTcp) throttle_.count_core_request();
+    transactions_.send_message(now, endpoint, source.transport,
+                               replace_timeout_ack(std::move(decision.message)));
+  } else if (!decision.message.empty()) {
+    output_.send_to_core(decision.return_path.source, 0,
+                         {.endpoint = endpoint, .content = std::move(decision.message)});
+  }
+}
+
+void GatewayWorker::send_to_phone(const EndpointId& endpoint, Bytes message) {
+  if (message.empty()) return;
+  transactions_.send_message(now_, endpoint, Transport::kUdp, std::move(message));
+}
+
+bool GatewayWorker::send_on_flow(sip::FlowMessage message) {
+  // While proxies are connecting, a missing trunk is about to open. After a pause, a 503 could also
+  // end a transaction that the core has meanwhile continued through another gateway.
+  message.fails_fast &=
+      now_ >= trunks_expected_at_ && now_ - last_tick_at_ <= timing::kPauseThreshold;
+  queued_messages_.push_back(std::move(message));
+  return true;
+}
+
+void GatewayWorker::submit_downlink(sip::FlowMessage message) {
+  if (const auto number =
+          relay_.send_message(now_, message.key.endpoint, std::move(message.content),
+                              {message.timeout, message.fails_fast})) {
+    keys_by_message_number_.emplace(*number, message.key);
+  } else {
+    complete_downlink(message.key, std::nullopt);
+  }
+}
+
+void GatewayWorker::report_transmission(std::uint64_t /*message_number*/, ByteView message) {
+  if (to_string_view(message).starts_with("INVITE ")) answer_core_request(message, kTryingResponse);
+}
+
+void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outcome,
+                                  Bytes /*message*/) {
+  const auto key = keys_by_message_number_.extract(message_number);
+  SIGEDGE_CHECK(!key.empty());
+  complete_downlink(key.mapped(), outcome);
+}
+
+void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
+                                      std::optional<SendOutcome> outcome) {
+  metrics_.messages.count_send(outcome);
+  const auto message = transactions_.complete_send(now_, key, outcome);
+  if (!message) return;
+  const sip::Message parsed = sip::parse_message(to_string_view(message->content));
+  const LocalResponse response = select_failure_response(parsed, message->outcome);
+  output_.report_phone_event(
+      {}, key.endpoint,
+      fmt::format("{} not delivered: {}", parsed.is_request() ? parsed.method : "response",
+                  response.reason));
+  if (message->outcome != SendOutcome::kTimedOut || !sip::is_initial_invite(parsed)) {
+    answer_core_request(message->content, response);
+  } else if (has_other_gateway_) {
+    answer_core_request(add_timeout_tag(parsed), response);
+  } else {
+    answer_core_request(message->content, response);
+    send_to_phone(key.endpoint, sip::make_cancel(parsed));
+  }
+}
+
+void GatewayWorker::answer_core_request(ByteView forwarded_message, const LocalResponse& response) {
+  auto decision = sip::GatewayRules::answer_undelivered_downlink(
+      forwarded_message, response.status, sip::make_reason_header(response.reason));
+  if (decision && decision->return_path) {
+    output_.send_response(*decision->return_path, {.content = std::move(decision->message)});
+  }
+}
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,161 @@
+// The part of GatewayWorker that carries messages from phones to the core.
+#include <algorithm>
+#include <utility>
+
+#include "gateway/gateway_worker.h"
+
+namespace sigedge::gateway {
+namespace {
+
+// An identity with a larger backlog sends its responses on an overflow connection, because other
+// phones' responses share the request's connection.
+constexpr std::size_t kMaxResponseBacklogSize = std::size_t{256} << 10;
+
+sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
+  if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
+  return outcome == DeliveryOutcome::kUnconfirmed ? sip::RequestProgress::kUnconfirmed
+                                                  : sip::RequestProgress::kNotSent;
+}
+
+}  // namespace
+
+void GatewayWorker::deliver_message(const UplinkMessage& message) {
+  const EndpointId& endpoint = message.key.peer;
+  if (revocations_ && (message.flow_created_at
+                           ? revocations_->is_revoked(message.identity, *message.flow_created_at)
+                           : revocations_->is_blocked(message.identity))) {
+    output_.report_phone_event(message.identity, endpoint, "message refused: revoked");
+    return metrics_.revoked_message_count.increment();
+  }
+  const std::string_view text = to_string_view(message.content);
+  // A new flow's first message precedes path validation, which its retransmission follows. A proxy
+  // of version 1 reports neither field.
+  if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
+    return queued_cancellations_.push_back(message.key);
+  }
+  sip::UplinkDecision decision =
+      rules_.route_uplink(endpoint, message.identity, text, message.phone_address);
+  metrics_.messages.count_uplink(decision.outcome);
+  if (!decision.is_forwarded()) {
+    if (decision.outcome != sip::Outcome::kLocal) {
+      output_.report_phone_event(
+          message.identity, endpoint,
+          fmt::format("message refused: {}",
+                      sip::kOutcomeNames[static_cast<std::size_t>(decision.outcome)]));
+    }
+    send_to_phone(endpoint, std::move(decision.message));
+    return queued_confirmations_.push_back(message.key);
+  }
+
+  output_.trace_identity(endpoint, message.identity);
+  const Delivery delivery{message.key, hash_identity(message.identity), decision.message.size(),
+                          now_ + std::min(message.time_to_deadline, timing::kSendTimeout)};
+  if (!decision.return_path) {
+    forward_request(sip::parse_message(text), std::move(decision), delivery);
+  } else {
+    forward_response(std::move(decision), delivery);
+  }
+}
+
+void GatewayWorker::forward_response(sip::UplinkDecision decision, const Delivery& delivery) {
+  auto response = start_uplink(delivery, std::move(decision.message));
+  if (!response) return;
+  const sip::ReturnPath& path = *decision.return_path;
+  const sip::Peer node{{path.source.address.ip, path.listening_port}, Transport::kTcp};
+  if (path.source.transport == Transport::kTcp &&
+      uplink_bytes_.get_usage(delivery.identity) > kMaxResponseBacklogSize &&
+      pool_.has_node(node.address)) {
+    output_.send_to_core(node, connection_selector_.select_overflow_connection(delivery.identity),
+                         *std::move(response));
+  } else {
+    output_.send_response(path, *std::move(response));
+  }
+}
+
+void GatewayWorker::forward_request(const sip::Message& request, sip::UplinkDecision decision,
+                                    Delivery delivery) {
+  const EndpointId& endpoint = delivery.key->peer;
+  const sip::NextHop next_hop = select_next_hop(endpoint, request, decision);
+  const sip::Reception reception =
+      transactions_.receive_message(now_, endpoint, request, next_hop, delivery.identity);
+  if (reception == sip::Reception::kAbsorb) return queued_confirmations_.push_back(*delivery.key);
+  if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
+
+  delivery.node = next_hop.peer.address;
+  delivery.transaction =
+      sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
+  const std::size_t connection_index = connection_selector_.select_connection(
+      now_, delivery.identity,
+      std::hash<std::string_view>()(request.get_value(sip::HeaderType::kCallId)), delivery.size,
+      request.method != "ACK");
+  if (connection_selector_.is_common(connection_index)) {
+    transactions_.watch_response(*delivery.transaction);
+  }
+  if (auto message = start_uplink(delivery, std::move(decision.message))) {
+    output_.send_to_core(next_hop.peer, connection_index, *std::move(message));
+  }
+}
+
+sip::NextHop GatewayWorker::select_next_hop(const EndpointId& endpoint, const sip::Message& request,
+                                            const sip::UplinkDecision& decision) {
+  SocketAddress node;
+  if (const auto transaction_peer = transactions_.find_transaction_peer(endpoint, request)) {
+    node = transaction_peer->address;
+  } else if (!sip::is_in_dialog(request)) {
+    node = pool_.select_node(endpoint);
+  } else if (const auto route = sip::parse_host_port(decision.next_hop)) {
+    node = pool_.select_dialog_node(endpoint, *route);
+  } else {
+    node = pool_.select_dialog_node(
+        endpoint, sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port);
+  }
+  return {{node, sip::select_transport(options_.sip.core_transport, decision.message.size())},
+          output_.count_lost_connections(node)};
+}
+
+std::optional<CoreMessage> GatewayWorker::start_uplink(const Delivery& delivery, Bytes content) {
+  if (!uplink_bytes_.try_acquire(delivery.identity, delivery.size)) {
+    output_.report_queue_overflow();
+    complete_uplink(delivery, DeliveryOutcome::kQueueFull, {});
+    return std::nullopt;
+  }
+  activity_.start_uplink_message();
+  return CoreMessage{add_delivery(delivery), delivery.key->peer, std::move(content),
+                     delivery.identity, delivery.deadline};
+}
+
+// A message that may not have arrived stays unacknowledged, so that its send times out (P5).
+void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome outcome,
+                                    ByteView unsent_message) {
+  const MessageKey& key = *delivery.key;
+  if (delivery.transaction) {
+    transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
+  }
+  if (outcome == DeliveryOutcome::kUnconfirmed) return;
+  if (outcome == DeliveryOutcome::kDelivered) return queued_confirmations_.push_back(key);
+
+  const auto answer_request = [&](sip::Status status, std::string_view reason) {
+    output_.report_phone_event({}, key.peer,
+                               fmt::format("message not sent to the core: {}", reason));
+    send_to_phone(key.peer, sip::answer_undelivered_request(
+                                sip::parse_message(to_string_view(unsent_message)), status,
+                                sip::make_reason_header(reason)));
+  };
+  if (delivery.transaction && options_.sip.core_transport == Transport::kUdp &&
+      unsent_message.size() > sip::kMaxUdpMessageSize) {
+    answer_request(sip::kMessageTooLarge, "core-has-no-tcp");
+    queued_confirmations_.push_back(key);
+  } else if (now_ < delivery.deadline) {
+    queued_cancellations_.push_back(key);
+  } else {
+    // Before the deadline, another gateway could still have delivered a retransmission.
+    answer_request({503, "Service Unavailable"}, "no-core");
+  }
+}
+
+void GatewayWorker::report_response(MonotonicTime now, IdentityHash identity,
+                                    Duration response_time) {
+  connection_selector_.record_response(now, identity, response_time);
+}
+
+}  // namespace sigedge::gateway

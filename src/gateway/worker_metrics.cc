@@ -1,0 +1,50 @@
+#include "gateway/worker_metrics.h"
+
+namespace sigedge::gateway {
+namespace {
+
+service::Counter& add_drop_counter(service::MetricsRegistry& registry, const char* reason) {
+  return registry.add_counter("sigedge_gateway_frames_dropped_total",
+                              "Trunk frames that the gateway discarded.", {{"reason", reason}});
+}
+
+}  // namespace
+
+WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
+    : messages(registry),
+      revoked_message_count(registry.add_counter(
+          "sigedge_gateway_revoked_messages_total",
+          "Discarded messages of revoked phones, which a proxy should not have relayed.")),
+      absorbed_request_count(
+          registry.add_counter("sigedge_gateway_absorbed_requests_total",
+                               "Repeated requests that were not sent to the core again.")),
+      untracked_request_count(registry.add_counter(
+          "sigedge_gateway_untracked_requests_total",
+          "Requests that were forwarded without transaction state, for lack of memory.")),
+      trunk_count(registry.add_gauge("sigedge_gateway_trunks", "Live trunks from proxy workers.")),
+      pending_send_count(registry.add_gauge("sigedge_gateway_pending_messages",
+                                            "Messages that await a phone's acknowledgement.")),
+      retransmission_count(registry.add_counter("sigedge_gateway_retransmissions_total",
+                                                "Retransmissions toward phones.")),
+      second_copy_count(
+          registry.add_counter("sigedge_gateway_second_copies_total",
+                               "Messages that were also sent on a phone's second route.")),
+      redirected_fragment_count(registry.add_counter(
+          "sigedge_gateway_redirected_fragments_total",
+          "Fragments passed on to a gateway to which their proxy has no trunk.")),
+      duplicate_fragment_count(add_drop_counter(registry, "duplicate")),
+      rejected_fragment_count(add_drop_counter(registry, "rejected")),
+      trunk_overflow_count(add_drop_counter(registry, "trunk_overflow")) {}
+
+void WorkerMetrics::publish_statistics(const RelayStatistics& statistics) {
+  trunk_count.set_value(statistics.trunk_count);
+  pending_send_count.set_value(statistics.pending_send_count);
+  retransmission_count.set_total(statistics.retransmission_count);
+  second_copy_count.set_total(statistics.second_copy_count);
+  redirected_fragment_count.set_total(statistics.redirected_fragment_count);
+  duplicate_fragment_count.set_total(statistics.duplicate_fragment_count);
+  rejected_fragment_count.set_total(statistics.rejected_fragment_count);
+  trunk_overflow_count.set_total(statistics.trunk_overflow_count);
+}
+
+}  // namespace sigedge::gateway
