@@ -25,20 +25,21 @@ def count_acknowledged(agent):
     return agent.get_metric("sigedge_flow_sends_total", result="acknowledged")
 
 
-def wait_for_uplink_count(gateway, message_count):
-    wait_until(
-        lambda: gateway.get_metric("sigedge_sip_messages_total", direction="uplink")
-        == message_count,
-        f"the gateway has received {message_count} messages",
-    )
+def send_to_gateway(phone, gateway, request):
+    # The counter includes each retransmission of an earlier request that the core did not take.
+    def count_attempts():
+        return gateway.get_metric("sigedge_sip_messages_total", direction="uplink")
+
+    attempt_count = count_attempts()
+    phone.send_message(request)
+    wait_until(lambda: count_attempts() > attempt_count, "the gateway has received the request")
 
 
 def test_message_is_acknowledged_only_after_the_cores_tcp_has(start_cluster, ports):
     cluster = start_cluster(core_transport="tcp", overrides={"gateway.core.connections": 1})
     agent, gateway = cluster.start_agent(), cluster.gateways[0]
     with open_phone(agent, ports) as phone, socket.socket() as listener:
-        phone.send_message(phone.make_request())
-        wait_for_uplink_count(gateway, 1)
+        send_to_gateway(phone, gateway, phone.make_request())
         time.sleep(0.3)
         assert count_acknowledged(agent) == 0
 
@@ -48,8 +49,7 @@ def test_message_is_acknowledged_only_after_the_cores_tcp_has(start_cluster, por
         wait_until(lambda: count_acknowledged(agent) == 1, "the queued message is acknowledged")
 
         # This message fits the gateway's send buffer, but not the core's receive window.
-        phone.send_message(phone.make_request(body=b"x" * 20000 + b"end"))
-        wait_for_uplink_count(gateway, 2)
+        send_to_gateway(phone, gateway, phone.make_request(body=b"x" * 20000 + b"end"))
         time.sleep(0.3)
         assert count_acknowledged(agent) == 1
         with listener.accept()[0] as connection:
