@@ -200,11 +200,7 @@ Result<> FaultInjector::filter_packets(const Event& event) {
   const std::size_t first_index = get_faults().size();
   const RunTime start = read_time();
   if (Result<> added = network_->add_filter(filter_id, event); !added) return added;
-  for (const NodeId& node : event.nodes) {
-    add_fault(event.action == Action::kIsolate
-                  ? Fault{node, FaultKind::kIsolation, {start}, event.peers, {read_time()}}
-                  : Fault{node, FaultKind::kOverload, {start}, /*lost_peers=*/0, {read_time()}});
-  }
+  add_network_faults(event, {start}, {read_time()});
   schedule_at(start + event.duration, [=, this, end_index = get_faults().size()] {
     const RunTime repair_time = read_time();
     Result<> ended = VirtualNetwork::remove_filter(filter_id);

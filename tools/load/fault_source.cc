@@ -2,12 +2,14 @@
 
 #include <absl/algorithm/container.h>
 
+#include "load/scenario_events.h"
+
 namespace sigedge::load {
 
 using checker::Fault;
 using checker::FaultKind;
 
-FaultSource::FaultSource(const Scenario& scenario) {
+FaultSource::FaultSource(const Scenario& scenario) : topology_(scenario.topology) {
   for (const Role role : kNodeRoles) {
     for (std::size_t index = scenario.cluster.initial_node_counts[role];
          index < scenario.topology.node_counts[role]; ++index) {
@@ -19,6 +21,17 @@ FaultSource::FaultSource(const Scenario& scenario) {
 std::size_t FaultSource::add_fault(const Fault& fault) {
   faults_.push_back(fault);
   return faults_.size() - 1;
+}
+
+void FaultSource::add_network_faults(const Event& event, const checker::Interval& interval,
+                                     const checker::Interval& confirmed_interval) {
+  if (event.action == Action::kIsolate) {
+    for (const auto& [node, peers] : list_lost_peers(event, topology_)) {
+      add_fault({node, FaultKind::kIsolation, interval, peers, confirmed_interval});
+    }
+  }
+  if (event.action != Action::kLimitPacketRate) return;
+  for (const NodeId& node : event.nodes) add_fault({node, FaultKind::kOverload, interval, 0});
 }
 
 std::vector<Fault*> FaultSource::find_open_faults(const NodeId& node,
@@ -36,10 +49,9 @@ std::vector<Fault*> FaultSource::find_open_faults(const NodeId& node,
 Result<> DeclaredFaults::apply_event(const Event& event) {
   using enum FaultKind;
   const checker::Interval bounded{event.time, event.time + event.duration};
+  add_network_faults(event, bounded, {checker::kNever, checker::kNever});
   for (const NodeId& node : event.nodes) {
     if (event.action == Action::kPause) add_fault({node, kPause, bounded});
-    if (event.action == Action::kIsolate) add_fault({node, kIsolation, bounded, event.peers});
-    if (event.action == Action::kLimitPacketRate) add_fault({node, kOverload, bounded, 0});
     if (event.action == Action::kDrain) add_fault({node, kAbsence, {event.time}});
     if ((event.action == Action::kKill || event.is_restart()) &&
         find_open_faults(node, {kCrash, kAbsence}).empty()) {

@@ -63,8 +63,8 @@ class TimedPhase {
     std::vector<NodeId> failing_proxies;
     const bool is_failure = event.action == Action::kKill || event.is_restart() ||
                             event.action == Action::kPause || event.action == Action::kIsolate;
-    for (const NodeId& node : event.nodes) {
-      const checker::Fault fault{.node = node, .lost_peers = event.peers};
+    for (const auto& [node, peers] : list_lost_peers(event, scenario_.topology)) {
+      const checker::Fault fault{.node = node, .lost_peers = peers};
       if (is_failure && fault.is_failure_of(Role::kProxy) && !has_failed(node, time)) {
         failing_proxies.push_back(node);
       }

@@ -45,6 +45,9 @@ enum class Action : std::uint8_t {
 // Why the phones of kSendToUnreachable acknowledge no message.
 enum class UnreachableState : std::uint8_t { kOffline, kClosed, kUnresponsive };
 
+// The packets that kIsolate drops, as seen from its target.
+enum class LinkDirection : std::uint8_t { kBoth, kOutbound, kInbound };
+
 struct Event {
   RunTime time{};
   Action action = Action::kKill;
@@ -54,6 +57,8 @@ struct Event {
   Duration duration{};
   checker::PeerMask peers = checker::kAllPeers;
   std::vector<NodeId> peer_nodes;  // The nodes that `from` names, in addition to `peers`.
+  std::vector<std::size_t> peer_core_indexes;
+  LinkDirection link_direction = LinkDirection::kBoth;
   std::size_t count = 0;
   Direction direction = Direction::kUplink;
   UnreachableState unreachable_state = UnreachableState::kOffline;

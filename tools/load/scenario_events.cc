@@ -52,6 +52,11 @@ const std::vector<std::pair<std::string_view, checker::PeerMask>> kPeerNames = {
     {"core", checker::kCorePeers},
     {"control", checker::kControlPeers}};
 
+const std::vector<std::pair<std::string_view, LinkDirection>> kLinkDirectionNames = {
+    {"both", LinkDirection::kBoth},
+    {"outbound", LinkDirection::kOutbound},
+    {"inbound", LinkDirection::kInbound}};
+
 void read_target(const ConfigValue& value, const Scenario& scenario, Event& event) {
   event.target = value.read_string();
   event.nodes = resolve_target(event.target, scenario.topology);
@@ -84,7 +89,7 @@ void add_new_node(std::string_view target, checker::Topology& topology) {
   }
 }
 
-void read_peers(const ConfigValue& value, const checker::Topology& topology, Event& event) {
+void read_peers(const ConfigValue& value, const Scenario& scenario, Event& event) {
   if (!value.is_present()) return;
   event.peers = 0;
   for (const ConfigValue& element : value.is_array() ? value.read_array(1) : std::vector{value}) {
@@ -93,9 +98,10 @@ void read_peers(const ConfigValue& value, const checker::Topology& topology, Eve
       event.peers |= element.read_enum(kPeerNames);
       continue;
     }
-    const std::vector<NodeId> nodes = resolve_target(name, topology);
-    if (nodes.empty()) element.reject("ROLE:INDEX, ROLE:all or zone:INDEX within the cluster");
-    event.peer_nodes.insert(event.peer_nodes.end(), nodes.begin(), nodes.end());
+    Event peer;
+    read_target(element, scenario, peer);
+    absl::c_copy(peer.nodes, std::back_inserter(event.peer_nodes));
+    absl::c_copy(peer.core_indexes, std::back_inserter(event.peer_core_indexes));
   }
 }
 
@@ -110,7 +116,9 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
   if (event.action == Action::kAdd) add_new_node(table["target"].read_string(), topology);
   switch (event.action) {
     case Action::kIsolate:
-      read_peers(table["from"], topology, event);
+      read_peers(table["from"], scenario, event);
+      event.link_direction =
+          table["direction"].read_enum<LinkDirection>(kLinkDirectionNames, event.link_direction);
       [[fallthrough]];
     case Action::kPause:
       read_duration();
@@ -229,6 +237,32 @@ std::vector<NodeId> resolve_target(std::string_view target, const checker::Topol
   return nodes;
 }
 
+std::map<NodeId, checker::PeerMask> list_lost_peers(const Event& event,
+                                                    const checker::Topology& topology) {
+  std::map<NodeId, checker::PeerMask> lost_peers;
+  const auto add_cut = [&](const NodeId& node, const std::vector<NodeId>& other_side) {
+    const auto has_all = [&](Role role) {
+      return absl::c_all_of(
+          resolve_target(fmt::format("{}:all", to_string(role)), topology),
+          [&](const NodeId& peer) { return absl::c_linear_search(other_side, peer); });
+    };
+    checker::PeerMask& peers = lost_peers[node];
+    if (node.role == Role::kProxy && has_all(Role::kStore)) peers |= checker::kStorePeers;
+    if ((node.role == Role::kProxy && has_all(Role::kGateway)) ||
+        (node.role == Role::kGateway && has_all(Role::kProxy))) {
+      peers |= checker::kCorePeers;
+    }
+  };
+  std::vector<NodeId> outside_nodes = event.peer_nodes;
+  for (const NodeId& node : event.nodes) std::erase(outside_nodes, node);
+  for (const NodeId& node : outside_nodes) add_cut(node, event.nodes);
+  for (const NodeId& node : event.nodes) {
+    lost_peers[node] = event.peers;
+    add_cut(node, outside_nodes);
+  }
+  return lost_peers;
+}
+
 std::string describe_event(const Event& event) {
   std::string text;
   for (const auto& [name, action] : kActionNames) {
@@ -254,6 +288,12 @@ std::string describe_event(const Event& event) {
   for (const NodeId& peer : event.peer_nodes) {
     text += fmt::format("{}{}", std::exchange(separator, ", "),
                         cluster::make_node_name(peer.role, peer.index));
+  }
+  for (const std::size_t index : event.peer_core_indexes) {
+    text += fmt::format("{}core:{}", std::exchange(separator, ", "), index);
+  }
+  if (event.link_direction != LinkDirection::kBoth) {
+    text += event.link_direction == LinkDirection::kOutbound ? " outbound" : " inbound";
   }
   if (event.duration > 0s) text += fmt::format(" for {:g} s", to_seconds(event.duration));
   return text;

@@ -156,10 +156,11 @@ std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
   const auto add_rules = [&](const IpAddress& ip, std::optional<Role> role) {
     std::vector<std::string> peer_ips;
     if ((event.peers & checker::kPhonePeers) != 0) peer_ips.emplace_back(kPhoneNetwork);
-    if ((event.peers & checker::kCorePeers) != 0) {
-      peer_ips.push_back(to_string(get_core_ip()));
-      for (std::size_t index = 0; index < core_namespaces_.size(); ++index) {
-        if (absl::c_linear_search(event.core_indexes, index)) continue;
+    const bool loses_core = (event.peers & checker::kCorePeers) != 0;
+    if (loses_core) peer_ips.push_back(to_string(get_core_ip()));
+    for (std::size_t index = 0; index < core_namespaces_.size(); ++index) {
+      if (!absl::c_linear_search(event.core_indexes, index) &&
+          (loses_core || absl::c_linear_search(event.peer_core_indexes, index))) {
         peer_ips.push_back(to_string(core_namespaces_[index].ip));
       }
     }
@@ -171,9 +172,12 @@ std::string VirtualNetwork::make_isolation_rules(const Event& event) const {
       }
     }
     if (peer_ips.empty()) return;
-    rules +=
-        fmt::format("ip saddr {0} ip daddr {{ {1} }} drop\nip daddr {0} ip saddr {{ {1} }} drop\n",
-                    to_string(ip), fmt::join(peer_ips, ", "));
+    const auto add_rule = [&](std::string_view own_field, std::string_view peer_field) {
+      rules += fmt::format("ip {} {} ip {} {{ {} }} drop\n", own_field, to_string(ip), peer_field,
+                           fmt::join(peer_ips, ", "));
+    };
+    if (event.link_direction != LinkDirection::kInbound) add_rule("saddr", "daddr");
+    if (event.link_direction != LinkDirection::kOutbound) add_rule("daddr", "saddr");
   };
   for (const NodeId& node : event.nodes) add_rules(namespaces_.at(node).ip, node.role);
   for (const std::size_t index : event.core_indexes) add_rules(core_namespaces_[index].ip, {});

@@ -2,6 +2,7 @@
 
 #include "load/delay_line.h"
 #include "load/nat.h"
+#include "load/scenario_events.h"
 #include "load/segmenting_sender.h"
 #include "load/test_message.h"
 #include "load/timer_wheel.h"
@@ -29,6 +30,25 @@ TEST(ScenarioTest, ZoneHasProxiesStoreAndControlButNoGateway) {
   EXPECT_THAT(scenario->events[0].nodes,
               ElementsAre(NodeId{Role::kProxy, 0}, NodeId{Role::kProxy, 3}, NodeId{Role::kStore, 0},
                           NodeId{Role::kControl, 0}));
+}
+
+TEST(ScenarioTest, ZoneInFromIncludesItsCoreNodes) {
+  const auto scenario = parse_with_suffix(R"(calls = {rate_per_s = 1, core_nodes = 5}
+      [[event]]
+      at_s = 1
+      action = "isolate"
+      target = "gateway:0"
+      from = ["zone:1", "core:0"]
+      direction = "inbound"
+      duration_s = 1)");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  const Event& event = scenario->events[0];
+  EXPECT_THAT(event.peer_core_indexes, ElementsAre(1, 4, 0));
+  EXPECT_EQ(event.link_direction, LinkDirection::kInbound);
+  // The gateway still has other proxies, but the proxy has no other gateway.
+  const auto lost_peers = list_lost_peers(event, scenario->topology);
+  EXPECT_EQ(lost_peers.at({Role::kGateway, 0}), 0);
+  EXPECT_EQ(lost_peers.at({Role::kProxy, 1}), checker::kCorePeers);
 }
 
 TEST(ScenarioTest, LaterEventCanTargetAddedNode) {
