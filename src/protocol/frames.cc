@@ -56,6 +56,20 @@ struct FrameBodyWriter {
   }
   void operator()(const LossNoticeFrame& /*frame*/) const {}
   void operator()(const BusyFrame& frame) const { write_milliseconds(writer, frame.duration); }
+  void operator()(const PhoneStatusFrame& frame) const {
+    writer.write_u64(static_cast<std::uint64_t>(frame.other_proxy_id));
+    write_flag(writer, frame.is_quiet);
+  }
+  void operator()(const GatewayOfferFrame& frame) const {
+    write_flag(writer, frame.is_minority);
+    for (const GatewayId id : frame.gateway_ids) writer.write_u32(static_cast<std::uint32_t>(id));
+  }
+  void operator()(const GatewayNameFrame& frame) const {
+    writer.write_u32(static_cast<std::uint32_t>(frame.gateway_id));
+    writer.write_u8(frame.diversion_quorum);
+    write_flag(writer, frame.is_retransmission);
+  }
+  void operator()(const RenewFrame& /*frame*/) const {}
 };
 
 FragmentFrame read_fragment(ByteReader& body) {
@@ -75,6 +89,12 @@ FragmentFrame read_fragment(ByteReader& body) {
 KeepalivePolicyFrame read_keepalive_policy(ByteReader& body) {
   const KeepalivePolicyFrame frame{read_milliseconds(body)};
   if (frame.min_interval == Duration::zero()) body.set_failed();
+  return frame;
+}
+
+GatewayOfferFrame read_gateway_offer(ByteReader& body) {
+  GatewayOfferFrame frame{.is_minority = read_flag(body)};
+  for (GatewayId& id : frame.gateway_ids) id = GatewayId{body.read_u32()};
   return frame;
 }
 
@@ -128,6 +148,22 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
     case BusyFrame::kType:
       frames.emplace_back(BusyFrame{read_milliseconds(body)});
       break;
+    case PhoneStatusFrame::kType:
+      frames.emplace_back(PhoneStatusFrame{ProxyId{body.read_u64()}, read_flag(body)});
+      body.read_remaining();
+      break;
+    case GatewayOfferFrame::kType:
+      frames.emplace_back(read_gateway_offer(body));
+      body.read_remaining();
+      break;
+    case GatewayNameFrame::kType:
+      frames.emplace_back(
+          GatewayNameFrame{GatewayId{body.read_u32()}, body.read_u8(), read_flag(body)});
+      body.read_remaining();
+      break;
+    case RenewFrame::kType:
+      frames.emplace_back(RenewFrame{});
+      break;
     default:
       body.read_remaining();
   }
@@ -164,8 +200,8 @@ FrameList read_frames(ByteReader& reader) {
   for (std::size_t frame_count = 1; reader.has_remaining(); ++frame_count) {
     const std::uint8_t type = reader.read_u8();
     ByteReader body(reader.read_bytes(reader.read_u16()));
-    if (frame_count <= kMaxFrameCount) append_frame(type, body, frames);
-    if (frame_count > kMaxFrameCount || !body.is_complete()) reader.set_failed();
+    if (frame_count <= kMaxExtendedFrameCount) append_frame(type, body, frames);
+    if (frame_count > kMaxExtendedFrameCount || !body.is_complete()) reader.set_failed();
   }
   return frames;
 }

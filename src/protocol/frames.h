@@ -131,10 +131,52 @@ struct BusyFrame {
   Duration duration{};  // Sent in milliseconds.
 };
 
+// The next three frames are the path extension. A proxy of release 0.2.0 or older skips them. A
+// receiver ignores bytes after their known fields.
+
+// Uplink, beside every KeepaliveFrame. It requests a GatewayOfferFrame beside the reply.
+struct PhoneStatusFrame {
+  static constexpr std::uint8_t kType = 0x11;
+  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 9;
+
+  ProxyId other_proxy_id{};  // Of the phone's other route; 0 if it has none.
+  bool is_quiet = false;  // The proxy omits a reply that would have only the reply and the offer.
+};
+
+// Identifies a gateway process. Never 0.
+enum class GatewayId : std::uint32_t {};
+
+// Downlink: the gateways that the phone's messages through this proxy may name.
+struct GatewayOfferFrame {
+  static constexpr std::uint8_t kType = 0x12;
+
+  bool is_minority = false;                // The proxy reaches fewer than half of the zones.
+  std::array<GatewayId, 3> gateway_ids{};  // Best first, padded with zeros.
+
+  friend bool operator==(const GatewayOfferFrame&, const GatewayOfferFrame&) = default;
+};
+
+// Uplink, beside a FragmentFrame: which gateway may deliver its message (I13).
+struct GatewayNameFrame {
+  static constexpr std::uint8_t kType = 0x13;
+
+  GatewayId gateway_id{};  // The same in every copy of a message; 0 before the first offer.
+  // Another gateway may deliver the message once this many proxies have diverted the last fragment
+  // to it: 2 for each of two simultaneous copies, 1 for a single one. With 0, no other gateway may.
+  std::uint8_t diversion_quorum = 0;
+  bool is_retransmission = false;
+};
+
+// Downlink: the phone should obtain a new flow now.
+struct RenewFrame {
+  static constexpr std::uint8_t kType = 0x14;
+};
+
 using Frame = std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame,
                            RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame,
                            PathResponseFrame, CloseFrame, RouteAlertFrame, KeepalivePolicyFrame,
-                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame, BusyFrame>;
+                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame, BusyFrame,
+                           PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame, RenewFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);
@@ -142,12 +184,14 @@ MtuProbeFrame make_mtu_probe(Direction direction);
 bool is_full_size(const MtuProbeFrame& uplink_probe);
 
 inline constexpr std::size_t kMaxFrameCount = 4;
+// The limit of a datagram for a phone that has sent a PhoneStatusFrame.
+inline constexpr std::size_t kMaxExtendedFrameCount = 8;
 using FrameList = absl::InlinedVector<Frame, kMaxFrameCount>;
 
 void write_frame(ByteWriter& writer, const Frame& frame);
 
-// Reads to the end of `reader`, and fails it on a malformed frame or on more than kMaxFrameCount.
-// Skips frames of unknown types. The result refers to the reader's input.
+// Reads to the end of `reader`, and fails it on a malformed frame or on more than
+// kMaxExtendedFrameCount. Skips frames of unknown types. The result refers to the reader's input.
 FrameList read_frames(ByteReader& reader);
 
 // Returns the first frame of type T, or nullptr.

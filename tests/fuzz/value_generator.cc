@@ -103,7 +103,7 @@ Bytes ValueGenerator::generate_trunk_message() {
 }
 
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(18)) {
+  switch (generate_index(RenewFrame::kType + 2)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -133,6 +133,15 @@ Frame ValueGenerator::generate_frame() {
       return AlternateRoutesFrame{generate_routes()};
     case LossNoticeFrame::kType:
       return LossNoticeFrame{};
+    case PhoneStatusFrame::kType:
+      return PhoneStatusFrame{ProxyId{generate_index(8)}, generate_bool()};
+    case GatewayOfferFrame::kType:
+      return GatewayOfferFrame{generate_bool(), {GatewayId{generate_index(3)}}};
+    case GatewayNameFrame::kType:
+      return GatewayNameFrame{GatewayId{generate_index(3)},
+                              static_cast<std::uint8_t>(generate_index(4)), generate_bool()};
+    case RenewFrame::kType:
+      return RenewFrame{};
     case BusyFrame::kType:
       return BusyFrame{1ms * (1 << generate_index(20))};
     default:

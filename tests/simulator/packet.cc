@@ -33,6 +33,19 @@ struct FrameDescriber {
   std::string operator()(const AlternateRoutesFrame& /*frame*/) const { return "alternate_routes"; }
   std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
   std::string operator()(const BusyFrame& /*frame*/) const { return "busy"; }
+  std::string operator()(const PhoneStatusFrame& frame) const {
+    return fmt::format("status(other={} quiet={})",
+                       static_cast<std::uint64_t>(frame.other_proxy_id), frame.is_quiet);
+  }
+  std::string operator()(const GatewayOfferFrame& frame) const {
+    return fmt::format("offer({:x} minority={})", static_cast<std::uint32_t>(frame.gateway_ids[0]),
+                       frame.is_minority);
+  }
+  std::string operator()(const GatewayNameFrame& frame) const {
+    return fmt::format("gateway({:x} quorum={})", static_cast<std::uint32_t>(frame.gateway_id),
+                       frame.diversion_quorum);
+  }
+  std::string operator()(const RenewFrame& /*frame*/) const { return "renew"; }
 };
 
 }  // namespace

@@ -81,6 +81,19 @@ TEST(TestVectorTest, OptionalFramesMatch) {
             read_vector("optional_frames"));
 }
 
+TEST(TestVectorTest, ExtensionFramesMatch) {
+  EXPECT_EQ(encode_frames({PhoneStatusFrame{ProxyId{2}, true},
+                           GatewayOfferFrame{false, {GatewayId{7}, GatewayId{8}}},
+                           GatewayNameFrame{GatewayId{7}, 2, false}, RenewFrame{}}),
+            read_vector("extension_frames"));
+}
+
+TEST(FrameSizeTest, GatewayNameFitsBesideAFullFragment) {
+  const Bytes content(kFragmentSize);
+  EXPECT_LE(encode_frames({FragmentFrame{.content = content}, GatewayNameFrame{}}).size(),
+            kMaxPlaintextSize);
+}
+
 TEST(FrameSizeTest, MtuProbeFillsADatagram) {
   EXPECT_EQ(encode_frames({make_mtu_probe(Direction::kUplink)}).size(), kMaxPlaintextSize);
   EXPECT_EQ(encode_frames({make_mtu_probe(Direction::kDownlink)}).size(), kMaxDownlinkFramesSize);
@@ -144,6 +157,9 @@ RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_v
            {RouteAlertFrame{ProxyId{value}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{},
             AlternateRoutesFrame{{small_value, {{ProxyId{value}}}}}},
            {MtuProbeFrame{content}, BusyFrame{1ms * small_value}},
+           {PhoneStatusFrame{ProxyId{value}, flag},
+            GatewayOfferFrame{flag, {GatewayId{small_value}}}, RenewFrame{},
+            GatewayNameFrame{GatewayId{small_value}, 2, flag}},
            {ResyncFrame{ProxyId{value}}}}) {
     const Bytes bytes = encode_frames(frames);
     ByteReader reader(bytes);
@@ -168,7 +184,8 @@ TEST(FrameTest, RejectsInconsistentFragmentsAndTooManyFrames) {
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 2, 2, full}})));
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 2, Bytes(10)}})));
   EXPECT_FALSE(are_frames_valid(encode_frames({FragmentFrame{{}, {}, 0, 1, {}}})));
-  EXPECT_FALSE(are_frames_valid(encode_frames(FrameList(kMaxFrameCount + 1, CloseFrame{}))));
+  EXPECT_FALSE(
+      are_frames_valid(encode_frames(FrameList(kMaxExtendedFrameCount + 1, CloseFrame{}))));
 }
 
 TEST(DatagramStreamTest, LeavesPartialDatagramUnconsumed) {
