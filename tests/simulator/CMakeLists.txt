@@ -12,7 +12,3 @@ add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 500)
 # Abseil's hash order differs between processes, so this fails if any behaviour depends on it.
 add_test(NAME simulator_determinism
   COMMAND bash -c "diff <($0 --count 200) <($0 --count 200)" $<TARGET_FILE:sigedge-simulator>)
-# Each of these once failed (journal/0212-final-verification.md).
-foreach(seed 13090 32753 54724 76228)
-  add_test(NAME simulator_seed_${seed} COMMAND sigedge-simulator --seed ${seed})
-endforeach()

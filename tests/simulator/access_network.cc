@@ -9,6 +9,7 @@ namespace {
 const SocketAddress kAttackerAddress{IpAddress::from_ipv4({192, 0, 2, 66}), 666};
 // Longer than kSendTimeout, so that a copy can outlive the receiver's memory of its message.
 constexpr Duration kMaxWithholdingTime = 15s;
+constexpr Duration kMaxTcpTimeout = 4s;
 
 std::shared_ptr<Datagram> alter_datagram(Bytes bytes, SeededRandom& random) {
   if (random.generate_bool(20)) {
@@ -22,25 +23,57 @@ std::shared_ptr<Datagram> alter_datagram(Bytes bytes, SeededRandom& random) {
 
 }  // namespace
 
+Duration AccessLink::extend_deadline(Duration start, Duration deadline) const {
+  for (const Outage& outage : outages) {
+    if (outage.end > start && outage.start <= deadline) deadline += 2 * (outage.end - outage.start);
+  }
+  return deadline;
+}
+
+LinkImpairment AccessLink::get_impairment(Duration time, Direction direction) const {
+  const auto entry = impairments.find(direction);
+  return entry != impairments.end() && time < entry->second.end ? entry->second : LinkImpairment{};
+}
+
 void AccessNetwork::attach_phone(const Host& phone) {
   using enum NatType;
   SeededRandom& random = world_.random;
-  const Duration mapping_timeout = world_.parameters.issuer.keepalive.interval + 2s;
-  links_.push_back({.nat = Nat(random.choose_value({kNone, kPortRestricted, kSymmetric}),
-                               phone.address.ip, mapping_timeout),
-                    .one_way_delay = random.choose_value({5ms, 25ms, 25ms, 100ms, 350ms})});
+  const Parameters& parameters = world_.parameters;
+  AccessLink& link = links_.emplace_back(AccessLink{
+      .nat = Nat(random.choose_value({kNone, kPortRestricted, kSymmetric}), phone.address.ip,
+                 parameters.nat_timeout),
+      .one_way_delay = parameters.has_many_phones()
+                           ? random.generate_duration(10ms, 150ms)
+                           : random.choose_value<Duration>({5ms, 25ms, 25ms, 100ms, 350ms})});
+  if (!random.generate_bool(parameters.small_mtu_percent)) return;
+  world_.count_event("phone with a small path MTU");
+  link.impairments[Direction::kUplink] = link.impairments[Direction::kDownlink] = {
+      .end = 24h, .max_datagram_size = kSmallDatagramSize};
 }
 
 void AccessNetwork::send_uplink(const Host& phone, const SocketAddress& destination,
                                 Transport transport, ByteView datagram) {
+  const Duration now = world_.scheduler.get_time();
   Host& proxy = world_.get_hosts(Role::kProxy)[get_host_index(destination)];
-  const SocketAddress source =
-      get_link(phone).nat.translate_outbound(world_.scheduler.get_time(), destination, transport);
-  if (transport == Transport::kUdp) observed_addresses_[{phone.index, proxy.index}] = source;
-  transmit_packet({world_.datagram_checker.record_datagram(datagram),
-                   Direction::kUplink,
-                   &proxy,
-                   {source, transport}});
+  Packet packet{world_.datagram_checker.record_datagram(datagram),
+                Direction::kUplink,
+                &proxy,
+                {phone.address, transport}};
+  world_.budget_checker.check_uplink(*packet.datagram);
+  AccessLink& link = get_link(phone);
+  if (transport == Transport::kTcp) world_.message_checker.check_tcp_fallback(phone);
+  if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
+
+  const std::size_t expiry_count = link.nat.get_expiry_count();
+  packet.path.address = link.nat.translate_outbound(now, destination, transport);
+  if (link.nat.get_expiry_count() != expiry_count) world_.budget_checker.record_change(phone);
+  if (transport == Transport::kUdp) {
+    observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
+  } else if (tcp_sources_.insert(packet.path.address).second) {
+    use_link(proxy, Direction::kUplink);  // SYN and SYN-ACK.
+    use_link(proxy, Direction::kDownlink);
+  }
+  transmit_packet(packet);
 }
 
 void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path, ByteView datagram) {
@@ -55,15 +88,38 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path, Byt
   transmit_packet(packet);
 }
 
-void AccessNetwork::transmit_packet(const Packet& packet) {
+void AccessNetwork::transmit_packet(const Packet& packet, Duration retransmission_timeout) {
   SeededRandom& random = world_.random;
   const DatagramFaultRates& faults = world_.parameters.datagram_faults;
   const Host& phone = *packet.datagram->phone;
+  Host& proxy = *packet.proxy;
+  const bool is_uplink = packet.direction == Direction::kUplink;
   world_.add_to_digest(packet.datagram->bytes);
-  if (is_blocked(phone, packet)) return world_.trace_packet("blocked", packet);
+  if (is_uplink ? !phone.can_send_to(proxy) : !proxy.can_send_to(phone)) {
+    return world_.trace_packet("blocked", packet);
+  }
 
-  Duration delay = get_link(phone).one_way_delay;
-  if (packet.path.transport == Transport::kUdp) {
+  const AccessLink& link = get_link(phone);
+  Duration delay = link.one_way_delay;
+  if (!use_link(proxy, packet.direction)) {
+    world_.count_event("packet dropped by a saturated link");
+    if (packet.path.transport == Transport::kTcp && retransmission_timeout <= kMaxTcpTimeout) {
+      world_.scheduler.schedule_task(2 * delay + retransmission_timeout, [=, this] {
+        transmit_packet(packet, 2 * retransmission_timeout);
+      });
+    }
+    return world_.trace_packet("over the link's rate", packet);
+  }
+  if (packet.path.transport == Transport::kTcp) {
+    use_link(proxy, is_uplink ? Direction::kDownlink : Direction::kUplink);  // Its ACK.
+  } else {
+    const LinkImpairment impairment =
+        link.get_impairment(world_.scheduler.get_time(), packet.direction);
+    if (packet.datagram->bytes.size() > impairment.max_datagram_size) {
+      return world_.trace_packet("over the path MTU", packet);
+    }
+    if (random.generate_bool(impairment.loss_percent)) return world_.trace_packet("lost", packet);
+    delay += impairment.added_delay;
     inject_copies(packet, delay);
     if (random.generate_bool(faults.loss)) return world_.trace_packet("lost", packet);
     if (random.generate_bool(faults.delay)) {
@@ -112,26 +168,25 @@ void AccessNetwork::schedule_arrival(Duration delay, const Host& phone, const Pa
 
 void AccessNetwork::deliver_packet(Host& phone, const Packet& packet) {
   Host& proxy = *packet.proxy;
+  const Duration now = world_.scheduler.get_time();
   if (packet.direction == Direction::kUplink) {
     if (!proxy.is_running()) return;
     proxy.deliver_input(
         [packet] { packet.proxy->get_process<ProxyProcess>().receive_packet(packet); });
-  } else if (!get_link(phone).nat.admits_inbound(world_.scheduler.get_time(), proxy.address,
-                                                 packet.path.address, packet.path.transport)) {
+  } else if (!get_link(phone).nat.admits_inbound(now, proxy.address, packet.path.address,
+                                                 packet.path.transport)) {
     world_.trace_packet("filtered by NAT", packet);
+  } else if (get_link(phone).has_outage(now, now)) {
+    world_.trace_packet("lost in an outage", packet);
   } else if (phone.is_running()) {
     phone.deliver_input(
         [&phone, packet] { phone.get_process<PhoneProcess>().receive_packet(packet); });
   }
 }
 
-bool AccessNetwork::is_blocked(const Host& phone, const Packet& packet) {
-  if (packet.path.transport == Transport::kUdp &&
-      world_.scheduler.get_time() < get_link(phone).udp_blocked_until) {
-    return true;
-  }
-  return packet.direction == Direction::kUplink ? !phone.can_send_to(*packet.proxy)
-                                                : !packet.proxy->can_send_to(phone);
+bool AccessNetwork::use_link(Host& proxy, Direction direction) const {
+  return proxy.link_capacities[direction == Direction::kUplink ? 0 : 1].try_add_packet(
+      world_.scheduler.get_time());
 }
 
 }  // namespace sigedge::simulator

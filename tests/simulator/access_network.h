@@ -7,11 +7,36 @@ namespace sigedge::simulator {
 
 struct World;
 
+// The limit of a path with a small MTU.
+inline constexpr std::size_t kSmallDatagramSize = 1000;
+
+// A temporary fault of one direction of an AccessLink, for UDP.
+struct LinkImpairment {
+  Duration end{};
+  std::size_t loss_percent = 0;
+  Duration added_delay{};
+  std::size_t max_datagram_size = kMaxDatagramSize;
+};
+
 // One phone's attachment to the network.
 struct AccessLink {
+  struct Outage {
+    Duration start{};
+    Duration end{};
+  };
+
+  // Returns whether an outage overlaps [start, end].
+  [[nodiscard]] bool has_outage(Duration start, Duration end) const {
+    return extend_deadline(start, end) != end;
+  }
+  // Adds to `deadline` twice the length of each outage between `start` and the result (P2).
+  [[nodiscard]] Duration extend_deadline(Duration start, Duration deadline) const;
+  [[nodiscard]] LinkImpairment get_impairment(Duration time, Direction direction) const;
+
   Nat nat;
   Duration one_way_delay{};
-  Duration udp_blocked_until{};
+  std::map<Direction, LinkImpairment> impairments;
+  std::vector<Outage> outages;  // Between the phone and its NAT. Disjoint, and in ascending order.
 };
 
 // Carries datagrams between phones and proxies. It includes an attacker who has no keys, but sees
@@ -29,17 +54,20 @@ class AccessNetwork {
   void send_downlink(Host& proxy, const proxy::PhonePath& path, ByteView datagram);
 
  private:
-  void transmit_packet(const Packet& packet);
+  // `retransmission_timeout` applies to a TCP segment that the proxy's link drops.
+  void transmit_packet(const Packet& packet, Duration retransmission_timeout = 250ms);
   void inject_copies(const Packet& packet, Duration original_delay);
   // `phone` is the owner of the packet's flow.
   void schedule_arrival(Duration delay, const Host& phone, const Packet& packet);
   void deliver_packet(Host& phone, const Packet& packet);
-  [[nodiscard]] bool is_blocked(const Host& phone, const Packet& packet);
+  // Returns false if the link of `proxy` drops the packet.
+  bool use_link(Host& proxy, Direction direction) const;
 
   World& world_;
   std::vector<AccessLink> links_;
   // The latest source address of each phone for each proxy, as the attacker saw it. By index.
   std::map<std::pair<std::size_t, std::size_t>, SocketAddress> observed_addresses_;
+  std::set<SocketAddress> tcp_sources_;
 };
 
 }  // namespace sigedge::simulator

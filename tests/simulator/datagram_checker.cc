@@ -9,10 +9,6 @@ namespace {
 
 constexpr std::size_t kMaxAmplification = 3;
 
-bool is_relayed_frame(const Frame& frame) {
-  return std::holds_alternative<FragmentFrame>(frame) || std::holds_alternative<AckFrame>(frame);
-}
-
 }  // namespace
 
 void DatagramChecker::record_flow(const FlowId& flow_id, const SecretKey& secret,

@@ -12,17 +12,16 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
 
 void FaultInjector::inject_any_fault() {
   if (random_.generate_bool(15)) return change_membership();
-  if (random_.generate_bool(80)) {
+  if (random_.generate_bool(20)) return inject_access_fault();
+  if (random_.generate_bool(75)) {
     return run_random_action(
         {{"fault: crash", &FaultInjector::crash_any_host},
          {"fault: pause", &FaultInjector::pause_any_host},
          {"fault: isolation", &FaultInjector::isolate_any_host},
          {"fault: partition", &FaultInjector::partition_host_pair},
          {"fault: disk rollback", &FaultInjector::lose_disk},
-         {"fault: rebinding", &FaultInjector::rebind_phone},
          {"fault: core node", &FaultInjector::fail_core_node},
-         {"fault: gateway without core", &FaultInjector::cut_gateway_from_core},
-         {"fault: blocked UDP", &FaultInjector::block_udp}});
+         {"fault: gateway without core", &FaultInjector::cut_gateway_from_core}});
   }
   run_random_action({{"fault: frozen clock", &FaultInjector::freeze_proxy},
                      {"fault: zone", &FaultInjector::fail_zone},
@@ -47,7 +46,7 @@ void FaultInjector::inject_store_fault() {
                      {"change: drain store", &FaultInjector::drain_store}});
 }
 
-ProxyFailure FaultInjector::fail_proxy() {
+RouteLoss FaultInjector::fail_proxy() {
   Host& proxy = choose_serving_proxy();
   const Duration duration = generate_fault_duration();
   switch (random_.generate_integer(0, 4)) {
@@ -56,14 +55,16 @@ ProxyFailure FaultInjector::fail_proxy() {
       return crash_host(proxy, duration);
     case 2:
       proxy.pause_process(duration, /*freezes_clock=*/random_.generate_bool(50));
-      return ProxyFailure::kSilent;
+      return RouteLoss::kSilent;
     case 3:
       isolate_host(proxy, kRoles, duration);
-      return ProxyFailure::kSilent;
+      return RouteLoss::kSilent;
     default:
-      const Role role = random_.choose_element(kRoles);
+      const Role role = random_.choose_value({Role::kPhone, Role::kGateway, Role::kStore});
       isolate_host(proxy, std::array{role}, duration);
-      return role == Role::kGateway ? ProxyFailure::kSilent : ProxyFailure::kUndetected;
+      if (role == Role::kGateway) return RouteLoss::kSilent;
+      return role == Role::kPhone ? RouteLoss::kIsolationFromPhones
+                                  : RouteLoss::kIsolationFromStores;
   }
 }
 
@@ -76,8 +77,7 @@ void FaultInjector::cut_trunk() {
 void FaultInjector::run_random_action(std::initializer_list<Action> actions) {
   disk_snapshots_.push_back(world_.store_hardware[unreliable_store_.index].disk);
   const Action action = random_.choose_value(actions);
-  world_.count_event(action.name);
-  world_.scheduler.write_trace("{}", action.name);
+  world_.record_fault(action.name);
   (this->*action.method)();
 }
 
@@ -169,23 +169,6 @@ void FaultInjector::stall_watch() {
   world_.control_plane.stall_watch(host, generate_fault_duration());
 }
 
-void FaultInjector::rebind_phone() {
-  Host& phone = world_.choose_host(Role::kPhone);
-  const bool is_notified = phone.is_running() && random_.generate_bool(30);
-  world_.scheduler.write_trace("{} changes its address: is_notified={}", phone.name, is_notified);
-  world_.access_network.get_link(phone).nat.change_address();
-  if (!is_notified) return;
-  phone.deliver_input([&phone] { phone.get_process<PhoneProcess>().handle_network_change(); });
-}
-
-// Service must recover even if UDP stays blocked.
-void FaultInjector::block_udp() {
-  const Host& phone = world_.choose_host(Role::kPhone);
-  const Duration duration = random_.generate_bool(25) ? 24h : generate_fault_duration();
-  world_.scheduler.write_trace("UDP of {} is blocked: duration_ms={}", phone.name, duration / 1ms);
-  world_.access_network.get_link(phone).udp_blocked_until = world_.scheduler.get_time() + duration;
-}
-
 void FaultInjector::restart_phone() {
   Host& phone = world_.choose_host(Role::kPhone);
   if (phone.is_running() && !phone.is_paused()) phone.get_process<PhoneProcess>().close_flow();
@@ -212,9 +195,11 @@ void FaultInjector::cut_gateway_from_core() {
 }
 
 Duration FaultInjector::generate_fault_duration() {
-  const Duration max_duration = random_.choose_value<Duration>({500ms, 4s, 20s});
-  return std::min(random_.generate_duration(0s, max_duration),
-                  end_time_ - world_.scheduler.get_time());
+  Duration max_duration = random_.choose_value<Duration>({500ms, 4s, 20s});
+  if (random_.generate_bool(world_.parameters.long_fault_percent)) {
+    max_duration = world_.parameters.fault_phase_duration;
+  }
+  return std::min(random_.generate_duration(0s, max_duration), get_remaining_time());
 }
 
 Host& FaultInjector::choose_any_host() {
@@ -230,13 +215,13 @@ Host& FaultInjector::choose_serving_proxy() {
   return world_.get_hosts(Role::kProxy)[get_host_index(address)];
 }
 
-ProxyFailure FaultInjector::crash_host(Host& host, Duration duration) {
+RouteLoss FaultInjector::crash_host(Host& host, Duration duration) {
   // Unlike a killed process, a machine that loses power does not close its connections.
   const bool is_silent = random_.generate_bool(40);
   if (is_silent) isolate_host(host, kRoles, duration);
   host.kill_process();
   world_.scheduler.schedule_task(duration, [this, &host] { world_.start_host(host); });
-  return is_silent ? ProxyFailure::kSilent : ProxyFailure::kCrash;
+  return is_silent ? RouteLoss::kSilent : RouteLoss::kCrash;
 }
 
 void FaultInjector::block_traffic(Host& source, const Host& destination, Duration duration) {
@@ -247,16 +232,16 @@ void FaultInjector::block_traffic(Host& source, const Host& destination, Duratio
 }
 
 void FaultInjector::isolate_host(Host& host, std::span<const Role> roles, Duration duration) {
-  std::string peer_names;
+  std::string role_names;
   for (const Role role : roles) {
     for (Host& peer : world_.get_hosts(role)) {
       block_traffic(host, peer, duration);
       block_traffic(peer, host, duration);
-      peer_names += ' ' + peer.name;
     }
+    role_names += fmt::format(" {}", kRoleNames[static_cast<std::size_t>(role)]);
   }
-  world_.scheduler.write_trace("{} is isolated from{}: duration_ms={}", host.name,
-                               roles.size() == kRoles.size() ? " all" : peer_names, duration / 1ms);
+  world_.scheduler.write_trace("{} is isolated from every{}: duration_ms={}", host.name, role_names,
+                               duration / 1ms);
 }
 
 void FaultInjector::replace_disk(Host& store, const store::MemoryDisk& disk) {

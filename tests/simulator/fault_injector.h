@@ -4,13 +4,6 @@
 
 namespace sigedge::simulator {
 
-// How the other proxies can learn of a failure, which determines the repair time in P2.
-enum class ProxyFailure : std::uint8_t {
-  kCrash,       // Its trunks close.
-  kSilent,      // Its trunks time out.
-  kUndetected,  // It keeps its trunks.
-};
-
 // Starts faults and membership changes. Every fault ends by itself, at `end_time` at the latest.
 class FaultInjector {
  public:
@@ -21,12 +14,22 @@ class FaultInjector {
   void inject_any_fault();
   // Starts one fault or change that affects the stores.
   void inject_store_fault();
+  // Starts one fault of a phone's link.
+  void inject_access_fault();
+  // Interrupts a phone's link for 1 to 4 s, unless it has had an outage.
+  void start_radio_gap();
+  // No phone reaches any proxy for `duration`, regardless of `end_time`.
+  void isolate_phones(Duration duration);
   // Each affects a proxy that serves a phone, most of the time.
-  ProxyFailure fail_proxy();
+  RouteLoss fail_proxy();
   void cut_trunk();
   void fail_zone();
   // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
+
+  [[nodiscard]] Duration get_remaining_time() const {
+    return end_time_ - world_.scheduler.get_time();
+  }
 
  private:
   struct Action {
@@ -48,8 +51,6 @@ class FaultInjector {
   void fill_disk();
   void step_wall_clock();
   void stall_watch();
-  void rebind_phone();
-  void block_udp();
   void restart_phone();
   void fail_core_node();
   void cut_gateway_from_core();
@@ -57,17 +58,25 @@ class FaultInjector {
   Duration generate_fault_duration();
   Host& choose_any_host();
   Host& choose_serving_proxy();
-  ProxyFailure crash_host(Host& host, Duration duration);
+  RouteLoss crash_host(Host& host, Duration duration);
   void partition_hosts(Host& first, Host& second);
   void block_traffic(Host& source, const Host& destination, Duration duration);
   void isolate_host(Host& host, std::span<const Role> roles, Duration duration);
   void replace_disk(Host& store, const store::MemoryDisk& disk);
+
+  // access_faults.cc
+  void rebind_phone();
+  void block_udp();
+  void impair_link();
+  void interrupt_link();
+  void start_outage(const Host& phone, Duration duration);
 
   // membership_changes.cc
   void add_proxy() { add_node(Role::kProxy); }
   void add_gateway() { add_node(Role::kGateway); }
   void drain_proxy() { drain_node(Role::kProxy); }
   void drain_gateway() { drain_node(Role::kGateway); }
+  void drain_proxies();
   void add_node(Role role);
   void drain_node(Role role);
   void add_store();

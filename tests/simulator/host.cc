@@ -3,7 +3,6 @@
 namespace sigedge::simulator {
 namespace {
 
-constexpr std::array kRoleNames = {"phone", "proxy", "gateway", "store"};
 constexpr std::size_t kZoneCount = 3;
 
 }  // namespace
@@ -13,8 +12,9 @@ Host::Host(Scheduler& scheduler, SeededRandom& random, Role role, std::size_t in
       index(index),
       name(fmt::format("{}:{}", kRoleNames[static_cast<std::size_t>(role)], index)),
       zone(fmt::format("zone:{}", index % kZoneCount)),
-      address{IpAddress::from_ipv4(
-                  {10, static_cast<std::uint8_t>(role), static_cast<std::uint8_t>(index), 1}),
+      address{IpAddress::from_ipv4({static_cast<std::uint8_t>(10 + static_cast<int>(role)),
+                                    static_cast<std::uint8_t>(index >> 8),
+                                    static_cast<std::uint8_t>(index), 1}),
               7400},
       scheduler_(scheduler),
       random_(random) {}

@@ -8,6 +8,7 @@
 
 #include "base/socket_address.h"
 #include "proxy/address_hint.h"
+#include "simulator/capacity.h"
 #include "simulator/scheduler.h"
 #include "simulator/seeded_random.h"
 
@@ -15,6 +16,7 @@ namespace sigedge::simulator {
 
 enum class Role : std::uint8_t { kPhone, kProxy, kGateway, kStore };
 inline constexpr std::array kRoles = {Role::kPhone, Role::kProxy, Role::kGateway, Role::kStore};
+inline constexpr std::array kRoleNames = {"phone", "proxy", "gateway", "store"};
 
 class Host;
 class Stream;
@@ -67,6 +69,9 @@ class Host {
   [[nodiscard]] bool can_send_to(const Host& other) const {
     return !blocked_destinations.contains(&other);
   }
+  [[nodiscard]] bool is_connected_to(const Host& other) const {
+    return can_send_to(other) && other.can_send_to(*this);
+  }
 
   const Role role;
   const std::size_t index;  // Among the hosts of its role.
@@ -76,6 +81,7 @@ class Host {
   std::multiset<const Host*> blocked_destinations;     // One element per active partition.
   bool is_retired = false;                             // It is leaving, and will not be restarted.
   std::map<std::size_t, proxy::HintSlots> hint_files;  // Of a proxy, by worker index.
+  std::array<Capacity, 2> link_capacities;             // Of a proxy: from and to phones.
 
  private:
   void resume_process();
@@ -92,7 +98,9 @@ class Host {
 };
 
 // Returns the index of the host that has `address`, among the hosts of its role.
-inline std::size_t get_host_index(const SocketAddress& address) { return address.ip.bytes[14]; }
+inline std::size_t get_host_index(const SocketAddress& address) {
+  return address.ip.bytes[13] << 8 | address.ip.bytes[14];
+}
 
 // Calls a state machine's timeout handler at its next deadline, or occasionally before it.
 class DeadlineTimer {

@@ -1,6 +1,7 @@
 #include <absl/flags/flag.h>
 #include <absl/flags/parse.h>
 #include <absl/flags/usage.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -10,6 +11,8 @@
 
 ABSL_FLAG(std::uint64_t, seed, 1, "The first seed.");
 ABSL_FLAG(std::uint64_t, count, 1, "The number of consecutive seeds.");
+ABSL_FLAG(std::string, profile, "",
+          "The profile of every seed. By default, each seed selects one.");
 ABSL_FLAG(bool, trace, false, "Print every fault, message and datagram.");
 
 namespace sigedge::simulator {
@@ -23,14 +26,15 @@ void report_crash(int signal_number) {
 }
 
 // Standard output depends only on the flags, so that two runs can be compared.
-int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, bool is_tracing) {
+int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
+              const SimulationOptions& options) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   std::signal(SIGABRT, report_crash);
   Statistics statistics;
   std::uint64_t failure_count = 0;
   for (std::uint64_t seed = first_seed; seed - first_seed < seed_count; ++seed) {
     crash_message = fmt::format("seed {} aborted\n", seed);
-    if (const Result<> result = run_simulation(seed, is_tracing, statistics); !result) {
+    if (const Result<> result = run_simulation(seed, options, statistics); !result) {
       fmt::print("seed {} violates {}\n", seed, result.error().message);
       ++failure_count;
     }
@@ -48,12 +52,22 @@ int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count, bool is_tracin
 }  // namespace sigedge::simulator
 
 int main(int argument_count, char** arguments) {
-  constexpr const char* kUsage = "[--seed N] [--count N] [--trace]";
+  using namespace sigedge::simulator;
+  constexpr const char* kUsage = "[--seed N] [--count N] [--profile NAME] [--trace]";
   absl::SetProgramUsageMessage(kUsage);
   if (absl::ParseCommandLine(argument_count, arguments).size() != 1) {
     fmt::print(stderr, "usage: {} {}\n", arguments[0], kUsage);
     return 2;
   }
-  return sigedge::simulator::run_seeds(absl::GetFlag(FLAGS_seed), absl::GetFlag(FLAGS_count),
-                                       absl::GetFlag(FLAGS_trace));
+  SimulationOptions options{.is_tracing = absl::GetFlag(FLAGS_trace)};
+  if (const std::string name = absl::GetFlag(FLAGS_profile); !name.empty()) {
+    const auto* entry = std::ranges::find(kProfileNames, name);
+    if (entry == kProfileNames.end()) {
+      fmt::print(stderr, "--profile is {}, expected one of {}\n", name,
+                 fmt::join(kProfileNames, ", "));
+      return 2;
+    }
+    options.profile = static_cast<Profile>(entry - kProfileNames.begin());
+  }
+  return run_seeds(absl::GetFlag(FLAGS_seed), absl::GetFlag(FLAGS_count), options);
 }

@@ -12,6 +12,7 @@ constexpr std::size_t kMaxHostCountPerRole = 6;
 void FaultInjector::change_membership() {
   run_random_action({{"change: add proxy", &FaultInjector::add_proxy},
                      {"change: drain proxy", &FaultInjector::drain_proxy},
+                     {"change: drain three proxies", &FaultInjector::drain_proxies},
                      {"change: add gateway", &FaultInjector::add_gateway},
                      {"change: drain gateway", &FaultInjector::drain_gateway},
                      {"change: add store", &FaultInjector::add_store},
@@ -20,6 +21,15 @@ void FaultInjector::change_membership() {
                      {"fault: core node", &FaultInjector::fail_core_node},
                      {"fault: gateway without core", &FaultInjector::cut_gateway_from_core},
                      {"fault: disk rollback", &FaultInjector::lose_disk}});
+}
+
+// Most routes of a phone end at once. Soon afterwards, its messages may need retransmissions.
+void FaultInjector::drain_proxies() {
+  for (int count = 0; count < 3; ++count) drain_proxy();
+  const Duration delay = random_.generate_duration(0s, 4s);
+  if (delay < get_remaining_time()) {
+    world_.scheduler.schedule_task(delay, [this] { cut_gateway_from_core(); });
+  }
 }
 
 void FaultInjector::add_node(Role role) {

@@ -19,6 +19,10 @@ std::size_t MessageChecker::record_send(const Host& sender, const Host& phone, s
                                size);
   world_.count_event("message sent");
   messages_.push_back({&sender, &phone, size, world_.scheduler.get_time()});
+  Message& message = messages_.back();
+  message.has_bound =
+      world_.parameters.has_delivery_bound() && message.sent_at >= bound_resumes_at_;
+  update_exemption(message);
   world_.scheduler.schedule_task(
       kMaxTakeoverDelay + world_.access_network.get_link(phone).one_way_delay,
       [this, index] { check_delivery_deadline(index); });
@@ -50,12 +54,15 @@ std::size_t MessageChecker::check_reception(const Host& receiver, std::string_vi
 
 void MessageChecker::record_delivery(std::size_t index) {
   Message& message = messages_[index];
-  if (std::exchange(message.is_delivered, true)) return;
+  if (message.delivered_at) return;
+  const Duration now = world_.scheduler.get_time();
+  message.delivered_at = now;
   world_.count_event("message delivered");
-  if (!has_delivery_bound(message)) return;
-  const Duration delay = world_.scheduler.get_time() - message.sent_at -
-                         world_.access_network.get_link(*message.phone).one_way_delay;
-  world_.statistics.max_takeover_delay = std::max(world_.statistics.max_takeover_delay, delay);
+  if (!message.has_bound ||
+      world_.access_network.get_link(*message.phone).has_outage(message.sent_at, now))
+    return;
+  world_.statistics.max_takeover_delay =
+      std::max(world_.statistics.max_takeover_delay, compute_added_delay(message, now));
 }
 
 void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
@@ -69,7 +76,7 @@ void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
   if (std::exchange(message.outcome, outcome)) {
     throw Violation("P5", "message {} was completed twice", index);
   }
-  if (outcome == SendOutcome::kAcknowledged && !message.is_delivered) {
+  if (outcome == SendOutcome::kAcknowledged && !message.delivered_at) {
     throw Violation("P5", "message {} was acknowledged, but not delivered", index);
   }
   check_unsent_outcome(index);
@@ -82,19 +89,53 @@ void MessageChecker::record_core_loss(const Host& gateway) {
   }
 }
 
-void MessageChecker::suspend_downlink_bound(Duration duration) {
-  downlink_bound_resumes_at_ = world_.scheduler.get_time() + duration;
+void MessageChecker::suspend_bound(Duration duration) {
+  bound_resumes_at_ = world_.scheduler.get_time() + duration;
+  for (Message& message : messages_) message.has_bound = false;
+}
+
+void MessageChecker::update_exemptions() {
+  for (Message& message : messages_) update_exemption(message);
+}
+
+void MessageChecker::check_tcp_fallback(const Host& phone) const {
+  const AccessLink& link = world_.access_network.get_link(phone);
+  if (is_hitless_ && link.impairments.empty() && link.outages.empty() &&
+      world_.parameters.profile >= Profile::kAccess) {
+    throw Violation("hitless takeover", "{} uses TCP, although UDP works", phone.name);
+  }
+}
+
+void MessageChecker::check_tail_delay() const {
+  constexpr Duration kMaxTailDelay = 500ms;
+  std::size_t message_count = 0;
+  std::size_t late_count = 0;
+  for (const Message& message : messages_) {
+    if (!message.has_bound || !message.delivered_at) continue;
+    ++message_count;
+    if (compute_added_delay(message, *message.delivered_at) >= kMaxTailDelay) ++late_count;
+  }
+  if (late_count > (message_count + 99) / 100) {
+    throw Violation("P8", "after the congestion, {} of {} messages took over {} ms", late_count,
+                    message_count, kMaxTailDelay / 1ms);
+  }
 }
 
 bool MessageChecker::has_pending_deadline() const {
-  return std::ranges::any_of(messages_, [&](const Message& message) {
-    return !message.is_delivered && has_delivery_bound(message);
-  });
+  return std::ranges::any_of(
+      messages_, [](const Message& message) { return message.has_bound && !message.delivered_at; });
 }
 
-bool MessageChecker::has_delivery_bound(const Message& message) const {
-  return world_.parameters.has_delivery_bound() &&
-         (message.is_uplink() || message.sent_at >= downlink_bound_resumes_at_);
+void MessageChecker::update_exemption(Message& message) const {
+  if (message.has_bound && !message.delivered_at && !message.is_uplink() &&
+      world_.route_checker.is_exempt_from_downlink(*message.phone)) {
+    message.has_bound = false;
+    world_.count_event("message exempt, because its phone has no route");
+  }
+}
+
+Duration MessageChecker::compute_added_delay(const Message& message, Duration time) const {
+  return time - message.sent_at - world_.access_network.get_link(*message.phone).one_way_delay;
 }
 
 void MessageChecker::check_hitless_delivery(std::size_t index) const {
@@ -109,10 +150,11 @@ void MessageChecker::check_hitless_delivery(std::size_t index) const {
     if (other.phone == message.phone && std::chrono::abs(other.sent_at - message.sent_at) < 50ms)
       burst_size += other.size;
   }
-  if (burst_size > kMaxBurstSize) return;
+  const Duration now = world_.scheduler.get_time();
+  if (burst_size > kMaxBurstSize || !world_.access_network.get_link(*message.phone).outages.empty())
+    return;
 
-  const Duration delay = world_.scheduler.get_time() - message.sent_at -
-                         world_.access_network.get_link(*message.phone).one_way_delay;
+  const Duration delay = compute_added_delay(message, now);
   world_.count_event("message checked for hitless delivery");
   if (delay > kMaxTrunkCrossingCount * world_.parameters.max_stream_delay + kMaxAccessJitter) {
     throw Violation("hitless takeover", "message {} of {} was delayed by {} ms", index,
@@ -128,9 +170,17 @@ void MessageChecker::check_unsent_outcome(std::size_t index) const {
   }
 }
 
-void MessageChecker::check_delivery_deadline(std::size_t index) const {
-  const Message& message = messages_[index];
-  if (message.is_delivered || !has_delivery_bound(message)) return;
+void MessageChecker::check_delivery_deadline(std::size_t index) {
+  Message& message = messages_[index];
+  update_exemption(message);
+  if (message.delivered_at || !message.has_bound) return;
+  const AccessLink& link = world_.access_network.get_link(*message.phone);
+  const Duration deadline = link.extend_deadline(
+      message.sent_at, message.sent_at + kMaxTakeoverDelay + link.one_way_delay);
+  if (const Duration now = world_.scheduler.get_time(); now < deadline) {
+    return world_.scheduler.schedule_task(deadline - now,
+                                          [this, index] { check_delivery_deadline(index); });
+  }
   throw Violation("P2", "{} message {} of {} was not delivered within {} s",
                   message.is_uplink() ? "uplink" : "downlink", index, message.phone->name,
                   kMaxTakeoverDelay / 1s);

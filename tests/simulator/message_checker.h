@@ -32,8 +32,15 @@ class MessageChecker {
   void record_core_loss(const Host& gateway);
   // While `is_hitless`, every message must arrive without waiting for a timeout.
   void set_hitless(bool is_hitless) { is_hitless_ = is_hitless; }
-  // P2 does not cover a downlink message that is undelivered now, or sent within `duration`.
-  void suspend_downlink_bound(Duration duration);
+  // The cluster is saturated: P2 covers no message that is undelivered now, or sent within
+  // `duration`.
+  void suspend_bound(Duration duration);
+  // Call when phones may have lost their last route.
+  void update_exemptions();
+  // `phone` sends on TCP, which the failure of one of its two proxies must not cause.
+  void check_tcp_fallback(const Host& phone) const;
+  // Of the messages sent since the bound resumed, 99% must have taken under 500 ms (P8).
+  void check_tail_delay() const;
   // Returns whether a message that P2 covers is undelivered.
   [[nodiscard]] bool has_pending_deadline() const;
   [[nodiscard]] bool is_acknowledged(std::size_t index) const {
@@ -48,21 +55,24 @@ class MessageChecker {
     Duration sent_at{};
     std::set<ProcessId> receivers;
     bool may_be_repeated = false;
-    bool is_delivered = false;
+    bool has_bound = false;  // P2 covers it.
+    std::optional<Duration> delivered_at;
     std::optional<SendOutcome> outcome;
 
     [[nodiscard]] bool is_uplink() const { return sender == phone; }
   };
 
-  [[nodiscard]] bool has_delivery_bound(const Message& message) const;
+  void update_exemption(Message& message) const;
+  // Returns the time from the send until `time`, less the one-way delay.
+  [[nodiscard]] Duration compute_added_delay(const Message& message, Duration time) const;
   void check_hitless_delivery(std::size_t index) const;
   void check_unsent_outcome(std::size_t index) const;
-  void check_delivery_deadline(std::size_t index) const;
+  void check_delivery_deadline(std::size_t index);
 
   World& world_;
   bool is_hitless_ = false;
   std::vector<Message> messages_;
-  Duration downlink_bound_resumes_at_{};
+  Duration bound_resumes_at_{};
 };
 
 }  // namespace sigedge::simulator

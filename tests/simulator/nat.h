@@ -40,6 +40,9 @@ class Nat {
            time < mapping->second.expires_at;
   }
 
+  // Returns how many mappings were replaced after they had expired.
+  [[nodiscard]] std::size_t get_expiry_count() const { return expiry_count_; }
+
   void change_address() {
     ++public_ip_.bytes.back();
     mappings_.clear();
@@ -52,7 +55,10 @@ class Nat {
   };
 
   void refresh_mapping(Duration time, Mapping& mapping) {
-    if (time >= mapping.expires_at) mapping.port = ++last_port_;
+    if (time >= mapping.expires_at) {
+      if (mapping.expires_at > 0s) ++expiry_count_;
+      mapping.port = ++last_port_;
+    }
     mapping.expires_at = time + mapping_timeout_;
   }
 
@@ -60,6 +66,7 @@ class Nat {
   IpAddress public_ip_;
   Duration mapping_timeout_;
   std::uint16_t last_port_ = 1024;
+  std::size_t expiry_count_ = 0;
   Mapping shared_mapping_;  // For UDP to every destination, unless the NAT is symmetric.
   std::map<std::pair<SocketAddress, Transport>, Mapping> mappings_;
 };

@@ -32,6 +32,10 @@ struct Packet {
   proxy::PhonePath path;  // The other end, as the proxy sees it.
 };
 
+inline bool is_relayed_frame(const Frame& frame) {
+  return std::holds_alternative<FragmentFrame>(frame) || std::holds_alternative<AckFrame>(frame);
+}
+
 std::string describe_packet(const Packet& packet);
 
 }  // namespace sigedge::simulator

@@ -26,14 +26,49 @@ void generate_chaos_parameters(SeededRandom& random, Parameters& parameters) {
   if (random.generate_bool(10)) worker.flow_datagram_limit = {.rate_per_s = 20, .burst = 10};
 }
 
+// Few real changes occur, so that the bound of P8 is tight.
+void generate_access_parameters(SeededRandom& random, Parameters& parameters) {
+  parameters.phone_count = 12;
+  parameters.long_fault_percent = 30;
+  parameters.fault_phase_duration =
+      std::clamp<Duration>(12 * parameters.issuer.keepalive.interval, 30s, 150s);
+  parameters.mean_fault_interval = parameters.issuer.keepalive.interval / 8;
+  parameters.issuer.flow_lifetime = 6h;
+  parameters.datagram_faults.delay = random.choose_value({0, 0, 15});
+  parameters.datagram_faults.race = random.choose_value({0, 0, 50});
+}
+
+// Every node has its default settings, except for the keepalive interval in some seeds.
+void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
+  parameters.issuer.keepalive = {random.choose_value({10s, 30s, 30s}), true};
+  parameters.issuer.flow_lifetime = 6h;
+  parameters.datagram_faults = {};
+  if (parameters.profile == Profile::kRepair) {
+    parameters.phone_count = random.generate_integer(30, 200);
+    parameters.proxy_count = random.choose_value({3, 4, 6, 9});
+    parameters.fault_phase_duration = random.generate_duration(20s, 50s);
+    parameters.mean_message_interval = 200ms;
+    parameters.long_fault_percent = 60;
+    return;
+  }
+  parameters.phone_count = random.generate_integer(300, 600);
+  parameters.proxy_count = random.choose_value({3, 3, 4});
+  parameters.max_proxy_worker_count = 1;
+  // At peak load, a phone has one message in 8 keepalive intervals. Some seeds have ten times that.
+  parameters.mean_message_interval = 8 * parameters.issuer.keepalive.interval /
+                                     parameters.phone_count / random.choose_value({1, 10});
+}
+
 }  // namespace
 
-Parameters generate_parameters(SeededRandom& random) {
+Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile) {
   using enum Profile;
+  const Profile random_profile =
+      random.choose_value({kChaos, kChaos, kChaos, kStore, kTakeover, kMembership});
   // The creation slot in a flow ID wraps around at this time.
   constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
   Parameters parameters{
-      .profile = random.choose_value({kChaos, kChaos, kChaos, kStore, kTakeover, kMembership}),
+      .profile = profile.value_or(random_profile),
       .start_time = kSlotWrapTime - random.generate_duration(0s, 40s),
       // A gateway concludes that a phone is unreachable only after 60 s of stable trunks.
       .fault_phase_duration = random.generate_bool(2) ? 90s : random.generate_duration(8s, 25s),
@@ -56,21 +91,32 @@ Parameters generate_parameters(SeededRandom& random) {
   parameters.issuer.service = parameters.worker.service = make_service_id("simulator");
   parameters.issuer.flow_lifetime = random.choose_value<Duration>({48s, 6h});
   parameters.issuer.keepalive = {random.choose_value({2s, 5s, 30s}), random.generate_bool(70)};
-  parameters.worker.idle_timeout = 3 * parameters.issuer.keepalive.interval + 10s;
+  parameters.small_mtu_percent = random.choose_value({0, 0, 10});
   parameters.replica.move_records_per_s = random.choose_value({2, 100'000});
-  if (!parameters.has_delivery_bound()) generate_chaos_parameters(random, parameters);
+  if (parameters.has_many_phones()) generate_fleet_parameters(random, parameters);
+
+  const Duration interval = parameters.issuer.keepalive.interval;
+  parameters.worker.idle_timeout = timing::compute_idle_timeout(interval);
+  // P2 does not cover a phone whose mapping expires because a radio gap hit its keepalives.
+  const bool has_short_nat_timeout = parameters.profile != kRepair && random.generate_bool(70);
+  parameters.nat_timeout = has_short_nat_timeout ? interval + 2s : 4 * interval;
+  if (parameters.profile == kAccess) generate_access_parameters(random, parameters);
+  if (parameters.profile == kChaos || parameters.profile == kStore) {
+    generate_chaos_parameters(random, parameters);
+  }
   return parameters;
 }
 
 std::string to_string(const Parameters& parameters) {
-  constexpr std::array kProfileNames = {"chaos", "store", "takeover", "membership"};
   const DatagramFaultRates& faults = parameters.datagram_faults;
   const proxy::WorkerOptions& worker = parameters.worker;
   return fmt::format(
-      "profile={} keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
+      "profile={} phone_count={} proxy_count={} gateway_count={} nat_timeout_s={} "
+      "keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
       "pause_threshold_s={} max_flow_count={} max_replay_floor_count={} loss={}% delay={}% "
       "race={}% replay={}% trunk_overflow={}%",
-      kProfileNames[static_cast<std::size_t>(parameters.profile)],
+      kProfileNames[static_cast<std::size_t>(parameters.profile)], parameters.phone_count,
+      parameters.proxy_count, parameters.gateway_count, parameters.nat_timeout / 1s,
       parameters.issuer.keepalive.interval / 1s, parameters.issuer.keepalive.has_standby,
       parameters.issuer.flow_lifetime / 1s, worker.idle_timeout / 1s, worker.pause_threshold / 1s,
       worker.max_flow_count, worker.max_replay_floor_count, faults.loss, faults.delay, faults.race,

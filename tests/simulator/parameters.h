@@ -9,12 +9,18 @@
 
 namespace sigedge::simulator {
 
+// Every profile checks safety, and progress after its faults have ended.
 enum class Profile : std::uint8_t {
-  kChaos,     // Any faults, overlapping. Checks safety, and progress after they end.
+  kChaos,     // Any faults, overlapping.
   kStore,     // As kChaos, but with frequent reads and writes, and only faults that affect stores.
-  kTakeover,  // Proxies or a zone fail under P2's conditions. Also checks the 5 s bound.
-  kMembership,  // Nodes are added and drained while a store fails. Also checks the 5 s bound.
+  kTakeover,  // Proxies or a zone fail under P2's conditions.
+  kMembership,  // Nodes are added and drained while a store fails.
+  kAccess,      // The cluster is healthy, and phones' links lose and delay datagrams.
+  kRepair,      // As kTakeover, but with many phones, some of which have radio gaps.
+  kCongestion,  // Many phones load the cluster to near its limit, and then exceed it for a while.
 };
+inline constexpr auto kProfileNames = std::to_array<std::string_view>(
+    {"chaos", "store", "takeover", "membership", "access", "repair", "congestion"});
 
 // The part of an epoch that repeats when a proxy restarts. I1 must hold with either.
 enum class RepeatedEpochPart : std::uint8_t { kGeneration, kRandomBits };
@@ -36,9 +42,11 @@ struct Parameters {
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration mean_message_interval{};
+  std::size_t long_fault_percent = 0;  // Of the faults: those that may last the whole phase.
 
   std::size_t phone_count = 0;
   std::size_t proxy_count = 0;
+  std::size_t max_proxy_worker_count = 3;
   std::size_t gateway_count = 0;
   std::size_t gateway_worker_count = 1;
   std::size_t core_node_count = 1;
@@ -47,6 +55,8 @@ struct Parameters {
   Duration max_stream_delay{};  // One way, between nodes.
   Duration max_sync_delay{};    // Of a disk.
   Duration max_view_delay{};    // From a change in the control plane until a node sees it.
+  Duration nat_timeout{};
+  std::size_t small_mtu_percent = 0;  // Of the phones.
   DatagramFaultRates datagram_faults;
   std::size_t trunk_overflow_percent = 0;
   RepeatedEpochPart repeated_epoch_part{};
@@ -58,11 +68,15 @@ struct Parameters {
 
   // Whether every message must arrive within 5 s, with no handshake except for renewals (P2).
   [[nodiscard]] bool has_delivery_bound() const {
-    return profile == Profile::kTakeover || profile == Profile::kMembership;
+    return profile == Profile::kTakeover || profile == Profile::kMembership || has_many_phones();
+  }
+  [[nodiscard]] bool has_many_phones() const {
+    return profile == Profile::kRepair || profile == Profile::kCongestion;
   }
 };
 
-Parameters generate_parameters(SeededRandom& random);
+// Without `profile`, `random` selects one.
+Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile);
 std::string to_string(const Parameters& parameters);
 
 }  // namespace sigedge::simulator

@@ -55,6 +55,13 @@ void PhoneProcess::handle_network_change() {
   update_timer();
 }
 
+bool PhoneProcess::is_ready() const {
+  const client::ClientStatus status = get_status();
+  const bool needs_tcp = !world_.access_network.get_link(host_).impairments.empty();
+  return status.connectivity == client::Connectivity::kConnected && !status.is_probing &&
+         needs_tcp == (status.transport == Transport::kTcp);
+}
+
 void PhoneProcess::send_datagram(const SocketAddress& destination, Transport transport,
                                  ByteView datagram) {
   world_.access_network.send_uplink(host_, destination, transport, datagram);
@@ -118,6 +125,7 @@ void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const Handsh
                                result.grant.has_value());
   if (result.grant) {
     has_received_grant_ = true;
+    world_.budget_checker.record_change(host_);
     client_.handle_handshake_success(host_.read_clock(), *result.grant, result.secret);
   } else {
     options_ = make_client_options(world_);  // The service name is resolved again.

@@ -18,11 +18,8 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   // Requires that the process is killed next.
   void close_flow() { client_.close_flow(); }
   [[nodiscard]] client::ClientStatus get_status() const { return client_.get_status(); }
-  // Whether it is connected, and no route is still being probed.
-  [[nodiscard]] bool is_ready() const {
-    return get_status().connectivity == client::Connectivity::kConnected &&
-           !get_status().is_probing;
-  }
+  // Whether it is connected on a transport that suits its path, and no route is still being probed.
+  [[nodiscard]] bool is_ready() const;
 
  private:
   void send_datagram(const SocketAddress& destination, Transport transport,

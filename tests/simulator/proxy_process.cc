@@ -29,7 +29,8 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
   options.zone = host.zone;
   options.keepalive = world.parameters.issuer.keepalive;
   options.min_keepalive_interval = options.keepalive.interval / 2;
-  options.worker_count = world.random.choose_value({1, 1, 2, 2, 3});
+  options.worker_count = std::min(world.random.choose_value<std::size_t>({1, 1, 2, 2, 3}),
+                                  world.parameters.max_proxy_worker_count);
   // Hints are of use only with the same number of workers.
   if (!host.hint_files.empty() &&
       (world.parameters.has_delivery_bound() || world.random.generate_bool(70))) {
@@ -99,6 +100,15 @@ void ProxyProcess::update_view() {
                          .revocations = std::make_shared<Revocations>(),
                          .partition_map = world_.control_plane.get_partition_map(),
                          .generation = generation_});
+}
+
+std::optional<proxy::PhonePath> ProxyProcess::find_validated_path(const Host& phone) {
+  const EndpointId endpoint = get_endpoint_id(phone);
+  for (WorkerThread& worker : workers_) {
+    const proxy::Flow* flow = worker.find_endpoint_flow(endpoint);
+    if (flow != nullptr && flow->has_path) return flow->path;
+  }
+  return std::nullopt;
 }
 
 Epoch ProxyProcess::create_epoch(std::uint32_t generation) {

@@ -26,6 +26,10 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   void update_view() override;
   void start_drain() override { lifecycle_.start_drain(); }
   [[nodiscard]] bool is_ready() const { return static_cast<bool>(lifecycle_.check_readiness()); }
+  [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+  // Returns where this proxy would send a message for `phone`.
+  std::optional<proxy::PhonePath> find_validated_path(const Host& phone);
+  std::deque<WorkerThread>& get_workers() { return workers_; }
 
  private:
   Epoch create_epoch(std::uint32_t generation) override;

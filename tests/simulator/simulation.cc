@@ -1,7 +1,7 @@
 #include "simulator/simulation.h"
 
-#include "simulator/fault_injector.h"
 #include "simulator/phone_process.h"
+#include "simulator/scenarios.h"
 #include "simulator/store_process.h"
 
 namespace sigedge::simulator {
@@ -50,107 +50,8 @@ void start_cluster(World& world) {
   const bool needs_steady_state = world.parameters.has_delivery_bound();
   if (needs_steady_state) world.scheduler.run_for(world.parameters.max_view_delay);
   start_hosts(Role::kPhone, world.parameters.phone_count);
-  if (needs_steady_state) wait_until_ready<PhoneProcess>(world, Role::kPhone);
-}
-
-void send_random_message(World& world) {
-  SeededRandom& random = world.random;
-  std::size_t max_size = random.generate_bool(15) ? 4 * kFragmentSize : 100;
-  if (random.generate_bool(1)) max_size = kMaxMessageSize;
-  const std::size_t size = random.generate_integer(kMinMessageSize, max_size);
-  Host& phone = world.choose_host(Role::kPhone);
-  world.send_message(phone, random.choose_value({Direction::kUplink, Direction::kDownlink}), size);
-}
-
-// Schedules `task` at random delays in [start, end), on average `mean_interval` apart.
-void schedule_repeatedly(World& world, Duration start, Duration end, Duration mean_interval,
-                         const Task& task) {
-  for (Duration delay = start;;) {
-    delay += world.random.generate_duration(0s, 2 * mean_interval);
-    if (delay >= end) return;
-    world.scheduler.schedule_task(delay, task);
-  }
-}
-
-// Returns the time in P2 after which an idle phone has replaced a failed route.
-Duration compute_repair_time(const Parameters& parameters, ProxyFailure failure) {
-  const Duration keepalive_repair_time = parameters.issuer.keepalive.interval + kMaxTakeoverDelay;
-  const bool is_third_of_proxies = parameters.proxy_count <= 3;
-  if (failure == ProxyFailure::kUndetected || is_third_of_proxies ||
-      !parameters.issuer.keepalive.has_standby) {
-    return keepalive_repair_time;
-  }
-  return std::min<Duration>(keepalive_repair_time, failure == ProxyFailure::kCrash ? 5s : 10s);
-}
-
-// Runs `start_failure` after `delay`, amid frequent messages.
-void schedule_failure(World& world, Duration delay, const Task& start_failure) {
-  world.scheduler.schedule_task(delay, [&world, start_failure] {
-    world.count_event("fault: takeover");
-    if (!world.parameters.issuer.keepalive.has_standby) {
-      world.message_checker.suspend_downlink_bound(
-          compute_repair_time(world.parameters, ProxyFailure::kUndetected));
-    }
-    start_failure();
-  });
-  schedule_repeatedly(world, delay - 500ms, delay + 500ms, 200ms,
-                      [&world] { send_random_message(world); });
-}
-
-// Schedules the failure of one zone, one trunk, or up to two proxies, so that P2's conditions hold.
-// With a standby, the first failure and its end must delay no message.
-void schedule_takeovers(World& world, FaultInjector& injector) {
-  const Parameters& parameters = world.parameters;
-  const bool has_standby = parameters.issuer.keepalive.has_standby;
-  world.message_checker.set_hitless(has_standby);
-
-  const Duration delay = world.random.generate_duration(1s, parameters.fault_phase_duration / 2);
-  if (world.random.generate_bool(20)) {
-    return schedule_failure(world, delay, [&injector] { injector.fail_zone(); });
-  }
-  if (has_standby && world.random.generate_bool(25)) {
-    return schedule_failure(world, delay, [&injector] { injector.cut_trunk(); });
-  }
-  schedule_failure(world, delay, [&world, &injector, &parameters, delay] {
-    const Duration repair_time = compute_repair_time(parameters, injector.fail_proxy());
-    if (parameters.proxy_count == 2 || delay + repair_time + 1s >= parameters.fault_phase_duration)
-      return;
-    schedule_failure(world, repair_time, [&world, &injector] {
-      world.count_event("fault: second takeover");
-      world.message_checker.set_hitless(false);
-      injector.fail_proxy();
-    });
-  });
-}
-
-void run_fault_phase(World& world, FaultInjector& injector) {
-  Parameters& parameters = world.parameters;
-  const Duration duration = parameters.fault_phase_duration;
-  schedule_repeatedly(world, 0s, duration, parameters.mean_message_interval,
-                      [&world] { send_random_message(world); });
-  switch (parameters.profile) {
-    case Profile::kChaos:
-      schedule_repeatedly(world, 0s, duration, parameters.mean_fault_interval,
-                          [&injector] { injector.inject_any_fault(); });
-      break;
-    case Profile::kStore:
-      schedule_repeatedly(world, 0s, duration, 700ms,
-                          [&injector] { injector.inject_store_fault(); });
-      schedule_repeatedly(world, 0s, duration, 50ms, [&world] {
-        world.choose_host(Role::kProxy).get_process<ProxyProcess>().start_store_operation();
-      });
-      break;
-    case Profile::kMembership:
-      schedule_repeatedly(world, 0s, duration, parameters.mean_fault_interval,
-                          [&injector] { injector.change_membership(); });
-      break;
-    case Profile::kTakeover:
-      schedule_takeovers(world, injector);
-  }
-  world.scheduler.run_for(duration);
-  parameters.datagram_faults = {};
-  parameters.trunk_overflow_percent = 0;
-  world.scheduler.write_trace("all faults have ended");
+  if (!needs_steady_state) return;
+  wait_until_ready<PhoneProcess>(world, Role::kPhone);
 }
 
 // Sends one message for every phone. Returns a phone whose message is not acknowledged in time.
@@ -169,6 +70,9 @@ const Host* find_failing_phone(World& world, Direction direction) {
 }
 
 void check_recovery(World& world) {
+  world.parameters.datagram_faults = {};
+  world.parameters.trunk_overflow_percent = 0;
+  world.scheduler.write_trace("all faults have ended");
   const Duration healed_at = world.scheduler.get_time();
   // Downlink is first, because an uplink message would help an idle phone to recover.
   for (const Direction direction : {Direction::kDownlink, Direction::kUplink}) {
@@ -206,8 +110,9 @@ void check_recovery(World& world) {
 
 }  // namespace
 
-Result<> run_simulation(std::uint64_t seed, bool is_tracing, Statistics& statistics) {
-  World world(seed, is_tracing, statistics);
+Result<> run_simulation(std::uint64_t seed, const SimulationOptions& options,
+                        Statistics& statistics) {
+  World world(seed, options, statistics);
   world.scheduler.write_trace("seed={} {}", seed, to_string(world.parameters));
   Result<> result;
   try {

@@ -5,8 +5,14 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "simulator/parameters.h"
 
 namespace sigedge::simulator {
+
+struct SimulationOptions {
+  std::optional<Profile> profile;  // Without one, the seed selects it.
+  bool is_tracing = false;
+};
 
 // Totals over any number of simulations.
 struct Statistics {
@@ -18,7 +24,8 @@ struct Statistics {
 };
 
 // Starts a cluster, runs traffic and faults, and waits for recovery. The error describes the first
-// violation. Everything that happens is a function of `seed`.
-Result<> run_simulation(std::uint64_t seed, bool is_tracing, Statistics& statistics);
+// violation. Everything that happens is a function of `seed` and the profile.
+Result<> run_simulation(std::uint64_t seed, const SimulationOptions& options,
+                        Statistics& statistics);
 
 }  // namespace sigedge::simulator

@@ -1,7 +1,14 @@
 #include "simulator/worker_thread.h"
 
+#include "proxy/keepalive_size.h"
+
 namespace sigedge::simulator {
 namespace {
+
+// The capacity of a socket, as the time in which a worker could read it without replying.
+constexpr Duration kSocketBufferTime = 750ms;
+// While both sockets have a backlog, as in proxy::PhoneSocket.
+constexpr std::size_t kReadsPerKeepalive = 3;
 
 bool is_absent(const store::ReadResult& result) {
   return !result && result.error() == store::ReadError::kAbsent;
@@ -32,7 +39,16 @@ void WorkerThread::set_view(const proxy::ClusterView& view) {
 
 void WorkerThread::receive_packet(const Packet& packet) {
   if (lifecycle_.get_worker() == nullptr) return;
-  get_worker().handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
+  std::deque<Packet>& socket = packet.datagram->bytes.size() <= proxy::kMaxKeepaliveSize
+                                   ? keepalive_socket_
+                                   : message_socket_;
+  if (packet.path.transport == Transport::kUdp &&
+      socket.size() * capacity_.get_service_time() > kSocketBufferTime) {
+    world_.count_event("datagram dropped by a full socket");
+    return world_.trace_packet("socket is full", packet);
+  }
+  socket.push_back(packet);
+  read_sockets();
 }
 
 void WorkerThread::handle_tick(Epoch process_epoch) {
@@ -78,7 +94,13 @@ std::optional<ClusterTime> WorkerThread::read_cluster_time() const {
   return store_.get_clock().get_time(host_.read_clock());
 }
 
+const proxy::Flow* WorkerThread::find_endpoint_flow(const EndpointId& endpoint) {
+  if (lifecycle_.get_worker() == nullptr) return nullptr;
+  return get_worker().get_flow_table().find_endpoint_flow(endpoint);
+}
+
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
+  capacity_.add_packet(world_.scheduler.get_time());
   world_.access_network.send_downlink(host_, path, datagram);
 }
 
@@ -123,6 +145,22 @@ void WorkerThread::write_hint(proxy::HintIndex index,
   proxy::HintSlots& slots = host_.hint_files[options_.worker_index];
   if (index >= slots.size()) slots.resize(index + 1);
   slots[index] = hint;
+}
+
+void WorkerThread::read_sockets() {
+  const Duration now = world_.scheduler.get_time();
+  const auto has_backlog = [&] { return !message_socket_.empty() || !keepalive_socket_.empty(); };
+  while (has_backlog() && capacity_.try_add_packet(now)) {
+    const bool is_keepalive_turn =
+        ++read_count_ % kReadsPerKeepalive == 0 && !keepalive_socket_.empty();
+    auto& socket =
+        is_keepalive_turn || message_socket_.empty() ? keepalive_socket_ : message_socket_;
+    const Packet packet = std::move(socket.front());
+    socket.pop_front();
+    get_worker().handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
+  }
+  get_worker().set_datagram_backlog(has_backlog());
+  if (has_backlog()) socket_timer_.set_deadline(host_.read_clock() + capacity_.get_wait_time(now));
 }
 
 void WorkerThread::add_trunk(const SocketAddress& address) {

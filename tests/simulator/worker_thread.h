@@ -29,6 +29,9 @@ class WorkerThread final : private proxy::WorkerOutput {
     return store_.get_clock().is_set() && store_.has_write_quorum(host_.read_clock());
   }
   [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const;
+  const proxy::Flow* find_endpoint_flow(const EndpointId& endpoint);
+  // Each datagram that the worker receives or sends counts as one packet.
+  Capacity& get_capacity() { return capacity_; }
 
  private:
   void send_datagram(const proxy::PhonePath& path, ByteView datagram) override;
@@ -48,6 +51,8 @@ class WorkerThread final : private proxy::WorkerOutput {
   };
 
   proxy::Worker& get_worker() { return *lifecycle_.get_worker(); }
+  // Handles queued datagrams until none is left, or until the capacity is used up.
+  void read_sockets();
   void add_trunk(const SocketAddress& address);
   void update_store_timer() { store_timer_.set_deadline(store_.get_next_deadline()); }
 
@@ -56,6 +61,12 @@ class WorkerThread final : private proxy::WorkerOutput {
   const proxy::WorkerOptions options_;
   std::function<Epoch()> replace_epoch_;
   proxy::TrunkAddresses trunk_addresses_;
+
+  Capacity capacity_;
+  std::deque<Packet> message_socket_;
+  std::deque<Packet> keepalive_socket_;
+  std::size_t read_count_ = 0;
+  DeadlineTimer socket_timer_{host_, [this] { read_sockets(); }};
 
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};

@@ -7,11 +7,11 @@
 
 namespace sigedge::simulator {
 
-World::World(std::uint64_t seed, bool is_tracing, Statistics& statistics)
+World::World(std::uint64_t seed, const SimulationOptions& options, Statistics& statistics)
     : statistics(statistics),
       random(seed),
-      parameters(generate_parameters(random)),
-      scheduler(is_tracing) {
+      parameters(generate_parameters(random, options.profile)),
+      scheduler(options.is_tracing) {
   const std::array keys = {ClusterKey{1, SecretKey(random.generate_array<sizeof(SecretKey)>())}};
   key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, 1));
 }

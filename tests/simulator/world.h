@@ -3,11 +3,13 @@
 #include <deque>
 
 #include "simulator/access_network.h"
+#include "simulator/budget_checker.h"
 #include "simulator/control_plane.h"
 #include "simulator/core_network.h"
 #include "simulator/datagram_checker.h"
 #include "simulator/message_checker.h"
 #include "simulator/parameters.h"
+#include "simulator/route_checker.h"
 #include "simulator/simulation.h"
 #include "simulator/store_checker.h"
 #include "simulator/stream.h"
@@ -24,7 +26,7 @@ struct StoreHardware {
 
 // All state of one simulation.
 struct World {
-  World(std::uint64_t seed, bool is_tracing, Statistics& statistics);
+  World(std::uint64_t seed, const SimulationOptions& options, Statistics& statistics);
 
   // Neither starts a process, nor adds a store to the partition map.
   Host& add_host(Role role);
@@ -43,6 +45,10 @@ struct World {
   }
   // `name` must have static storage duration.
   void count_event(std::string_view name) { ++statistics.event_counts[name]; }
+  void record_fault(std::string_view name) {
+    count_event(name);
+    scheduler.write_trace("{}", name);
+  }
   void add_to_digest(ByteView bytes);
   void trace_packet(std::string_view event, const Packet& packet) const;
 
@@ -52,8 +58,10 @@ struct World {
   std::shared_ptr<const KeyRing> key_ring;
   Scheduler scheduler;
 
+  BudgetChecker budget_checker{*this};
   DatagramChecker datagram_checker{*this};
   MessageChecker message_checker{*this};
+  RouteChecker route_checker{*this};
   StoreChecker store_checker{*this};
 
   ControlPlane control_plane{*this};

@@ -1,0 +1,73 @@
+#include "simulator/scenarios.h"
+
+#include "simulator/proxy_process.h"
+
+namespace sigedge::simulator {
+namespace {
+
+std::size_t generate_message_size(World& world) {
+  SeededRandom& random = world.random;
+  std::size_t max_size = 100;
+  // At the rates of a few hundred phones, one large message would be a surge by itself.
+  if (world.parameters.profile != Profile::kCongestion) {
+    if (random.generate_bool(15)) max_size = 4 * kFragmentSize;
+    if (random.generate_bool(1)) max_size = kMaxMessageSize;
+  }
+  return random.generate_integer(kMinMessageSize, max_size);
+}
+
+}  // namespace
+
+void run_fault_phase(World& world, FaultInjector& injector) {
+  const Parameters& parameters = world.parameters;
+  const Duration duration = parameters.fault_phase_duration;
+  const auto schedule_faults = [&](Duration mean_interval, void (FaultInjector::*method)()) {
+    schedule_repeatedly(world, 0s, duration, mean_interval, std::bind_front(method, &injector));
+  };
+  switch (parameters.profile) {
+    case Profile::kChaos:
+      schedule_faults(parameters.mean_fault_interval, &FaultInjector::inject_any_fault);
+      break;
+    case Profile::kStore:
+      schedule_faults(700ms, &FaultInjector::inject_store_fault);
+      schedule_repeatedly(world, 0s, duration, 50ms, [&world] {
+        world.choose_host(Role::kProxy).get_process<ProxyProcess>().start_store_operation();
+      });
+      break;
+    case Profile::kAccess:
+      schedule_faults(parameters.mean_fault_interval, &FaultInjector::inject_access_fault);
+      break;
+    case Profile::kMembership:
+      schedule_faults(parameters.mean_fault_interval, &FaultInjector::change_membership);
+      break;
+    case Profile::kTakeover:
+    case Profile::kRepair:
+      schedule_takeovers(world, injector);
+      break;
+    case Profile::kCongestion:
+      return run_congestion(world, injector);
+  }
+  schedule_messages(world, 0s, duration, parameters.mean_message_interval);
+  world.scheduler.run_for(duration);
+}
+
+void schedule_repeatedly(World& world, Duration start, Duration end, Duration mean_interval,
+                         const Task& task) {
+  for (Duration delay = start;;) {
+    delay += world.random.generate_duration(0s, 2 * mean_interval);
+    if (delay >= end) return;
+    world.scheduler.schedule_task(delay, task);
+  }
+}
+
+void schedule_messages(World& world, Duration start, Duration end, Duration mean_interval,
+                       Host* phone) {
+  schedule_repeatedly(world, start, end, mean_interval, [&world, phone] {
+    const std::size_t size = generate_message_size(world);
+    const auto direction = world.random.choose_value({Direction::kUplink, Direction::kDownlink});
+    world.send_message(phone != nullptr ? *phone : world.choose_host(Role::kPhone), direction,
+                       size);
+  });
+}
+
+}  // namespace sigedge::simulator
