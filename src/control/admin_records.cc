@@ -69,6 +69,7 @@ Revocations AdminRecords::make_revocations() const {
     const std::string identity = canonicalize_identity(spelling);
     ClusterTime& revoked_until = revocations.revoked_until[identity];
     revoked_until = std::max(revoked_until, record.revoked_until);
+    revocations.version = std::max(revocations.version, record.version);
     for (const std::string& serial : record.serials)
       revocations.revoked_serials[identity].insert(serial);
   }

@@ -44,6 +44,11 @@ std::vector<KeyId> KeyRing::get_key_ids() const {
   return key_ids;
 }
 
+KeyState KeyRing::get_key_state(KeyId key_id) const {
+  if (std::ranges::count(entries_, key_id, &PurposeKeys::id) == 0) return KeyState::kRemoved;
+  return key_id < get_active_key_id() ? KeyState::kSuperseded : KeyState::kCurrent;
+}
+
 const SecretKey* KeyRing::find_key(KeyId key_id, KeyPurpose purpose) const {
   for (const PurposeKeys& entry : entries_) {
     const std::optional<SecretKey>& key = entry.keys_by_purpose[static_cast<std::size_t>(purpose)];

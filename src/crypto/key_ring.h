@@ -27,6 +27,12 @@ struct PurposeKeys {
 
 PurposeKeys derive_purpose_keys(const ClusterKey& key);
 
+enum class KeyState : std::uint8_t {
+  kCurrent,     // The active key, or a later one that another node has already activated.
+  kSuperseded,  // Still accepted. What it protects should be renewed.
+  kRemoved,
+};
+
 // The cluster keys, each expanded into one key per purpose. The active key protects new data and
 // every key verifies, so keys can rotate. Immutable, and therefore thread-safe.
 class KeyRing {
@@ -40,6 +46,7 @@ class KeyRing {
 
   [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
   [[nodiscard]] std::vector<KeyId> get_key_ids() const;
+  [[nodiscard]] KeyState get_key_state(KeyId key_id) const;
   // Returns nullptr if the ring has no key `key_id` for `purpose`.
   [[nodiscard]] const SecretKey* find_key(KeyId key_id, KeyPurpose purpose) const;
 

@@ -89,7 +89,8 @@ SealedRecord seal_record(const KeyRing& key_ring, const FlowRecord& record, Rand
 std::optional<FlowRecord> open_record(const KeyRing& key_ring, const SealedRecord& sealed) {
   ByteReader content(sealed.content);
   const std::uint8_t format_version = content.read_u8();
-  const SecretKey* cluster_key = key_ring.find_key(content.read_u16(), KeyPurpose::kFlowRecord);
+  const KeyId key_id = content.read_u16();
+  const SecretKey* cluster_key = key_ring.find_key(key_id, KeyPurpose::kFlowRecord);
   const ByteView salt = content.read_bytes(kSaltSize);
   const ByteView ciphertext = content.read_remaining();
   if (format_version != kRecordFormatVersion || cluster_key == nullptr ||
@@ -111,7 +112,8 @@ std::optional<FlowRecord> open_record(const KeyRing& key_ring, const SealedRecor
   FlowRecord record{.flow_id = sealed.flow_id,
                     .instance = InstanceId::read_from(reader),
                     .service = ServiceId::read_from(reader),
-                    .expires_at = sealed.expires_at};
+                    .expires_at = sealed.expires_at,
+                    .key_id = key_id};
   read_certificate_fields(reader, record);
   record.created_at = reader.read_time();
   if (!reader.is_valid() || suite != kSuiteAes128GcmSha256) return std::nullopt;

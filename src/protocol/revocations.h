@@ -27,6 +27,8 @@ struct Revocations {
   std::map<std::string, ClusterTime, std::less<>> revoked_until;
   // The serial numbers, as in net::CertificateInfo, of revoked certificates.
   std::map<std::string, std::set<std::string>, std::less<>> revoked_serials;
+  // Of the newest record. A node with a lower one has missed a change.
+  std::uint64_t version = 0;
 
   // A `certificate_tag` of 0 is unknown, and matches every revoked certificate of `identity`.
   [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at,

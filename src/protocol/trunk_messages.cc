@@ -21,6 +21,8 @@ enum class ExtensionType : std::uint8_t {
   kDiscardedMessage = 0x05,
   kBusy = 0x06,
   kPhoneAddress = 0x07,
+  kCertificateTag = 0x20,
+  kRevocationVersion = 0x21,
 };
 
 struct TrunkBodyWriter {
@@ -72,6 +74,16 @@ struct TrunkExtensionWriter {
     writer.write_u8(static_cast<std::uint8_t>(type));
     writer.write_u8(value_size);
   }
+  void write_flow_fields(const auto& message) const {
+    if (message.flow_created_at) {
+      write_header(ExtensionType::kFlowCreationTime, 8);
+      writer.write_time(*message.flow_created_at);
+    }
+    if (message.certificate_tag) {
+      write_header(ExtensionType::kCertificateTag, 4);
+      writer.write_u32(*message.certificate_tag);
+    }
+  }
   void operator()(const ProxyStatus& status) const {
     if (status.cluster) {
       write_header(ExtensionType::kClusterSummary, 9);
@@ -84,6 +96,10 @@ struct TrunkExtensionWriter {
       writer.write_u32(*status.live_trunk_count);
     }
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
+    if (status.revocation_version) {
+      write_header(ExtensionType::kRevocationVersion, 8);
+      writer.write_u64(*status.revocation_version);
+    }
   }
   void operator()(const RelayedFrame& relayed) const {
     if (relayed.phone_address) {
@@ -91,9 +107,7 @@ struct TrunkExtensionWriter {
       writer.write_bytes(relayed.phone_address->ip.bytes);
       writer.write_u16(relayed.phone_address->port);
     }
-    if (!relayed.flow_created_at) return;
-    write_header(ExtensionType::kFlowCreationTime, 8);
-    writer.write_time(*relayed.flow_created_at);
+    write_flow_fields(relayed);
   }
   void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(const PresenceReport& report) const {
@@ -101,6 +115,7 @@ struct TrunkExtensionWriter {
       write_header(ExtensionType::kDiscardedMessage, 8);
       writer.write_u64(report.discarded_message_number);
     }
+    write_flow_fields(report);
     if (report.identity.empty()) return;
     write_header(ExtensionType::kIdentity, report.identity.size());
     writer.write_bytes(to_byte_view(report.identity));
@@ -113,6 +128,10 @@ struct TrunkExtensionReader {
   ExtensionType type;
   ByteReader& value;
 
+  void read_flow_field(auto& message) const {
+    if (type == ExtensionType::kFlowCreationTime) message.flow_created_at = value.read_time();
+    if (type == ExtensionType::kCertificateTag) message.certificate_tag = value.read_u32();
+  }
   void operator()(ProxyStatus& status) const {
     if (type == ExtensionType::kClusterSummary) {
       status.cluster = ClusterSummary{value.read_u32(), value.read_u8(), read_milliseconds(value)};
@@ -120,16 +139,19 @@ struct TrunkExtensionReader {
       status.live_trunk_count = value.read_u32();
     } else if (type == ExtensionType::kBusy) {
       status.is_busy = true;
+    } else if (type == ExtensionType::kRevocationVersion) {
+      status.revocation_version = value.read_u64();
     }
   }
   void operator()(RelayedFrame& relayed) const {
-    if (type == ExtensionType::kFlowCreationTime) relayed.flow_created_at = value.read_time();
+    read_flow_field(relayed);
     if (type == ExtensionType::kPhoneAddress) {
       relayed.phone_address = SocketAddress{{value.read_array<16>()}, value.read_u16()};
     }
   }
   void operator()(RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(PresenceReport& report) const {
+    read_flow_field(report);
     if (type == ExtensionType::kDiscardedMessage)
       report.discarded_message_number = value.read_u64();
     if (type == ExtensionType::kIdentity) report.identity = to_string_view(value.read_remaining());

@@ -55,6 +55,7 @@ struct ProxyStatus {
   std::optional<ClusterSummary> cluster;
   std::optional<std::uint32_t> live_trunk_count;  // Of this proxy worker.
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
+  std::optional<std::uint64_t> revocation_version;  // Revocations::version.
 };
 
 struct GatewayWorkerId {
@@ -88,6 +89,7 @@ struct RelayedFrame {
   // Version 2, from proxy to gateway.
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Only a validated one.
+  std::optional<std::uint32_t> certificate_tag;
 };
 
 // Gateway to proxy.
@@ -110,6 +112,9 @@ struct PresenceReport {
   std::string_view identity;  // Version 2. Empty if the proxy has no flow.
   // Version 2. The message whose last fragment the proxy has discarded, or 0.
   std::uint64_t discarded_message_number = 0;
+  // Version 2, in the answer to a PresenceQuery.
+  std::optional<ClusterTime> flow_created_at;
+  std::optional<std::uint32_t> certificate_tag;
 };
 
 // Returns the answer of a proxy that has discarded `relayed` for lack of a flow.
