@@ -20,10 +20,13 @@ bool write_all(const FileDescriptor& file, std::string_view contents) {
   return true;
 }
 
-// Root may replace a file that a service's user must still be able to read.
+// Root may replace a file that a service's user must still be able to read. Any other user keeps
+// what it may: the systemd units forbid fchown() even if it would change nothing.
 bool copy_existing_owner(const std::string& path, const FileDescriptor& file) {
   struct stat status {};
-  return stat(path.c_str(), &status) != 0 || fchown(file.get(), status.st_uid, status.st_gid) == 0;
+  return stat(path.c_str(), &status) != 0 ||
+         (status.st_uid == geteuid() && status.st_gid == getegid()) ||
+         fchown(file.get(), status.st_uid, status.st_gid) == 0 || geteuid() != 0;
 }
 
 bool sync_parent_directory(const std::string& path) {

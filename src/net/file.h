@@ -15,7 +15,7 @@ Result<std::string> read_text_file(const std::string& path);
 enum class IfExists : std::uint8_t { kFail, kReplace };
 
 // Writes and syncs a file with permissions `mode`. A reader never sees partial contents, and a
-// replaced file keeps its owner.
+// file that root replaces keeps its owner.
 Result<> write_file_atomically(const std::string& path, std::string_view contents, mode_t mode,
                                IfExists if_exists);
 
