@@ -86,6 +86,9 @@ EtcdResponse decode_response(json& object) {
     response.entries.push_back(decode_key_value(event.at("kv")));
   }
   if (object.contains("prev_kv")) response.entries.push_back(decode_key_value(object["prev_kv"]));
+  for (const json& member : object["members"]) {
+    response.members.push_back({member.at("ID"), member.at("peerURLs").at(0)});
+  }
   return response;
 }
 
@@ -146,6 +149,16 @@ EtcdRequest make_lease_grant_request(Duration ttl) {
 
 EtcdRequest make_lease_renewal_request(LeaseId lease) {
   return {"/v3/lease/keepalive", json{{"ID", std::to_string(lease)}}.dump()};
+}
+
+EtcdRequest make_member_list_request() { return {"/v3/cluster/member/list", "{}"}; }
+
+EtcdRequest make_member_add_request(const std::string& peer_url) {
+  return {"/v3/cluster/member/add", json{{"peerURLs", json::array({peer_url})}}.dump()};
+}
+
+EtcdRequest make_member_remove_request(const std::string& member_id) {
+  return {"/v3/cluster/member/remove", json{{"ID", member_id}}.dump()};
 }
 
 Result<EtcdResponse> parse_etcd_response(std::string_view text) {

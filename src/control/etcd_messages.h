@@ -28,6 +28,11 @@ struct EtcdRequest {
   std::string body;
 };
 
+struct EtcdMember {
+  std::string id;  // An unsigned 64-bit integer, in decimal.
+  std::string peer_url;
+};
+
 // The fields of every response type. Those that a response lacks are zero.
 struct EtcdResponse {
   Revision revision = 0;
@@ -39,6 +44,7 @@ struct EtcdResponse {
   LeaseId lease = 0;
   bool is_lease_alive = false;
   bool is_watch_canceled = false;
+  std::vector<EtcdMember> members;
 };
 
 EtcdRequest make_get_request(const std::string& key);
@@ -61,6 +67,10 @@ EtcdRequest make_delete_request(const std::string& key);
 
 EtcdRequest make_lease_grant_request(Duration ttl);
 EtcdRequest make_lease_renewal_request(LeaseId lease);
+
+EtcdRequest make_member_list_request();
+EtcdRequest make_member_add_request(const std::string& peer_url);
+EtcdRequest make_member_remove_request(const std::string& member_id);
 
 // Parses a response body, or one line of a stream. An error object becomes an Error.
 Result<EtcdResponse> parse_etcd_response(std::string_view text);
