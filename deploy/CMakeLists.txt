@@ -17,6 +17,7 @@ add_systemd_unit(control "etcd member" "cluster exec control:%i --dir /etc/siged
 install(PROGRAMS systemd/assign-credentials DESTINATION libexec/sigedge COMPONENT server)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sigedge.conf COMPONENT server)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME sigedge.conf COMPONENT server)
+install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 00-sigedge.conf COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)
 install(DIRECTORY grafana prometheus wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/sigedge
         COMPONENT server)

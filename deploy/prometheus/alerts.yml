@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses writes. Check its disk, and that it reaches etcd."
 
+      - alert: SigedgeStateNotWritable
+        expr: sigedge_state_writable == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save revocations. Check its state_directory."
+
       - alert: SigedgeStoreCorrupt
         expr: |
           sigedge_store_quarantines_total > 0

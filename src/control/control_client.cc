@@ -14,6 +14,7 @@ namespace sigedge::control {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kWriteCheckInterval = 5s;
 
 }  // namespace
 
@@ -25,6 +26,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
         etcd(loop, config.control.endpoints, tls_context),
         record_watch(etcd, shared_mirror, files, config, tls_context) {
     maintenance_timer.start_periodic(kMaintenanceInterval);
+    write_check_timer.start_periodic(kWriteCheckInterval);
   }
 
   // The caller's callbacks run from the top of the loop, so that they may destroy the client.
@@ -102,6 +104,10 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   std::optional<PartitionMapWatch> map_watch;
   bool has_restored_views = false;
   net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
+  // Reveals an unwritable state directory before a revocation depends on it.
+  net::Timer write_check_timer{etcd.get_loop(), [this] {
+                                 files.write_values("write-check", {{"name", config.name}});
+                               }};
 
   std::optional<NodeRecord> own_record;  // While registered.
   std::string signing_serial;            // Of the certificate that signed `own_record`.
@@ -169,11 +175,14 @@ void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
       "Hash of the revocations, exclusions and store list that the node has applied.");
   service::Counter& conflicts = metrics.add_counter(
       "sigedge_name_conflicts_total", "Registrations of this node's name by another process.");
+  service::Gauge& writable = metrics.add_gauge(
+      "sigedge_state_writable", "Whether the node can save its files in state_directory.");
   metrics.add_scrape_hook([&, weak_state = std::weak_ptr(state_)] {
     const auto state = weak_state.lock();
     connected.set_value(state && state->etcd.is_connected());
     if (!state) return;
     digest.set_value(state->record_watch.get_saved_digest());
+    writable.set_value(state->files.is_writable());
     conflicts.set_total(state->conflict_count);
   });
 }

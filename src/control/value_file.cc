@@ -78,11 +78,20 @@ void StateFiles::write_values(const std::string& file_name, NamedValues values,
   pending_writes_[file_name] = {std::move(values), std::move(on_finished)};
 }
 
+bool StateFiles::is_writable() const {
+  const std::lock_guard lock(mutex_);
+  return failing_file_names_.empty();
+}
+
 void StateFiles::finish_write(const std::string& file_name) {
   std::unique_lock lock(mutex_);
   PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
   lock.unlock();
   const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
+  lock.lock();
+  failing_file_names_.erase(file_name);
+  if (!result) failing_file_names_.insert(file_name);
+  lock.unlock();
   if (result) return write.on_finished();
 
   service::log_error("state file not saved", {{"error", result.error()}});

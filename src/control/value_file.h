@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -31,6 +32,8 @@ class StateFiles {
   // `on_finished` runs on any thread once the file is synced, unless a later write supersedes it.
   void write_values(
       const std::string& file_name, NamedValues values, net::Task on_finished = [] {});
+  // Returns whether the latest attempt to write each file has succeeded.
+  [[nodiscard]] bool is_writable() const;
 
  private:
   struct PendingWrite {
@@ -41,7 +44,8 @@ class StateFiles {
   void finish_write(const std::string& file_name);
 
   std::string directory_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  std::set<std::string> failing_file_names_;
   std::map<std::string, PendingWrite> pending_writes_;
   std::optional<net::LoopThread> thread_;
 };

@@ -1,5 +1,6 @@
 #include "gateway/config.h"
 
+#include "service/cpu_count.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::gateway {
@@ -110,8 +111,11 @@ Result<GatewayConfig> load_gateway_config(const std::string& path) {
   GatewayConfig config{.path = path};
   Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kGateway);
-    config.worker_count =
-        root["workers"].read_integer<std::size_t>(1, kMaxWorkerCount, config.worker_count);
+    const auto port_count =
+        root["trunk"]["reserved_ports"].read_integer<std::size_t>(1, kMaxWorkerCount, 1);
+    config.worker_count = root["workers"].read_integer<std::size_t>(
+        1, kMaxWorkerCount,
+        std::min(port_count, service::compute_default_worker_count(config.node.cpu_share)));
     config.drain_timeout = root["drain_timeout_s"].read_duration(0s, 1h, config.drain_timeout);
     config.batch_interval =
         root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);

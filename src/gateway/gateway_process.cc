@@ -87,10 +87,12 @@ class GatewayProcess {
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       threads_.push_back(std::make_unique<net::LoopThread>(fmt::format("gateway-{}", index)));
     }
+    node_.check_socket_buffer_size(sip_transport::kSocketBufferSize);
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       net::LoopThread& thread = *threads_[index];
       thread.get_loop().post([&, &loop = thread.get_loop(), index] {
+        node_.add_worker_thread();
         loop.set_batch_interval(config_.batch_interval);
         context_.workers[index] =
             std::make_unique<WorkerRuntime>(loop, context_, index, std::move(sockets[index].first),

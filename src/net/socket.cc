@@ -158,6 +158,19 @@ Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
   return socket;
 }
 
+int probe_socket_buffer_size(int size) {
+  const FileDescriptor socket =
+      open_socket(IpAddress::from_ipv4({}), SOCK_DGRAM,
+                  {.receive_buffer_size = size, .send_buffer_size = size});
+  for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
+    int doubled_size = 0;  // The kernel doubles the requested size, for its own overhead.
+    socklen_t length = sizeof doubled_size;
+    getsockopt(socket.get(), SOL_SOCKET, option, &doubled_size, &length);
+    size = std::min(size, doubled_size / 2);
+  }
+  return size;
+}
+
 bool set_socket_option(const FileDescriptor& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }

@@ -48,6 +48,9 @@ Result<FileDescriptor> listen_tcp_socket(const SocketAddress& address,
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
                                           const std::optional<IpAddress>& source_ip = {});
 
+// Returns the size of the smaller buffer of a socket that requests `size` bytes for both.
+int probe_socket_buffer_size(int size);
+
 // Sets an integer option, and returns whether the kernel accepted it.
 bool set_socket_option(const FileDescriptor& socket, int level, int option, int value);
 // Returns and clears the pending errno value of `socket`; 0 if there is none.

@@ -2,6 +2,7 @@
 
 #include "protocol/limits.h"
 #include "service/config_reader.h"
+#include "service/cpu_count.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -85,9 +86,13 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
     config.worker.proxy_name = config.node.name;
     config.worker.zone = config.node.zone;
     config.worker.service = make_service_id(root["service_name"].read_string());
-    config.worker.worker_count = root["workers"].read_integer<std::size_t>(1, kMaxWorkerCount, 1);
+    config.worker.worker_count = root["workers"].read_integer<std::size_t>(
+        1, kMaxWorkerCount, service::compute_default_worker_count(config.node.cpu_share));
 
     config.handshake = read_handshake_options(root["handshake"]);
+    if (!root["handshake"]["threads"].is_present()) {
+      config.handshake.thread_count = (config.worker.worker_count + 1) / 2;
+    }
     config.handshake.issuer.proxy_id = make_proxy_id(config.node.name);
     config.handshake.issuer.service = config.worker.service;
     read_flow_table(root["flow"], config);

@@ -151,6 +151,7 @@ Result<> run_proxy(const ProxyConfig& config) {
                            .send_buffer_size = config.socket_buffer_size,
                            .has_segmentation_offload = config.has_segmentation_offload});
   if (!worker_sockets) return worker_sockets.error();
+  (*node)->check_socket_buffer_size(config.socket_buffer_size);
 
   ProxyProcess process(config, **node, {*std::move(listener), *std::move(worker_sockets)},
                        *phone_tls_context);

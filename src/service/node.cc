@@ -13,6 +13,7 @@
 #include "service/node_credentials.h"
 #include "service/process_metrics.h"
 #include "service/version.h"
+#include "service/worker_monitor.h"
 
 namespace sigedge::service {
 namespace {
@@ -58,6 +59,8 @@ struct Node::State {
                         const auto certificate = credentials.tls_context->get_certificate_info();
                         return certificate.not_after.time_since_epoch() / 1s;
                       });
+    if (config.role != net::NodeRole::kStore)
+      worker_monitor.emplace(loop, metrics, config.cpu_share);
     if (credentials.key_ring) {
       add_sampled_gauge("sigedge_active_key_id", "ID of the cluster key that protects new data.",
                         [this] { return credentials.key_ring->get_active_key_id(); });
@@ -138,6 +141,7 @@ struct Node::State {
   net::EventLoop loop;
   AdminServer admin_server;
   DescriptorMonitor descriptor_monitor{loop};
+  std::optional<WorkerMonitor> worker_monitor;
   net::SignalWatcher hangup_watcher{loop, SIGHUP, [this] { reload_files(); }};
   net::SignalWatcher interrupt_watcher{loop, SIGINT, [this] { handle_termination_signal(); }};
   net::SignalWatcher termination_watcher{loop, SIGTERM, [this] { handle_termination_signal(); }};
@@ -167,6 +171,19 @@ MetricsRegistry& Node::get_metrics() { return state_->metrics; }
 
 std::shared_ptr<net::TlsContext> Node::get_tls_context() const {
   return state_->credentials.tls_context;
+}
+
+void Node::add_worker_thread() { state_->worker_monitor->add_current_thread(); }
+
+void Node::check_socket_buffer_size(int size) {
+  const int granted_size = net::probe_socket_buffer_size(size);
+  state_->metrics
+      .add_gauge("sigedge_socket_buffers_capped",
+                 "Whether net.core.rmem_max or wmem_max caps the UDP socket buffers.")
+      .set_value(granted_size < size);
+  if (granted_size == size) return;
+  log_warning("socket buffers are capped; raise net.core.rmem_max and net.core.wmem_max",
+              {{"granted_bytes", granted_size}, {"requested_bytes", size}});
 }
 
 std::shared_ptr<const KeyRing> Node::get_key_ring() const { return state_->credentials.key_ring; }

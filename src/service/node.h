@@ -28,6 +28,11 @@ class Node {
   // For connections between nodes. SIGHUP reloads it in place.
   [[nodiscard]] std::shared_ptr<net::TlsContext> get_tls_context() const;
 
+  // Each worker of a proxy or gateway calls it once, on its own thread.
+  void add_worker_thread();
+  // Logs and exports whether the kernel caps socket buffers below `size` bytes.
+  void check_socket_buffer_size(int size);
+
   // Null for a store. SIGHUP replaces it, so read it again in a reload hook.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;
 

@@ -41,6 +41,7 @@ NodeConfig read_node_config(const ConfigValue& root, net::NodeRole role) {
     }
   }
   config.state_directory = root["state_directory"].read_path("");
+  config.cpu_share = root["cpu_share"].read_number(0, 1, config.cpu_share);
   return config;
 }
 

@@ -7,6 +7,7 @@
 //   key_ring = "keys.toml"            # proxies and gateways only
 //   admin_public_key = "<64 digits>"  # optional
 //   state_directory = "state/proxy-0" # optional
+//   cpu_share = 0.5                   # optional
 //
 //   [tls]
 //   certificate = "proxy-0.pem"
@@ -48,6 +49,7 @@ struct NodeConfig {
   net::TlsFiles tls;
   ControlConfig control;
   std::string state_directory;  // For files that ease a restart. If empty, the node keeps none.
+  double cpu_share = 1;         // The node's fraction of the CPUs that its process may use.
 };
 
 Result<PublicKey> parse_public_key(std::string_view text);

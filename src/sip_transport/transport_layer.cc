@@ -12,7 +12,6 @@ constexpr std::size_t kMaxConnectionCount = 1024;
 constexpr std::size_t kReceiveBatchSize = 32;
 // A busy gateway worker makes only a few hundred loop iterations per second.
 constexpr int kMaxBatchesPerIteration = 16;
-constexpr int kSocketBufferSize = 8 << 20;
 
 // Indexed by DeliveryOutcome.
 constexpr std::array kDeliveryOutcomeNames = {"delivered", "unreachable", "queue_full",

@@ -11,6 +11,8 @@
 
 namespace sigedge::sip_transport {
 
+inline constexpr int kSocketBufferSize = 8 << 20;
+
 // Binds a socket with buffers that absorb a burst of SIP messages.
 Result<net::UdpSocket> bind_sip_socket(const SocketAddress& address, bool reuse_port = false);
 

@@ -1,5 +1,7 @@
 #include "store/config.h"
 
+#include "service/cpu_count.h"
+
 namespace sigedge::store {
 
 Result<StoreConfig> load_store_config(const std::string& path) {
@@ -9,7 +11,8 @@ Result<StoreConfig> load_store_config(const std::string& path) {
     config.node = service::read_node_config(root, net::NodeRole::kStore);
     config.cluster_id = root["cluster_id"].read_string("");
     config.listen_address = root["listen_address"].read_address();
-    config.worker_count = root["workers"].read_integer<std::size_t>(1, 256, config.worker_count);
+    config.worker_count = root["workers"].read_integer<std::size_t>(
+        1, 256, service::compute_default_worker_count(config.node.cpu_share));
     config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);
     config.batch_interval =
         root["batch_interval_ms"].read_duration(0ms, 10ms, config.batch_interval);
