@@ -51,8 +51,9 @@ IdentityHash make_provisional_identity(const EndpointId& endpoint) {
 }  // namespace
 
 void EndpointState::erase_holder(ProxyId proxy_id) {
-  if (auto* holder = absl::c_find(holders, proxy_id); holder != holders.end())
-    holders.erase(holder);
+  auto* const holder = absl::c_find(holders, proxy_id);
+  if (holder == holders.begin()) revocation_version = 0;
+  if (holder != holders.end()) holders.erase(holder);
 }
 
 EndpointLocator::EndpointLocator(ProxyTrunks& trunks)
@@ -96,6 +97,10 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
   std::size_t responsive_count = 0;
   for (const ProxyId proxy_id : candidates) {
     if (is_absent(state, proxy_id)) continue;
+    const bool is_latest_holder = !state.holders.empty() && state.holders.front() == proxy_id;
+    if (!trunks_.is_flow_checked(proxy_id, endpoint,
+                                 is_latest_holder ? state.revocation_version : 0))
+      continue;
     switch (trunks_.get_health(proxy_id, endpoint)) {
       case TrunkHealth::kResponsive:
         proxies.insert(proxies.begin() + responsive_count++, proxy_id);
@@ -121,10 +126,12 @@ void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoi
     state.search->awaited_absence_count = 0;
     erase_proxy(state.search->absent_proxies, proxy_id);
   }
-  if (!state.holders.empty() && state.holders.front() == proxy_id) return;
-  state.erase_holder(proxy_id);
-  if (state.holders.size() == kMaxHolderCount) state.holders.pop_back();
-  state.holders.insert(state.holders.begin(), proxy_id);
+  if (state.holders.empty() || state.holders.front() != proxy_id) {
+    state.erase_holder(proxy_id);
+    if (state.holders.size() == kMaxHolderCount) state.holders.pop_back();
+    state.holders.insert(state.holders.begin(), proxy_id);
+  }
+  state.revocation_version = trunks_.get_revocation_version();
 }
 
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {

@@ -30,6 +30,7 @@ struct EndpointState {
 
   // Seen to have a flow of the endpoint; most recent first.
   absl::InlinedVector<ProxyId, 2> holders;
+  std::uint64_t revocation_version = 0;  // The gateway's, when it confirmed the first holder.
   MonotonicTime last_used_at;
   RttEstimator rtt;
   std::uint32_t pending_bytes = 0;  // Of downlink messages.

@@ -53,6 +53,7 @@ void GatewayWorker::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
 
 void GatewayWorker::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
+  relay_.set_revocations(revocations_);
 }
 
 void GatewayWorker::set_gateways(std::span<const GatewayMember> gateways) {

@@ -39,6 +39,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   Trunk& trunk = entry->second;
   if (trunk.proxy_id.value_or(status.proxy_id) != status.proxy_id) return false;
   trunk.proxy_id = status.proxy_id;
+  trunk.revocation_version = status.revocation_version;
   trunk.is_busy = status.is_busy;
   trunk.live_trunk_count = status.live_trunk_count;
   min_live_trunk_count_ =
@@ -101,6 +102,19 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
     return now - loss.second.lost_at > settling_time;
   };
   if (std::erase_if(losses_, has_settled) != 0) recent_placement_.reset();
+  if (now >= next_revocation_sample_at_) {
+    next_revocation_sample_at_ = now + 2 * timing::kTrunkHeartbeatInterval;
+    required_revocation_version_ = std::exchange(sampled_revocation_version_, revocation_version_);
+  }
+}
+
+// A proxy that reports no version cannot describe its flows either.
+bool ProxyTrunks::is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
+                                  std::uint64_t checked_version) const {
+  if (checked_version >= required_revocation_version_) return true;
+  const Trunk* trunk = find_trunk(proxy_id, endpoint);
+  return trunk == nullptr ||
+         trunk->revocation_version.value_or(UINT64_MAX) >= required_revocation_version_;
 }
 
 void ProxyTrunks::report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint) {

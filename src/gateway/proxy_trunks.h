@@ -68,6 +68,14 @@ class ProxyTrunks {
   [[nodiscard]] bool reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
                                            const EndpointId& endpoint, TrunkId trunk_id) const;
 
+  // Proxies have 1 to 2 s to reach the gateway's Revocations::version. It is then the required one.
+  void set_revocation_version(std::uint64_t version) { revocation_version_ = version; }
+  [[nodiscard]] std::uint64_t get_revocation_version() const { return revocation_version_; }
+  // Returns whether the proxy has checked its flow of `endpoint` against the required revocations,
+  // or the gateway has, when its own version was `checked_version`.
+  [[nodiscard]] bool is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
+                                     std::uint64_t checked_version) const;
+
   std::vector<ProxyId> rank_proxies(const EndpointId& endpoint, std::size_t count);
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
   RouteLosses get_route_losses(MonotonicTime now, const EndpointId& endpoint);
@@ -88,6 +96,7 @@ class ProxyTrunks {
     bool is_busy = false;
     MonotonicTime last_answered_at;
     std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
+    std::optional<std::uint64_t> revocation_version;
   };
   struct Proxy {
     [[nodiscard]] bool is_live() const;
@@ -119,6 +128,10 @@ class ProxyTrunks {
   // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
   std::uint32_t min_live_trunk_count_ = UINT32_MAX;
   std::uint32_t max_live_trunk_count_ = 0;
+  std::uint64_t revocation_version_ = 0;
+  std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.
+  std::uint64_t required_revocation_version_ = 0;
+  MonotonicTime next_revocation_sample_at_;
   std::uint64_t overflow_count_ = 0;
 };
 

@@ -145,6 +145,11 @@ void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
   trunks_.broadcast_message(make_status());
 }
 
+void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
+  revocations_ = std::move(revocations);
+  trunks_.set_revocation_version(revocations_->version);
+}
+
 void Relay::start_drain(MonotonicTime now) {
   status_.max_deadline =
       clock_.is_set() ? compute_handover_deadline(clock_.get_time(now)) : ClusterTime{};
@@ -278,7 +283,11 @@ void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_
     return;
   }
   learn_identity(relayed.endpoint, relayed.identity);
-  if (trunk_id) locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
+  if (is_revoked(relayed)) {
+    locator_.get_state(now_, relayed.endpoint).erase_holder(proxy_id);
+  } else if (trunk_id) {
+    locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
+  }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
     if (trunk_id && try_redirect(*trunk_id, relayed, *fragment)) return;
     handle_fragment(proxy_id, relayed, *fragment);
@@ -323,7 +332,8 @@ void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                result.get_message(),
                                fragment.deadline - cluster_time,
                                relayed.flow_created_at,
-                               relayed.phone_address});
+                               relayed.phone_address,
+                               relayed.certificate_tag});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;
@@ -336,8 +346,9 @@ void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
   }
 }
 
-void Relay::handle_presence(ProxyId proxy_id, const PresenceReport& report) {
+void Relay::handle_presence(ProxyId proxy_id, PresenceReport report) {
   const EndpointId& endpoint = report.endpoint;
+  if (report.query_number != 0 && is_revoked(report)) report.is_present = false;
   learn_identity(endpoint, report.identity);
   if (report.is_present && report.query_number == 0) {
     return sender_.skip_route(now_, endpoint, proxy_id);

@@ -12,6 +12,7 @@
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/cluster_clock.h"
+#include "protocol/revocations.h"
 #include "protocol/trunk_messages.h"
 
 namespace sigedge::gateway {
@@ -24,6 +25,7 @@ struct UplinkMessage {
   // Of the flow that carried the latest fragment. A proxy of version 1 does not report it.
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Also absent before the proxy has validated one.
+  std::optional<std::uint32_t> certificate_tag;
 };
 
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
@@ -84,6 +86,8 @@ class Relay final : private SenderLink {
 
   // While the core is unreachable, proxies prefer every other gateway. Idempotent.
   void set_core_reachable(MonotonicTime now, bool is_reachable);
+  // Sends nothing to a revoked flow, also through a proxy that has missed the revocation.
+  void set_revocations(std::shared_ptr<const Revocations> revocations);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
   // Call in each iteration that leaves input unread. If that lasts, second copies stop.
@@ -118,7 +122,12 @@ class Relay final : private SenderLink {
   bool try_redirect(TrunkId trunk_id, const RelayedFrame& relayed, const FragmentFrame& fragment);
   void handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                        const FragmentFrame& fragment);
-  void handle_presence(ProxyId proxy_id, const PresenceReport& report);
+  void handle_presence(ProxyId proxy_id, PresenceReport report);
+  // `message` is a RelayedFrame or a PresenceReport.
+  [[nodiscard]] bool is_revoked(const auto& message) const {
+    return revocations_->is_revoked(message.identity, message.flow_created_at,
+                                    message.certificate_tag);
+  }
   void learn_identity(const EndpointId& endpoint, std::string_view identity);
 
   RelayOutput& output_;
@@ -132,6 +141,7 @@ class Relay final : private SenderLink {
   MessageReceiver receiver_;
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;
+  std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
   RelayStatistics statistics_;
   MonotonicTime now_;

@@ -60,25 +60,24 @@ std::uint32_t make_certificate_tag(std::string_view serial) {
   return ByteReader(digest).read_u32() | 1;
 }
 
-bool Revocations::is_revoked(std::string_view identity, ClusterTime flow_created_at,
-                             std::uint32_t certificate_tag) const {
-  if (is_revoked(identity, flow_created_at)) return true;
-  if (revoked_serials.empty()) return false;
-  const auto entry = revoked_serials.find(canonicalize_identity(identity));
+bool Revocations::is_revoked(std::string_view identity, std::optional<ClusterTime> flow_created_at,
+                             std::optional<std::uint32_t> certificate_tag) const {
+  if (revoked_until.empty() && revoked_serials.empty()) return false;
+  const std::string canonical_identity = canonicalize_identity(identity);
+  if (const auto entry = revoked_until.find(canonical_identity);
+      entry != revoked_until.end() &&
+      flow_created_at.value_or(ClusterTime::max() - Duration(1)) < entry->second) {
+    return true;
+  }
+  const auto entry = revoked_serials.find(canonical_identity);
   return entry != revoked_serials.end() &&
          std::ranges::any_of(entry->second, [&](const std::string& serial) {
-           return certificate_tag == 0 || certificate_tag == make_certificate_tag(serial);
+           return certificate_tag == 0U || certificate_tag == make_certificate_tag(serial);
          });
 }
 
-bool Revocations::is_revoked(std::string_view identity, ClusterTime flow_created_at) const {
-  if (revoked_until.empty()) return false;
-  const auto entry = revoked_until.find(canonicalize_identity(identity));
-  return entry != revoked_until.end() && flow_created_at < entry->second;
-}
-
 bool Revocations::is_blocked(std::string_view identity) const {
-  return is_revoked(identity, ClusterTime::max() - Duration(1));
+  return is_revoked(identity, std::nullopt);
 }
 
 bool Revocations::is_certificate_revoked(std::string_view identity,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -30,11 +31,11 @@ struct Revocations {
   // Of the newest record. A node with a lower one has missed a change.
   std::uint64_t version = 0;
 
-  // A `certificate_tag` of 0 is unknown, and matches every revoked certificate of `identity`.
-  [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at,
-                                std::uint32_t certificate_tag) const;
-  // Ignores `revoked_serials`.
-  [[nodiscard]] bool is_revoked(std::string_view identity, ClusterTime flow_created_at) const;
+  // A `certificate_tag` of 0 is from a record that has none, and matches every revoked certificate
+  // of `identity`. An absent argument, which an old proxy does not report, counts as valid.
+  [[nodiscard]] bool is_revoked(std::string_view identity,
+                                std::optional<ClusterTime> flow_created_at,
+                                std::optional<std::uint32_t> certificate_tag = {}) const;
   // Whether all flows of `identity` are invalid, whenever they were created.
   [[nodiscard]] bool is_blocked(std::string_view identity) const;
   [[nodiscard]] bool is_certificate_revoked(std::string_view identity,

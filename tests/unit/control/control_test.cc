@@ -247,7 +247,7 @@ TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
   EXPECT_TRUE(wait_until_revoked("after"));
   EXPECT_TRUE(wait_until([&] {
     EXPECT_EQ(partition_map_->version, 2);
-    EXPECT_TRUE(revocations_->is_revoked("before", {}));
+    EXPECT_TRUE(revocations_->is_revoked("before", ClusterTime()));
     const std::vector<NodeRecord> nodes = *admin_.read_nodes();
     return nodes.size() == 2 && nodes[0].member == Member(make_proxy("a", 2)) &&
            *admin_.read_revocations() == *revocations_ &&

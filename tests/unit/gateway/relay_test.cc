@@ -27,6 +27,7 @@ class RelayTest : public testing::Test, public RelayOutput {
     std::uint32_t live_trunk_count = 2;
     std::set<ProxyId> live_proxies;  // As reported by the Relay.
     int redirected_frame_count = 0;
+    std::uint64_t revocation_version = 0;
   };
   struct Phone {
     EndpointId endpoint;
@@ -34,6 +35,8 @@ class RelayTest : public testing::Test, public RelayOutput {
     std::vector<ProxyId> holders;
     Duration rtt = 50ms;
     bool is_off = false;
+    std::uint32_t certificate_tag = make_certificate_tag("01");
+    int received_count = 0;
   };
   struct Completion {
     SendOutcome outcome{};
@@ -87,7 +90,9 @@ class RelayTest : public testing::Test, public RelayOutput {
     Bytes encoding;
     ByteWriter writer(encoding);
     write_frame(writer, frame);
-    send_to_relay(proxy_id, RelayedFrame{phone.endpoint, phone.identity, encoding});
+    send_to_relay(
+        proxy_id,
+        RelayedFrame{phone.endpoint, phone.identity, encoding, {}, {}, phone.certificate_tag});
   }
 
   FragmentFrame make_fragment(std::uint64_t number, std::uint8_t index = 0,
@@ -114,8 +119,9 @@ class RelayTest : public testing::Test, public RelayOutput {
   void send_status(ProxyId proxy_id) {
     const Proxy& proxy = proxies_[proxy_id];
     const ClusterSummary cluster{static_cast<std::uint32_t>(proxies_.size()), 2, 30s};
-    send_to_relay(proxy_id, ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id),
-                                        cluster, proxy.live_trunk_count, proxy.is_busy});
+    send_to_relay(proxy_id,
+                  ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id), cluster,
+                              proxy.live_trunk_count, proxy.is_busy, proxy.revocation_version});
   }
 
   void send_to_relay(ProxyId proxy_id, const TrunkMessage& message) {
@@ -132,11 +138,12 @@ class RelayTest : public testing::Test, public RelayOutput {
   void relay_to_phone(ProxyId proxy_id, const RelayedFrame& relayed) {
     if (!has_flow(proxy_id, relayed.endpoint))
       return send_to_relay(proxy_id, make_absence_report(relayed));
-    const Phone& phone = phones_.at(relayed.endpoint);
+    Phone& phone = phones_.at(relayed.endpoint);
     ByteReader reader(relayed.frame);
     const FrameList frames = read_frames(reader);
     const auto* fragment = find_frame<FragmentFrame>(frames);
     if (fragment == nullptr || phone.is_off) return;
+    ++phone.received_count;
     tasks_.emplace(now_ + phone.rtt, [this, &phone, proxy_id, id = fragment->message_id] {
       send_frame(phone, proxy_id, AckFrame{id});
     });
@@ -147,8 +154,13 @@ class RelayTest : public testing::Test, public RelayOutput {
     if (const auto* relayed = std::get_if<RelayedFrame>(&message)) {
       relay_to_phone(proxy_id, *relayed);
     } else if (const auto* query = std::get_if<PresenceQuery>(&message)) {
-      send_to_relay(proxy_id, PresenceReport{query->endpoint, query->query_number,
-                                             has_flow(proxy_id, query->endpoint)});
+      PresenceReport presence{query->endpoint, query->query_number,
+                              has_flow(proxy_id, query->endpoint)};
+      if (presence.is_present) {
+        presence.identity = phones_.at(query->endpoint).identity;
+        presence.certificate_tag = phones_.at(query->endpoint).certificate_tag;
+      }
+      send_to_relay(proxy_id, presence);
     } else if (const auto* report = std::get_if<ProxyReport>(&message)) {
       for (const ProxyId reported_id : report->proxy_ids) proxy.live_proxies.erase(reported_id);
       if (report->is_live)
@@ -192,6 +204,27 @@ MATCHER_P2(EndsWithin, outcome, max_delay, "") {
   *result_listener << "outcome " << static_cast<int>(arg.outcome) << " after " << arg.delay / 1ms
                    << " ms";
   return arg.outcome == outcome && arg.delay <= max_delay;
+}
+
+TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatMissedTheRevocation) {
+  start_proxies(3);
+  Phone& stolen_phone = add_phone("alice");
+  stolen_phone.certificate_tag = make_certificate_tag("5E");
+  const Phone& other_phone = add_phone("alice", {{1}});
+  EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
+
+  relay_.set_revocations(std::make_shared<Revocations>(
+      Revocations{.revoked_serials = {{"alice", {"5E"}}}, .version = 7}));
+  advance_time(2s);
+  EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kUnreachable, 10ms));
+  EXPECT_EQ(stolen_phone.received_count, 2);
+  EXPECT_THAT(call_phone(other_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
+
+  for (auto& [proxy_id, proxy] : proxies_) proxy.revocation_version = 7;
+  advance_time(1s);
+  const Phone& new_phone = add_phone("bob");
+  call_phone(new_phone);
+  EXPECT_EQ(new_phone.received_count, 2);
 }
 
 TEST_F(RelayTest, DeliversWithoutDelayWhileEitherProxyIsPaused) {
