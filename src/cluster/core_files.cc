@@ -54,24 +54,25 @@ std::string make_dispatcher_list(const Plan& plan, const std::string& own_addres
   return text;
 }
 
-// `address` is a valid HOST:PORT.
-std::string make_node_script(const Plan& plan, const std::string& address,
-                             const std::filesystem::path& directory) {
+std::string make_node_script(const Plan& plan, std::size_t core_index) {
+  const std::string& address = plan.options.core_addresses[core_index];
   const std::size_t colon_index = address.rfind(':');
   const std::string host = address.substr(0, colon_index);
   const int port = std::stoi(address.substr(colon_index + 1));
   std::string text = fmt::format(
       "#!substdef \"!NODE_ADDRESS!{}!g\"\n"
       "# A UDP port that only this node uses.\n"
-      "#!substdef \"!SELECTOR_ADDRESS!{}:{}!g\"\n",
-      address, host, port == UINT16_MAX ? port - 1 : port + 1);
+      "#!substdef \"!SELECTOR_ADDRESS!{}:{}!g\"\n"
+      "# Differs on each node, so that the IDs of bindings do.\n"
+      "server_id={}\n",
+      address, host, port == UINT16_MAX ? port - 1 : port + 1, core_index + 1);
   if (const Result<SocketAddress> literal = parse_socket_address(address)) {
     text += fmt::format("tcp_source_ipv{}={}\n", literal->ip.is_ipv4() ? 4 : 6, host);
   }
   // On another host, the directory becomes /etc/kamailio, where the list is by default.
   if (plan.options.hosts.empty()) {
     text += fmt::format("modparam(\"dispatcher\", \"list_file\", {:?})\n",
-                        (directory / kDispatcherListName).string());
+                        (get_core_directory(plan, core_index) / kDispatcherListName).string());
   }
 
   const std::vector<std::string> peer_addresses = list_peer_addresses(plan, address);
@@ -101,7 +102,7 @@ Result<> write_core_files(const Plan& plan) {
     const std::map<std::string_view, std::string> texts_by_name = {
         {"kamailio.cfg", std::string(kKamailioScript)},
         {"gateways.cfg", std::string(kGatewaysScript)},
-        {"node.cfg", make_node_script(plan, address, directory)},
+        {"node.cfg", make_node_script(plan, index)},
         {kDispatcherListName, make_dispatcher_list(plan, address)}};
     for (const auto& [name, text] : texts_by_name) {
       Result<> written =

@@ -1,6 +1,7 @@
 """Kamailio as the registrar and proxy of DOMAIN."""
 
 import re
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,17 +24,20 @@ class ReceivedRequest(NamedTuple):
 class KamailioProcess(ChildProcess):
     """Runs the kamailio.cfg in `directory`. It uses the port of `address` and the next two."""
 
-    def __init__(self, directory: Path, address: Address) -> None:
+    def __init__(
+        self, directory: Path, address: Address, command_prefix: Sequence[str] = ()
+    ) -> None:
         self.directory = directory
         self.address = address
         super().__init__(
-            ["/usr/sbin/kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E", "-n", 1,
-             "-m", 256, "-Y", directory, "-w", directory],
+            [*command_prefix, "/usr/sbin/kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E",
+             "-n", 1, "-m", 256, "-Y", directory, "-w", directory],
             directory / "kamailio.log",
         )
 
     def wait_until_ready(self) -> None:
-        probe_address = self.address._replace(port=self.address.port + 2)
+        probe_host = "::1" if ":" in self.address.host else "127.0.0.1"
+        probe_address = Address(probe_host, self.address.port + 2)
         with SipSocket(probe_address, Peer(self.address)) as probe:
 
             def is_answering() -> bool:
@@ -50,8 +54,10 @@ class KamailioProcess(ChildProcess):
 class CoreNode(KamailioProcess):
     """Runs the configuration that the plan in `plan_directory` has for a node of its core pool."""
 
-    def __init__(self, plan_directory: Path, index: int, address: Address) -> None:
-        super().__init__(plan_directory / "kamailio" / f"core-{index}", address)
+    def __init__(
+        self, plan_directory: Path, index: int, address: Address, command_prefix: Sequence[str] = ()
+    ) -> None:
+        super().__init__(plan_directory / "kamailio" / f"core-{index}", address, command_prefix)
 
     def run_rpc(self, *arguments: object) -> str:
         socket_name = f"unix:{self.directory}/kamailio_ctl"
