@@ -45,6 +45,7 @@ std::optional<Frame> StreamFramer::read_frame() {
     scan_.message_size = scan_.scanned_size + *body_size;
     if (scan_.message_size > max_message_size_) {
       discard_size_ = *body_size;
+      has_failed_ = discard_size_ > kMaxSkippedBodySize;
       return consume_frame(FrameType::kOversized, scan_.scanned_size);
     }
   }

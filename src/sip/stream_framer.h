@@ -29,6 +29,8 @@ struct Frame {
 class StreamFramer {
  public:
   static constexpr std::size_t kMaxHeaderSectionSize = 1 << 20;
+  // A larger Content-Length is false, and skipping its body would discard other calls' messages.
+  static constexpr std::size_t kMaxSkippedBodySize = 4 << 20;
 
   explicit StreamFramer(std::size_t max_message_size = kMaxApplicationMessageSize)
       : max_message_size_(max_message_size) {}
@@ -38,7 +40,7 @@ class StreamFramer {
   std::optional<Frame> read_frame();
 
   // Whether the next message cannot be located, so that the connection must be closed: after
-  // kUnframed, or a header section over kMaxHeaderSectionSize.
+  // kUnframed, or a message over kMaxHeaderSectionSize or kMaxSkippedBodySize.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:

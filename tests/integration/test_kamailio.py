@@ -1,141 +1,29 @@
 """The configuration in deploy/kamailio, on two core nodes behind two gateways."""
 
-import contextlib
-import itertools
 import signal
 import time
-from types import SimpleNamespace
 
 import pytest
 
-from harness.kamailio import DOMAIN, CoreNode
+from harness.kamailio import DOMAIN
+from harness.kamailio_network import (
+    KamailioNetwork, UserAgent, answer_call, cancel_call, end_call, start_call,
+)
 from harness.processes import REPOSITORY_ROOT, run_sigedge
-from harness.sip_message import SipMessage
-from harness.sip_socket import Peer, SipSocket
+from harness.sip_socket import Peer
 from harness.waiting import wait_until
-
-SERVER_SETS = {"voicemail": 4, "carrier": 5, "push_relay": 6}
-user_numbers = itertools.count()
-
-
-class UserAgent(SipSocket):
-    def __init__(self, address, peer, user):
-        super().__init__(address, peer)
-        self.uri = f"sip:{user}@{DOMAIN}"
-        self.contact = f"Contact: <sip:{user}@{address};transport={peer.transport}>"
-
-    def send_request(self, method, uri, headers=(), from_uri=None, body=b""):
-        request = self.make_request(method, uri, [self.contact, *headers], body)
-        request = request.replace_text(f"sip:caller@{DOMAIN}", from_uri or self.uri)
-        self.send_message(request)
-        return request
-
-    def send_in_dialog(self, method, answer):
-        """Send a request in the dialog of the received 2xx response `answer`."""
-        routes = reversed(", ".join(answer.get_values("Record-Route")).split(", "))
-        target = answer.get_value("Contact").strip("<>")
-        request = SipMessage.build(
-            f"{method} {target} SIP/2.0",
-            [
-                f"Via: {self.make_request().get_value('Via')}",
-                *(f"Route: {route}" for route in routes),
-                *(f"{name}: {answer.get_value(name)}" for name in ("From", "To", "Call-ID")),
-                f"CSeq: {1 if method == 'ACK' else 2} {method}",
-            ],
-        )
-        self.send_message(request)
-        return request
-
-    def send_response(self, request, status_code):
-        self.send_message(request.make_response(status_code, [self.contact]), self.last_source)
-
-    def receive_request(self, sent_request):
-        while True:
-            message = self.receive_message(like=sent_request)
-            if message.get_value("CSeq") == sent_request.get_value("CSeq"):
-                return message
-
-    def receive_response(self, request, min_status_code=200):
-        while (response := self.receive_request(request)).status_code < min_status_code:
-            pass
-        return response
-
-    def register_contact(self):
-        response = self.receive_response(self.send_request("REGISTER", self.uri))
-        assert response.status_code == 200
-        return response
 
 
 @pytest.fixture(scope="module")
 def network(start_module_cluster, module_ports):
-    addresses = [module_ports.allocate_address() for _ in range(2)]
-    cluster = start_module_cluster(gateways=2, core=",".join(map(str, addresses)))
-    with contextlib.ExitStack() as resources:
-        servers = {
-            name: resources.enter_context(
-                UserAgent(module_ports.allocate_address(), Peer(addresses[0]), name)
-            )
-            for name in SERVER_SETS
-        }
-
-        def start_core(index):
-            core = resources.enter_context(CoreNode(cluster.directory, index, addresses[index]))
-            core.wait_until_ready()
-            return core
-
-        cores = [start_core(index) for index in range(2)]
-        for core in cores:
-            core.add_destinations({SERVER_SETS[name]: servers[name].address for name in servers})
-        yield SimpleNamespace(cluster=cluster, cores=cores, start_core=start_core, **servers)
+    with KamailioNetwork(start_module_cluster, module_ports) as started_network:
+        yield started_network
 
 
 @pytest.fixture
 def start_phone(network, ports):
-    """The phones use TCP, so they see every duplicate that the agent passes."""
-    with contextlib.ExitStack() as resources:
-
-        def start_registered_phone(contact_parameters=""):
-            user = f"user{next(user_numbers)}"
-            agent = network.cluster.start_agent(f"sip:{user}@{DOMAIN}")
-            resources.callback(agent.close)
-            phone = UserAgent(ports.allocate_address(), Peer(agent.address, "tcp"), user)
-            phone.contact = phone.contact.replace(">", contact_parameters + ">")
-            resources.enter_context(phone).register_contact()
-            phone.agent = agent
-            return phone
-
-        yield start_registered_phone
-
-
-def start_call(caller, callee):
-    """Return the INVITE as sent and as received, once the caller hears it ring."""
-    invite = caller.send_request("INVITE", callee.uri)
-    received_invite = callee.receive_request(invite)
-    callee.send_response(received_invite, 180)
-    assert caller.receive_response(invite, 180).status_code == 180
-    return invite, received_invite
-
-
-def answer_call(caller, callee, invite, received_invite):
-    callee.send_response(received_invite, 200)
-    answer = caller.receive_response(invite)
-    assert answer.status_code == 200
-    caller.send_in_dialog("ACK", answer)
-    return answer
-
-
-def end_call(caller, callee, answer):
-    bye = caller.send_in_dialog("BYE", answer)
-    callee.send_response(callee.receive_request(bye), 200)
-    assert caller.receive_response(bye).status_code == 200
-
-
-def cancel_call(caller, callee, invite, received_invite):
-    cancel = invite.replace_text("INVITE", "CANCEL")
-    caller.send_message(cancel)
-    callee.send_response(callee.receive_request(cancel), 200)
-    callee.send_response(received_invite, 487)
-    assert caller.receive_response(invite).status_code == 487
+    with network.open_phone_factory(ports) as factory:
+        yield factory
 
 
 def wait_for_probes(network):

@@ -110,6 +110,13 @@ TEST(StreamFramerTest, AcceptsExactlyTheSizeLimit) {
   EXPECT_EQ(read_frames(smaller_framer, message, 1).at(0).first, FrameType::kOversized);
 }
 
+TEST(StreamFramerTest, FailsInsteadOfSkippingAnImplausibleBody) {
+  StreamFramer framer;
+  const std::string message = replace_once(make_request(), "Length: 0", "Length: 2000000000");
+  EXPECT_EQ(read_frames(framer, message, 1).at(0).first, FrameType::kOversized);
+  EXPECT_TRUE(framer.has_failed());
+}
+
 TEST(StreamFramerTest, FailsWithoutValidContentLength) {
   for (const char* header : {"X: 0", "l: x", "l: 99999999999", "l: 0 0"}) {
     const std::string message = replace_once(make_request(), "Content-Length: 0", header);

@@ -1,0 +1,149 @@
+"""The shipped Kamailio configuration behind a cluster, with scripted phones and servers."""
+
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+
+from harness.cluster import Cluster
+from harness.kamailio import DOMAIN, CoreNode
+from harness.node import Node
+from harness.ports import Address, PortAllocator
+from harness.sip_message import SipMessage
+from harness.sip_socket import Peer, SipSocket
+
+SERVER_SETS = {"voicemail": 4, "carrier": 5, "push_relay": 6}
+user_numbers = itertools.count()
+
+
+class UserAgent(SipSocket):
+    agent: Node  # Only of a phone.
+
+    def __init__(self, address: Address, peer: Peer, user: str) -> None:
+        super().__init__(address, peer)
+        self.uri = f"sip:{user}@{DOMAIN}"
+        self.contact = f"Contact: <sip:{user}@{address};transport={peer.transport}>"
+
+    def send_request(
+        self,
+        method: str,
+        uri: str,
+        headers: Sequence[str] = (),
+        from_uri: str | None = None,
+        body: bytes = b"",
+    ) -> SipMessage:
+        request = self.make_request(method, uri, [self.contact, *headers], body)
+        request = request.replace_text(f"sip:caller@{DOMAIN}", from_uri or self.uri)
+        self.send_message(request)
+        return request
+
+    def send_in_dialog(self, method: str, answer: SipMessage, *headers: str) -> SipMessage:
+        """Send a request in the dialog of the received 2xx response `answer`."""
+        routes = reversed(", ".join(answer.get_values("Record-Route")).split(", "))
+        target = answer.get_value("Contact").strip("<>")
+        request = SipMessage.build(
+            f"{method} {target} SIP/2.0",
+            [
+                f"Via: {self.make_request().get_value('Via')}",
+                *(f"Route: {route}" for route in routes),
+                *(f"{name}: {answer.get_value(name)}" for name in ("From", "To", "Call-ID")),
+                f"CSeq: {1 if method == 'ACK' else 2} {method}",
+                *headers,
+            ],
+        )
+        self.send_message(request)
+        return request
+
+    def send_response(self, request: SipMessage, status_code: int) -> None:
+        self.send_message(request.make_response(status_code, [self.contact]), self.last_source)
+
+    def receive_request(self, sent_request: SipMessage) -> SipMessage:
+        while True:
+            message = self.receive_message(like=sent_request)
+            if message.get_value("CSeq") == sent_request.get_value("CSeq"):
+                return message
+
+    def receive_response(self, request: SipMessage, min_status_code: int = 200) -> SipMessage:
+        while ((response := self.receive_request(request)).status_code or 0) < min_status_code:
+            pass
+        return response
+
+    def register_contact(self) -> SipMessage:
+        response = self.receive_response(self.send_request("REGISTER", self.uri))
+        assert response.status_code == 200
+        return response
+
+
+class KamailioNetwork(contextlib.ExitStack):
+    """Two gateways, two core nodes, and a server for each entry of SERVER_SETS."""
+
+    def __init__(self, start_cluster: Callable[..., Cluster], ports: PortAllocator) -> None:
+        super().__init__()
+        self.addresses = [ports.allocate_address() for _ in range(2)]
+        pool = ",".join(map(str, self.addresses))
+        self.cluster = start_cluster(gateways=2, core=pool)
+        self.voicemail, self.carrier, self.push_relay = (
+            self.enter_context(UserAgent(ports.allocate_address(), Peer(self.addresses[0]), name))
+            for name in SERVER_SETS
+        )
+        for path in self.cluster.directory.glob("kamailio/*/dispatcher.list"):
+            with path.open("a") as list_file:
+                for name, set_id in SERVER_SETS.items():
+                    list_file.write(f"{set_id} sip:{getattr(self, name).address}\n")
+        self.cores = [self.start_core(index) for index in range(2)]
+
+    def start_core(self, index: int) -> CoreNode:
+        core = self.enter_context(CoreNode(self.cluster.directory, index, self.addresses[index]))
+        core.wait_until_ready()
+        return core
+
+    @contextlib.contextmanager
+    def open_phone_factory(self, ports: PortAllocator) -> Iterator[Callable[..., UserAgent]]:
+        """The phones use TCP, so they see every duplicate that the agent passes."""
+        with contextlib.ExitStack() as resources:
+
+            def start_registered_phone(contact_parameters: str = "", user: str = "") -> UserAgent:
+                user = user or f"user{next(user_numbers)}"
+                agent = self.cluster.start_agent(f"sip:{user}@{DOMAIN}")
+                resources.callback(agent.close)
+                phone = UserAgent(ports.allocate_address(), Peer(agent.address, "tcp"), user)
+                phone.contact = phone.contact.replace(">", contact_parameters + ">")
+                resources.enter_context(phone).register_contact()
+                phone.agent = agent
+                return phone
+
+            yield start_registered_phone
+
+
+def start_call(caller: UserAgent, callee: UserAgent) -> tuple[SipMessage, SipMessage]:
+    """Return the INVITE as sent and as received, once the caller hears it ring."""
+    invite = caller.send_request("INVITE", callee.uri)
+    received_invite = callee.receive_request(invite)
+    callee.send_response(received_invite, 180)
+    assert caller.receive_response(invite, 180).status_code == 180
+    return invite, received_invite
+
+
+def answer_call(
+    caller: UserAgent, callee: UserAgent, invite: SipMessage, received_invite: SipMessage
+) -> SipMessage:
+    callee.send_response(received_invite, 200)
+    answer = caller.receive_response(invite)
+    assert answer.status_code == 200
+    caller.send_in_dialog("ACK", answer)
+    return answer
+
+
+def end_call(caller: UserAgent, callee: UserAgent, answer: SipMessage) -> None:
+    bye = caller.send_in_dialog("BYE", answer)
+    callee.send_response(callee.receive_request(bye), 200)
+    assert caller.receive_response(bye).status_code == 200
+
+
+def cancel_call(
+    caller: UserAgent, callee: UserAgent, invite: SipMessage, received_invite: SipMessage
+) -> None:
+    cancel = invite.replace_text("INVITE", "CANCEL")
+    caller.send_message(cancel)
+    callee.send_response(callee.receive_request(cancel), 200)
+    callee.send_response(received_invite, 487)
+    assert caller.receive_response(invite).status_code == 487
