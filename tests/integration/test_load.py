@@ -46,6 +46,14 @@ def pause_process(process, duration_s):
     process.send_signal(signal.SIGCONT)
 
 
+def stop_undeclared_nodes(generator, role):
+    """Stops every node of `role`, although the scenario has no event for that."""
+    for pid in Path(f"/proc/{generator.pid}/task/{generator.pid}/children").read_text().split():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if role in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
+                os.kill(int(pid), signal.SIGSTOP)
+
+
 def assert_lossless_takeover(report):
     assert report["passed"] and report["violations"] == []
     assert (report["flows"], report["rehandshakes"]) == (90, 0)
@@ -58,7 +66,7 @@ def assert_lossless_takeover(report):
 
 
 def test_every_committed_scenario_is_valid():
-    scenarios = list(REPOSITORY_ROOT.glob("scenarios/*/*.toml"))
+    scenarios = list(REPOSITORY_ROOT.glob("scenarios/**/*.toml"))
     assert scenarios
     for scenario in scenarios:
         run_command(SIGEDGE_LOAD, "validate", scenario)
@@ -130,13 +138,36 @@ def test_failure_in_every_zone_does_not_excuse_total_outage(tmp_path):
     command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario]
     with ChildProcess(command, tmp_path / "load.log") as generator:
         generator.wait_for_log("kill proxy:2")
-        # The scenario does not declare the failure of the other proxies.
-        for pid in Path(f"/proc/{generator.pid}/task/{generator.pid}/children").read_text().split():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                if "proxy" in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
-                    os.kill(int(pid), signal.SIGSTOP)
+        stop_undeclared_nodes(generator, "proxy")
         assert generator.wait(timeout=60) == 1
         assert "P2: a message was not delivered" in generator.read_log()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("role", ["proxy", "store"])
+def test_phones_that_cannot_reconnect_are_violation(tmp_path, role):
+    event = 'event = [{at_s = 2, action = "reconnect", count = 90}]'
+    scenario = write_scenario(tmp_path, event, duration_s=20)
+    text = scenario.read_text().replace("_per_s = 60", "_per_s = 0")
+    scenario.write_text(text.replace("churn_per_s = 3", "churn_per_s = 0"))
+    command = ["env", f"TMPDIR={tmp_path}", SIGEDGE_LOAD, "run", scenario]
+    with ChildProcess(command, tmp_path / "load.log") as generator:
+        generator.wait_for_log("in flight")
+        stop_undeclared_nodes(generator, role)
+        assert generator.wait(timeout=60) == 1
+        assert "P6: a phone got no working flow in time" in generator.read_log()
+
+
+def test_cpu_limit_holds_and_time_series_has_node_counters(tmp_path):
+    events = """event = [
+      {at_s = 0, action = "limit_cpu", target = "proxy:all", cpu_percent = 2, duration_s = 3},
+      {at_s = 0, action = "forgery_flood", rate_per_s = 40_000, duration_s = 3},
+    ]"""
+    series = run_scenario(write_scenario(tmp_path, events))["time_series"]
+    # Each of the three processes reports its user and system time in steps of 10 ms.
+    assert sum(point["proxy"]["cpu_s"] for point in series[:2]) < 3 * (2 * 0.02 + 0.025)
+    names = {name for point in series for name in point["proxy"]["counters"]}
+    assert {"datagrams_received", "datagrams_dropped.malformed"} <= names
 
 
 def test_run_with_stalled_generator_is_invalid(tmp_path):

@@ -14,6 +14,7 @@ struct CallGroup {
   bool may_fail = false;
   // A transaction may lack a final response, and the callee may be left ringing.
   bool may_stay_open = false;
+  bool may_ring_late = may_fail;
   // If set, the call is expected to reach voicemail.
   std::optional<Duration> max_voicemail_delay;
 };
@@ -26,8 +27,23 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
              (!core_nodes || (fault.failed_core_nodes & *core_nodes).any());
     });
   };
+  const auto has_link_outage = [&](const Interval& interval) {
+    return std::ranges::any_of(call.link_outages, [&](const Interval& outage) {
+      return interval.overlaps({outage.start, outage.start + 2 * (outage.end - outage.start)});
+    });
+  };
 
-  if (call.has_access_outage) return {.name = "in_access_outage", .may_fail = true};
+  // A fault excuses only the transaction that it interrupts, and none that was already overdue.
+  const std::optional<Interval>& later = call.failed_later_transaction;
+  Interval transaction = later.value_or(Interval{call.placed_at, call.final_response_at});
+  const RunTime due_time = transaction.start + timing::kMaxTakeoverDelay;
+  if (later || call.rang_at > due_time) transaction.end = std::min(transaction.end, due_time);
+  // The final response and its ACK are still in flight.
+  const Duration round_trip_time = 2 * (call.caller_delay + call.callee_delay);
+
+  if (has_link_outage({transaction.start, transaction.end + round_trip_time})) {
+    return {.name = "in_access_outage", .may_fail = true};
+  }
   if (call.callee_state == CalleeState::kClosed) {
     if (has_fault({call.placed_at - timing::kMaxTakeoverDelay, call.final_response_at})) {
       return {.name = "to_closed_phone_in_takeover", .max_voicemail_delay = 7s};
@@ -39,22 +55,30 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
   }
 
   const RunTime earliest_fault_time = call.placed_at - recovery_time;
-  if (has_fault({earliest_fault_time, call.final_response_at}, call.core_nodes)) {
-    return {.name = "ringing_on_failed_core", .may_fail = true, .may_stay_open = true};
-  }
+  const Interval set_up{earliest_fault_time,
+                        std::min({call.rang_at, call.final_response_at, due_time})};
+  const bool is_placed_during_recovery = recovery_time > 0s && has_fault(set_up);
+  const bool is_on_failed_core = has_fault(
+      {transaction.start - recovery_time, transaction.end + round_trip_time}, call.core_nodes);
+  CallGroup group{.name = "other",
+                  .may_fail = is_on_failed_core || (is_placed_during_recovery && !later),
+                  // A call that never rang may have been on the failed core node.
+                  .may_stay_open = is_on_failed_core || (is_placed_during_recovery && !later &&
+                                                         has_fault(set_up, ~CoreNodeSet())),
+                  .may_ring_late = is_placed_during_recovery || has_fault(set_up, call.core_nodes)};
   const Interval established{call.final_response_at, call.ended_at};
-  if (has_fault(established, call.core_nodes)) {
-    return {.name = "established_on_failed_core", .may_fail = true, .may_stay_open = true};
+  if (has_fault({earliest_fault_time, call.final_response_at}, call.core_nodes)) {
+    group.name = "ringing_on_failed_core";
+  } else if (has_fault(established, call.core_nodes)) {
+    group.name = "established_on_failed_core";
+  } else if (is_placed_during_recovery) {
+    group.name = "placed_during_recovery";
+  } else if (has_fault({call.rang_at, call.final_response_at})) {
+    group.name = "ringing_at_fault";
+  } else if (has_fault(established)) {
+    group.name = "established_at_fault";
   }
-  const Interval set_up{earliest_fault_time, std::min(call.rang_at, call.final_response_at)};
-  if (recovery_time > 0s && has_fault(set_up)) {
-    // A call that never rang may have been on the failed core node.
-    return {.name = "placed_during_recovery",
-            .may_fail = true,
-            .may_stay_open = has_fault(set_up, ~CoreNodeSet())};
-  }
-  if (has_fault({call.rang_at, call.final_response_at})) return {.name = "ringing_at_fault"};
-  return {.name = has_fault(established) ? "established_at_fault" : "other"};
+  return group;
 }
 
 void check_delay(const CallHistory& call, std::string_view name, Duration delay,
@@ -99,12 +123,17 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
                call.unanswered_request, group.may_stay_open);
   count_defect(statistics.left_ringing_count, "a phone was left ringing",
                call.is_callee_ringing ? "the callee got no CANCEL" : "", group.may_stay_open);
+  if (!call.falsely_refused_request.empty()) {
+    record.add_violation("P5: a request that was reported as not sent was delivered",
+                         fmt::format("{}, placed at {:.3f} s: {}", call.call_id,
+                                     to_seconds(call.placed_at), call.falsely_refused_request));
+  }
 
   if (call.rang_at != kNever) {
     const Duration delay = call.rang_at - call.placed_at - call.caller_delay - call.callee_delay;
     statistics.ring_delay.add_value(delay);
     bin.added_delay.add_value(delay, kTimeSeriesPrecisionBits);
-    if (!group.may_fail) {
+    if (!group.may_ring_late) {
       check_delay(call, "added delay until ringing", delay, expectations.max_ring_delay, record);
     }
   }

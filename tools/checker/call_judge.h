@@ -17,8 +17,8 @@ enum class CalleeState : std::uint8_t { kOnline, kClosed, kPoweredOff };
 struct CallHistory {
   std::string call_id;
   CalleeState callee_state = CalleeState::kOnline;
-  bool has_access_outage = false;
-  Duration caller_delay{};  // One way, as is `callee_delay`.
+  std::vector<Interval> link_outages;  // Of either party, unless it is never online.
+  Duration caller_delay{};             // One way, as is `callee_delay`.
   Duration callee_delay{};
   CoreNodeSet core_nodes;  // Those that the callee's INVITE passed.
 
@@ -27,15 +27,20 @@ struct CallHistory {
   RunTime final_response_at = kNever;  // At the caller, for the initial INVITE.
   RunTime ended_at{};                  // With its last message or timeout.
 
+  // From the request until the failure, of the earliest transaction after the initial INVITE's
+  // that failed. Not set if the INVITE, its CANCEL or its ACK failed.
+  std::optional<Interval> failed_later_transaction;
+
   bool has_reached_voicemail = false;
   bool is_callee_ringing = false;
   // Each describes the first occurrence, and is empty if there was none.
   std::string failure;
   std::string repeated_request;
   std::string unanswered_request;
+  std::string falsely_refused_request;  // It arrived, but its response said "not sent".
 };
 
-// The start of a node action.
+// The start of a node action that lasts long enough to fail a call.
 struct CallFault {
   RunTime time{};
   CoreNodeSet failed_core_nodes;

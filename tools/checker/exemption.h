@@ -21,7 +21,7 @@ constexpr std::string_view describe_exemption(Exemption exemption) {
   constexpr std::array<std::string_view, 7> kDescriptions = {
       "every gateway had failed",
       "every proxy had failed",
-      "a node's packet rate was limited",
+      "a node or its link was overloaded",
       "the gateway that the core chose was paused or cut off",
       "every proxy in the phone's route list had failed",
       "the phone had no open route, and its record may have had no ready replica",

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "protocol/limits.h"
+#include "protocol/partition_map.h"
 #include "protocol/timing.h"
-
 #include "protocol/trunk_messages.h"
 
 namespace sigedge::checker {
@@ -19,6 +19,8 @@ constexpr Duration kOverloadRecoveryTime = 15s;
 // P2's bounds for the repair of a phone's routes.
 constexpr Duration kCrashRepairTime = 5s;
 constexpr Duration kSilentRepairTime = 10s;
+// Allows for one handshake that times out.
+constexpr Duration kConnectTime = timing::kHandshakeTimeout + 5s;
 constexpr std::size_t kWriteQuorum = 2;
 
 // Returns whether one of `intervals`, or the recovery from it, can delay a message sent at `time`.
@@ -57,9 +59,7 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
   for (const Fault& fault : faults_) {
     if (fault.kind == FaultKind::kOverload) repair_outages_.push_back(fault.interval);
   }
-  absl::c_sort(repair_outages_, [](const Interval& left, const Interval& right) {
-    return left.start < right.start;
-  });
+  std::ranges::sort(repair_outages_, {}, &Interval::start);
   for (const Fault& fault : faults_) {
     if (fault.is_failure_of(Role::kProxy)) add_proxy_failure(fault);
   }
@@ -71,23 +71,39 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::vector<Fault> faults
     });
     return topology_.node_counts[Role::kStore] < stopped.node_count + kWriteQuorum;
   });
+
+  handshake_outages_ = find_intervals([&](RunTime time) { return may_prevent_handshakes(time); });
+  for (const auto& [proxy_index, failures] : failures_by_proxy_) {
+    for (const ProxyFailure& failure : failures) {
+      // A handshake with a silent proxy times out, and repair may overload the other proxies.
+      const RunTime end = failure.is_crash ? std::min(failure.interval.end, failure.repair_deadline)
+                                           : failure.interval.end;
+      handshake_outages_.push_back({failure.interval.start, end});
+    }
+  }
+  std::ranges::sort(handshake_outages_, {}, &Interval::start);
 }
 
-bool FaultTimeline::has_failure(Role role, const Interval& interval) const {
+bool FaultTimeline::has_failure(const NodeId& node, const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
-    return fault.is_failure_of(role) && fault.interval.overlaps(interval);
+    return fault.node == node && fault.is_failure_of(node.role) &&
+           fault.interval.overlaps(interval);
   });
 }
 
 bool FaultTimeline::can_duplicate_messages(const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
-    // A trunk that a fault silenced can still time out after the fault has ended.
-    const bool is_overload = fault.kind == FaultKind::kOverload;
-    const bool is_silent =
-        fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation || is_overload;
-    return (fault.is_failure_of(Role::kGateway) || is_overload) &&
-           fault.interval.overlaps(
-               {interval.start - (is_silent ? kTrunkSilenceTimeout : 0s), interval.end});
+    // A trunk that a fault silenced times out only later.
+    const Interval extended{interval.start - kTrunkSilenceTimeout, interval.end};
+    if (fault.kind == FaultKind::kOverload) return fault.interval.overlaps(extended);
+    if (fault.node.role != Role::kGateway || fault.kind == FaultKind::kAbsence ||
+        fault.lost_peers == kControlPeers) {
+      return false;
+    }
+    // Phones change their gateway when a fault starts or ends, and not while it lasts.
+    const auto [start, end] = fault.interval;
+    return extended.contains({start, start}) ||
+           (fault.kind == FaultKind::kCrash ? interval : extended).contains({end, end});
   });
 }
 
@@ -117,10 +133,8 @@ bool FaultTimeline::is_overloaded(const NodeId& node, RunTime time) const {
 bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     if (!fault.is_failure_of(Role::kGateway) || fault.node.index != gateway_index) return false;
-    if (fault.kind == FaultKind::kPause) return affects_message({fault.interval}, time);
-    // TCP's exponential backoff can outlast an isolation by its own duration.
-    const Interval backoff{fault.interval.start, 2 * fault.interval.end - fault.interval.start};
-    return fault.kind == FaultKind::kIsolation && affects_message({backoff}, time);
+    return (fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation) &&
+           affects_message({fault.interval}, time, /*recovery_time=*/0s);
   });
 }
 
@@ -142,6 +156,40 @@ const ProxyFailure* FaultTimeline::find_proxy_failure(std::size_t proxy_index, R
 
 RunTime FaultTimeline::compute_keepalive_deadline(RunTime time) const {
   return postpone_repair({time, time + get_slow_repair_time()});
+}
+
+RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {
+  Interval attempt{time, time + kConnectTime};
+  for (const Interval& outage : handshake_outages_) {
+    if (!outage.overlaps(attempt)) continue;
+    // The phone's exponential backoff can outlast the outage by twice the time that it has waited.
+    const Duration waited = outage.end - std::max(time, outage.start);
+    attempt.end = std::min(kNever, attempt.end + 3 * waited);
+  }
+  return attempt.end;
+}
+
+RunTime FaultTimeline::find_overload_end(RunTime time) const {
+  RunTime end = kNever;
+  for (const Fault& fault : faults_) {
+    if (fault.kind == FaultKind::kOverload && fault.node.role == Role::kProxy &&
+        fault.interval.end > time) {
+      end = std::min(end, fault.interval.end);
+    }
+  }
+  return end;
+}
+
+std::size_t FaultTimeline::count_node_changes(RunTime time) const {
+  std::size_t count = 0;
+  for (const Fault& fault : faults_) {
+    if (!fault.stops_service() ||
+        (fault.node.role != Role::kProxy && fault.node.role != Role::kGateway))
+      continue;
+    count += (fault.interval.start >= 0s && fault.interval.start <= time ? 1 : 0) +
+             (fault.interval.end <= time ? 1 : 0);
+  }
+  return count;
 }
 
 bool FaultTimeline::lacks_store_quorum(const Interval& interval) const {
@@ -188,6 +236,21 @@ bool FaultTimeline::are_all_faulty(Role role, RunTime time, const FaultFilter& f
   return count_faulty_nodes(role, time, filter).node_count == topology_.node_counts[role];
 }
 
+bool FaultTimeline::may_prevent_handshakes(RunTime time) const {
+  const auto count_nodes = [&](Role role, const FaultFilter& filter) {
+    return count_faulty_nodes(role, time, filter).node_count;
+  };
+  const auto is_impaired = [](const Fault& fault) { return fault.kind != FaultKind::kAbsence; };
+  const auto refuses_handshakes = [](const Fault& fault) {
+    return fault.kind == FaultKind::kOverload ||
+           (fault.kind == FaultKind::kIsolation && (fault.lost_peers & kStorePeers) != 0);
+  };
+  return count_nodes(Role::kStore, is_impaired) > kReplicaCount - kWriteQuorum ||
+         count_nodes(Role::kProxy, refuses_handshakes) > 0 ||
+         are_all_faulty(Role::kProxy, time, &Fault::stops_service) ||
+         are_all_faulty(Role::kGateway, time, &Fault::stops_service);
+}
+
 bool FaultTimeline::lacks_replica(RunTime time) const {
   const NodeCount failed = count_faulty_nodes(
       Role::kStore, time, [](const Fault& fault) { return fault.is_failure_of(Role::kStore); });
@@ -225,11 +288,14 @@ RunTime FaultTimeline::compute_repair_deadline(const Fault& fault) const {
   const RunTime start = fault.interval.start;
   const bool is_silent = fault.kind == FaultKind::kPause || fault.kind == FaultKind::kIsolation;
   const Interval repair{start, start + (is_silent ? kSilentRepairTime : kCrashRepairTime)};
-  const bool is_invisible_to_gateways = (fault.lost_peers & kCorePeers) == 0;
-  const bool is_slow = is_invisible_to_gateways || absl::c_any_of(faults_, [&](const Fault& other) {
-                         return repair.contains({other.interval.start, other.interval.start}) &&
-                                has_mass_failure(other.interval.start);
-                       });
+  // Gateways cannot see an isolation from phones, and a proxy need not answer every keepalive.
+  if ((fault.lost_peers & kCorePeers) == 0) {
+    return postpone_repair({start, start + topology_.keepalive_interval + get_slow_repair_time()});
+  }
+  const bool is_slow = absl::c_any_of(faults_, [&](const Fault& other) {
+    return repair.contains({other.interval.start, other.interval.start}) &&
+           has_mass_failure(other.interval.start);
+  });
   return is_slow ? std::max(repair.end, compute_keepalive_deadline(start))
                  : postpone_repair(repair);
 }

@@ -34,7 +34,7 @@ enum class FaultKind : std::uint8_t {
   kDiskLoss,  // From a wipe or rollback until the node is ready again.
   kPause,
   kIsolation,
-  kOverload,  // The node's link has a packet rate limit. `lost_peers` is empty.
+  kOverload,  // The node or its link is offered more than its capacity. `lost_peers` is empty.
   kAbsence,   // The node is drained or not yet added. This is not a failure.
 };
 
@@ -81,14 +81,14 @@ class FaultTimeline {
   // `faults` must be ordered by their start.
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
-  [[nodiscard]] bool has_failure(Role role, const Interval& interval) const;
+  [[nodiscard]] bool has_failure(const NodeId& node, const Interval& interval) const;
   // Returns whether a gateway's failure explains two deliveries of one message within `interval`.
   [[nodiscard]] bool can_duplicate_messages(const Interval& interval) const;
   [[nodiscard]] bool has_any_fault(const Interval& interval) const;
 
   // Returns why P2 covers no phone's message that was scheduled at `time`.
   [[nodiscard]] std::optional<Exemption> find_cluster_exemption(RunTime time) const;
-  // Returns whether a packet rate limit of `node` can delay a message scheduled at `time`.
+  // Returns whether an overload of `node` can delay a message scheduled at `time`.
   [[nodiscard]] bool is_overloaded(const NodeId& node, RunTime time) const;
   // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
   [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
@@ -102,6 +102,15 @@ class FaultTimeline {
   [[nodiscard]] RunTime compute_keepalive_deadline(RunTime time) const;
   // The intervals in which a proxy may be unable to read a record.
   [[nodiscard]] const std::vector<Interval>& get_store_outages() const { return store_outages_; }
+
+  // Returns by when a phone that started to connect at `time` has a flow, unless it is told to wait
+  // while others are admitted.
+  [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
+  // Returns the first end of an overload of proxies after `time`, or kNever.
+  [[nodiscard]] RunTime find_overload_end(RunTime time) const;
+  // Counts the failures, returns, drains and additions of nodes up to `time`. Each can change a
+  // phone's epoch or routes.
+  [[nodiscard]] std::size_t count_node_changes(RunTime time) const;
 
   // Returns whether fewer than 2 stores worked throughout `interval`.
   [[nodiscard]] bool lacks_store_quorum(const Interval& interval) const;
@@ -122,6 +131,7 @@ class FaultTimeline {
   // Returns whether `count` nodes can be all 3 replicas of a record.
   [[nodiscard]] bool can_cover_placement(const NodeCount& count) const;
   [[nodiscard]] bool are_all_faulty(Role role, RunTime time, const FaultFilter& filter) const;
+  [[nodiscard]] bool may_prevent_handshakes(RunTime time) const;
   [[nodiscard]] bool lacks_replica(RunTime time) const;
   // Returns whether a zone or a third of the proxies has failed.
   [[nodiscard]] bool has_mass_failure(RunTime time) const;
@@ -143,6 +153,7 @@ class FaultTimeline {
   std::vector<Interval> repair_outages_;  // No phone can gain a route in these. Ordered by start.
   std::map<std::size_t, std::vector<ProxyFailure>> failures_by_proxy_;
   std::vector<Interval> quorum_losses_;
+  std::vector<Interval> handshake_outages_;  // Proxies may admit no phone in these.
 };
 
 }  // namespace sigedge::checker

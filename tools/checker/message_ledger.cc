@@ -38,16 +38,17 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     if (entry->delivered_at == kNever) {
       entry->delivered_at = now;
       end_flight(*entry);
+      check_rejection(*entry);
       ++record_.counters[Counter::kMessagesDelivered];
     } else if (is_same_receiver) {
-      duplicates_.push_back(
-          {{entry->message.scheduled_at, now}, get_direction_name(entry->message.direction)});
+      record_duplicate(*entry, now);
     }
   } else if (index >= first_index_) {
     record_.add_violation("P4: a message that nobody sent was delivered",
                           fmt::format("message {} at {:.3f} s", index, to_seconds(now)));
   } else if (auto late = retired_undelivered_.extract(index)) {
     late.mapped().delivered_at = now;
+    check_rejection(late.mapped());
     measure_delay(late.mapped());
     --get_bin(late.mapped()).undelivered_count;
     ++record_.counters[Counter::kMessagesDelivered];
@@ -60,8 +61,21 @@ void MessageLedger::record_acknowledgement(MessageIndex index, RunTime now) {
   if (Entry* const entry = find_entry(index)) entry->acknowledged_at = now;
 }
 
-void MessageLedger::record_rejection(MessageIndex index) {
-  if (Entry* const entry = find_entry(index)) entry->is_rejected = true;
+void MessageLedger::record_rejection(MessageIndex index, RunTime now, bool is_not_sent) {
+  Entry* const entry = find_entry(index);
+  if (entry == nullptr || entry->is_not_sent) return;
+  entry->rejected_at = std::min(entry->rejected_at, now);
+  // The response says nothing about a copy that the core wrote to a connection that then closed.
+  entry->is_not_sent = is_not_sent && entry->open_copy_count <= 1;
+  check_rejection(*entry);
+}
+
+bool MessageLedger::record_failover(MessageIndex index) {
+  if (!is_in_flight(index) || find_entry(index)->has_failed_over) return false;
+  Entry& entry = *find_entry(index);
+  entry.has_failed_over = true;
+  --entry.open_copy_count;
+  return true;
 }
 
 void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index) {
@@ -69,6 +83,7 @@ void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index
   if (entry == nullptr) return;
   if (!entry->first_gateway_index) entry->first_gateway_index = gateway_index;
   entry->latest_gateway_index = gateway_index;
+  ++entry->open_copy_count;
 }
 
 void MessageLedger::record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index) {
@@ -142,11 +157,27 @@ const SentMessage* MessageLedger::find_message(MessageIndex index) {
 
 bool MessageLedger::is_in_flight(MessageIndex index) {
   const Entry* const entry = find_entry(index);
-  return entry != nullptr && entry->delivered_at == kNever && !entry->is_rejected;
+  return entry != nullptr && entry->delivered_at == kNever && entry->rejected_at == kNever;
 }
 
 MessageLedger::Entry* MessageLedger::find_entry(MessageIndex index) {
   return index - first_index_ < entries_.size() ? &entries_[index - first_index_] : nullptr;
+}
+
+void MessageLedger::record_duplicate(const Entry& entry, RunTime now) {
+  const SentMessage& message = entry.message;
+  duplicates_.push_back({{message.scheduled_at, now}, get_direction_name(message.direction)});
+  if (message.direction == Direction::kUplink && untraced_until_ < message.scheduled_at &&
+      entry.transmission_count == (entry.has_redundant_copy ? 2 : 1)) {
+    record_.add_violation("P5: a message reached the core twice without a retransmission",
+                          describe_message(message));
+  }
+}
+
+void MessageLedger::check_rejection(const Entry& entry) {
+  if (!entry.is_not_sent || entry.delivered_at == kNever) return;
+  record_.add_violation("P5: a message that was reported as not sent was delivered",
+                        describe_message(entry.message));
 }
 
 void MessageLedger::sample_first_message(Entry& entry) {
@@ -185,7 +216,11 @@ TimeBin& MessageLedger::get_bin(const Entry& entry) {
 void MessageLedger::count_message(const Entry& entry, const FaultTimeline& timeline) {
   const SentMessage& message = entry.message;
   ++get_bin(entry).sent_count;
-  if (entry.delivered_at == kNever) ++get_bin(entry).undelivered_count;
+  if (entry.delivered_at == kNever) {
+    ++get_bin(entry).undelivered_count;
+    get_bin(entry).refusal_delay.add_value(
+        std::min(entry.rejected_at - message.scheduled_at, kRetention), kTimeSeriesPrecisionBits);
+  }
   const int copy_count = entry.has_redundant_copy ? 2 : 1;
   record_.counters[Counter::kRedundantCopies] += copy_count - 1;
   if (entry.is_excluded) {
@@ -233,9 +268,9 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   const auto cluster_exemption = timeline.find_cluster_exemption(message.scheduled_at);
   const bool is_in_outage = cluster_exemption && cluster_exemption != Exemption::kOverload;
   // A gateway that got no acknowledgement answers the core, unless it failed itself.
-  if (is_lost && message.direction == Direction::kDownlink && !entry.is_rejected &&
+  if (is_lost && message.direction == Direction::kDownlink && entry.rejected_at == kNever &&
       !has_stalled_gateway(entry, timeline) &&
-      !timeline.has_failure(Role::kGateway,
+      !timeline.has_failure({Role::kGateway, entry.latest_gateway_index},
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
       !is_in_outage) {
     record_.add_violation("P5: a message was neither delivered nor reported as failed",
@@ -253,8 +288,9 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
   if (exemption) {
     count_exemption(message, *exemption);
   } else if (is_lost) {
-    record_.add_violation("P2: a message was not delivered within 12 s",
-                          describe_message(message) + (entry.is_rejected ? ", rejected" : ""));
+    record_.add_violation(
+        "P2: a message was not delivered within 12 s",
+        describe_message(message) + (entry.rejected_at != kNever ? ", rejected" : ""));
   } else {
     record_.add_violation(
         "P2: a message was delayed by more than 5 s",
@@ -301,7 +337,7 @@ void MessageLedger::add_message_record(const Entry& entry, std::optional<Exempti
        .acknowledged_at = entry.acknowledged_at,
        .first_proxy_index = entry.first_proxy_index,
        .transmission_count = entry.transmission_count,
-       .is_rejected = entry.is_rejected,
+       .is_rejected = entry.rejected_at != kNever,
        .is_excluded = entry.is_excluded,
        .exemption = std::string(exemption ? describe_exemption(*exemption) : "")});
 }

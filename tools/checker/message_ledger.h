@@ -39,12 +39,18 @@ class MessageLedger {
   void record_delivery(MessageIndex index, RunTime now, std::uint8_t receiver_id = 0);
   // The sending phone was told that the message had been delivered.
   void record_acknowledgement(MessageIndex index, RunTime now);
-  // The sender was told that the message had failed.
-  void record_rejection(MessageIndex index);
+  // The sender was told that the message had failed, and with `is_not_sent`, that no copy of it can
+  // have arrived.
+  void record_rejection(MessageIndex index, RunTime now, bool is_not_sent);
+  // A gateway said that it had not sent the message. Returns whether the core tries another, which
+  // it does once.
+  bool record_failover(MessageIndex index);
   // The core wrote the message to a connection.
   void record_gateway(MessageIndex index, std::size_t gateway_index);
   // The message's first fragment entered the access network.
   void record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index);
+  // Transmissions up to `now` may not have been recorded.
+  void record_tracing_gap(RunTime now) { untraced_until_ = now; }
   // The access network lost a datagram of the message.
   void record_exclusion(MessageIndex index);
   // The access network lost a datagram of the phone, so a retransmission may be necessary.
@@ -80,14 +86,17 @@ class MessageLedger {
     RunTime transmitted_at = kNever;
     RunTime delivered_at = kNever;
     RunTime acknowledged_at = kNever;
+    RunTime rejected_at = kNever;
     std::uint16_t first_proxy_index = 0;
     std::uint16_t takeover_event = kNoEvent;
     std::optional<std::uint16_t> first_gateway_index;
     std::uint16_t latest_gateway_index = 0;
     std::uint16_t transmission_count = 0;
     std::uint8_t receiver_id = 0;
+    std::uint8_t open_copy_count = 0;  // Written by the core, and not reported as "not sent".
     bool has_redundant_copy : 1 = false;
-    bool is_rejected : 1 = false;
+    bool has_failed_over : 1 = false;
+    bool is_not_sent : 1 = false;
     bool is_excluded : 1 = false;
   };
 
@@ -104,8 +113,10 @@ class MessageLedger {
   };
 
   Entry* find_entry(MessageIndex index);
+  void record_duplicate(const Entry& entry, RunTime now);
   void sample_first_message(Entry& entry);
   void retire_first_message(const FaultTimeline& timeline);
+  void check_rejection(const Entry& entry);
   void end_flight(const Entry& entry);
   TimeBin& get_bin(const Entry& entry);
   void count_message(const Entry& entry, const FaultTimeline& timeline);
@@ -127,6 +138,7 @@ class MessageLedger {
   std::deque<Entry> entries_;
   MessageIndex first_index_ = 0;
   std::size_t in_flight_count_ = 0;
+  RunTime untraced_until_ = -kNever;
   absl::flat_hash_map<MessageIndex, Entry> retired_undelivered_;
   std::deque<Duplicate> duplicates_;  // Judged once the faults are known.
 };

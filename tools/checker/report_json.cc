@@ -82,11 +82,16 @@ Json make_time_series(const RunRecord& record) {
                   {"messages_undelivered", bin.undelivered_count},
                   {"handshakes_established", bin.established_count},
                   {"handshakes_refused", bin.refused_count},
+                  {"uplink_datagrams", bin.datagram_counts[Direction::kUplink]},
+                  {"downlink_datagrams", bin.datagram_counts[Direction::kDownlink]},
+                  {"fallback_streams", bin.fallback_stream_count},
                   {"added_delay_ms", make_delay_object(bin.added_delay)},
+                  {"refusal_delay_ms", make_delay_object(bin.refusal_delay)},
                   {"generator_lag_ms", make_delay_object(bin.generator_lag)},
                   {"generator_dropped_datagrams", bin.overflow_count}};
     for (const auto& [role, bins] : record.resources_by_role) {
       point[role] = make_resource_object(role, bins.at(index));
+      point[role]["counters"] = bins.at(index).counters;
     }
     series.push_back(std::move(point));
   }

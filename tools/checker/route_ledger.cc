@@ -51,6 +51,7 @@ void RouteLedger::record_recoveries(RunTime now) {
       changes_.push_back({now, change.proxy_index});
     return true;
   });
+  check_overload_recovery(now);
 }
 
 void RouteLedger::record_routes(std::uint32_t phone_index, RunTime now, const PhoneRoutes& routes) {
@@ -78,6 +79,26 @@ void RouteLedger::record_datagram_loss(std::uint32_t phone_index) {
   apply_changes(phone_index).has_lost_datagram = true;
 }
 
+void RouteLedger::record_link_outage(std::uint32_t phone_index, const Interval& outage) {
+  std::vector<Interval>& outages = link_outages_[phone_index];
+  if (outages.empty() || !outages.back().overlaps(outage)) outages.push_back(outage);
+  outages.back().end = std::max(outages.back().end, outage.end);
+}
+
+std::span<const Interval> RouteLedger::get_link_outages(std::uint32_t phone_index) const {
+  const auto entry = link_outages_.find(phone_index);
+  return entry == link_outages_.end() ? std::span<const Interval>() : entry->second;
+}
+
+RunTime RouteLedger::extend_by_link_outages(std::uint32_t phone_index, Interval interval) const {
+  for (const Interval& outage : get_link_outages(phone_index)) {
+    // The phone's backoff continues after the outage, for at most as long again.
+    const Duration length = outage.end - outage.start;
+    if (interval.overlaps({outage.start, outage.end + length})) interval.end += 2 * length;
+  }
+  return interval.end;
+}
+
 void RouteLedger::forget_routes(std::uint32_t phone_index) {
   PhoneState& phone = apply_changes(phone_index);
   phone = {.applied_change_count = phone.applied_change_count,
@@ -96,7 +117,8 @@ void RouteLedger::finish_run(RunTime now) {
 
 std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, Direction direction,
                                                      RunTime scheduled_at) {
-  const History history = compute_history(apply_changes(phone_index));
+  apply_changes(phone_index);
+  const History history = compute_history(phone_index);
   for (const auto& [exemption, interval] : history.exemptions) {
     // A phone that sends opens a route itself.
     if (exemption == Exemption::kNoOpenRoute && direction == Direction::kUplink) continue;
@@ -136,9 +158,37 @@ RouteLedger::PhoneState& RouteLedger::apply_changes(std::uint32_t phone_index) {
   return phone;
 }
 
+void RouteLedger::check_overload_recovery(RunTime now) {
+  if (const RunTime end = timeline_->find_overload_end(overload_end_); end <= now) {
+    overload_end_ = overload_recovery_deadline_ = end;
+    for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
+      PhoneState& phone = apply_changes(phone_index);
+      phone.is_recovering =
+          phone.routes.count > 0 && std::popcount(phone.get_open_mask()) < open_route_count_;
+    }
+  }
+  if (now <= overload_recovery_deadline_) return;
+  overload_recovery_deadline_ =
+      std::min(timeline_->compute_keepalive_deadline(overload_end_), now + 1s);
+  if (now <= overload_recovery_deadline_) return;
+
+  const Interval recovery{overload_end_, std::exchange(overload_recovery_deadline_, kNever)};
+  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
+    const PhoneState& phone = apply_changes(phone_index);
+    // A repair after a proxy's failure has its own deadline.
+    if (!phone.is_recovering || phone.is_repairing() ||
+        extend_by_link_outages(phone_index, recovery) > now)
+      continue;
+    record_.add_violation("P2: a phone's routes did not recover in time after an overload",
+                          fmt::format("phone {} at {:.1f} s", phone_index, to_seconds(now)));
+  }
+}
+
 void RouteLedger::check_repair(std::uint32_t phone_index, RunTime now) {
   PhoneState& phone = phones_[phone_index];
-  if (!phone.is_repairing() || std::popcount(phone.get_open_mask()) < open_route_count_) return;
+  if (std::popcount(phone.get_open_mask()) < open_route_count_) return;
+  phone.is_recovering = false;
+  if (!phone.is_repairing()) return;
   const ProxyChange& change = changes_[phone.repair_change_index];
   record_.takeover_by_event[*change.failure_event].repair_times.add_value(now - change.time);
   judge_repair(phone_index, now);
@@ -150,8 +200,9 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
   const ProxyChange& change = changes_[phone.repair_change_index];
   const ProxyFailure* const failure =
       timeline_->find_proxy_failure(change.proxy_index, change.time);
-  if (failure == nullptr || now <= failure->repair_deadline || phone.has_lost_datagram) return;
-  const RunTime deadline = compute_history(phone).repair_deadline;
+  if (failure == nullptr || now <= failure->repair_deadline) return;
+  const RunTime deadline =
+      extend_repair(phone_index, phone, compute_history(phone_index).repair_deadline);
   if (now <= deadline) return;
   record_.add_violation("P2: a phone's routes were not repaired in time",
                         fmt::format("phone {} took {:.1f} s or more after proxy:{} failed at "
@@ -164,19 +215,27 @@ std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {
   return routes.answering_mask | ((1U << open_route_count_) - 1);
 }
 
-RouteLedger::History RouteLedger::compute_history(const PhoneState& phone) const {
+RunTime RouteLedger::extend_repair(std::uint32_t phone_index, const PhoneState& phone,
+                                   RunTime deadline) const {
+  if (!phone.is_repairing()) return deadline;
+  if (phone.has_lost_datagram) deadline = timeline_->compute_keepalive_deadline(deadline);
+  return extend_by_link_outages(phone_index, {changes_[phone.repair_change_index].time, deadline});
+}
+
+RouteLedger::History RouteLedger::compute_history(std::uint32_t phone_index) const {
   std::vector<const PhoneState*> losses;
-  for (std::uint32_t index = phone.latest_loss_index; index != kNoIndex;
+  for (std::uint32_t index = phones_[phone_index].latest_loss_index; index != kNoIndex;
        index = route_losses_[index].latest_loss_index) {
     losses.push_back(&route_losses_[index]);
   }
   History history;
   std::for_each(losses.rbegin(), losses.rend(),
-                [&](const PhoneState* loss) { add_route_loss(*loss, history); });
+                [&](const PhoneState* loss) { add_route_loss(phone_index, *loss, history); });
   return history;
 }
 
-void RouteLedger::add_route_loss(const PhoneState& phone, History& history) const {
+void RouteLedger::add_route_loss(std::uint32_t phone_index, const PhoneState& phone,
+                                 History& history) const {
   const ProxyChange& change = changes_[phone.applied_change_count];
   const ProxyFailure* const failure =
       timeline_->find_proxy_failure(change.proxy_index, change.time);
@@ -203,8 +262,8 @@ void RouteLedger::add_route_loss(const PhoneState& phone, History& history) cons
       if (earlier != nullptr && earlier != failure) add_failure(index, *earlier);
     }
   }
-  const bool may_lack_standby = open_route_count_ == 1 || start <= history.repair_deadline ||
-                                (phone.is_repairing() && phone.has_lost_datagram);
+  const bool may_lack_standby =
+      open_route_count_ == 1 || start <= extend_repair(phone_index, phone, history.repair_deadline);
   if (phone.is_repairing() && !may_lack_standby) return;  // An overdue repair excuses nothing.
 
   add_failure(change.proxy_index, *failure);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <deque>
 #include <memory>
@@ -46,7 +48,7 @@ class RouteLedger {
 
   // Call it before the fault is injected.
   void record_proxy_failure(std::size_t event_index, RunTime now, std::size_t proxy_index);
-  // Notices the proxies whose failure has ended. Call it frequently.
+  // Notices the proxies whose failure or overload has ended. Call it frequently.
   void record_recoveries(RunTime now);
 
   // Call it whenever the routes may have changed.
@@ -54,8 +56,14 @@ class RouteLedger {
   // A datagram that left the proxy at `sent_at` showed that the route works.
   void record_answer(std::uint32_t phone_index, RunTime now, std::size_t proxy_index,
                      RunTime sent_at);
-  // The access network lost a datagram of the phone, so no deadline applies to its current repair.
+  // The access network lost a datagram of the phone, so its current repair may need one more
+  // keepalive interval.
   void record_datagram_loss(std::uint32_t phone_index);
+  // The phone's own link carries nothing during `outage`. A repeated call has no effect.
+  void record_link_outage(std::uint32_t phone_index, const Interval& outage);
+  [[nodiscard]] std::span<const Interval> get_link_outages(std::uint32_t phone_index) const;
+  // Returns the end of `interval`, plus twice the length of each link outage that interrupts it.
+  [[nodiscard]] RunTime extend_by_link_outages(std::uint32_t phone_index, Interval interval) const;
   // The phone has dropped its flow.
   void forget_routes(std::uint32_t phone_index);
   // Judges the repairs that are incomplete at `now`.
@@ -80,8 +88,9 @@ class RouteLedger {
 
   struct PhoneState {
     PhoneRoutes routes;
-    std::uint8_t failed_mask = 0;    // The routes that have not answered since their proxy failed.
-    bool has_lost_datagram = false;  // During the current repair.
+    std::uint8_t failed_mask = 0;  // The routes that have not answered since their proxy failed.
+    bool has_lost_datagram : 1 = false;  // During the current repair.
+    bool is_recovering : 1 = false;  // It has lacked an open route since the end of an overload.
     std::uint32_t applied_change_count = 0;
     std::uint32_t repair_change_index = kNoIndex;  // The failure that began the current repair.
     std::uint32_t latest_loss_index = kNoIndex;
@@ -101,12 +110,16 @@ class RouteLedger {
   };
 
   PhoneState& apply_changes(std::uint32_t phone_index);
+  void check_overload_recovery(RunTime now);
   void check_repair(std::uint32_t phone_index, RunTime now);
   void judge_repair(std::uint32_t phone_index, RunTime now);
   // Returns the routes that the phone keeps open, or is about to open.
   [[nodiscard]] std::uint8_t get_used_mask(const PhoneRoutes& routes) const;
-  [[nodiscard]] History compute_history(const PhoneState& phone) const;
-  void add_route_loss(const PhoneState& phone, History& history) const;
+  [[nodiscard]] History compute_history(std::uint32_t phone_index) const;
+  // Returns `deadline` of the current repair, postponed by the losses of the access network.
+  [[nodiscard]] RunTime extend_repair(std::uint32_t phone_index, const PhoneState& phone,
+                                      RunTime deadline) const;
+  void add_route_loss(std::uint32_t phone_index, const PhoneState& phone, History& history) const;
   void add_exemptions(const PhoneRoutes& routes, RunTime start, History& history) const;
   [[nodiscard]] const ProxyFailure* find_ongoing_failure(std::size_t proxy_index,
                                                          RunTime time) const;
@@ -120,6 +133,9 @@ class RouteLedger {
   std::vector<RunTime> recovery_times_;  // By proxy index; kNever during a failure.
   // The state of a phone just before one of its routes failed. Each phone's form a linked list.
   std::deque<PhoneState> route_losses_;
+  absl::flat_hash_map<std::uint32_t, std::vector<Interval>> link_outages_;
+  RunTime overload_end_{};
+  RunTime overload_recovery_deadline_ = kNever;
 };
 
 }  // namespace sigedge::checker

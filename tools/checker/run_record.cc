@@ -13,27 +13,10 @@ void append_elements(std::vector<T>& destination, std::vector<T>& source) {
                      std::make_move_iterator(source.end()));
 }
 
-void merge_bin(TimeBin& total, const TimeBin& bin) {
-  total.sent_count += bin.sent_count;
-  total.undelivered_count += bin.undelivered_count;
-  total.established_count += bin.established_count;
-  total.refused_count += bin.refused_count;
-  total.overflow_count += bin.overflow_count;
-  total.added_delay.merge_from(bin.added_delay);
-  total.generator_lag.merge_from(bin.generator_lag);
-}
-
-void merge_bin(ResourceBin& total, const ResourceBin& bin) {
-  total.cpu_s += bin.cpu_s;
-  total.datagrams_received += bin.datagrams_received;
-  total.rss_bytes += bin.rss_bytes;
-  total.resident_flows += bin.resident_flows;
-}
-
 template <typename Bin>
 void merge_bins(std::vector<Bin>& total, const std::vector<Bin>& bins) {
   total.resize(std::max(total.size(), bins.size()));
-  for (std::size_t index = 0; index < bins.size(); ++index) merge_bin(total[index], bins[index]);
+  for (std::size_t index = 0; index < bins.size(); ++index) total[index].merge_from(bins[index]);
 }
 
 }  // namespace
@@ -51,6 +34,29 @@ void ExemptMessages::merge_from(const ExemptMessages& other) {
   last_scheduled_at = std::max(last_scheduled_at, other.last_scheduled_at);
 }
 
+void TimeBin::merge_from(const TimeBin& other) {
+  sent_count += other.sent_count;
+  undelivered_count += other.undelivered_count;
+  established_count += other.established_count;
+  refused_count += other.refused_count;
+  fallback_stream_count += other.fallback_stream_count;
+  overflow_count += other.overflow_count;
+  for (const Direction direction : kDirections) {
+    datagram_counts[direction] += other.datagram_counts[direction];
+  }
+  added_delay.merge_from(other.added_delay);
+  refusal_delay.merge_from(other.refusal_delay);
+  generator_lag.merge_from(other.generator_lag);
+}
+
+void ResourceBin::merge_from(const ResourceBin& other) {
+  cpu_s += other.cpu_s;
+  datagrams_received += other.datagrams_received;
+  rss_bytes += other.rss_bytes;
+  resident_flows += other.resident_flows;
+  for (const auto& [name, count] : other.counters) counters[name] += count;
+}
+
 RunRecord::RunRecord(Duration duration)
     : duration(duration),
       bin_width(std::chrono::ceil<std::chrono::seconds>(duration / kMaxBinCount)),
@@ -60,6 +66,11 @@ void RunRecord::add_violation(const std::string& rule, std::string example, std:
   Violation& violation = violations[rule];
   if (violation.count == 0) violation.example = std::move(example);
   violation.count += count;
+}
+
+void RunRecord::add_invalid_reason(std::string reason) {
+  if (std::ranges::count(invalid_reasons, reason) == 0)
+    invalid_reasons.push_back(std::move(reason));
 }
 
 TimeBin* RunRecord::find_bin(RunTime time) {
@@ -79,11 +90,7 @@ void RunRecord::merge_from(RunRecord other) {
   SIGEDGE_CHECK(duration == other.duration);
   shard_count = std::max(shard_count, other.shard_count);
   append_elements(shard_indexes, other.shard_indexes);
-  for (std::string& reason : other.invalid_reasons) {
-    if (std::count(invalid_reasons.begin(), invalid_reasons.end(), reason) == 0) {
-      invalid_reasons.push_back(std::move(reason));
-    }
-  }
+  for (std::string& reason : other.invalid_reasons) add_invalid_reason(std::move(reason));
   for (auto& [rule, violation] : other.violations) {
     add_violation(rule, std::move(violation.example), violation.count);
   }

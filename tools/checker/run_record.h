@@ -110,9 +110,15 @@ struct TimeBin {
   std::uint64_t undelivered_count = 0;
   std::uint64_t established_count = 0;
   std::uint64_t refused_count = 0;
-  std::uint64_t overflow_count = 0;  // Datagrams that the generator's own sockets dropped.
+  std::uint64_t fallback_stream_count = 0;  // TCP connections that phones opened for datagrams.
+  std::uint64_t overflow_count = 0;         // Datagrams that the generator's own sockets dropped.
+  PerDirection<std::uint64_t> datagram_counts;  // Sent by phones, and received by their NATs.
   Histogram added_delay;
+  // Until the sender of an undelivered message was told that it had failed; 12 s if it was not.
+  Histogram refusal_delay;
   Histogram generator_lag;
+
+  void merge_from(const TimeBin& other);
 };
 
 // The takeover samples of one event.
@@ -130,6 +136,9 @@ struct ResourceBin {
   std::uint64_t datagrams_received = 0;
   std::uint64_t rss_bytes = 0;  // This and `resident_flows` are read at the end of the bin.
   std::uint64_t resident_flows = 0;
+  std::map<std::string, std::uint64_t> counters;  // The increase of each that has changed.
+
+  void merge_from(const ResourceBin& other);
 };
 
 // The contents of one store's disk after the run.
@@ -147,6 +156,8 @@ struct RunRecord {
 
   // `rule` starts with the promise or invariant. Only its first `example` is kept.
   void add_violation(const std::string& rule, std::string example, std::uint64_t count = 1);
+  // Ignores a reason that the record already has.
+  void add_invalid_reason(std::string reason);
   // Returns nullptr outside the timed part of the run.
   TimeBin* find_bin(RunTime time);
   TimeBin& get_nearest_bin(RunTime time);

@@ -4,70 +4,91 @@
 
 #include "checker/run_record.h"
 
+namespace sigedge::checker {
+
+// A plan file encodes a Duration differently, so a specialization of adl_serializer would violate
+// the one-definition rule.
+template <typename T, typename = void>
+struct RecordSerializer : nlohmann::adl_serializer<T> {};
+
+using RecordJson = nlohmann::basic_json<std::map, std::vector, std::string, bool, std::int64_t,
+                                        std::uint64_t, double, std::allocator, RecordSerializer>;
+
 template <>
-struct nlohmann::adl_serializer<sigedge::Duration> {
-  static void to_json(json& output, sigedge::Duration duration) { output = duration.count(); }
-  static void from_json(const json& input, sigedge::Duration& duration) {
-    duration = sigedge::Duration(input.get<std::int64_t>());
+struct RecordSerializer<Duration> {
+  static void to_json(RecordJson& output, Duration duration) { output = duration.count(); }
+  static void from_json(const RecordJson& input, Duration& duration) {
+    duration = Duration(input.get<std::int64_t>());
   }
 };
 
-namespace sigedge::checker {
+// The library's own macros support only nlohmann::json.
+#define SIGEDGE_DEFINE_RECORD_TYPE(READ_FIELD, Type, ...)                                          \
+  void to_json(RecordJson& nlohmann_json_j, const Type& nlohmann_json_t) {                         \
+    NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__)                                             \
+  }                                                                                                \
+  void from_json(const RecordJson& nlohmann_json_j, std::type_identity_t<Type>& nlohmann_json_t) { \
+    [[maybe_unused]] const Type nlohmann_json_default_obj;                                         \
+    NLOHMANN_JSON_PASTE(READ_FIELD, __VA_ARGS__)                                                   \
+  }
 
 template <typename T, auto Last, auto First>
-void to_json(nlohmann::json& output, const EnumArray<T, Last, First>& array) {
+void to_json(RecordJson& output, const EnumArray<T, Last, First>& array) {
   output = array.values;
 }
 
 template <typename T, auto Last, auto First>
-void from_json(const nlohmann::json& input, EnumArray<T, Last, First>& array) {
+void from_json(const RecordJson& input, EnumArray<T, Last, First>& array) {
   input.get_to(array.values);
 }
 
-void to_json(nlohmann::json& output, const Fingerprints& fingerprints) {
-  output = nlohmann::json::binary(encode_fingerprints(fingerprints));
+void to_json(RecordJson& output, const Fingerprints& fingerprints) {
+  output = RecordJson::binary(encode_fingerprints(fingerprints));
 }
 
-void from_json(const nlohmann::json& input, Fingerprints& fingerprints) {
+void from_json(const RecordJson& input, Fingerprints& fingerprints) {
   std::optional<Fingerprints> decoded = decode_fingerprints(input.get_binary());
   if (!decoded) throw std::invalid_argument("a fingerprint set is malformed");
   fingerprints = *std::move(decoded);
 }
 
-void to_json(nlohmann::json& output, const Histogram& histogram) {
+void to_json(RecordJson& output, const Histogram& histogram) {
   output = {{"counts", histogram.get_sorted_counts()}, {"maximum", histogram.maximum}};
 }
 
-void from_json(const nlohmann::json& input, Histogram& histogram) {
+void from_json(const RecordJson& input, Histogram& histogram) {
   const auto counts = input.at("counts").get<Histogram::SortedCounts>();
   histogram = {{counts.begin(), counts.end()}, input.at("maximum").get<Duration>()};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, count, example)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeBin, sent_count, undelivered_count, established_count,
-                                   refused_count, overflow_count, added_delay, generator_lag)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TakeoverSamples, delays, undelivered_counts, repair_times,
-                                   unrepaired_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExemptMessages, message_count, phone_count, first_scheduled_at,
-                                   last_scheduled_at)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MessageRecord, phone_index, size, direction, network_delay,
-                                   scheduled_at, transmitted_at, delivered_at, acknowledged_at,
-                                   first_proxy_index, transmission_count, is_rejected, is_excluded,
-                                   exemption)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceBin, cpu_s, datagrams_received, rss_bytes,
-                                   resident_flows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreListing, name, records, max_record_size, write_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, duration, bin_width, shard_count, shard_indexes,
-                                   invalid_reasons, violations, exemptions, messages, counters,
-                                   connect_duration, latency, added_delay, unfiltered_added_delay,
-                                   generator_lag, takeover_by_event, bins, resources_by_role,
-                                   flows_by_required_copies, stores)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, Violation, count, example)
+// Records of release 0.2.0 lack some fields of TimeBin and ResourceBin.
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, TimeBin, sent_count, undelivered_count,
+                           established_count, refused_count, fallback_stream_count, overflow_count,
+                           datagram_counts, added_delay, refusal_delay, generator_lag)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, TakeoverSamples, delays, undelivered_counts,
+                           repair_times, unrepaired_count)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, ExemptMessages, message_count, phone_count,
+                           first_scheduled_at, last_scheduled_at)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MessageRecord, phone_index, size, direction,
+                           network_delay, scheduled_at, transmitted_at, delivered_at,
+                           acknowledged_at, first_proxy_index, transmission_count, is_rejected,
+                           is_excluded, exemption)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, ResourceBin, cpu_s, datagrams_received,
+                           rss_bytes, resident_flows, counters)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, StoreListing, name, records, max_record_size,
+                           write_count)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RunRecord, duration, bin_width, shard_count,
+                           shard_indexes, invalid_reasons, violations, exemptions, messages,
+                           counters, connect_duration, latency, added_delay, unfiltered_added_delay,
+                           generator_lag, takeover_by_event, bins, resources_by_role,
+                           flows_by_required_copies, stores)
 
-Bytes encode_run_record(const RunRecord& record) { return nlohmann::json::to_cbor(record); }
+Bytes encode_run_record(const RunRecord& record) { return RecordJson::to_cbor(record); }
 
 Result<RunRecord> decode_run_record(ByteView encoding) {
   try {
-    return nlohmann::json::from_cbor(encoding.begin(), encoding.end()).get<RunRecord>();
+    return RecordJson::from_cbor(encoding.begin(), encoding.end()).get<RunRecord>();
   } catch (const std::exception& error) {
     return make_error("not a run record: {}", error.what());
   }

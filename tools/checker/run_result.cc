@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include <functional>
 #include <numeric>
 #include <set>
 
@@ -87,11 +88,12 @@ StoreSummary check_stores(const RunDescription& description, RunRecord& record) 
   if (flow_count > 0)
     summary.writes_per_flow = static_cast<double>(quorum_write_count) / flow_count;
 
-  std::uint64_t allowed_count = flow_count + record.counters[Counter::kHandshakesInconclusive];
-  if (description.may_repeat_writes) {
-    allowed_count += allowed_count - record.counters[Counter::kInitialFlows];
-  }
-  if (quorum_write_count > allowed_count) {
+  const std::uint64_t allowed_count =
+      flow_count + record.counters[Counter::kHandshakesInconclusive];
+  // A repeated write request is for the same record.
+  const std::uint64_t repeated_count =
+      description.may_repeat_writes ? allowed_count - record.counters[Counter::kInitialFlows] : 0;
+  if (record_count > allowed_count || quorum_write_count > allowed_count + repeated_count) {
     record.add_violation("P7: the stores received more than one write per flow",
                          fmt::format("{} writes for {} flows", quorum_write_count, flow_count));
   }
@@ -141,34 +143,85 @@ std::optional<double> measure_rss_growth_percent(const std::vector<ResourceBin>&
   return 100 * (get_peak(3) / get_peak(1) - 1);
 }
 
-TimeBin merge_window_bins(const RunRecord& record, const WindowExpectations& window) {
+// A `key` whose last part starts with "max_" is an upper limit, and any other a lower one.
+void check_value(RunRecord& record, std::string_view key, std::string_view quantity, double value,
+                 std::optional<double> limit) {
+  const bool is_maximum = key.starts_with("max_") || key.starts_with("window.max_");
+  if (!limit || (is_maximum ? value <= *limit : value >= *limit)) return;
+  record.add_violation(fmt::format("expect.{}", key),
+                       fmt::format("{} is {:g}, expected at {} {:g}", quantity, value,
+                                   is_maximum ? "most" : "least", *limit));
+}
+
+void check_duration(RunRecord& record, std::string_view key, std::string_view quantity,
+                    Duration value, std::optional<Duration> limit) {
+  if (limit) check_value(record, key, quantity, to_milliseconds(value), to_milliseconds(*limit));
+}
+
+// Merges the bins that start at or after `start` and before `end`, and returns their total width
+// too.
+std::pair<TimeBin, Duration> merge_window_bins(const RunRecord& record, RunTime start,
+                                               RunTime end) {
   TimeBin total;
+  Duration width{};
   for (std::size_t index = 0; index < record.bins.size(); ++index) {
-    const RunTime start = record.bin_width * static_cast<std::int64_t>(index);
-    if (start < window.start || start >= window.end) continue;
-    const TimeBin& bin = record.bins[index];
-    total.undelivered_count += bin.undelivered_count;
-    total.established_count += bin.established_count;
-    total.added_delay.merge_from(bin.added_delay);
+    const RunTime bin_start = record.bin_width * static_cast<std::int64_t>(index);
+    if (bin_start < start || bin_start >= end) continue;
+    total.merge_from(record.bins[index]);
+    width += std::min(record.bin_width, record.duration - bin_start);
   }
-  return total;
+  return {total, width};
+}
+
+double measure_datagram_rate(const RunRecord& record, RunTime start, RunTime end) {
+  const auto [total, width] = merge_window_bins(record, start, end);
+  return absl::c_accumulate(total.datagram_counts.values, 0.0) / to_seconds(width);
+}
+
+void check_window(const WindowExpectations& window, const std::vector<EventSummary>& events,
+                  RunRecord& record) {
+  const auto describe = [&](std::string_view quantity) {
+    return fmt::format("{} from {:g} to {:g} s", quantity, to_seconds(window.start),
+                       to_seconds(window.end));
+  };
+  const auto [total, width] = merge_window_bins(record, window.start, window.end);
+  check_value(record, "window", describe("the number of delivered messages"),
+              total.added_delay.get_count(), 1);
+  check_duration(record, "window.max_added_delay_p99_ms", describe("the added delay"),
+                 total.added_delay.get_quantile(0.99), window.max_added_delay_p99);
+  check_duration(record, "window.max_refusal_delay_p99_ms", describe("the refusal delay"),
+                 total.refusal_delay.get_quantile(0.99), window.max_refusal_delay_p99);
+  check_value(record, "window.max_undelivered", describe("the count"), total.undelivered_count,
+              window.max_undelivered);
+  check_value(record, "window.min_delivered_per_s", describe("the rate of delivered messages"),
+              (total.sent_count - total.undelivered_count) / to_seconds(width),
+              window.min_delivered_per_s);
+  check_value(record, "window.min_handshakes_per_s", describe("the rate of established flows"),
+              total.established_count / to_seconds(width), window.min_handshakes_per_s);
+  const double normal_rate = measure_datagram_rate(
+      record, 0s, events.empty() ? window.start : events.front().interval.start);
+  check_value(record, "window.max_datagram_increase_percent",
+              describe("the increase of the datagram rate"),
+              100 * (measure_datagram_rate(record, window.start, window.end) / normal_rate - 1),
+              window.max_datagram_increase_percent);
+
+  for (const auto& [event_index, samples] : record.takeover_by_event) {
+    const EventSummary& event = events.at(event_index);
+    if (event.interval.start < window.start || event.interval.start >= window.end) continue;
+    for (const Direction direction : kDirections) {
+      check_duration(record, "window.max_takeover_p999_ms",
+                     fmt::format("the {} takeover delay at {:?}", get_direction_name(direction),
+                                 event.description),
+                     samples.delays[direction].get_quantile(0.999), window.max_takeover_p999);
+    }
+  }
 }
 
 void check_expectations(const Expectations& expected, RunResult& result) {
   RunRecord& record = result.record;
   const Counters& counters = record.counters;
-  const auto check_limit = [&](std::string_view key, std::string_view quantity, double value,
-                               double limit) {
-    const bool is_maximum = key.starts_with("max_") || key.starts_with("window.max_");
-    if (is_maximum ? value <= limit : value >= limit) return;
-    record.add_violation(fmt::format("expect.{}", key),
-                         fmt::format("{} is {:g}, expected at {} {:g}", quantity, value,
-                                     is_maximum ? "most" : "least", limit));
-  };
-  const auto check_delay = [&](std::string_view key, std::string_view quantity, Duration value,
-                               std::optional<Duration> limit) {
-    if (limit) check_limit(key, quantity, to_milliseconds(value), to_milliseconds(*limit));
-  };
+  const auto check_limit = std::bind_front(check_value, std::ref(record));
+  const auto check_delay = std::bind_front(check_duration, std::ref(record));
 
   std::uint64_t sample_count = 0;
   for (const Direction direction : kDirections) {
@@ -195,49 +248,23 @@ void check_expectations(const Expectations& expected, RunResult& result) {
   if (expected.max_repair) {
     check_limit("max_repair_ms", "the number of unrepaired phones", result.unrepaired_count, 0);
   }
-  if (expected.max_duplicated) {
-    check_limit("max_duplicated", "the count", counters[Counter::kMessagesDuplicated],
-                *expected.max_duplicated);
-  }
-  if (expected.max_spurious_percent) {
-    check_limit(
-        "max_spurious_percent", "the share of spurious retransmissions",
-        100.0 * counters[Counter::kSpuriousRetransmissions] / counters[Counter::kMessagesSent],
-        *expected.max_spurious_percent);
-  }
+  check_limit("max_duplicated", "the count", counters[Counter::kMessagesDuplicated],
+              expected.max_duplicated);
+  check_limit(
+      "max_spurious_percent", "the share of spurious retransmissions",
+      100.0 * counters[Counter::kSpuriousRetransmissions] / counters[Counter::kMessagesSent],
+      expected.max_spurious_percent);
   check_limit("max_rehandshakes", "the count", counters[Counter::kRehandshakes],
               expected.max_rehandshakes);
-  if (expected.max_undelivered) {
-    check_limit("max_undelivered", "the count",
-                counters[Counter::kMessagesSent] - counters[Counter::kMessagesDelivered],
-                *expected.max_undelivered);
-  }
-  if (expected.max_disconnected_phones) {
-    check_limit("max_disconnected_phones", "the count", counters[Counter::kDisconnectedPhones],
-                *expected.max_disconnected_phones);
-  }
+  check_limit("max_undelivered", "the count",
+              counters[Counter::kMessagesSent] - counters[Counter::kMessagesDelivered],
+              expected.max_undelivered);
+  check_limit("max_disconnected_phones", "the count", counters[Counter::kDisconnectedPhones],
+              expected.max_disconnected_phones);
   check_limit("min_handshakes_refused", "the count", counters[Counter::kHandshakesRefused],
               expected.min_handshakes_refused);
-  if (expected.min_goodput_percent) {
-    check_limit("min_goodput_percent", "the handshake goodput under overload",
-                100 * result.goodput.overload / result.goodput.peak, *expected.min_goodput_percent);
-  }
-  if (expected.window) {
-    const WindowExpectations& window = *expected.window;
-    const TimeBin total = merge_window_bins(record, window);
-    check_limit("window", "the number of delivered messages", total.added_delay.get_count(), 1);
-    check_delay("window.max_added_delay_p99_ms", "the added delay",
-                total.added_delay.get_quantile(0.99), window.max_added_delay_p99);
-    if (window.max_undelivered) {
-      check_limit("window.max_undelivered", "the count", total.undelivered_count,
-                  *window.max_undelivered);
-    }
-    if (window.min_handshakes_per_s) {
-      check_limit("window.min_handshakes_per_s", "the rate of established flows",
-                  total.established_count / to_seconds(window.end - window.start),
-                  *window.min_handshakes_per_s);
-    }
-  }
+  check_limit("min_goodput_percent", "the handshake goodput under overload",
+              100 * result.goodput.overload / result.goodput.peak, expected.min_goodput_percent);
   if (expected.max_rss_growth_percent) {
     // The proxies are checked even if no record has a sample of them.
     record.resources_by_role["proxy"].resize(record.bins.size());
@@ -268,6 +295,9 @@ RunResult judge_run(const RunDescription& description, RunRecord record) {
     }
   }
   check_expectations(description.expectations, result);
+  for (const WindowExpectations& window : description.expectations.windows) {
+    check_window(window, description.events, result.record);
+  }
   return result;
 }
 

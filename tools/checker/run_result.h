@@ -16,7 +16,11 @@ struct WindowExpectations {
   RunTime end{};
   std::optional<std::uint64_t> max_undelivered;
   std::optional<Duration> max_added_delay_p99;
+  std::optional<Duration> max_takeover_p999;  // Of each proxy failure that starts in the window.
+  std::optional<Duration> max_refusal_delay_p99;
+  std::optional<double> min_delivered_per_s;
   std::optional<double> min_handshakes_per_s;
+  std::optional<double> max_datagram_increase_percent;  // Over the rate before the first event.
 };
 
 // A scenario's own limits, which apply in addition to the promises.
@@ -36,7 +40,7 @@ struct Expectations {
   std::uint64_t min_handshakes_refused = 0;
   std::optional<double> min_goodput_percent;
   std::optional<double> max_rss_growth_percent;
-  std::optional<WindowExpectations> window;
+  std::vector<WindowExpectations> windows;
 };
 
 struct EventSummary {

@@ -43,29 +43,43 @@ AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
                 network.receive_datagrams(index);
               }) {}
 
-AccessNetwork::AccessNetwork(net::EventLoop& loop, const GeneratorContext& context,
-                             std::vector<net::UdpSocket> sockets, SeededRandom& random,
+AccessNetwork::AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets,
                              ReceiveCallback on_receive)
-    : context_(context), random_(random), on_receive_(std::move(on_receive)) {
+    : state_(state),
+      on_receive_(std::move(on_receive)),
+      streams_(state, [this](std::uint16_t proxy_index, ByteView payload) {
+        Bytes content = copy_bytes(payload);
+const net::ReceivedDatagram datagram{.source = context_.proxy_addresses[proxy_index], .payload = content};
+        on_receive_(kStreamSocketIndex, {&datagram, 1});
+      }) {
   for (net::UdpSocket& socket : sockets) {
-    sockets_.push_back(std::make_unique<Socket>(*this, loop, std::move(socket)));
+    sockets_.push_back(std::make_unique<Socket>(*this, state.loop, std::move(socket)));
   }
 }
 
 bool AccessNetwork::generate_loss(MonotonicTime now, std::uint32_t phone_index) {
   const PhoneSettings& settings = context_.scenario.phones;
-  if (settings.loss_burst_duration == 0s)
-    return random_.generate_boolean(settings.loss_probability);
+  if (settings.loss_burst_duration == 0s) {
+    const bool is_lost = random_.generate_boolean(settings.loss_probability);
+    if (is_lost) state_.routes.record_datagram_loss(phone_index);
+    return is_lost;
+  }
   // Each phone has its own period boundaries, and needs no state.
   const Duration phase(absl::HashOf(this, phone_index) % settings.loss_burst_duration.count());
   const auto period_index = (now.time_since_epoch() + phase) / settings.loss_burst_duration;
-  return static_cast<std::uint32_t>(absl::HashOf(this, phone_index, period_index)) <
-         settings.loss_probability * 0x1p32;
+  if (static_cast<std::uint32_t>(absl::HashOf(this, phone_index, period_index)) >=
+      settings.loss_probability * 0x1p32)
+    return false;
+  const RunTime start =
+      MonotonicTime(period_index * settings.loss_burst_duration - phase) - state_.origin;
+  state_.routes.record_link_outage(phone_index, {start, start + settings.loss_burst_duration});
+  return true;
 }
 
 void AccessNetwork::delay_datagram(MonotonicTime now, Duration delay, const Transit& transit) {
   const PhoneSettings& settings = context_.scenario.phones;
   DelayLine& line = transit.direction == Direction::kUplink ? uplink_ : downlink_;
+  if (transit.socket_index == kStreamSocketIndex) return line.push_datagram(now + delay, transit);
   const auto generate_extra_delay = [&] { return random_.generate_duration(1ms, 10ms + delay); };
   if (random_.generate_boolean(settings.duplicate_probability)) {
     line.push_datagram(now + delay + generate_extra_delay(), transit);
@@ -80,7 +94,11 @@ MonotonicTime AccessNetwork::get_next_release_time() const {
 
 void AccessNetwork::release_uplink(MonotonicTime time) {
   for (const Transit& transit : uplink_.release_datagrams(time)) {
-    send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
+    if (transit.socket_index == kStreamSocketIndex) {
+      streams_.send_datagram(transit);
+    } else {
+      send_datagram(transit.socket_index, transit.proxy_index, transit.datagram);
+    }
   }
   flush_sockets();
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "load/delay_line.h"
-#include "load/generator_context.h"
+#include "load/fallback_streams.h"
 #include "load/nat.h"
 #include "load/seeded_random.h"
 #include "load/segmenting_sender.h"
@@ -15,6 +15,8 @@ class AccessNetwork {
  public:
   // One more socket, which no phone uses.
   static constexpr std::size_t kFloodSocketIndex = Nat::kSocketCount;
+  // Stands for a phone's own TCP connection, which only delays its datagrams.
+  static constexpr std::size_t kStreamSocketIndex = kFloodSocketIndex + 1;
 
   using ReceiveCallback =
       std::function<void(std::size_t socket_index, std::span<const net::ReceivedDatagram>)>;
@@ -24,11 +26,10 @@ class AccessNetwork {
 
   // `on_receive` gets datagrams as they arrive, before any simulated delay. With a batch interval,
   // it gets them in poll_sockets().
-  AccessNetwork(net::EventLoop& loop, const GeneratorContext& context,
-                std::vector<net::UdpSocket> sockets, SeededRandom& random,
-                ReceiveCallback on_receive);
+  AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets, ReceiveCallback on_receive);
 
-  // Returns whether the phone's link loses a datagram that enters it at `now`.
+  // Returns whether the phone's link loses a datagram that enters it at `now`, and records that in
+  // the route ledger.
   bool generate_loss(MonotonicTime now, std::uint32_t phone_index);
   void delay_datagram(MonotonicTime now, Duration delay, const Transit& transit);
   [[nodiscard]] MonotonicTime get_next_release_time() const;
@@ -60,9 +61,11 @@ class AccessNetwork {
   // Returns whether the socket is now empty.
   bool receive_datagrams(std::size_t socket_index);
 
-  const GeneratorContext& context_;
-  SeededRandom& random_;
+  LaneState& state_;
+  const GeneratorContext& context_ = state_.context;
+  SeededRandom& random_ = state_.random;
   ReceiveCallback on_receive_;
+  FallbackStreams streams_;
   net::UdpReceiver receiver_{net::kMaxUdpPayloadSize};
   std::vector<std::unique_ptr<Socket>> sockets_;
   DelayLine uplink_{net::read_monotonic_time()};

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "load/test_message.h"
+
 namespace sigedge::load {
 namespace {
 
@@ -28,6 +30,10 @@ Party get_other_party(Party party) {
 }
 
 }  // namespace
+
+bool Call::Request::is_initial() const {
+  return sender == Party::kCaller && cseq_number == kInitialCseqNumber;
+}
 
 std::string Call::Request::format_description() const {
   return fmt::format("the {}'s {} {}", get_party_name(sender), method, cseq_number);
@@ -70,7 +76,8 @@ void Call::handle_timeout(RunTime now) {
   if (cancel_time_ <= now && has_provisional_response_) {
     cancel_time_ = kNever;
     has_cancelled_ = true;
-    if (!plan_.is_cancelled) record_failure("the caller got no answer");
+    if (!plan_.is_cancelled)
+      record_failure({Party::kCaller, "INVITE", kInitialCseqNumber}, "the caller got no answer");
     send_request(initial_dialog_, {Party::kCaller, "CANCEL", kInitialCseqNumber});
   }
   if (next_request_time_ <= now) {
@@ -91,12 +98,22 @@ RunTime Call::get_next_deadline() const {
   return is_waiting && now_ < idle_deadline ? std::min(deadline, idle_deadline) : deadline;
 }
 
+RunTime Call::get_oldest_transaction_start() const {
+  if (history_.is_callee_ringing) return history_.placed_at;
+  const Request* const request = find_oldest_pending_request();
+  return request == nullptr ? kNever : send_times_.at(*request);
+}
+
 checker::CallHistory Call::get_history() const {
   checker::CallHistory history = history_;
   history.ended_at = now_;
-  if (!pending_requests_.empty()) {
-    history.unanswered_request =
-        pending_requests_.begin()->format_description() + " got no final response";
+  if (const Request* const request = find_oldest_pending_request()) {
+    history.unanswered_request = request->format_description() + " got no final response";
+    if (history.failure.empty() && !request->is_initial()) { history.failed_later_transaction = {send_times_.at(*request), now_}; }
+  }
+  for (const Request& request : refused_requests_) {
+    if (executed_requests_.contains(request))
+      history.falsely_refused_request = request.format_description();
   }
   return history;
 }
@@ -151,8 +168,9 @@ void Call::handle_response(Party receiver, const sip::Message& response) {
   const sip::Status expected = is_initial && has_cancelled_ ? kRequestTerminated : kCallOk;
   if (is_first && response.status_code != expected.code) {
     const sip::Header* const reason = response.find_header("Sigedge-Reason");
-    record_failure(fmt::format("{} got {} {}", key.format_description(), response.status_code,
-                               reason != nullptr ? reason->value : "from the core"));
+    if (is_not_sent_response(response)) refused_requests_.insert(key);
+    record_failure(key, fmt::format("{} got {} {}", key.format_description(), response.status_code,
+                                    reason != nullptr ? reason->value : "from the core"));
   }
   if (is_initial) return handle_initial_response(response);
   if (key.method != "INVITE") return;
@@ -185,6 +203,11 @@ void Call::handle_initial_response(const sip::Message& response) {
   }
 }
 
+const Call::Request* Call::find_oldest_pending_request() const {
+  const auto oldest = std::ranges::min_element(pending_requests_, {}, [this](const Request& request) { return send_times_.at(request); });
+  return oldest == pending_requests_.end() ? nullptr : &*oldest;
+}
+
 void Call::stop_ringing(sip::Status status) {
   history_.is_callee_ringing = false;
   answer_time_ = kNever;
@@ -200,7 +223,8 @@ void Call::retransmit_answer(Party party) {
     return;
   }
   answer.reset();
-  record_failure(fmt::format("the {} got no ACK", get_party_name(party)));
+  record_failure({get_other_party(party), "INVITE", agents_[party].answer_cseq_number},
+                 fmt::format("the {} got no ACK", get_party_name(party)));
 }
 
 void Call::schedule_request(Party sender, std::string_view method, Duration delay) {
@@ -212,6 +236,7 @@ void Call::schedule_request(Party sender, std::string_view method, Duration dela
 void Call::send_request(const Dialog& dialog, Request request) {
   last_message_time_ = now_;
   output_.push_back({request.sender, dialog.make_request(request.method, request.cseq_number)});
+  send_times_[request] = now_;
   pending_requests_.insert(std::move(request));
 }
 
@@ -226,8 +251,10 @@ void Call::send_response(Party sender, const sip::Message& request, sip::Status 
   output_.push_back({sender, std::move(response)});
 }
 
-void Call::record_failure(std::string_view description) {
-  if (history_.failure.empty()) history_.failure = description;
+void Call::record_failure(const Request& request, std::string_view description) {
+  if (!history_.failure.empty()) return;
+  history_.failure = description;
+  if (!request.is_initial()) history_.failed_later_transaction = {send_times_[request], now_};
 }
 
 }  // namespace sigedge::load

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 
 #include "checker/call_judge.h"
@@ -45,8 +46,9 @@ class Call {
   // Returns kNever once the call has ended or timed out. A late message can restart it.
   [[nodiscard]] checker::RunTime get_next_deadline() const;
 
-  void record_access_outage() { history_.has_access_outage = true; }
   void record_core_node(std::size_t core_index) { history_.core_nodes.set(core_index); }
+  // Returns the start of the oldest unfinished transaction, or kNever.
+  [[nodiscard]] checker::RunTime get_oldest_transaction_start() const;
   [[nodiscard]] checker::CallHistory get_history() const;
 
  private:
@@ -56,6 +58,8 @@ class Call {
     std::uint32_t cseq_number = 0;
 
     friend auto operator<=>(const Request&, const Request&) = default;
+    // Returns whether it is the initial INVITE or its CANCEL.
+    [[nodiscard]] bool is_initial() const;
     [[nodiscard]] std::string format_description() const;
   };
 
@@ -70,13 +74,15 @@ class Call {
   void handle_ack(Party receiver, const sip::Message& ack);
   void handle_response(Party receiver, const sip::Message& response);
   void handle_initial_response(const sip::Message& response);
+  // Returns nullptr if no request is pending.
+  [[nodiscard]] const Request* find_oldest_pending_request() const;
   void stop_ringing(sip::Status status);
   void retransmit_answer(Party party);
   void schedule_request(Party sender, std::string_view method, Duration delay);
 
   void send_request(const Dialog& dialog, Request request);
   void send_response(Party sender, const sip::Message& request, sip::Status status);
-  void record_failure(std::string_view description);
+  void record_failure(const Request& request, std::string_view description);
 
   const CallPlan plan_;
   checker::CallHistory history_;
@@ -92,6 +98,8 @@ class Call {
   std::set<std::string> answered_tags_;
   std::set<Request> pending_requests_;
   std::set<Request> executed_requests_;
+  std::set<Request> refused_requests_;  // Their response said "not sent".
+  std::map<Request, checker::RunTime> send_times_;
 
   checker::RunTime answer_time_ = checker::kNever;
   checker::RunTime cancel_time_ = checker::kNever;

@@ -5,6 +5,7 @@
 
 #include "load/kamailio_pool.h"
 #include "load/zipf_sampler.h"
+#include "protocol/timing.h"
 
 namespace sigedge::load {
 namespace {
@@ -23,22 +24,40 @@ std::uint32_t count_phones(const LaneState& state, double share) {
   return static_cast<std::uint32_t>(std::floor(state.phone_count * share));
 }
 
+// A core node's transactions fail with it, or when it is cut off from gateways together with other
+// nodes. One cut link is no failure.
+checker::CoreNodeSet list_failed_core_nodes(const Event& event) {
+  const bool is_partition =
+      event.action == Action::kIsolate &&
+      (event.peers == checker::kAllPeers ||
+       (!event.nodes.empty() && !event.core_indexes.empty() && !event.peer_nodes.empty()));
+  checker::CoreNodeSet core_nodes;
+  if (is_partition || event.action == Action::kKill || event.is_restart() ||
+      event.action == Action::kPause) {
+    for (const std::size_t index : event.core_indexes) core_nodes.set(index);
+  }
+  return core_nodes;
+}
+
 std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   std::vector<checker::CallFault> faults;
   for (const Event& event : scenario.events) {
-    if (!event.is_node_action() || event.action == Action::kAdd) continue;
-    faults.push_back({event.time});
-    if (event.action == Action::kDrain) continue;
-    for (const std::size_t index : event.core_indexes) faults.back().failed_core_nodes.set(index);
+    // No node notices a shorter pause or isolation, so it only delays messages.
+    const bool is_brief = event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
+    if (!event.is_node_action() || event.action == Action::kAdd || is_brief) continue;
+    faults.push_back({event.time, list_failed_core_nodes(event)});
   }
   return faults;
 }
 
-bool is_core_node_killed(const Scenario& scenario, std::size_t core_index, RunTime earliest_time) {
-  return std::ranges::any_of(scenario.events, [&](const Event& event) {
-    return event.action == Action::kKill && event.time >= earliest_time &&
-           std::ranges::count(event.core_indexes, core_index) > 0;
+// Returns kNever if the node is not killed at or after `earliest_time`.
+RunTime find_core_kill_time(const Scenario& scenario, std::size_t core_index,
+                            RunTime earliest_time) {
+  const auto event = std::ranges::find_if(scenario.events, [&](const Event& candidate) {
+    return candidate.action == Action::kKill && candidate.time >= earliest_time &&
+           std::ranges::count(candidate.core_indexes, core_index) > 0;
   });
+  return event == scenario.events.end() ? checker::kNever : event->time;
 }
 
 }  // namespace
@@ -65,7 +84,7 @@ void CallLane::schedule_calls(ArrivalSchedule& schedule) {
       fleet_.close_phone(index);
     } else {
       fleet_.withdraw_phone(index);
-      fleet_.set_offline(index, true);
+      fleet_.start_link_outage(index, checker::kNever);
     }
   }
   const double rate = settings_.rate_per_s / state_.lane.count;
@@ -76,12 +95,6 @@ void CallLane::schedule_calls(ArrivalSchedule& schedule) {
                                 [this, sampler](RunTime time) {
                                   place_call(time, sampler.sample_phone_index(state_.random));
                                 });
-}
-
-void CallLane::record_access_outage() {
-  for (const auto& [deadline, call_index] : deadlines_) {
-    if (is_in_access_outage(calls_[call_index])) calls_[call_index].call.record_access_outage();
-  }
 }
 
 void CallLane::run_due_work(MonotonicTime now) {
@@ -117,7 +130,7 @@ std::size_t CallLane::get_open_call_count() const {
     return deadlines_.size();
   }
   return std::ranges::count_if(deadlines_, [this](const auto& deadline) {
-    return !calls_[deadline.second].has_killed_core_node;
+    return !calls_[deadline.second].can_only_time_out();
   });
 }
 
@@ -126,9 +139,14 @@ void CallLane::finish_run() {
   for (const CallEntry& entry : calls_) {
     checker::CallHistory history = entry.call.get_history();
     if (entry.deadline != checker::kNever) {
-      if (!entry.has_killed_core_node) continue;
+      if (!entry.can_only_time_out()) continue;
       history.ended_at = checker::kNever;
       if (history.failure.empty()) history.failure = "it outlasted the run";
+    }
+    for (const std::uint32_t phone_index : entry.phone_indexes.values) {
+      if (phone_index >= first_closed_index_) continue;
+      std::ranges::copy(state_.routes.get_link_outages(phone_index),
+                        std::back_inserter(history.link_outages));
     }
     judge_call(history, faults, settings_.expectations, state_.record);
   }
@@ -181,7 +199,6 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
       .placed_at = scheduled_at};
   calls_.push_back(
       {{{caller_index, callee_index}}, Call(std::move(plan), std::move(history), call_output_)});
-  if (is_in_access_outage(calls_.back())) calls_.back().call.record_access_outage();
   flush_call(net::read_monotonic_time(), calls_.size() - 1);
 }
 
@@ -209,8 +226,8 @@ void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& de
     for (std::size_t index = 0; index < core_addresses_.size(); ++index) {
       if (message.text.find(core_addresses_[index]) != std::string_view::npos) {
         entry.call.record_core_node(index);
-        entry.has_killed_core_node |=
-            is_core_node_killed(state_.scenario, index, now - state_.origin);
+        entry.core_kill_time = std::min(
+            entry.core_kill_time, find_core_kill_time(state_.scenario, index, now - state_.origin));
       }
     }
   }
@@ -229,12 +246,6 @@ void CallLane::flush_call(MonotonicTime now, std::size_t call_index) {
   deadlines_.erase({entry.deadline, call_index});
   entry.deadline = entry.call.get_next_deadline();
   if (entry.deadline != checker::kNever) deadlines_.emplace(entry.deadline, call_index);
-}
-
-bool CallLane::is_in_access_outage(const CallEntry& entry) const {
-  return std::ranges::any_of(entry.phone_indexes.values, [this](std::uint32_t phone_index) {
-    return phone_index < first_closed_index_ && !fleet_.is_ready(phone_index);
-  });
 }
 
 std::string CallLane::get_device_host(std::uint32_t phone_index) const {

@@ -14,13 +14,11 @@ class CallLane {
 
   // Call it at run time 0.
   void schedule_calls(ArrivalSchedule& schedule);
-  // Call it after phones have lost their network.
-  void record_access_outage();
   void run_due_work(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] std::size_t get_registered_count() const { return registered_count_; }
-  // Once arrivals have ended, it omits the calls of a killed core node, which can only time out.
+  // Once arrivals have ended, it omits the calls that were ringing on a killed core node.
   [[nodiscard]] std::size_t get_open_call_count() const;
   // Judges every call.
   void finish_run();
@@ -30,7 +28,11 @@ class CallLane {
     PerParty<std::uint32_t> phone_indexes;
     Call call;
     RunTime deadline = checker::kNever;
-    bool has_killed_core_node = false;
+    RunTime core_kill_time = checker::kNever;
+
+    [[nodiscard]] bool can_only_time_out() const {
+      return core_kill_time != checker::kNever && call.get_oldest_transaction_start() <= core_kill_time;
+    }
   };
 
   void send_registration(MonotonicTime now, std::uint32_t phone_index);
@@ -38,7 +40,6 @@ class CallLane {
   void handle_delivery(MonotonicTime now, const CallAgents::Delivery& delivery);
   // Sends the messages that the call has produced, and updates its deadline.
   void flush_call(MonotonicTime now, std::size_t call_index);
-  [[nodiscard]] bool is_in_access_outage(const CallEntry& entry) const;
   [[nodiscard]] std::string get_device_host(std::uint32_t phone_index) const;
 
   LaneState& state_;

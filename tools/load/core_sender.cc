@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kConnectionsPerGatewayWorker = 8;
 constexpr std::size_t kMaxMessagesPerWrite = 256;
 constexpr Duration kReconnectInterval = 200ms;
+constexpr Duration kTcpAcknowledgementTimeout = 3s;
 
 }  // namespace
 
@@ -17,7 +18,7 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
     : state_(state),
       make_message_(std::move(make_message)),
       flush_task_(state.loop, [this] { flush_messages(); }),
-      reconnect_timer_(state.loop, [this] { open_missing_connections(); }) {
+      reconnect_timer_(state.loop, [this] { check_connections(); }) {
   if (state.scenario.calls) return;  // Kamailio is the core.
   const std::size_t worker_count = state.scenario.cluster.gateway_worker_count;
   const std::size_t count =
@@ -25,7 +26,7 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
   for (std::size_t index = 0; index < count * state.context.gateway_addresses.size(); ++index) {
     connections_.emplace_back().gateway_index = index / count;
   }
-  open_missing_connections();
+  check_connections();
   reconnect_timer_.start_periodic(kReconnectInterval);
 }
 
@@ -53,16 +54,44 @@ void CoreSender::flush_messages() {
   std::ranges::sort(messages);
 
   Connection& connection = *state_.random.select_element(established_);
-  for (const auto& [size, index] : messages) {
-    state_.messages.record_gateway(index, connection.gateway_index);
-    append_index(connection.sent_indexes, index);
-    connection.stream->write(make_message_(index, connection.gateway_index));
-  }
+  for (const auto& [size, index] : messages) write_message(connection, index);
 }
 
-void CoreSender::open_missing_connections() {
+void CoreSender::write_message(Connection& connection, checker::MessageIndex index) {
+  state_.messages.record_gateway(index, connection.gateway_index);
+  append_index(connection.sent_indexes, index);
+  connection.stream->write(make_message_(index, connection.gateway_index));
+}
+
+void CoreSender::handle_response(const Connection& connection, const sip::Message& response) {
+  const std::optional<MessageTag> tag = find_rejected_tag(response);
+  if (!tag) return;
+  const auto other = std::ranges::find_if(established_, [&](const Connection* candidate) {
+    return candidate->gateway_index != connection.gateway_index;
+  });
+  if (response.status_code == 503 && other != established_.end() &&
+      state_.messages.record_failover(tag->message_index)) {
+    return write_message(**other, tag->message_index);
+  }
+  state_.messages.record_rejection(tag->message_index, net::read_monotonic_time() - state_.origin,
+                                   is_not_sent_response(response));
+}
+
+void CoreSender::check_connections() {
+  const MonotonicTime now = net::read_monotonic_time();
   for (Connection& connection : connections_) {
-    if (!connection.stream) open_connection(connection);
+    if (connection.stream) {
+      const std::uint64_t byte_count = connection.stream->read_acknowledged_byte_count();
+      if (std::exchange(connection.acknowledged_byte_count, byte_count) != byte_count ||
+          byte_count == connection.stream->get_written_byte_count()) {
+        connection.progressed_at = now;
+      }
+      if (now < connection.progressed_at + kTcpAcknowledgementTimeout) continue;
+      connection.stream->reset_on_destruction();
+      close_connection(connection);
+    }
+    connection.progressed_at = now;
+    open_connection(connection);
   }
 }
 
@@ -71,15 +100,12 @@ void CoreSender::open_connection(Connection& connection) {
     established_.push_back(&connection);
     flush_messages();
   };
-  const auto handle_response = [this](const sip::Message& response) {
-    const std::optional<MessageTag> tag = find_rejected_tag(response);
-    if (tag) state_.messages.record_rejection(tag->message_index);
-  };
   connection.stream.emplace(
       state_.loop, state_.context.gateway_addresses[connection.gateway_index],
       net::TcpStreamCallbacks{
           .on_connect = handle_connect,
-          .on_data = make_sip_reader(handle_response),
+          .on_data = make_sip_reader(
+              std::bind_front(&CoreSender::handle_response, this, std::cref(connection))),
           .on_close = [this, &connection](const Error&) { close_connection(connection); }},
       make_core_stream_options(state_.context.shard.get_core_address().ip));
 }

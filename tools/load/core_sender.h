@@ -8,8 +8,9 @@
 namespace sigedge::load {
 
 // The sending half of the simulated core, for one lane. It spreads requests over connections to
-// the gateways. Like a core that gets a transport error, it sends a closed connection's unfinished
-// requests again on another. Not thread-safe.
+// the gateways, and fails over as docs/core.md requires. It tries one other gateway after a 503,
+// and sends a connection's unfinished requests again if it is closed or its TCP acknowledges
+// nothing. Not thread-safe.
 class CoreSender {
  public:
   using MessageFactory = std::function<Bytes(checker::MessageIndex, std::size_t gateway_index)>;
@@ -26,10 +27,15 @@ class CoreSender {
     std::size_t gateway_index = 0;
     std::optional<net::TcpStream> stream;
     std::deque<checker::MessageIndex> sent_indexes;  // From the oldest that is still in flight.
+    std::uint64_t acknowledged_byte_count = 0;
+    MonotonicTime progressed_at;
   };
 
   void flush_messages();
-  void open_missing_connections();
+  void write_message(Connection& connection, checker::MessageIndex index);
+  void handle_response(const Connection& connection, const sip::Message& response);
+  // Closes the connections that have timed out, and opens the missing ones.
+  void check_connections();
   void open_connection(Connection& connection);
   void close_connection(Connection& connection);
   void resend_messages(std::deque<checker::MessageIndex>& indexes);

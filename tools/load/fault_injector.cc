@@ -51,8 +51,9 @@ Result<> FaultInjector::save_disks() {
 }
 
 Result<> FaultInjector::apply_event(const Event& event) {
-  if (event.action == Action::kIsolate || event.action == Action::kLimitPacketRate) {
-    return filter_packets(event);
+  if (event.action == Action::kIsolate || event.action == Action::kLimitPacketRate ||
+      event.action == Action::kLimitCpu || event.action == Action::kOverload) {
+    return apply_timed_event(event);
   }
   if (event.action == Action::kKill || event.is_restart()) kill_nodes(event.nodes);
   for (const std::size_t core_index : event.core_indexes) {
@@ -162,6 +163,7 @@ Result<> FaultInjector::start_node(const NodeId& node) {
     if (fault->kind == kPause) fault->interval.end = read_time();
   }
   if (Result<> started = supervisor_.start_node(get_node(node)); !started) return started;
+  update_cpu_limiter(node);
 
   NodeState& state = nodes_[node];
   state.is_expected_to_run = true;
@@ -181,6 +183,7 @@ Result<> FaultInjector::start_node(const NodeId& node) {
 
 void FaultInjector::pause_node(const NodeId& node, Duration duration) {
   if (!is_running(node)) return;
+  nodes_[node].cpu_limiter.reset();
   const RunTime start = read_time();
   supervisor_.send_signal(get_node(node), SIGSTOP);
   const std::size_t index =
@@ -190,20 +193,21 @@ void FaultInjector::pause_node(const NodeId& node, Duration duration) {
     fault.interval.end = fault.confirmed_interval.end = std::min(fault.interval.end, read_time());
     if (find_open_faults(node, {FaultKind::kPause}).empty()) {
       supervisor_.send_signal(get_node(node), SIGCONT);
+      update_cpu_limiter(node);
     }
     return {};
   });
 }
 
-Result<> FaultInjector::filter_packets(const Event& event) {
+Result<> FaultInjector::apply_timed_event(const Event& event) {
   const std::size_t filter_id = filter_count_++;
   const std::size_t first_index = get_faults().size();
   const RunTime start = read_time();
-  if (Result<> added = network_->add_filter(filter_id, event); !added) return added;
-  add_network_faults(event, {start}, {read_time()});
+  if (Result<> added = set_event_active(filter_id, event, true); !added) return added;
+  add_timed_faults(event, {start}, {read_time()});
   schedule_at(start + event.duration, [=, this, end_index = get_faults().size()] {
     const RunTime repair_time = read_time();
-    Result<> ended = VirtualNetwork::remove_filter(filter_id);
+    Result<> ended = set_event_active(filter_id, event, false);
     for (std::size_t index = first_index; index < end_index; ++index) {
       get_fault(index).confirmed_interval.end = repair_time;
       get_fault(index).interval.end = read_time();
@@ -211,6 +215,34 @@ Result<> FaultInjector::filter_packets(const Event& event) {
     return ended;
   });
   return {};
+}
+
+Result<> FaultInjector::set_event_active(std::size_t filter_id, const Event& event,
+                                         bool is_active) {
+  if (event.action == Action::kOverload) return {};
+  if (event.action != Action::kLimitCpu) {
+    return is_active ? network_->add_filter(filter_id, event)
+                     : VirtualNetwork::remove_filter(filter_id);
+  }
+  for (const NodeId& node : event.nodes) {
+    std::multiset<double>& core_fractions = nodes_[node].core_fractions;
+    if (is_active) {
+      core_fractions.insert(event.core_fraction);
+    } else {
+      core_fractions.extract(event.core_fraction);
+    }
+    update_cpu_limiter(node);
+  }
+  return {};
+}
+
+void FaultInjector::update_cpu_limiter(const NodeId& node) {
+  NodeState& state = nodes_[node];
+  state.cpu_limiter.reset();
+  const std::optional<pid_t> pid = supervisor_.find_pid(get_node(node));
+  if (pid && !state.core_fractions.empty() && find_open_faults(node, {FaultKind::kPause}).empty()) {
+    state.cpu_limiter.emplace(*pid, *state.core_fractions.begin());
+  }
 }
 
 void FaultInjector::drain_node(const NodeId& node) {

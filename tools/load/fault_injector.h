@@ -3,8 +3,10 @@
 #include <atomic>
 #include <future>
 #include <list>
+#include <set>
 
 #include "cluster/supervisor.h"
+#include "load/cpu_limiter.h"
 #include "load/fault_source.h"
 #include "load/kamailio_pool.h"
 #include "load/virtual_network.h"
@@ -45,6 +47,8 @@ class FaultInjector final : public FaultSource {
     bool is_expected_to_run = false;
     // Incremented to cancel the wait for a process that has been replaced.
     std::atomic<std::size_t> generation = 0;
+    std::multiset<double> core_fractions;  // Of the limit_cpu events in progress.
+    std::optional<CpuLimiter> cpu_limiter;
   };
 
   Result<> apply_core_event(std::size_t core_index, const Event& event);
@@ -52,7 +56,10 @@ class FaultInjector final : public FaultSource {
   Result<> restart_node(const NodeId& node, const Event& event);
   Result<> start_node(const NodeId& node);
   void pause_node(const NodeId& node, Duration duration);
-  Result<> filter_packets(const Event& event);
+  // For isolations, limits and overloads.
+  Result<> apply_timed_event(const Event& event);
+  Result<> set_event_active(std::size_t filter_id, const Event& event, bool is_active);
+  void update_cpu_limiter(const NodeId& node);
   void drain_node(const NodeId& node);
   void add_node(const NodeId& node);
   void terminate_node(const NodeId& node);

@@ -23,14 +23,14 @@ std::size_t FaultSource::add_fault(const Fault& fault) {
   return faults_.size() - 1;
 }
 
-void FaultSource::add_network_faults(const Event& event, const checker::Interval& interval,
-                                     const checker::Interval& confirmed_interval) {
+void FaultSource::add_timed_faults(const Event& event, const checker::Interval& interval,
+                                   const checker::Interval& confirmed_interval) {
   if (event.action == Action::kIsolate) {
     for (const auto& [node, peers] : list_lost_peers(event, topology_)) {
       add_fault({node, FaultKind::kIsolation, interval, peers, confirmed_interval});
     }
   }
-  if (event.action != Action::kLimitPacketRate) return;
+  if (!event.is_overload) return;
   for (const NodeId& node : event.nodes) add_fault({node, FaultKind::kOverload, interval, 0});
 }
 
@@ -49,7 +49,7 @@ std::vector<Fault*> FaultSource::find_open_faults(const NodeId& node,
 Result<> DeclaredFaults::apply_event(const Event& event) {
   using enum FaultKind;
   const checker::Interval bounded{event.time, event.time + event.duration};
-  add_network_faults(event, bounded, {checker::kNever, checker::kNever});
+  add_timed_faults(event, bounded, {checker::kNever, checker::kNever});
   for (const NodeId& node : event.nodes) {
     if (event.action == Action::kPause) add_fault({node, kPause, bounded});
     if (event.action == Action::kDrain) add_fault({node, kAbsence, {event.time}});

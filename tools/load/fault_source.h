@@ -22,8 +22,8 @@ class FaultSource {
   // Returns the index of the new fault.
   std::size_t add_fault(const checker::Fault& fault);
   // Adds the isolations and overloads of `event`.
-  void add_network_faults(const Event& event, const checker::Interval& interval,
-                          const checker::Interval& confirmed_interval);
+  void add_timed_faults(const Event& event, const checker::Interval& interval,
+                        const checker::Interval& confirmed_interval);
   checker::Fault& get_fault(std::size_t index) { return faults_[index]; }
   // Returns the faults of `node` with one of `kinds` that have not ended. Adding a fault
   // invalidates the result.

@@ -48,10 +48,8 @@ std::size_t select_flood_target(SeededRandom& random, const std::vector<NodeId>&
 void send_flood_handshake(LaneState& state, HandshakeQueue& handshakes,
                           const std::vector<NodeId>& proxies) {
   if (handshakes.is_full()) {
-    if (state.record.invalid_reasons.empty()) {
-      state.record.invalid_reasons.emplace_back(
-          "the generator fell behind: a handshake flood used up its file descriptors");
-    }
+    state.record.add_invalid_reason(
+        "the generator fell behind: a handshake flood used up its file descriptors");
     return;
   }
   handshakes.submit_job(

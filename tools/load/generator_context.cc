@@ -84,8 +84,7 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
   GeneratorContext context{.scenario = scenario,
                            .shard = std::move(shard),
                            .service_name = plan.options.service_name,
-                           .client_options = {.proxy_addresses = plan.get_addresses(Role::kProxy),
-                                              .has_tcp_fallback = false}};
+                           .client_options = {.proxy_addresses = plan.get_addresses(Role::kProxy)}};
   apply_generator_defaults(context.scenario, context.shard.get_count());
 
   for (const cluster::Node& node : plan.nodes) {

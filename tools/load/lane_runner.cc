@@ -95,9 +95,9 @@ void LaneRunner::apply_event(const Event& event, RunTime time) {
     case Action::kSendToUnreachable:
       return phone_faults_.send_to_unreachable(event, interval);
     case Action::kAccessOutage:
-      phone_faults_.start_access_outage(event, interval);
-      if (calls_) calls_->record_access_outage();
-      break;
+      return phone_faults_.start_access_outage(event, interval);
+    case Action::kRadioGaps:
+      return phone_faults_.start_radio_gaps(event, interval);
     default:  // Surges are part of the traffic schedule, and the core limits its own rate.
       break;
   }
@@ -139,6 +139,7 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
   if (calls_) calls_->finish_run();
   state_.flows.finish_run(listed_at, state_.routes.get_timeline());
   state_.routes.finish_run(next_lag_sample_time_);
+  state_.connections.finish_run(next_lag_sample_time_);
   checker::Counters& counters = state_.record.counters;
   counters[kHandshakesInconclusive] += handshakes_.get_running_count();
   counters[kDisconnectedPhones] = state_.phone_count - fleet_.get_ready_count();
@@ -151,6 +152,8 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
   if (has_started) {
     measure_lag(now);
     state_.routes.record_recoveries(now - state_.origin);
+    state_.control_rates.set_node_change_count(
+        state_.routes.get_timeline().count_node_changes(now - state_.origin));
   }
 
   fleet_.run_due_work(now);

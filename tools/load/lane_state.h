@@ -1,5 +1,7 @@
 #pragma once
 
+#include "checker/connection_ledger.h"
+#include "checker/control_rate_checker.h"
 #include "checker/flow_ledger.h"
 #include "checker/message_ledger.h"
 #include "load/datagram_inspector.h"
@@ -25,6 +27,9 @@ struct LaneState {
   checker::RunRecord record{scenario.duration};
   checker::RouteLedger routes{phone_count, scenario.topology, record};
   checker::MessageLedger messages{phone_count, record, routes, scenario.records_all_messages};
+  checker::ConnectionLedger connections{record, routes};
+  checker::ControlRateChecker control_rates{phone_count, scenario.topology.keepalive_interval,
+                                            record};
   checker::FlowLedger flows{record};
   DatagramInspector inspector{record, messages, scenario.has_action(Action::kReplayFlood)};
 };

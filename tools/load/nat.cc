@@ -10,9 +10,10 @@ Nat::Nat(NatType type, Duration timeout, Duration rtt, std::size_t socket_index)
       type_(type),
       socket_index_(socket_index) {}
 
-std::size_t Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
+NatTranslation Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
   expire_mappings(now);
-  if (replace_state(MappingState::kLost, MappingState::kClosed)) {
+  const bool has_lost_mapping = replace_state(MappingState::kLost, MappingState::kClosed);
+  if (has_lost_mapping) {
     repair_deadline_ = now + std::chrono::ceil<Time>(3 * 2 * one_way_delay_);
     if (!has_mapping(MappingState::kOpen)) advance_socket();
   }
@@ -24,13 +25,14 @@ std::size_t Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
     });
     *mapping = {.proxy_index = proxy_index};
   }
-  if (mapping->state != MappingState::kOpen) {
+  const bool is_new_mapping = mapping->state != MappingState::kOpen;
+  if (is_new_mapping) {
     if (type_ == NatType::kSymmetric) advance_socket();
     mapping->socket_index = socket_index_;
     mapping->state = MappingState::kOpen;
   }
   mapping->last_sent_at = now;
-  return mapping->socket_index;
+  return {mapping->socket_index, is_new_mapping, has_lost_mapping};
 }
 
 NatDecision Nat::filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index) {

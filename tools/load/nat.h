@@ -11,6 +11,12 @@ enum class NatDecision : std::uint8_t {
   kFiltered,
 };
 
+struct NatTranslation {
+  std::uint8_t socket_index = 0;  // The socket from which the datagram leaves.
+  bool is_new_mapping = false;
+  bool has_lost_mapping = false;  // Since the phone's previous datagram.
+};
+
 // The NAT in front of one phone. Its external addresses are the sockets that it shares with the
 // other phones of its thread. Only outbound datagrams refresh a mapping.
 class Nat {
@@ -21,8 +27,7 @@ class Nat {
 
   Nat(NatType type, Duration timeout, Duration rtt, std::size_t socket_index);
 
-  // Returns the index of the socket from which the datagram leaves.
-  std::size_t translate_outbound(Time now, std::uint16_t proxy_index);
+  NatTranslation translate_outbound(Time now, std::uint16_t proxy_index);
   NatDecision filter_inbound(Time now, std::uint16_t proxy_index, std::size_t socket_index);
   void rebind_mappings();
 

@@ -1,5 +1,6 @@
 #include "load/node_monitor.h"
 
+#include <absl/strings/strip.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -8,8 +9,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "load/virtual_network.h"
 #include "net/clock.h"
-#include "service/admin_client.h"
 #include "store/record_listing.h"
 
 namespace sigedge::load {
@@ -22,7 +23,6 @@ constexpr Duration kScrapeTimeout = 500ms;
 constexpr int kMaxListingAttemptCount = 3;
 
 struct ProcessStatus {
-  bool is_runnable = false;
   double cpu_s = 0;
   std::uint64_t rss_bytes = 0;
 };
@@ -35,9 +35,29 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
   const std::vector<std::string> fields(std::istream_iterator<std::string>(words), {});
   const auto get_field = [&](std::size_t number) { return std::stoull(fields.at(number - 3)); };
   return ProcessStatus{
-      .is_runnable = fields.at(0) != "T" && fields.at(0) != "Z",
       .cpu_s = static_cast<double>(get_field(14) + get_field(15)) / sysconf(_SC_CLK_TCK),
       .rss_bytes = get_field(24) * sysconf(_SC_PAGESIZE)};
+}
+
+// Returns the node's metrics, with the packet counters of its link if it has its own network
+// namespace.
+Result<service::MetricSamples> read_node_metrics(const cluster::ProcessEntry& process) {
+  auto metrics = service::fetch_metrics(process.node->admin_address, kScrapeTimeout);
+  std::ifstream file(fmt::format("/proc/{}/net/dev", process.pid));
+  for (std::string word; metrics && file >> word;) {
+    if (word != fmt::format("{}:", VirtualNetwork::kNodeInterfaceName)) continue;
+    std::array<double, 10> columns{};
+    for (double& column : columns) file >> column;
+    metrics->samples.push_back({.name = "link_packets_received_total", .value = columns[1]});
+    metrics->samples.push_back({.name = "link_packets_sent_total", .value = columns[9]});
+  }
+  return metrics;
+}
+
+std::string format_counter_name(const service::MetricSample& sample) {
+  std::string name(absl::StripPrefix(absl::StripSuffix(sample.name, "_total"), "sigedge_"));
+  for (const auto& [label, value] : sample.labels) name += "." + value;
+  return name;
 }
 
 Result<checker::StoreListing> list_store(const std::string& name, const std::string& directory) {
@@ -124,38 +144,47 @@ std::map<std::string, checker::ResourceBin> NodeMonitor::sample_processes() {
 
   std::map<std::string, checker::ResourceBin> bins_by_role;
   if (includes_generator_) sample_usage(getpid(), bins_by_role["generator"]);
+  // The scrapes are concurrent, because that of a paused node times out.
+  std::map<pid_t, std::future<Result<service::MetricSamples>>> scrapes;
   for (const cluster::ProcessEntry& process : processes) {
+    sample_usage(process.pid, bins_by_role[std::string(to_string(process.node->role))]);
+    if (process.node->role == Role::kControl) continue;
+    scrapes[process.pid] = std::async(std::launch::async, read_node_metrics, process);
+  }
+  for (const cluster::ProcessEntry& process : processes) {
+    if (process.node->role == Role::kControl) continue;
     checker::ResourceBin& bin = bins_by_role[std::string(to_string(process.node->role))];
-    if (sample_usage(process.pid, bin)) sample_metrics(process, bin);
+    if (const auto metrics = scrapes[process.pid].get()) add_metrics(process, *metrics, bin);
+    bin.resident_flows += counters_by_pid_[process.pid].flow_count;
   }
   return bins_by_role;
 }
 
-bool NodeMonitor::sample_usage(pid_t pid, checker::ResourceBin& bin) {
+void NodeMonitor::sample_usage(pid_t pid, checker::ResourceBin& bin) {
   const std::optional<ProcessStatus> status = read_process_status(pid);
-  if (!status) return false;
+  if (!status) return;
   bin.cpu_s += status->cpu_s - std::exchange(counters_by_pid_[pid].cpu_s, status->cpu_s);
   bin.rss_bytes += status->rss_bytes;
-  return status->is_runnable;
 }
 
-void NodeMonitor::sample_metrics(const cluster::ProcessEntry& process, checker::ResourceBin& bin) {
-  const cluster::Node& node = *process.node;
-  if (node.role != Role::kProxy && node.role != Role::kStore) return;
+void NodeMonitor::add_metrics(const cluster::ProcessEntry& process,
+                              const service::MetricSamples& metrics, checker::ResourceBin& bin) {
   ProcessCounters& counters = counters_by_pid_[process.pid];
-  if (const auto metrics = service::fetch_metrics(node.admin_address, kScrapeTimeout)) {
-    const auto read_increase = [&](std::string_view name, double& previous_value) {
-      const double value = std::max(previous_value, metrics->sum_values(name));
-      return static_cast<std::uint64_t>(value - std::exchange(previous_value, value));
-    };
-    bin.datagrams_received +=
-        read_increase("sigedge_datagrams_received_total", counters.datagram_count);
-    write_counts_by_store_[node.name] +=
-        read_increase("sigedge_store_writes_total", counters.write_count) +
-        read_increase("sigedge_store_repeated_writes_total", counters.repeated_write_count);
-    counters.flow_count = metrics->sum_values("sigedge_flows");
+  counters.flow_count = static_cast<std::uint64_t>(metrics.sum_values("sigedge_flows"));
+  for (const service::MetricSample& sample : metrics.samples) {
+    if (!sample.name.ends_with("_total") || sample.name.ends_with("_seconds_total")) continue;
+    const std::string name = format_counter_name(sample);
+    std::uint64_t& previous_value = counters.values_by_name[name];
+    const auto value = static_cast<std::uint64_t>(sample.value);
+    if (value <= previous_value) continue;
+    const std::uint64_t increase = value - std::exchange(previous_value, value);
+    bin.counters[name] += increase;
+    if (name == "datagrams_received") bin.datagrams_received += increase;
+    if (sample.name == "sigedge_store_writes_total" ||
+        sample.name == "sigedge_store_repeated_writes_total") {
+      write_counts_by_store_[process.node->name] += increase;
+    }
   }
-  bin.resident_flows += static_cast<std::uint64_t>(counters.flow_count);
 }
 
 }  // namespace sigedge::load

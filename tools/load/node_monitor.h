@@ -5,6 +5,7 @@
 
 #include "checker/run_record.h"
 #include "cluster/plan_file.h"
+#include "service/admin_client.h"
 
 namespace sigedge::load {
 
@@ -30,18 +31,16 @@ class NodeMonitor {
   // The values at the latest sample. Counters start at 0 in each process.
   struct ProcessCounters {
     double cpu_s = 0;
-    double datagram_count = 0;
-    double write_count = 0;
-    double repeated_write_count = 0;
-    double flow_count = 0;
+    std::uint64_t flow_count = 0;
+    std::map<std::string, std::uint64_t> values_by_name;
   };
 
   void run_sampling(const std::stop_token& stop_token, MonotonicTime origin);
   // Returns each role's usage since the previous call.
   std::map<std::string, checker::ResourceBin> sample_processes();
-  // Returns whether the process can answer a request: it exists and is not stopped.
-  bool sample_usage(pid_t pid, checker::ResourceBin& bin);
-  void sample_metrics(const cluster::ProcessEntry& process, checker::ResourceBin& bin);
+  void sample_usage(pid_t pid, checker::ResourceBin& bin);
+  void add_metrics(const cluster::ProcessEntry& process, const service::MetricSamples& metrics,
+                   checker::ResourceBin& bin);
 
   const bool includes_generator_;
   std::mutex processes_mutex_;

@@ -45,11 +45,19 @@ void PhoneFaults::send_to_unreachable(const Event& event, checker::Interval inte
 void PhoneFaults::start_access_outage(const Event& event, checker::Interval interval) {
   const std::vector<std::uint32_t> phone_indexes = withdraw_phones(event);
   for (const std::uint32_t phone_index : phone_indexes) {
-    run_when_idle(phone_index, [=, this] {
-      fleet_.set_offline(phone_index, net::read_monotonic_time() < state_.origin + interval.end);
-    });
+    run_when_idle(phone_index, [=, this] { fleet_.start_link_outage(phone_index, interval.end); });
   }
   restore_phones_at(interval.end, phone_indexes);
+}
+
+void PhoneFaults::start_radio_gaps(const Event& event, checker::Interval interval) {
+  schedule_.add_poisson_arrivals(
+      interval, event.rate_per_s / state_.lane.count, [this, &event](RunTime time) {
+        SeededRandom& random = state_.random;
+        const Duration length =
+            random.generate_duration(event.gap_duration.minimum, event.gap_duration.maximum);
+        fleet_.start_link_outage(random.generate_index(state_.phone_count), time + length);
+      });
 }
 
 void PhoneFaults::run_when_idle(std::uint32_t phone_index, std::function<void()> task) {

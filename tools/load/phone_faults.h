@@ -26,6 +26,8 @@ class PhoneFaults {
   void start_message_flood(const Event& event, checker::Interval interval);
   void send_to_unreachable(const Event& event, checker::Interval interval);
   void start_access_outage(const Event& event, checker::Interval interval);
+  // Unlike the others, these phones keep their checked traffic.
+  void start_radio_gaps(const Event& event, checker::Interval interval);
 
   // Invokes `task` now, or in run_deferred_tasks() once the phone has no message in flight.
   void run_when_idle(std::uint32_t phone_index, std::function<void()> task);

@@ -6,6 +6,7 @@
 #include "checker/datagram_decryption.h"
 #include "client/route_table.h"
 #include "load/test_message.h"
+#include "proxy/keepalive_size.h"
 
 namespace sigedge::load {
 namespace {
@@ -39,7 +40,17 @@ bool traces_during_faults(const Scenario& scenario) {
   return !scenario.generator.is_batching() || phones.loss_probability > 0 ||
          phones.rebind_per_s > 0 ||
          phones.nat_timeout.minimum <= scenario.topology.keepalive_interval ||
-         scenario.has_action(Action::kRebind) || scenario.has_action(Action::kAccessOutage);
+         scenario.has_action(Action::kRebind) || scenario.has_action(Action::kAccessOutage) ||
+         scenario.has_action(Action::kRadioGaps);
+}
+
+// Only an MTU probe is a large datagram without a fragment.
+bool is_control_datagram(const SecretKey& flow_secret, ByteView datagram) {
+  if (datagram.size() <= proxy::kMaxKeepaliveSize) return true;
+  if (datagram.size() >= kMinFirstFragmentSize && datagram.size() < kMaxDatagramSize) return false;
+  PlaintextBuffer buffer;
+  const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
+  return find_frame<FragmentFrame>(frames) == nullptr && find_frame<AckFrame>(frames) == nullptr;
 }
 
 }  // namespace
@@ -51,8 +62,7 @@ PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
       keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood) ||
                            state.scenario.has_action(Action::kStreamReplay)),
       traces_during_faults_(traces_during_faults(state.scenario)),
-      network_(state.loop, state.context, std::move(sockets), state.random,
-               std::bind_front(&PhoneFleet::receive_batch, this)),
+      network_(state, std::move(sockets), std::bind_front(&PhoneFleet::receive_batch, this)),
       timers_(state.phone_count, created_at_),
       phones_(state.phone_count),
       serving_proxies_(state.phone_count, kNotReady) {
@@ -79,6 +89,7 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   if (!is_ready(phone_index)) {
     if (status.connectivity != client::Connectivity::kConnected || status.is_probing) return;
     ++ready_count_;
+    state_.connections.stop_waiting(phone_index, now_ - state_.origin);
   }
   serving_proxies_[phone_index] = *proxy_index;
 }
@@ -96,6 +107,7 @@ void PhoneFleet::prefetch_clients(const PhoneIndexBatch& phone_indexes) const {
     __builtin_prefetch(&serving_proxies_[index]);
     timers_.prefetch_timer(index);
     state_.routes.prefetch_phone(index);
+    state_.control_rates.prefetch_phone(index);
   }
   for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_flow();
   for (const std::uint32_t index : phone_indexes) phones_[index].client->prefetch_routes();
@@ -147,6 +159,7 @@ MonotonicTime PhoneFleet::get_next_deadline() const {
 
 void PhoneFleet::set_fault_active(bool is_active) {
   is_tracing_ = traces_during_faults_ || !is_active;
+  if (!is_tracing_) state_.messages.record_tracing_gap(now_ - state_.origin);
 }
 
 std::vector<std::uint32_t> PhoneFleet::find_served_phones(
@@ -180,7 +193,7 @@ void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex m
     if (const auto number = client.send_message(now_, std::move(message))) {
       pending_sends_[std::pair(phone_index, *number)] = message_index;
     } else {
-      state_.messages.record_rejection(message_index);
+      state_.messages.record_rejection(message_index, now_ - state_.origin, /*is_not_sent=*/true);
     }
   });
 }
@@ -194,8 +207,11 @@ std::optional<std::uint64_t> PhoneFleet::send_untracked_message(std::uint32_t ph
   return message_number;
 }
 
-void PhoneFleet::set_offline(std::uint32_t phone_index, bool is_offline) {
-  phones_[phone_index].is_offline = is_offline;
+void PhoneFleet::start_link_outage(std::uint32_t phone_index, RunTime end) {
+  const RunTime start = net::read_monotonic_time() - state_.origin;
+  if (end <= start) return;
+  phones_[phone_index].has_link_outage = true;
+  state_.routes.record_link_outage(phone_index, {start, end});
 }
 
 void PhoneFleet::ignore_fragments(std::uint32_t phone_index) {
@@ -206,7 +222,7 @@ void PhoneFleet::close_phone(std::uint32_t phone_index) {
   withdraw_phone(phone_index);
   call_client(phone_index, [](client::Client& client) { client.close_flow(); });
   timers_.set_deadline(phone_index, kNoDeadline);
-  set_offline(phone_index, true);
+  start_link_outage(phone_index, checker::kNever);
   state_.routes.forget_routes(phone_index);
 }
 
@@ -221,7 +237,9 @@ void PhoneFleet::withdraw_phone(std::uint32_t phone_index) {
 
 void PhoneFleet::restore_phone(std::uint32_t phone_index) {
   Phone& phone = phones_[phone_index];
-  phone.is_withdrawn = phone.is_offline = phone.ignores_fragments = false;
+  phone.is_withdrawn = phone.ignores_fragments = false;
+  if (!is_ready(phone_index))
+    state_.connections.start_waiting(phone_index, net::read_monotonic_time() - state_.origin);
   call_client(phone_index, [](client::Client&) {});
 }
 
@@ -233,6 +251,7 @@ void PhoneFleet::reconnect_phone(std::uint32_t phone_index) {
   ++phone.client_generation;
   phone.is_rehandshaking = false;
   phone.is_withdrawn = false;
+  state_.connections.start_waiting(phone_index, net::read_monotonic_time() - state_.origin);
   start_client(phone_index);
 }
 
@@ -246,7 +265,7 @@ void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
   reconnect_phone(phone_index);
 }
 
-void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*transport*/,
+void PhoneFleet::send_datagram(const SocketAddress& destination, Transport transport,
                                ByteView datagram) {
   const DatagramHeader header = *decode_datagram_header(datagram);
   const std::optional<std::uint16_t> proxy_index = state_.context.find_proxy_index(destination);
@@ -259,14 +278,18 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport /*tra
                                             to_string(header.flow_id), header.sequence_number));
   }
   flow->next_sequence_number = header.sequence_number + 1;
-  if (phones_[current_index_].is_offline) {
+  if (is_control_datagram(flow->secret, datagram)) {
+    state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
+  }
+  if (is_offline(now_, current_index_)) {
     return record_loss(now_, {.phone_index = current_index_, .datagram = datagram});
   }
 
-  const std::uint8_t socket_index =
-      phones_[current_index_].nat.translate_outbound(to_nat_time(now_), *proxy_index);
-  state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
-  if (keeps_latest_uplink_) latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
+  const std::uint8_t socket_index = select_socket(*proxy_index, transport);
+  if (transport == Transport::kUdp) {
+    state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
+    if (keeps_latest_uplink_) latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
+  }
   enter_network(now_, get_one_way_delay(current_index_),
                 {Direction::kUplink, socket_index, *proxy_index, current_index_, datagram});
 }
@@ -284,7 +307,7 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
       handle_handshake_result(index, result);
     }
   };
-  if (phone.is_offline) {
+  if (is_offline(now_, current_index_)) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
   }
@@ -310,7 +333,8 @@ void PhoneFleet::deliver_message(ByteView message) {
   if (on_other_message && parsed.cseq_method != "MESSAGE")
     return on_other_message(current_index_, message);
   if (const std::optional<MessageTag> rejected = find_rejected_tag(parsed)) {
-    return state_.messages.record_rejection(rejected->message_index);
+    return state_.messages.record_rejection(rejected->message_index, now_ - state_.origin,
+                                            is_not_sent_response(parsed));
   }
   const std::optional<MessageTag> tag = verify_test_message(parsed);
   if (tag && tag->is_flood()) return;
@@ -364,6 +388,8 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
     call_client(phone_index, [&](client::Client& client) {
       client.handle_handshake_failure(now_, result.error().retry_after);
     });
+    state_.connections.record_refusal(
+        phone_index, now_ - state_.origin + result.error().retry_after.value_or(0s));
     return;
   }
   Phone& phone = phones_[phone_index];
@@ -371,6 +397,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
   phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
   owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
+  state_.control_rates.record_handshake(phone_index);
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     client.handle_handshake_success(now_, result->grant, result->secret);
@@ -426,12 +453,15 @@ void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
 }
 
 void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit& transit) {
+  if (checker::TimeBin* const bin = state_.record.find_bin(now - state_.origin))
+    ++bin->datagram_counts[transit.direction];
   if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
     const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
     state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
                                         transit.datagram, now - state_.origin, transit.proxy_index);
   }
-  if (network_.generate_loss(now, transit.phone_index)) {
+  if (transit.socket_index != AccessNetwork::kStreamSocketIndex &&
+      network_.generate_loss(now, transit.phone_index)) {
     record_loss(now, transit);
     return;
   }
@@ -440,15 +470,22 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
 
 void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   Phone& phone = phones_[transit.phone_index];
-  if (phone.is_offline) return record_loss(now, transit);
+  if (is_offline(now, transit.phone_index)) return record_loss(now, transit);
   if (phone.ignores_fragments && has_fragment(transit)) return;
-  const NatDecision decision =
-      phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
-  if (decision == NatDecision::kLostMapping) record_loss(now, transit);
-  if (decision != NatDecision::kPass) return;
+  const Transport transport =
+      transit.socket_index == AccessNetwork::kStreamSocketIndex ? Transport::kTcp : Transport::kUdp;
+  if (transport == Transport::kUdp) {
+    const NatDecision decision =
+        phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
+    if (decision == NatDecision::kLostMapping) {
+      state_.routes.record_datagram_loss(transit.phone_index);
+      record_loss(now, transit);
+    }
+    if (decision != NatDecision::kPass) return;
+  }
   bool is_accepted = false;
   call_client(transit.phone_index, [&](client::Client& client) {
-    is_accepted = !client.handle_datagram(now_, transit.datagram, Transport::kUdp);
+    is_accepted = !client.handle_datagram(now_, transit.datagram, transport);
   });
   if (is_accepted &&
       has_answered(*phone.client, state_.context.proxy_addresses[transit.proxy_index])) {
@@ -459,12 +496,25 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
 }
 
 void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
-  state_.routes.record_datagram_loss(transit.phone_index);
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
     state_.inspector.trace_loss(flow->secret, transit.datagram);
   }
+}
+
+std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport transport) {
+  if (transport == Transport::kTcp) return AccessNetwork::kStreamSocketIndex;
+  const NatTranslation translation =
+      phones_[current_index_].nat.translate_outbound(to_nat_time(now_), proxy_index);
+  if (translation.is_new_mapping) state_.control_rates.record_new_path(current_index_);
+  if (translation.has_lost_mapping) state_.control_rates.record_lost_mapping(current_index_);
+  return translation.socket_index;
+}
+
+bool PhoneFleet::is_offline(MonotonicTime now, std::uint32_t phone_index) const {
+  return phones_[phone_index].has_link_outage &&
+         now - state_.origin < state_.routes.get_link_outages(phone_index).back().end;
 }
 
 bool PhoneFleet::has_fragment(const Transit& transit) {

@@ -47,8 +47,8 @@ class PhoneFleet final : private client::ClientOutput {
   void send_message(std::uint32_t phone_index, checker::MessageIndex message_index, Bytes message);
   // Sends a message that is in no ledger. Returns its number, or nothing if the client refused it.
   std::optional<std::uint64_t> send_untracked_message(std::uint32_t phone_index, Bytes message);
-  // The access network drops all datagrams of a phone that is offline.
-  void set_offline(std::uint32_t phone_index, bool is_offline);
+  // The access network drops all datagrams of the phone from now until `end`.
+  void start_link_outage(std::uint32_t phone_index, RunTime end);
   // The phone keeps its routes alive, but neither receives nor acknowledges a message.
   void ignore_fragments(std::uint32_t phone_index);
   // Closes the flow, and leaves the phone withdrawn and offline.
@@ -56,7 +56,7 @@ class PhoneFleet final : private client::ClientOutput {
   void rebind_phone(std::uint32_t phone_index);
   // Makes a phone not ready, until one of the next three methods is called.
   void withdraw_phone(std::uint32_t phone_index);
-  // Also reverts set_offline() and ignore_fragments(). The phone keeps its flow.
+  // Also reverts ignore_fragments(). The phone keeps its flow.
   void restore_phone(std::uint32_t phone_index);
   // Drops the flow without closing it, and handshakes again as the same endpoint.
   void reconnect_phone(std::uint32_t phone_index);
@@ -96,7 +96,7 @@ class PhoneFleet final : private client::ClientOutput {
     std::uint8_t client_generation = 0;
     bool is_rehandshaking = false;
     bool is_withdrawn : 1 = false;
-    bool is_offline : 1 = false;
+    bool has_link_outage : 1 = false;  // Saves the lookup in the route ledger for other phones.
     bool ignores_fragments : 1 = false;
     FlowState flow;
     std::unique_ptr<FlowState> previous_flow;
@@ -127,6 +127,9 @@ class PhoneFleet final : private client::ClientOutput {
   void deliver_datagram(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
+  // Returns the index of the socket from which the current phone's datagram leaves.
+  std::uint8_t select_socket(std::uint16_t proxy_index, Transport transport);
+  [[nodiscard]] bool is_offline(MonotonicTime now, std::uint32_t phone_index) const;
   bool has_fragment(const Transit& transit);
   Nat generate_nat();
   FlowState* find_flow(std::uint32_t phone_index, const FlowId& flow_id);

@@ -19,14 +19,6 @@ void read_thread_count(const ConfigValue& value, std::size_t& count) {
   count = value.read_integer<std::size_t>(1, kMaxThreadCount, count);
 }
 
-// Accepts [minimum, maximum] or one number.
-void read_range(const ConfigValue& value, DurationRange limits, DurationRange& range) {
-  if (!value.is_present()) return;
-  const auto bounds = value.is_array() ? value.read_array(2, 2) : std::vector{value, value};
-  range.minimum = bounds[0].read_duration(limits.minimum, limits.maximum);
-  range.maximum = bounds[1].read_duration(range.minimum, limits.maximum);
-}
-
 std::optional<Duration> read_optional_duration(const ConfigValue& value) {
   return value.is_present() ? std::optional(value.read_duration(0s, 24h)) : std::nullopt;
 }
@@ -82,8 +74,8 @@ void read_phone_settings(const ConfigValue& table, Scenario& scenario) {
                                                      {"port_restricted", NatType::kPortRestricted},
                                                      {"symmetric", NatType::kSymmetric}},
                                                     phones.nat_type);
-  read_range(table["nat_timeout_s"], {100ms, 24h}, phones.nat_timeout);
-  read_range(table["rtt_ms"], {0s, 3s}, phones.rtt);
+  phones.nat_timeout = read_range(table["nat_timeout_s"], {100ms, 24h}, phones.nat_timeout);
+  phones.rtt = read_range(table["rtt_ms"], {0s, 3s}, phones.rtt);
   phones.loss_probability = table["loss_percent"].read_number(0, 100, 0) / 100;
   phones.loss_burst_duration = table["loss_burst_ms"].read_duration(0s, 60s, 0s);
   phones.duplicate_probability = table["duplicate_percent"].read_number(0, 100, 0) / 100;
@@ -129,17 +121,26 @@ void read_generator_settings(const ConfigValue& table, GeneratorSettings& genera
       1'000'000 * table["prefault_mb"].read_integer<std::size_t>(0, 1'000'000, 0);
 }
 
-std::optional<checker::WindowExpectations> read_window(const ConfigValue& table,
-                                                       Duration run_duration) {
-  if (!table.is_present()) return std::nullopt;
-  const Duration start = table["from_s"].read_duration(0s, run_duration - 1s);
-  return checker::WindowExpectations{
-      .start = start,
-      .end = table["to_s"].read_duration(start + 1s, run_duration, run_duration),
-      .max_undelivered = read_optional_count(table["max_undelivered"]),
-      .max_added_delay_p99 = read_optional_duration(table["max_added_delay_p99_ms"]),
-      .min_handshakes_per_s = read_optional_number(table["min_handshakes_per_s"]),
-  };
+std::vector<checker::WindowExpectations> read_windows(const ConfigValue& value,
+                                                      Duration run_duration) {
+  std::vector<checker::WindowExpectations> windows;
+  if (!value.is_present()) return windows;
+  for (const ConfigValue& table : value.is_array() ? value.read_array() : std::vector{value}) {
+    const Duration start = table["from_s"].read_duration(0s, run_duration - 1s);
+    windows.push_back({
+        .start = start,
+        .end = table["to_s"].read_duration(start + 1s, run_duration, run_duration),
+        .max_undelivered = read_optional_count(table["max_undelivered"]),
+        .max_added_delay_p99 = read_optional_duration(table["max_added_delay_p99_ms"]),
+        .max_takeover_p999 = read_optional_duration(table["max_takeover_p999_ms"]),
+        .max_refusal_delay_p99 = read_optional_duration(table["max_refusal_delay_p99_ms"]),
+        .min_delivered_per_s = read_optional_number(table["min_delivered_per_s"]),
+        .min_handshakes_per_s = read_optional_number(table["min_handshakes_per_s"]),
+        .max_datagram_increase_percent =
+            read_optional_number(table["max_datagram_increase_percent"]),
+    });
+  }
+  return windows;
 }
 
 checker::Expectations read_expectations(const ConfigValue& table, Duration run_duration) {
@@ -159,7 +160,7 @@ checker::Expectations read_expectations(const ConfigValue& table, Duration run_d
       .min_handshakes_refused = read_optional_count(table["min_handshakes_refused"]).value_or(0),
       .min_goodput_percent = read_optional_number(table["min_goodput_percent"]),
       .max_rss_growth_percent = read_optional_number(table["max_rss_growth_percent"]),
-      .window = read_window(table["window"], run_duration),
+      .windows = read_windows(table["window"], run_duration),
   };
 }
 

@@ -23,6 +23,8 @@ enum class Action : std::uint8_t {
   kPause,
   kIsolate,
   kLimitPacketRate,
+  kLimitCpu,
+  kOverload,
   kDropPageCache,
   kDrain,
   kAdd,
@@ -40,10 +42,16 @@ enum class Action : std::uint8_t {
   kSendToUnreachable,
   kLimitCoreRate,
   kAccessOutage,
+  kRadioGaps,
 };
 
 // Why the phones of kSendToUnreachable acknowledge no message.
 enum class UnreachableState : std::uint8_t { kOffline, kClosed, kUnresponsive };
+
+struct DurationRange {
+  Duration minimum;
+  Duration maximum;
+};
 
 // The packets that kIsolate drops, as seen from its target.
 enum class LinkDirection : std::uint8_t { kBoth, kOutbound, kInbound };
@@ -64,17 +72,15 @@ struct Event {
   UnreachableState unreachable_state = UnreachableState::kOffline;
   double rate_per_s = 0;
   double factor = 1;
+  double core_fraction = 0;
+  DurationRange gap_duration{};
+  bool is_overload = false;  // The checker takes `nodes` to be overloaded for `duration`.
 
   [[nodiscard]] bool is_node_action() const { return action <= Action::kAdd; }
   [[nodiscard]] bool loses_disk() const {
     return action == Action::kWipeRestart || action == Action::kRollbackRestart;
   }
   [[nodiscard]] bool is_restart() const { return action == Action::kRestart || loses_disk(); }
-};
-
-struct DurationRange {
-  Duration minimum;
-  Duration maximum;
 };
 
 enum class NatType : std::uint8_t { kNone, kPortRestricted, kSymmetric };

@@ -23,6 +23,8 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"pause", Action::kPause},
     {"isolate", Action::kIsolate},
     {"limit_packet_rate", Action::kLimitPacketRate},
+    {"limit_cpu", Action::kLimitCpu},
+    {"overload", Action::kOverload},
     {"drop_page_cache", Action::kDropPageCache},
     {"drain", Action::kDrain},
     {"add", Action::kAdd},
@@ -39,7 +41,8 @@ const std::vector<std::pair<std::string_view, Action>> kActionNames = {
     {"message_flood", Action::kMessageFlood},
     {"send_to_unreachable", Action::kSendToUnreachable},
     {"limit_core_rate", Action::kLimitCoreRate},
-    {"access_outage", Action::kAccessOutage}};
+    {"access_outage", Action::kAccessOutage},
+    {"radio_gaps", Action::kRadioGaps}};
 
 const std::vector<std::pair<std::string_view, UnreachableState>> kUnreachableStateNames = {
     {"offline", UnreachableState::kOffline},
@@ -132,9 +135,20 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       read_target(table["target"], scenario, event);
       break;
     case Action::kLimitPacketRate:
-      event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+    case Action::kLimitCpu:
+      if (event.action == Action::kLimitCpu) {
+        event.core_fraction = table["cpu_percent"].read_number(1, 90) / 100;
+      } else {
+        event.rate_per_s = table["rate_per_s"].read_number(1, 1e6);
+      }
+      [[fallthrough]];
+    case Action::kOverload:
+      event.is_overload = event.action == Action::kOverload || table["overload"].read_boolean(true);
       read_duration();
       read_target(table["target"], scenario, event);
+      if (event.action == Action::kLimitCpu && !event.core_indexes.empty()) {
+        table["target"].reject("a target without a core node");
+      }
       break;
     case Action::kDropPageCache:
       read_role_target(table["target"], Role::kStore, topology, event);
@@ -168,6 +182,11 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       read_duration();
       event.nodes = resolve_target("proxy:all", topology);
       break;
+    case Action::kRadioGaps:
+      event.rate_per_s = table["rate_per_s"].read_number(0.001, 1e6);
+      event.gap_duration = read_range(table["gap_s"], {1ms, 1h}, {1s, 4s});
+      read_duration();
+      break;
     case Action::kSendToUnreachable:
       event.unreachable_state = table["state"].read_enum(kUnreachableStateNames);
       [[fallthrough]];
@@ -198,6 +217,14 @@ void read_random_faults(const ConfigValue& table, Scenario& scenario) {
 }
 
 }  // namespace
+
+DurationRange read_range(const ConfigValue& value, DurationRange limits,
+                         DurationRange default_range) {
+  if (!value.is_present()) return default_range;
+  const auto bounds = value.is_array() ? value.read_array(2, 2) : std::vector{value, value};
+  const Duration minimum = bounds[0].read_duration(limits.minimum, limits.maximum);
+  return {minimum, bounds[1].read_duration(minimum, limits.maximum)};
+}
 
 void read_events(const ConfigValue& root, Scenario& scenario) {
   read_random_faults(root["random_faults"], scenario);
@@ -272,6 +299,7 @@ std::string describe_event(const Event& event) {
     text += fmt::format(" {}", checker::get_direction_name(event.direction));
   }
   if (event.action == Action::kSurge) text += fmt::format(" {:g}x", event.factor);
+  if (event.action == Action::kLimitCpu) text += fmt::format(" {:g}%", 100 * event.core_fraction);
   if (event.count > 0) text += fmt::format(" {}", event.count);
   for (const auto& [name, state] : kUnreachableStateNames) {
     if (event.action == Action::kSendToUnreachable && state == event.unreachable_state) {

@@ -12,6 +12,10 @@ void read_events(const service::ConfigValue& root, Scenario& scenario);
 // Returns the nodes that ROLE:INDEX, ROLE:all or zone:INDEX selects; none if `target` is invalid.
 std::vector<NodeId> resolve_target(std::string_view target, const checker::Topology& topology);
 
+// Accepts [minimum, maximum] or one number.
+DurationRange read_range(const service::ConfigValue& value, DurationRange limits,
+                         DurationRange default_range);
+
 // Returns each node that `event` names, with the parties that it loses entirely. A proxy without a
 // gateway, or a gateway without a proxy, has lost kCorePeers.
 std::map<NodeId, checker::PeerMask> list_lost_peers(const Event& event,

@@ -85,6 +85,11 @@ std::optional<MessageTag> find_rejected_tag(const sip::Message& message) {
   return find_message_tag(message.text);
 }
 
+bool is_not_sent_response(const sip::Message& response) {
+  const sip::Header* const reason = response.find_header("Sigedge-Reason");
+  return reason != nullptr && reason->value != "timeout" && reason->value != "phone-silent";
+}
+
 std::optional<MessageTag> verify_test_message(const sip::Message& message) {
   const std::optional<MessageTag> tag = find_message_tag(message.text);
   const sip::Header* const content_type = message.find_header("Content-Type");

@@ -36,6 +36,8 @@ Bytes make_test_message(const MessageEnvelope& envelope, std::size_t message_siz
 std::optional<MessageTag> find_message_tag(std::string_view text);
 // Returns nothing unless `message` is a failure response to a test message.
 std::optional<MessageTag> find_rejected_tag(const sip::Message& message);
+// Returns whether `response` says that no copy of its request can have arrived.
+bool is_not_sent_response(const sip::Message& response);
 // Returns nothing unless the request line, the end-to-end headers and the body are unaltered.
 std::optional<MessageTag> verify_test_message(const sip::Message& message);
 

@@ -208,19 +208,19 @@ Result<> VirtualNetwork::add_namespace(const IpAddress& ip, NodeNamespace& node_
   node_namespace = {ip, *std::move(descriptor)};
 
   const Result<> result = run_with_input(
-      "ip -batch -",
-      fmt::format("link add veth{0} type veth peer name eth0 netns {1}\n"
-                  "address add {2} peer {3} dev veth{0}\n"
-                  "link set veth{0} up\n",
-                  link_count_++, node_namespace.get_path(), kRouterIp, to_string(ip)));
+      "ip -batch -", fmt::format("link add veth{0} type veth peer name {4} netns {1}\n"
+                                 "address add {2} peer {3} dev veth{0}\n"
+                                 "link set veth{0} up\n",
+                                 link_count_++, node_namespace.get_path(), kRouterIp, to_string(ip),
+                                 kNodeInterfaceName));
   if (!result) return result;
   return run_with_input(
       fmt::format("{} ip -batch -", fmt::join(node_namespace.get_command_prefix(), " ")),
       fmt::format("link set lo up\n"
-                  "address add {0} peer {1} dev eth0\n"
-                  "link set eth0 up\n"
-                  "route add default via {1} dev eth0 onlink\n",
-                  to_string(ip), kRouterIp));
+                  "address add {0} peer {1} dev {2}\n"
+                  "link set {2} up\n"
+                  "route add default via {1} dev {2} onlink\n",
+                  to_string(ip), kRouterIp, kNodeInterfaceName));
 }
 
 std::string VirtualNetwork::NodeNamespace::get_path() const {

@@ -10,6 +10,8 @@ namespace sigedge::load {
 // them, where nftables drops packets. It needs no privileges, and changes nothing outside itself.
 class VirtualNetwork {
  public:
+  static constexpr std::string_view kNodeInterfaceName = "sigedge0";
+
   // Must be called before the process starts a thread.
   static Result<VirtualNetwork> enter(const Scenario& scenario);
 

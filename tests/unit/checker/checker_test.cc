@@ -127,6 +127,58 @@ TEST_F(MessageLedgerTest, AllowsDuplicateOnlyDuringGatewayFailureAlsoAfterRetire
   EXPECT_EQ(record.counters[Counter::kMessagesDuplicated], 2);
 }
 
+TEST_F(MessageLedgerTest, GatewayThatStaysFailedExcusesNoLaterDuplicate) {
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause, FaultKind::kIsolation}) {
+    const MessageIndex index = send_message(20s);
+    ledger.record_delivery(index, 21s);
+    ledger.record_delivery(index, 22s);
+    EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {10s}, kind)}), ElementsAre(StartsWith("I8")));
+    record.violations.clear();
+  }
+}
+
+TEST_F(MessageLedgerTest, OnlyRetransmissionMayReachCoreTwice) {
+  const auto deliver_twice = [&](RunTime second_transmission_time) {
+    const MessageIndex index = send_message(1s);
+    ledger.record_transmission(index, 1s, 0);
+    ledger.record_transmission(index, second_transmission_time, 1);
+    ledger.record_delivery(index, 2s);
+    ledger.record_delivery(index, 3s);
+    return finish_run({make_fault(Role::kGateway, 0, {1s})});
+  };
+  EXPECT_THAT(deliver_twice(1500ms), IsEmpty());
+  EXPECT_THAT(deliver_twice(1s), ElementsAre(HasSubstr("without a retransmission")));
+}
+
+TEST_F(MessageLedgerTest, ReportsDeliveryBeforeOrAfterNotSentResponse) {
+  const MessageIndex timed_out = send_message(1s);
+  ledger.record_delivery(timed_out, 2s);
+  ledger.record_rejection(timed_out, 3s, /*is_not_sent=*/false);
+  EXPECT_THAT(finish_run(), IsEmpty());
+
+  const std::array indexes = {send_message(1s), send_message(1s)};
+  ledger.record_delivery(indexes[0], 2s);
+  for (const MessageIndex index : indexes) ledger.record_rejection(index, 3s, /*is_not_sent=*/true);
+  ledger.record_delivery(indexes[1], 4s);
+  EXPECT_THAT(finish_run(), ElementsAre(testing::ContainsRegex("not sent.*and 1 more")));
+}
+
+TEST_F(MessageLedgerTest, IsolatedGatewayExcusesNoLossAfterTheIsolation) {
+  const auto lose_message = [&](RunTime time) {
+    ledger.record_gateway(send_message(time, 0, Direction::kDownlink), 0);
+    return finish_run({make_fault(Role::kGateway, 0, {10s, 30s}, FaultKind::kIsolation)});
+  };
+  EXPECT_THAT(lose_message(29s), IsEmpty());
+  EXPECT_THAT(lose_message(31s), ElementsAre(StartsWith("P2"), StartsWith("P5")));
+}
+
+TEST_F(MessageLedgerTest, FailureOfAnotherGatewayExcusesNoMissingResponse) {
+  const MessageIndex index = send_message(20s, 0, Direction::kDownlink);
+  ledger.record_gateway(index, 1);
+  ledger.record_exclusion(index);
+  EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {10s})}), ElementsAre(StartsWith("P5")));
+}
+
 TEST_F(MessageLedgerTest, ReportsDeliveryOfUnsentMessage) {
   ledger.record_delivery(7, 1s);
   EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P4")));
@@ -244,6 +296,14 @@ TEST_F(RunResultTest, ReportsMissingCopyAndExcessWrites) {
   record.stores[1] = {"store:1", {}, 0, 30};
   EXPECT_THAT(describe_violations(judge_record().record),
               ElementsAre(StartsWith("P1"), StartsWith("P7")));
+}
+
+TEST_F(RunResultTest, FaultExcusesRepeatedWriteButNoSecondRecord) {
+  description.may_repeat_writes = true;
+  record.stores[0].write_count = 10;
+  EXPECT_TRUE(judge_record().has_passed());
+  record.stores[0].records.values.push_back(30);
+  EXPECT_THAT(describe_violations(judge_record().record), ElementsAre(StartsWith("P7")));
 }
 
 TEST_F(RunResultTest, MissingShardIsInvalid) {

@@ -86,12 +86,40 @@ TEST_F(RouteLedgerTest, OverdueRepairIsViolationAndExemptsNothing) {
   EXPECT_EQ(record.takeover_by_event.at(0).unrepaired_count, 1);
 }
 
-TEST_F(RouteLedgerTest, DatagramLossExcusesLateRepair) {
+TEST_F(RouteLedgerTest, DatagramLossAddsOneIntervalToRepair) {
   fail_proxy(1, {10s});
   ledger.record_datagram_loss(0);
   set_routes(0, 30s, {0, 2, 4});
   EXPECT_TRUE(record.violations.empty());
   EXPECT_EQ(record.takeover_by_event.at(0).repair_times.maximum, 20s);
+
+  fail_proxy(4, {40s});
+  ledger.record_datagram_loss(1);
+  set_routes(1, 81s, {0, 5, 7});
+  EXPECT_EQ(record.violations.size(), 1);
+}
+
+TEST_F(RouteLedgerTest, LinkOutageAddsTwiceItsLengthToRepair) {
+  fail_proxy(0, {10s});
+  for (const std::uint32_t phone_index : {0, 1}) ledger.record_link_outage(phone_index, {11s, 13s});
+  set_routes(1, 19s, {4, 5, 3});
+  EXPECT_TRUE(record.violations.empty());
+  fail_proxy(1, {22s});
+  EXPECT_FALSE(find_exemption(23s));
+  ledger.finish_run(23s);
+  EXPECT_EQ(record.violations.size(), 1);
+}
+
+TEST_F(RouteLedgerTest, RoutesMustRecoverWithinOneIntervalAfterOverload) {
+  add_fault({{Role::kProxy, 0}, FaultKind::kOverload, {10s, 20s}, /*lost_peers=*/0});
+  set_routes(0, 15s, {0, 1, 2}, /*answering_count=*/1);
+  set_routes(1, 15s, {0, 4, 5}, /*answering_count=*/0);
+  ledger.record_recoveries(20s);
+  set_routes(1, 54s, {0, 4, 5});
+  ledger.record_recoveries(55s);
+  EXPECT_TRUE(record.violations.empty());
+  ledger.record_recoveries(56s);
+  EXPECT_THAT(describe_violations(record), testing::ElementsAre(testing::EndsWith("phone 0 at 56.0 s")));
 }
 
 TEST_F(RouteLedgerTest, PhoneThatKeptNoStandbyIsNotExempt) {
@@ -131,7 +159,7 @@ TEST_F(RouteLedgerTest, RepairDeadlineDependsOnKindAndSizeOfFailure) {
   };
   EXPECT_EQ(get_deadline(0), 15s);
   EXPECT_EQ(get_deadline(1), 60s);
-  EXPECT_EQ(get_deadline(2), 135s);
+  EXPECT_EQ(get_deadline(2), 165s);
   EXPECT_EQ(get_deadline(3), 235s);
 }
 

@@ -85,22 +85,56 @@ TEST(CallTest, NoFaultExcusesASecondExecution) {
               ElementsAre(Key("a request was executed twice (placed_during_recovery)")));
 }
 
-TEST(CallTest, FailureIsExcusedOnlyDuringRecoveryOrOnTheFailedCoreNode) {
-  checker::CallHistory history = run_call(deliver_copies("BYE", 0));
-  history.core_nodes = 0b01;
-  const auto is_excused = [&](const checker::CallFault& fault, Duration recovery_time = 3s) {
-    return judge_history(history, {fault}, recovery_time).violations.empty();
-  };
-  EXPECT_TRUE(is_excused({7s, 0b10}));
+bool is_excused(checker::CallHistory history, const checker::CallFault& fault, Duration recovery_time = 3s) {
+  history.core_nodes = history.rang_at == kNever ? 0 : 0b01;
+  return judge_history(history, {fault}, recovery_time).violations.empty();
+}
+
+TEST(CallTest, LostInviteIsExcusedOnlyDuringRecovery) {
+  const checker::CallHistory history = run_call(deliver_copies("INVITE", 0));
+  EXPECT_TRUE(is_excused(history, {7s, 0b10}));
   EXPECT_THAT(judge_history(history, {{7s}}).violations,
               ElementsAre(Key("a transaction has no final response (placed_during_recovery)")));
-  EXPECT_FALSE(is_excused({6999ms, 0b10}));
-  EXPECT_FALSE(is_excused({10s, 0b10}, 0s));
-  for (const RunTime time : {11s, 20s}) {
-    EXPECT_FALSE(is_excused({time, 0b10}));
-    EXPECT_TRUE(is_excused({time, 0b01}));
-  }
-  EXPECT_FALSE(is_excused({6s, 0b01}));
+  EXPECT_FALSE(is_excused(history, {6999ms, 0b10}));
+  EXPECT_FALSE(is_excused(history, {10s, 0b10}, 0s));
+  EXPECT_TRUE(is_excused(history, {15s, 0b10}));
+  EXPECT_FALSE(is_excused(history, {15001ms, 0b10}));
+}
+
+TEST(CallTest, FailedCoreNodeExcusesOnlyTheTransactionInProgress) {
+  const checker::CallHistory lost_bye = run_call(deliver_copies("BYE", 0));
+  EXPECT_TRUE(is_excused(lost_bye, {32s, 0b01}));
+  EXPECT_FALSE(is_excused(lost_bye, {32s, 0b10}));
+  for (const RunTime time : {7s, 11s, 20s, 38s}) EXPECT_FALSE(is_excused(lost_bye, {time, 0b01}));
+
+  const checker::CallHistory lost_cancel = run_call(deliver_copies("CANCEL", 0), true);
+  EXPECT_TRUE(is_excused(lost_cancel, {11s, 0b01}));
+  EXPECT_FALSE(is_excused(lost_cancel, {11s, 0b10}));
+  EXPECT_FALSE(is_excused(lost_cancel, {6s, 0b01}));
+}
+
+TEST(CallTest, LinkOutageExcusesOnlyTheTransactionThatItInterrupts) {
+  checker::CallHistory history = run_call([](const sip::Message& message) {
+    return message.method == "ACK" && sip::get_to_tag(message) == "caller" ? 0 : 1;
+  });
+  history.link_outages = {{31s, 33s}};
+  EXPECT_THAT(judge_history(history).violations, IsEmpty());
+  history.link_outages = {{11s, 15s}};
+  EXPECT_THAT(judge_history(history).violations, ElementsAre(Key("a call failed (other)")));
+}
+
+TEST(CallTest, NoFaultExcusesNotSentResponseToDeliveredRequest) {
+  std::vector<CallMessage> output;
+  Call call({.identities = {{"sip:a@load.test", "sip:b@load.test"}}, .device_hosts = {{"a.invalid", "b.invalid"}}},
+            {.call_id = "1", .placed_at = 10s}, output);
+  const Bytes invite_text = output.at(0).content;
+  const sip::Message invite = sip::parse_message(to_string_view(invite_text));
+  call.handle_message(10s, Party::kCallee, invite);
+  std::string response(to_string_view(sip::make_response(invite, {503, "Service Unavailable"}, "gateway")));
+  response.insert(response.find("Content-Length"), "Sigedge-Reason: no-core\r\n");
+  call.handle_message(11s, Party::kCaller, sip::parse_message(response));
+  EXPECT_THAT(judge_history(call.get_history(), {{9s, 0b01}}).violations,
+              ElementsAre(Key(testing::StartsWith("P5"))));
 }
 
 TEST(CallTest, DelaysUntilRingingAndVoicemailAreBounded) {

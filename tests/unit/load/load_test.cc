@@ -123,29 +123,29 @@ TEST(ZipfSamplerTest, CapsBusiestPhonesAndFollowsPowerLawBelowCap) {
 
 TEST(NatTest, FilteringUncontactedProxyIsNotLostMapping) {
   Nat nat(NatType::kPortRestricted, 30s, 50ms, 0);
-  const std::size_t socket_index = nat.translate_outbound(0ms, 1);
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1).socket_index;
   EXPECT_EQ(nat.filter_inbound(1s, 1, socket_index), NatDecision::kPass);
   EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatDecision::kFiltered);
-  EXPECT_EQ(nat.translate_outbound(20s, 2), socket_index);
+  EXPECT_EQ(nat.translate_outbound(20s, 2).socket_index, socket_index);
   EXPECT_EQ(nat.filter_inbound(31s, 1, socket_index), NatDecision::kLostMapping);
   EXPECT_EQ(nat.filter_inbound(31s, 2, socket_index), NatDecision::kPass);
 }
 
 TEST(NatTest, SymmetricNatHasOneAddressPerProxy) {
   Nat nat(NatType::kSymmetric, 30s, 50ms, 0);
-  const std::size_t socket_index = nat.translate_outbound(0ms, 1);
-  EXPECT_NE(nat.translate_outbound(0ms, 2), socket_index);
-  EXPECT_EQ(nat.translate_outbound(1s, 1), socket_index);
+  const std::size_t socket_index = nat.translate_outbound(0ms, 1).socket_index;
+  EXPECT_NE(nat.translate_outbound(0ms, 2).socket_index, socket_index);
+  EXPECT_EQ(nat.translate_outbound(1s, 1).socket_index, socket_index);
   EXPECT_EQ(nat.filter_inbound(1s, 2, socket_index), NatDecision::kFiltered);
 }
 
 TEST(NatTest, LostMappingEndsThreeRoundTripsAfterPhoneSends) {
   for (const NatType type : {NatType::kNone, NatType::kPortRestricted, NatType::kSymmetric}) {
     Nat nat(type, 30s, 50ms, 0);
-    const std::size_t old_index = nat.translate_outbound(0ms, 1);
+    const std::size_t old_index = nat.translate_outbound(0ms, 1).socket_index;
     nat.rebind_mappings();
     EXPECT_EQ(nat.filter_inbound(9s, 1, old_index), NatDecision::kLostMapping);
-    const std::size_t new_index = nat.translate_outbound(10s, 1);
+    const std::size_t new_index = nat.translate_outbound(10s, 1).socket_index;
     EXPECT_EQ(nat.filter_inbound(10'149ms, 1, old_index), NatDecision::kLostMapping);
     EXPECT_EQ(nat.filter_inbound(10'150ms, 1, old_index), NatDecision::kFiltered);
     EXPECT_EQ(nat.filter_inbound(10'150ms, 1, new_index), NatDecision::kPass);

@@ -1,0 +1,68 @@
+#include <gmock/gmock.h>
+
+#include "checker/connection_ledger.h"
+#include "checker/control_rate_checker.h"
+#include "unit/checker/test_faults.h"
+
+namespace sigedge::checker {
+namespace {
+
+class ConnectionLedgerTest : public testing::Test {
+ protected:
+  // The phone waits from 10 s.
+  bool is_wait_allowed(RunTime end, const std::vector<Fault>& faults = {}) {
+    routes.set_timeline(std::make_shared<FaultTimeline>(make_topology(), faults));
+    ledger.start_waiting(0, 10s);
+    ledger.stop_waiting(0, end);
+    return std::exchange(record.violations, {}).empty();
+  }
+
+  RunRecord record{300s};
+  RouteLedger routes{2, make_topology(), record};
+  ConnectionLedger ledger{record, routes};
+};
+
+TEST_F(ConnectionLedgerTest, OnlyOutageExtendsDeadlineInProportionToItsLength) {
+  EXPECT_TRUE(is_wait_allowed(25s));
+  EXPECT_FALSE(is_wait_allowed(26s));
+  const Fault dead_store = make_fault(Role::kStore, 0, {5s});
+  EXPECT_FALSE(is_wait_allowed(26s, {make_fault(Role::kProxy, 0, {1s}), dead_store}));
+  const std::vector quorum_loss = {dead_store, make_fault(Role::kStore, 1, {10s, 12s})};
+  EXPECT_TRUE(is_wait_allowed(31s, quorum_loss));
+  EXPECT_FALSE(is_wait_allowed(32s, quorum_loss));
+}
+
+TEST_F(ConnectionLedgerTest, RetryHintExtendsDeadlineOnlyWhileOthersAreAdmitted) {
+  ledger.start_waiting(0, 10s);
+  ++record.counters[Counter::kHandshakesEstablished];
+  ledger.start_waiting(1, 10s);
+  for (const std::uint32_t phone_index : {0, 1}) ledger.record_refusal(phone_index, 30s);
+  ledger.finish_run(40s);
+  const Violation& violation = record.violations["P6: a phone got no working flow in time"];
+  EXPECT_EQ(violation.count, 1);
+  EXPECT_THAT(violation.example, testing::StartsWith("phone 1 "));
+}
+
+TEST(ControlRateCheckerTest, AllowsBurstRateAndConstantPerChangeAndNoMore) {
+  RunRecord record;
+  ControlRateChecker checker(1, 30s, record);
+  const auto count_allowed_datagrams = [&](RunTime time) {
+    int count = -1;
+    for (record.violations.clear(); record.violations.empty(); ++count) {
+      checker.record_control_datagram(0, MonotonicTime(1h) + time, time);
+    }
+    return count;
+  };
+  EXPECT_EQ(count_allowed_datagrams(0s), 10);
+  EXPECT_EQ(count_allowed_datagrams(60s), 5);
+  EXPECT_EQ(count_allowed_datagrams(1h), 10);
+  checker.set_node_change_count(1);
+  EXPECT_EQ(count_allowed_datagrams(1h), 7);
+  checker.record_new_path(0);
+  EXPECT_EQ(count_allowed_datagrams(1h), 2);
+  checker.record_lost_mapping(0);
+  EXPECT_EQ(count_allowed_datagrams(1h + 20s), 5);
+}
+
+}  // namespace
+}  // namespace sigedge::checker

@@ -1,0 +1,37 @@
+#include "checker/connection_ledger.h"
+
+namespace sigedge::checker {
+
+void ConnectionLedger::start_waiting(std::uint32_t phone_index, RunTime now) {
+  waits_[phone_index] = {now, record_.counters[Counter::kHandshakesEstablished]};
+}
+
+void ConnectionLedger::record_refusal(std::uint32_t phone_index, RunTime retry_at) {
+  const auto entry = waits_.find(phone_index);
+  if (entry != waits_.end() &&
+      entry->second.established_count < record_.counters[Counter::kHandshakesEstablished]) {
+    start_waiting(phone_index, retry_at);
+  }
+}
+
+void ConnectionLedger::stop_waiting(std::uint32_t phone_index, RunTime now) {
+  if (const auto entry = waits_.extract(phone_index))
+    judge_wait(phone_index, {entry.mapped().start, now});
+}
+
+void ConnectionLedger::finish_run(RunTime now) {
+  for (const auto& [phone_index, wait] : std::exchange(waits_, {}))
+    judge_wait(phone_index, {wait.start, now});
+}
+
+void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Interval& wait) {
+  const RunTime deadline = routes_.extend_by_link_outages(
+      phone_index, {wait.start, routes_.get_timeline().compute_connect_deadline(wait.start)});
+  if (wait.end <= deadline) return;
+  record_.add_violation(
+      "P6: a phone got no working flow in time",
+      fmt::format("phone {} waited from {:.1f} to {:.1f} s, expected at most {:.1f} s", phone_index,
+                  to_seconds(wait.start), to_seconds(wait.end), to_seconds(deadline - wait.start)));
+}
+
+}  // namespace sigedge::checker

@@ -1,0 +1,51 @@
+#include "load/cpu_limiter.h"
+
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+#include <optional>
+
+#include "net/clock.h"
+
+namespace sigedge::load {
+namespace {
+
+constexpr Duration kCpuLimitPeriod = 5ms;
+
+// Returns nothing once the process has been reaped.
+std::optional<Duration> read_cpu_time(pid_t pid) {
+  clockid_t clock_id = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock_id) != 0 || clock_gettime(clock_id, &time) != 0) {
+    return std::nullopt;
+  }
+  return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
+}
+
+// The process runs for at most `quota` in each period. If it uses more CPU time than that, because
+// several threads ran or the signal was late, the excess is deducted from the next periods.
+void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration quota) {
+  prctl(PR_SET_TIMERSLACK, 1);
+  std::optional<Duration> cpu_time = read_cpu_time(pid);
+  Duration allowed_cpu_time = cpu_time.value_or(0s);
+  for (; cpu_time && !stop_token.stop_requested(); cpu_time = read_cpu_time(pid)) {
+    const MonotonicTime period_end = net::read_monotonic_time() + kCpuLimitPeriod;
+    allowed_cpu_time = std::min(allowed_cpu_time, *cpu_time) + quota;
+    if (allowed_cpu_time > *cpu_time) {
+      kill(pid, SIGCONT);
+      std::this_thread::sleep_for(allowed_cpu_time - *cpu_time);
+      kill(pid, SIGSTOP);
+    }
+    std::this_thread::sleep_for(period_end - net::read_monotonic_time());
+  }
+  if (cpu_time) kill(pid, SIGCONT);
+}
+
+}  // namespace
+
+CpuLimiter::CpuLimiter(pid_t pid, double core_fraction)
+    : thread_(limit_cpu_time, pid, std::chrono::ceil<Duration>(core_fraction * kCpuLimitPeriod)) {}
+
+}  // namespace sigedge::load

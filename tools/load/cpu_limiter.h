@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <thread>
+
+namespace sigedge::load {
+
+// Limits the CPU time of a process for as long as it exists. It stops and continues the process
+// every few milliseconds, which, unlike a cgroup, needs no privileges.
+class CpuLimiter {
+ public:
+  // `core_fraction` is the share of one core for all threads together, below 1. The process may
+  // exit at any time. Nothing else may stop it before the limiter is destroyed.
+  CpuLimiter(pid_t pid, double core_fraction);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace sigedge::load
