@@ -151,9 +151,9 @@ void ProxyTrunks::broadcast_message(const TrunkMessage& message) {
 }
 
 void ProxyTrunks::answer_delayed_heartbeats(const GatewayStatus& status) {
-  constexpr Duration kMaxAnswerInterval = timing::kTrunkHeartbeatInterval * 3 / 2;
   for (const auto& [trunk_id, trunk] : trunks_) {
-    if (trunk.is_identified && trunk.last_heard_at - trunk.last_answered_at > kMaxAnswerInterval) {
+    if (trunk.is_identified &&
+        trunk.last_heard_at - trunk.last_answered_at > timing::kMaxHeartbeatGap) {
       send_status(trunk_id, status);
     }
   }
@@ -171,6 +171,25 @@ bool ProxyTrunks::reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
   const Trunk* trunk = find_trunk(proxy_id, endpoint);
   return trunk != nullptr && now - trunk->last_heard_at <= kMaxSilence &&
          trunk->live_trunk_count > trunks_.at(trunk_id).live_trunk_count;
+}
+
+void ProxyTrunks::set_detours(TrunkId trunk_id, std::vector<Detour> detours) {
+  trunks_.at(trunk_id).detours = std::move(detours);
+}
+
+std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const EndpointId& endpoint,
+                                                  CoreNodeId node) const {
+  const Trunk* trunk = find_trunk(proxy_id, endpoint);
+  if (trunk == nullptr) return std::nullopt;
+  const auto detour = std::ranges::find(trunk->detours, node, &Detour::core_node);
+  return detour == trunk->detours.end() ? std::nullopt : std::optional(detour->gateway_id);
+}
+
+bool ProxyTrunks::is_only_gateway(std::size_t worker_count) const {
+  return cluster_ && !may_lack_proxy() && std::ranges::all_of(trunks_, [&](const auto& entry) {
+           return !entry.second.is_identified ||
+                  entry.second.live_trunk_count.value_or(UINT32_MAX) <= worker_count;
+         });
 }
 
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {

@@ -76,6 +76,16 @@ class ProxyTrunks {
   [[nodiscard]] bool is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
                                      std::uint64_t checked_version) const;
 
+  void set_detours(TrunkId trunk_id, std::vector<Detour> detours);
+  [[nodiscard]] std::optional<GatewayId> find_detour(ProxyId proxy_id, const EndpointId& endpoint,
+                                                     CoreNodeId node) const;
+  // Returns whether every proxy has a trunk, and none has more than this gateway's `worker_count`.
+  [[nodiscard]] bool is_only_gateway(std::size_t worker_count) const;
+  // Returns whether the proxies report more members than have a trunk.
+  [[nodiscard]] bool may_lack_proxy() const {
+    return cluster_ && proxies_.size() < cluster_->proxy_count;
+  }
+
   std::vector<ProxyId> rank_proxies(const EndpointId& endpoint, std::size_t count);
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
   RouteLosses get_route_losses(MonotonicTime now, const EndpointId& endpoint);
@@ -95,6 +105,7 @@ class ProxyTrunks {
     bool is_unresponsive = false;
     bool is_busy = false;
     MonotonicTime last_answered_at;
+    std::vector<Detour> detours;
     std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
     std::optional<std::uint64_t> revocation_version;
   };

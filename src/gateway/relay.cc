@@ -40,7 +40,8 @@ ClusterTime compute_handover_deadline(ClusterTime now) {
 
 }  // namespace
 
-Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker)
+Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker,
+             std::string zone)
     : output_(output),
       trunks_(output),
       locator_(trunks_),
@@ -49,7 +50,8 @@ Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWor
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,
-              .worker = worker.value_or(GatewayWorkerId{sender_.get_instance()})} {}
+              .worker = worker.value_or(GatewayWorkerId{sender_.get_instance()}),
+              .zone = std::move(zone)} {}
 
 Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const EndpointId& endpoint,
                                                      Bytes&& message, const SendOptions& options) {
@@ -72,6 +74,30 @@ void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
   }
 }
 
+std::optional<GatewayId> Relay::find_detour(ProxyId proxy_id, const EndpointId& endpoint,
+                                            CoreNodeId node) const {
+  const std::optional<GatewayId> gateway_id = trunks_.find_detour(proxy_id, endpoint, node);
+  return gateway_id == make_gateway_id(status_.worker.process_id) ? std::nullopt : gateway_id;
+}
+
+void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
+  ++statistics_.detoured_message_count;
+  const auto count = static_cast<std::uint8_t>((message.content.size() - 1) / kFragmentSize + 1);
+  for (std::uint8_t index = 0; index < count; ++index) {
+    const ByteView remainder = message.content.subspan(index * kFragmentSize);
+    ByteArray<kMaxDownlinkFramesSize> buffer;
+    ByteWriter encoded(buffer);
+    write_frame(encoded, FragmentFrame{message.key.id, message.key.deadline, index, count,
+                                       remainder.first(std::min(remainder.size(), kFragmentSize))});
+    trunks_.send_message(
+        message.proxy_id, message.key.peer,
+        DetouredFrame{detour,
+                      {message.key.peer, message.identity, encoded.get_written(),
+                       message.flow_created_at, message.phone_address, message.certificate_tag}},
+        hash_identity(message.identity));
+  }
+}
+
 void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
                               std::optional<ProxyId> certified_id) {
   advance_time(now);
@@ -85,17 +111,15 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
     return trunks_.close_trunk(now, trunk_id);
   }
-  std::visit(Overloaded{[&](const RelayedFrame& relayed) {
-                          handle_relayed_frame(trunk_id, *proxy_id, relayed);
-                        },
-                        [&](const RedirectedFrame& redirected) {
-                          handle_relayed_frame(std::nullopt, *proxy_id, redirected.relayed);
-                        },
-                        [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
-                        [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
-                        [](const UnknownTrunkMessage& /*ignored*/) {},
-                        [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
-             *decoded);
+  if (find_relayed_frame(*decoded) != nullptr)
+    return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
+  std::visit(
+      Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
+                 [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
+                 [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+                 [](const UnknownTrunkMessage& /*ignored*/) {},
+                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
+      *decoded);
 }
 
 void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
@@ -104,7 +128,7 @@ void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
 
 void Relay::prefetch_for_trunk_message(ByteView message) const {
   const TrunkMessage decoded = decode_trunk_message(message).value_or(TrunkMessage());
-  const auto* relayed = std::get_if<RelayedFrame>(&decoded);
+  const auto* relayed = find_relayed_frame(decoded);
   if (relayed == nullptr) return;
   prefetch_endpoint(relayed->endpoint);
   ByteReader reader(relayed->frame);
@@ -121,6 +145,7 @@ void Relay::handle_timeout(MonotonicTime now) {
     trunks_.remove_expired(now);
     trunks_.answer_delayed_heartbeats(make_status());
     locator_.remove_unused_states(now);
+    diversions_.remove_expired(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
     for (const EndpointId& endpoint : std::exchange(endpoints_without_trunks_, {})) {
       if (!has_trunk() && locator_.interpret_absence(now, endpoint) == SearchResult::kNoTrunk) {
@@ -148,6 +173,13 @@ void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
 void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
   trunks_.set_revocation_version(revocations_->version);
+}
+
+void Relay::set_core_nodes(std::vector<CoreNodeId> nodes) {
+  nodes.resize(std::min(nodes.size(), kMaxReportedCoreNodeCount));
+  if (nodes == status_.core_nodes) return;
+  status_.core_nodes = std::move(nodes);
+  trunks_.broadcast_message(make_status());
 }
 
 void Relay::start_drain(MonotonicTime now) {
@@ -191,7 +223,10 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
     identity = locator_.get_state(now_, peer).identity;
   }
   trunks_.send_message(proxy_id, peer,
-                       RelayedFrame{.endpoint = peer, .frame = encoded.get_written()}, identity);
+                       RelayedFrame{.endpoint = peer,
+                                    .frame = encoded.get_written(),
+                                    .needs_live_path = trunks_.may_lack_proxy()},
+                       identity);
 }
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
@@ -254,11 +289,12 @@ void Relay::advance_time(MonotonicTime now) {
 }
 
 GatewayStatus Relay::make_status() const {
-  if (is_core_reachable_) return status_;
-  return {.sender_instance = status_.sender_instance,
-          .min_deadline = kLatestDeadline,
-          .max_deadline = {},
-          .worker = status_.worker};
+  GatewayStatus status = status_;
+  if (!is_core_reachable_) {
+    status.min_deadline = kLatestDeadline;
+    status.max_deadline = {};
+  }
+  return status;
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
@@ -274,8 +310,8 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   receiver_.handle_clock_correction(clock_.get_time(now_));
 }
 
-void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_id,
-                                 const RelayedFrame& relayed) {
+void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message) {
+  const RelayedFrame& relayed = *find_relayed_frame(message);
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
   if (!reader.is_valid()) {
@@ -285,12 +321,15 @@ void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_
   learn_identity(relayed.endpoint, relayed.identity);
   if (is_revoked(relayed)) {
     locator_.get_state(now_, relayed.endpoint).erase_holder(proxy_id);
-  } else if (trunk_id) {
+  } else if (!std::holds_alternative<RedirectedFrame>(message)) {
     locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    if (trunk_id && try_redirect(*trunk_id, relayed, *fragment)) return;
-    handle_fragment(proxy_id, relayed, *fragment);
+    if (std::holds_alternative<RelayedFrame>(message) &&
+        try_redirect(trunk_id, relayed, *fragment)) {
+      return;
+    }
+    handle_fragment(proxy_id, message, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
     if (rtt) locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
@@ -303,7 +342,7 @@ void Relay::handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_
 bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
                          const FragmentFrame& fragment) {
   const EndpointId& endpoint = relayed.endpoint;
-  if (!trunks_.lacks_gateways(trunk_id) || !trunks_.has_standby() ||
+  if (relayed.is_named || !trunks_.lacks_gateways(trunk_id) || !trunks_.has_standby() ||
       receiver_.is_complete({endpoint, fragment.message_id, fragment.deadline})) {
     return false;
   }
@@ -319,21 +358,48 @@ bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
   return false;
 }
 
-void Relay::handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
+// Once two proxies have diverted the last fragment, the named gateway can complete neither copy. A
+// phone that names none shows by a retransmission that no other gateway has acknowledged it.
+bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
+                                    const FragmentFrame& fragment) {
+  ++statistics_.diverted_fragment_count;
+  if (fragment.index + 1 != fragment.count ||
+      receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
+    return true;
+  }
+  const PeerMessageId id{relayed.endpoint, fragment.message_id};
+  if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
+    return *first_proxy_id != proxy_id || !relayed.is_named;
+  }
+  diversions_.set_value(id, proxy_id);
+  return false;
+}
+
+void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
                             const FragmentFrame& fragment) {
+  const RelayedFrame& relayed = *find_relayed_frame(message);
+  const bool is_diverted = std::holds_alternative<DivertedFrame>(message);
+  if (is_diverted && !admit_diverted_fragment(proxy_id, relayed, fragment)) return;
   const ClusterTime cluster_time = clock_.get_time(now_);
   const FragmentResult result = receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id,
                                                            fragment, relayed.identity);
-  if (result.ack) send_frame(relayed.endpoint, proxy_id, *result.ack);
+  // The phone would send the missing fragments without the other copy that a diversion needs.
+  if (result.ack && (result.ack->missing_fragments == 0 || !is_diverted || !relayed.is_named)) {
+    send_frame(relayed.endpoint, proxy_id, *result.ack);
+  }
+  const auto* detoured = std::get_if<DetouredFrame>(&message);
   switch (result.status) {
     case FragmentResult::Status::kComplete:
-      output_.deliver_message({{relayed.endpoint, fragment.message_id, fragment.deadline},
-                               relayed.identity,
-                               result.get_message(),
-                               fragment.deadline - cluster_time,
-                               relayed.flow_created_at,
-                               relayed.phone_address,
-                               relayed.certificate_tag});
+      output_.deliver_message(
+          {{relayed.endpoint, fragment.message_id, fragment.deadline},
+           relayed.identity,
+           result.get_message(),
+           fragment.deadline - cluster_time,
+           relayed.flow_created_at,
+           relayed.phone_address,
+           relayed.certificate_tag,
+           proxy_id,
+           detoured != nullptr ? std::optional(detoured->detour) : std::nullopt});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;

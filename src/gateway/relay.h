@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
+#include "gateway/expiring_map.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
 #include "messaging/message_receiver.h"
@@ -26,7 +27,11 @@ struct UplinkMessage {
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Also absent before the proxy has validated one.
   std::optional<std::uint32_t> certificate_tag;
+  ProxyId proxy_id{};
+  std::optional<Detour> detour;  // Set if another gateway has passed the message on.
 };
+
+using PeerMessageId = std::pair<EndpointId, MessageId>;
 
 // The effects of a Relay. No method may call back into the Relay. Views are valid during the call.
 class RelayOutput : public TrunkOutput {
@@ -46,6 +51,8 @@ struct RelayStatistics {
   std::uint64_t retransmission_count = 0;
   std::uint64_t second_copy_count = 0;
   std::uint64_t redirected_fragment_count = 0;
+  std::uint64_t diverted_fragment_count = 0;
+  std::uint64_t detoured_message_count = 0;
   std::uint64_t duplicate_fragment_count = 0;
   std::uint64_t rejected_fragment_count = 0;  // Expired, inconsistent or over a memory limit.
   std::uint64_t trunk_overflow_count = 0;
@@ -58,7 +65,8 @@ struct RelayStatistics {
 class Relay final : private SenderLink {
  public:
   // `random` and `output` must outlive the Relay. By default it is its process's only worker.
-  Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker = {});
+  Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker = {},
+        std::string zone = {});
 
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
@@ -67,6 +75,12 @@ class Relay final : private SenderLink {
   void confirm_delivery(MonotonicTime now, const MessageKey& key);
   // Lets the next copy of a message be delivered. Requires that no byte of it was sent to the core.
   void cancel_delivery(const MessageKey& key) { receiver_.cancel_delivery(key); }
+
+  // RelayOutput may call these two. The first returns another gateway that, according to the proxy,
+  // reaches `node`. The second passes `message` to it, and that gateway acknowledges it.
+  [[nodiscard]] std::optional<GatewayId> find_detour(ProxyId proxy_id, const EndpointId& endpoint,
+                                                     CoreNodeId node) const;
+  void send_on_detour(const UplinkMessage& message, const Detour& detour);
 
   // `certified_id` is the proxy that the peer's certificate names.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
@@ -88,6 +102,8 @@ class Relay final : private SenderLink {
   void set_core_reachable(MonotonicTime now, bool is_reachable);
   // Sends nothing to a revoked flow, also through a proxy that has missed the revocation.
   void set_revocations(std::shared_ptr<const Revocations> revocations);
+  // The nodes to which this worker can be a detour.
+  void set_core_nodes(std::vector<CoreNodeId> nodes);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
   // Call in each iteration that leaves input unread. If that lasts, second copies stop.
@@ -98,6 +114,10 @@ class Relay final : private SenderLink {
     return locator_.find_identity(endpoint);
   }
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
+  // Returns whether every proxy has reported that it has no trunk to another gateway.
+  [[nodiscard]] bool is_only_gateway() const {
+    return trunks_.is_only_gateway(status_.worker.worker_count);
+  }
   [[nodiscard]] RelayStatistics get_statistics() const;
 
  private:
@@ -116,11 +136,12 @@ class Relay final : private SenderLink {
   void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
-  // `trunk_id` is empty if the frame has been redirected, so that `proxy_id` only forwarded it.
-  void handle_relayed_frame(std::optional<TrunkId> trunk_id, ProxyId proxy_id,
-                            const RelayedFrame& relayed);
+  // Requires find_relayed_frame(message).
+  void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
   bool try_redirect(TrunkId trunk_id, const RelayedFrame& relayed, const FragmentFrame& fragment);
-  void handle_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
+  bool admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
+                               const FragmentFrame& fragment);
+  void handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
                        const FragmentFrame& fragment);
   void handle_presence(ProxyId proxy_id, PresenceReport report);
   // `message` is a RelayedFrame or a PresenceReport.
@@ -139,6 +160,8 @@ class Relay final : private SenderLink {
   CongestionDetector congestion_;
   std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
+  // The first proxy that has diverted the last fragment of a message.
+  ExpiringMap<PeerMessageId, ProxyId> diversions_{timing::kMaxTakeoverDelay};
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();

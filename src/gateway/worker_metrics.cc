@@ -32,6 +32,12 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       redirected_fragment_count(registry.add_counter(
           "sigedge_gateway_redirected_fragments_total",
           "Fragments passed on to a gateway to which their proxy has no trunk.")),
+      diverted_fragment_count(
+          registry.add_counter("sigedge_gateway_diverted_fragments_total",
+                               "Fragments whose other copy may have gone to another gateway.")),
+      detoured_message_count(
+          registry.add_counter("sigedge_gateway_detoured_messages_total",
+                               "Messages passed on to a gateway that reaches their core node.")),
       duplicate_fragment_count(add_drop_counter(registry, "duplicate")),
       rejected_fragment_count(add_drop_counter(registry, "rejected")),
       trunk_overflow_count(add_drop_counter(registry, "trunk_overflow")) {}
@@ -42,6 +48,8 @@ void WorkerMetrics::publish_statistics(const RelayStatistics& statistics) {
   retransmission_count.set_total(statistics.retransmission_count);
   second_copy_count.set_total(statistics.second_copy_count);
   redirected_fragment_count.set_total(statistics.redirected_fragment_count);
+  diverted_fragment_count.set_total(statistics.diverted_fragment_count);
+  detoured_message_count.set_total(statistics.detoured_message_count);
   duplicate_fragment_count.set_total(statistics.duplicate_fragment_count);
   rejected_fragment_count.set_total(statistics.rejected_fragment_count);
   trunk_overflow_count.set_total(statistics.trunk_overflow_count);

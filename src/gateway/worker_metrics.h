@@ -21,6 +21,8 @@ struct WorkerMetrics {
   service::Counter& retransmission_count;
   service::Counter& second_copy_count;
   service::Counter& redirected_fragment_count;
+  service::Counter& diverted_fragment_count;
+  service::Counter& detoured_message_count;
   service::Counter& duplicate_fragment_count;
   service::Counter& rejected_fragment_count;
   service::Counter& trunk_overflow_count;

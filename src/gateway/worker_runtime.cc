@@ -14,6 +14,7 @@ using sip_transport::OutgoingMessage;
 GatewayWorkerOptions make_worker_options(const WorkerContext& context, std::uint8_t index) {
   const GatewayConfig& config = context.config;
   return {.gateway_name = config.node.name,
+          .zone = config.node.zone,
           .id = {context.process_id, index, static_cast<std::uint16_t>(config.worker_count)},
           .probe_secret = context.probe_secret,
           .sip = config.sip,

@@ -16,6 +16,7 @@ using sip_transport::DeliveryOutcome;
 
 struct GatewayWorkerOptions {
   std::string gateway_name;
+  std::string zone;
   GatewayWorkerId id;
   std::uint64_t probe_secret = 0;  // Random, and equal in all workers of a process.
   sip::GatewayOptions sip;

@@ -82,6 +82,20 @@ std::vector<ProxyId> Placement::rank_proxies(const EndpointId& endpoint, std::si
 }
 
 // Stops after a few heavier proxies of each zone, so it takes logarithmic time on average.
+std::array<std::string_view, 2> Placement::find_route_zones(const EndpointId& endpoint) const {
+  const std::uint64_t seed = get_weight_seed(endpoint);
+  std::array<std::pair<std::uint64_t, std::string_view>, 2> heaviest{};
+  for (const Zone& zone : zones_) {
+    std::uint64_t weight = 0;
+    for (const ProxyId proxy_id : zone.proxies) {
+      weight = std::max(weight, mix_bits(seed ^ static_cast<std::uint64_t>(proxy_id)));
+    }
+    if (weight >= heaviest[1].first) heaviest[1] = {weight, zone.name};
+    if (weight >= heaviest[0].first) std::swap(heaviest[0], heaviest[1]);
+  }
+  return {heaviest[0].second, heaviest[1].second};
+}
+
 bool Placement::would_list_proxy(const EndpointId& endpoint, const Node& other) const {
   const std::uint64_t seed = get_weight_seed(endpoint);
   const std::uint64_t weight = mix_bits(seed ^ static_cast<std::uint64_t>(other.proxy_id));
@@ -122,11 +136,13 @@ RoutePlanner RoutePlanner::omit_proxies(const std::set<ProxyId>& lost_proxies) c
 void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies) {
   std::vector<Placement::Node> live_nodes;
   std::vector<Placement::Node> lost_nodes;
+  std::set<std::string_view> zones;
   Bytes digest_input;
   ByteWriter writer(digest_input);
   for (const auto& [proxy_id, member] : members_) {
     const bool is_lost = lost_proxies.contains(proxy_id);
     (is_lost ? lost_nodes : live_nodes).push_back({proxy_id, member.zone});
+    zones.insert(member.zone);
     is_dual_stack_ |= member.addresses.size() > 1;
     if (is_lost) writer.write_u8(0);
     writer.write_bytes(to_byte_view(member.zone));
@@ -137,6 +153,7 @@ void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies) {
   live_placement_ = Placement(live_nodes);
   lost_placement_ = Placement(lost_nodes);
   is_majority_lost_ = lost_nodes.size() > live_nodes.size();
+  is_minority_ = 2 * live_placement_.get_zone_count() < zones.size();
   membership_digest_ = ByteReader(compute_sha256({digest_input})).read_u32();
 }
 

@@ -1,6 +1,7 @@
 // Which proxies serve an endpoint: a pure function of the endpoint ID and the membership.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 #include <span>
@@ -31,6 +32,9 @@ class Placement {
   // second best of each zone, and so on.
   [[nodiscard]] std::vector<ProxyId> rank_proxies(const EndpointId& endpoint,
                                                   std::size_t count) const;
+  // Returns the zones of the first two proxies for `endpoint`, with empty names for missing zones.
+  [[nodiscard]] std::array<std::string_view, 2> find_route_zones(const EndpointId& endpoint) const;
+  [[nodiscard]] std::size_t get_zone_count() const { return zones_.size(); }
   // Returns whether `other`, if it were added, would be in the route list of `endpoint`.
   [[nodiscard]] bool would_list_proxy(const EndpointId& endpoint, const Node& other) const;
 
@@ -58,6 +62,8 @@ class RoutePlanner {
   [[nodiscard]] std::size_t get_proxy_count() const { return members_.size(); }
   // Includes draining proxies, which still have trunks and may still have phones.
   [[nodiscard]] std::size_t get_registered_count() const { return registered_count_; }
+  // Whether the proxies that are not lost cover fewer than half of the zones.
+  [[nodiscard]] bool is_minority() const { return is_minority_; }
   // Whether any proxy has addresses of both IP versions.
   [[nodiscard]] bool is_dual_stack() const { return is_dual_stack_; }
 
@@ -75,7 +81,8 @@ class RoutePlanner {
   std::map<ProxyId, ProxyMember> members_;
   Placement live_placement_;
   Placement lost_placement_;
-  bool is_majority_lost_ = false;
+  bool is_majority_lost_ = false;  // Of the proxies.
+  bool is_minority_ = false;
   bool is_dual_stack_ = false;
   std::uint32_t membership_digest_ = 0;
 };

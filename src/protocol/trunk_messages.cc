@@ -1,5 +1,6 @@
 #include "protocol/trunk_messages.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/frames.h"
@@ -21,6 +22,10 @@ enum class ExtensionType : std::uint8_t {
   kDiscardedMessage = 0x05,
   kBusy = 0x06,
   kPhoneAddress = 0x07,
+  kZone = 0x08,
+  kCoreNode = 0x09,
+  kNamed = 0x0a,
+  kNeedsLivePath = 0x0b,
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
 };
@@ -59,6 +64,16 @@ struct TrunkBodyWriter {
     write_flag(writer, report.is_present);
   }
   void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
+  void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
+  void operator()(const Detour& detour) const {
+    writer.write_u32(static_cast<std::uint32_t>(detour.gateway_id));
+    writer.write_u32(static_cast<std::uint32_t>(detour.core_node));
+  }
+  void operator()(const DetourReport& report) const { std::ranges::for_each(report.detours, *this); }
+  void operator()(const DetouredFrame& detoured) const {
+    (*this)(detoured.detour);
+    (*this)(detoured.relayed);
+  }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
     for (const ProxyId proxy_id : report.proxy_ids) {
@@ -101,7 +116,19 @@ struct TrunkExtensionWriter {
       writer.write_u64(*status.revocation_version);
     }
   }
+  void operator()(const GatewayStatus& status) const {
+    if (status.zone) {
+      write_header(ExtensionType::kZone, status.zone->size());
+      writer.write_bytes(to_byte_view(*status.zone));
+    }
+    for (const CoreNodeId node : status.core_nodes) {
+      write_header(ExtensionType::kCoreNode, 4);
+      writer.write_u32(static_cast<std::uint32_t>(node));
+    }
+  }
   void operator()(const RelayedFrame& relayed) const {
+    if (relayed.is_named) write_header(ExtensionType::kNamed, 0);
+    if (relayed.needs_live_path) write_header(ExtensionType::kNeedsLivePath, 0);
     if (relayed.phone_address) {
       write_header(ExtensionType::kPhoneAddress, 18);
       writer.write_bytes(relayed.phone_address->ip.bytes);
@@ -120,6 +147,8 @@ struct TrunkExtensionWriter {
     write_header(ExtensionType::kIdentity, report.identity.size());
     writer.write_bytes(to_byte_view(report.identity));
   }
+  void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
+  void operator()(const DetouredFrame& detoured) const { (*this)(detoured.relayed); }
   void operator()(const auto& /*message_without_extensions*/) const {}
 };
 
@@ -143,13 +172,22 @@ struct TrunkExtensionReader {
       status.revocation_version = value.read_u64();
     }
   }
+  void operator()(GatewayStatus& status) const {
+    if (type == ExtensionType::kZone) status.zone = to_string_view(value.read_remaining());
+    if (type == ExtensionType::kCoreNode) status.core_nodes.push_back(CoreNodeId{value.read_u32()});
+    if (status.core_nodes.size() > kMaxReportedCoreNodeCount) value.set_failed();
+  }
   void operator()(RelayedFrame& relayed) const {
+    relayed.is_named |= type == ExtensionType::kNamed;
+    relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
     if (type == ExtensionType::kPhoneAddress) {
       relayed.phone_address = SocketAddress{{value.read_array<16>()}, value.read_u16()};
     }
   }
   void operator()(RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
+  void operator()(DivertedFrame& diverted) const { (*this)(diverted.relayed); }
+  void operator()(DetouredFrame& detoured) const { (*this)(detoured.relayed); }
   void operator()(PresenceReport& report) const {
     read_flow_field(report);
     if (type == ExtensionType::kDiscardedMessage)
@@ -169,6 +207,10 @@ RelayedFrame read_relayed_frame(ByteReader& reader) {
   return relayed;
 }
 
+Detour read_detour(ByteReader& reader) {
+  return {GatewayId{reader.read_u32()}, CoreNodeId{reader.read_u32()}};
+}
+
 TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
   switch (type) {
     case ProxyStatus::kType: {
@@ -178,7 +220,7 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return status;
     }
     case GatewayStatus::kType: {
-      const GatewayStatus status{reader.read_u64(),
+      GatewayStatus status{reader.read_u64(),
                                  reader.read_time(),
                                  reader.read_time(),
                                  {reader.read_u64(), reader.read_u16(), reader.read_u16()}};
@@ -200,6 +242,17 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       }
       return report;
     }
+    case DivertedFrame::kType:
+      return DivertedFrame{read_relayed_frame(reader)};
+    case DetourReport::kType: {
+      DetourReport report;
+      while (reader.has_remaining() && report.detours.size() < kMaxReportedCoreNodeCount) {
+        report.detours.push_back(read_detour(reader));
+      }
+      return report;
+    }
+    case DetouredFrame::kType:
+      return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:
       return UnknownTrunkMessage{};
   }
@@ -227,6 +280,22 @@ void write_trunk_message(ByteWriter& writer, const UnknownTrunkMessage& message,
 }
 
 }  // namespace
+
+GatewayId make_gateway_id(std::uint64_t process_id) {
+  return GatewayId{std::max(static_cast<std::uint32_t>(process_id), 1U)};
+}
+
+const RelayedFrame* find_relayed_frame(const TrunkMessage& message) {
+  return std::visit(
+      [&](const auto& typed) {
+        if constexpr (requires { typed.relayed; }) {
+          return &typed.relayed;
+        } else {
+          return std::get_if<RelayedFrame>(&message);
+        }
+      },
+      message);
+}
 
 PresenceReport make_absence_report(const RelayedFrame& relayed) {
   ByteReader reader(relayed.frame);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "protocol/frames.h"
 #include "protocol/identifiers.h"
 #include "protocol/timing.h"
 
@@ -66,6 +68,12 @@ struct GatewayWorkerId {
   friend bool operator==(const GatewayWorkerId&, const GatewayWorkerId&) = default;
 };
 
+GatewayId make_gateway_id(std::uint64_t process_id);
+
+// A hash of a core node's address. Never 0.
+enum class CoreNodeId : std::uint32_t {};
+inline constexpr std::size_t kMaxReportedCoreNodeCount = 128;
+
 // Gateway to proxy: the answer to every ProxyStatus.
 struct GatewayStatus {
   static constexpr std::uint8_t kType = 0x12;
@@ -76,6 +84,10 @@ struct GatewayStatus {
   ClusterTime min_deadline;
   ClusterTime max_deadline;
   GatewayWorkerId worker;
+
+  // Version 2. A gateway without a zone ignores DivertedFrame.
+  std::optional<std::string> zone;
+  std::vector<CoreNodeId> core_nodes;  // Those that answer its probes.
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.
@@ -90,6 +102,11 @@ struct RelayedFrame {
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Only a validated one.
   std::optional<std::uint32_t> certificate_tag;
+  bool is_named = false;  // The fragment had a GatewayNameFrame, and must not be redirected.
+
+  // Version 2, from gateway to proxy. A proxy that has only an address hint discards the frame
+  // instead of holding it, so that the gateway can know that the message was not sent.
+  bool needs_live_path = false;
 };
 
 // Gateway to proxy.
@@ -138,6 +155,39 @@ struct ProxyReport {
   std::vector<ProxyId> proxy_ids;
 };
 
+// Version 2, proxy to gateway: an uplink fragment of which another gateway may get the other copy.
+// A message's last fragment counts only once it has been diverted twice: by two proxies if it is
+// named (I13), and otherwise by any.
+struct DivertedFrame {
+  static constexpr std::uint8_t kType = 0x18;
+
+  RelayedFrame relayed;
+};
+
+// A gateway that reaches a core node.
+struct Detour {
+  GatewayId gateway_id{};
+  CoreNodeId core_node{};
+
+  friend bool operator==(const Detour&, const Detour&) = default;
+};
+
+// Version 2, proxy to gateway. It replaces the trunk's previous report.
+struct DetourReport {
+  static constexpr std::uint8_t kType = 0x19;
+
+  std::vector<Detour> detours;  // At most kMaxReportedCoreNodeCount.
+};
+
+// Version 2: an uplink fragment for a core node that its gateway cannot reach. A proxy passes it
+// from that gateway to the named one.
+struct DetouredFrame {
+  static constexpr std::uint8_t kType = 0x1a;
+
+  Detour detour;  // Its node is 0 unless the message must go to no other.
+  RelayedFrame relayed;
+};
+
 // A message of a later version, which the receiver ignores.
 struct UnknownTrunkMessage {
   ByteView encoding;
@@ -145,8 +195,11 @@ struct UnknownTrunkMessage {
 
 using TrunkMessage =
     std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
-                 RedirectedFrame, ProxyReport, UnknownTrunkMessage>;
+                 RedirectedFrame, ProxyReport, DivertedFrame, DetourReport, DetouredFrame, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
+
+// Returns null unless `message` carries a frame of the phone protocol.
+const RelayedFrame* find_relayed_frame(const TrunkMessage& message);
 
 // Returns the encoding, which is in `buffer`. It is empty if `version` has no such message.
 ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer,

@@ -1,13 +1,7 @@
 #include "proxy/gateway_trunks.h"
 
 #include <algorithm>
-#include <map>
-#include <set>
-#include <tuple>
 #include <utility>
-
-#include "protocol/frames.h"
-#include "protocol/placement.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -26,19 +20,18 @@ void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxySt
 
 void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
                                   const GatewayStatus& status) {
-  for (Trunk& trunk : trunks_) {
-    if (trunk.id != trunk_id) continue;
-    trunk.last_heard_at = now;
-    const std::optional<GatewayStatus> previous = std::exchange(trunk.status, status);
-    if (!previous || previous->worker != status.worker) update_complete_gateway();
-    if (!previous) report_live_trunk_count();
-  }
+  Trunk* trunk = find_trunk(trunk_id);
+  if (trunk == nullptr) return;
+  trunk->last_heard_at = now;
+  needs_detour_report_ |= selector_.update_status(trunk_id, status);
+  report_live_trunk_count();
   update_serving(now);
 }
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
-  update_complete_gateway();
+  selector_.remove_trunk(trunk_id);
+  needs_detour_report_ = true;
   report_live_trunk_count();
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
@@ -59,7 +52,12 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
-    if (now - trunk.last_heard_at > kTrunkSilenceTimeout) {
+    const Duration silence = now - trunk.last_heard_at;
+    // A gateway that has failed together with a core node must not become the detour to it.
+    if (silence > timing::kMaxHeartbeatGap) {
+      needs_detour_report_ |= selector_.forget_core_nodes(trunk.id);
+    }
+    if (silence > kTrunkSilenceTimeout) {
       silent_trunk_ids.push_back(trunk.id);
     } else if ((has_changed || trunk.next_heartbeat_at <= now) &&
                trunk.writer.send_message(own_status_)) {
@@ -67,26 +65,50 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
     }
   }
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
+  if (std::exchange(needs_detour_report_, false)) report_detours();
   update_serving(now);
 }
 
-bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) {
-  const auto* relayed = std::get_if<RelayedFrame>(&message);
-  if (const auto* redirected = std::get_if<RedirectedFrame>(&message)) {
-    relayed = &redirected->relayed;
+void GatewayTrunks::set_route_planner(const std::shared_ptr<const RoutePlanner>& planner) {
+  if (planner == planner_) return;
+  planner_ = planner;
+  std::vector<Placement::Node> nodes;
+  for (const auto& [proxy_id, member] : planner->get_members()) {
+    nodes.push_back({proxy_id, member.zone});
   }
-  for (Trunk& trunk : trunks_) {
-    if (trunk.id != trunk_id) continue;
-    return relayed != nullptr ? trunk.writer.send_message(message, hash_identity(relayed->identity))
-                              : trunk.writer.send_message(message);
-  }
-  return false;
+  selector_.set_placement(Placement(nodes));
 }
 
-bool GatewayTrunks::has_backlog(TrunkId trunk_id) {
-  return std::any_of(trunks_.begin(), trunks_.end(), [&](Trunk& trunk) {
-    return trunk.id == trunk_id && trunk.writer.has_backlog();
-  });
+bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) {
+  Trunk* trunk = find_trunk(trunk_id);
+  if (trunk == nullptr) return false;
+  const RelayedFrame* relayed = find_relayed_frame(message);
+  return relayed != nullptr ? trunk->writer.send_message(message, hash_identity(relayed->identity))
+                            : trunk->writer.send_message(message);
+}
+
+FragmentRelay GatewayTrunks::relay_fragment(RelayedFrame relayed, const FragmentFrame& fragment,
+                                            const GatewayNameFrame* name) {
+  relayed.is_named = name != nullptr;
+  const std::optional<GatewayChoice> choice =
+      relayed.is_named
+          ? selector_.select_by_name(relayed.endpoint, fragment.deadline, name->gateway_id)
+          : selector_.select_by_hash(relayed.endpoint, fragment.deadline);
+  const bool lacks_named_gateway =
+      relayed.is_named && (!choice || choice->gateway_id != name->gateway_id);
+  FragmentRelay result{.needs_offer = lacks_named_gateway && fragment.index + 1 == fragment.count};
+  if (!is_serving_ || !choice || (lacks_named_gateway && name->diversion_quorum == 0)) {
+    result.drop_reason = DropReason::kNoGateway;
+    return result;
+  }
+  const bool needs_other_copy = relayed.is_named
+                                    ? lacks_named_gateway && name->diversion_quorum > 1
+                                    : choice->accepts_diversions && is_minority();
+  const bool is_sent = needs_other_copy ? send_message(choice->trunk_id, DivertedFrame{relayed})
+                                        : send_message(choice->trunk_id, relayed);
+  if (!is_sent) result.drop_reason = DropReason::kOverload;
+  result.has_backlog = has_backlog(choice->trunk_id);
+  return result;
 }
 
 void GatewayTrunks::forward_frame(const RedirectedFrame& redirected) {
@@ -99,39 +121,49 @@ void GatewayTrunks::forward_frame(const RedirectedFrame& redirected) {
   }
 }
 
-std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
-                                                   ClusterTime deadline) const {
-  if (!is_serving_) return std::nullopt;
-  std::optional<std::tuple<bool, Duration, std::uint64_t, TrunkId>> best;
-  for (const Trunk& trunk : trunks_) {
-    if (!trunk.status) continue;
-    const GatewayStatus& status = *trunk.status;
-    const std::uint64_t weight = compute_rendezvous_weight(endpoint, status.worker.process_id);
-    // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
-    if (weight % status.worker.worker_count != status.worker.worker_index) continue;
-    // Among gateways that all joined too late for this message, the earliest is the best.
-    const std::tuple rank(deadline <= status.max_deadline,
-                          std::min(deadline - status.min_deadline, 0us), weight, trunk.id);
-    if (!best || rank > *best) best = rank;
+void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
+  if (const auto trunk_id =
+          selector_.find_gateway_trunk(detoured.relayed.endpoint, detoured.detour.gateway_id)) {
+    send_message(*trunk_id, detoured);
   }
-  return best ? std::optional(std::get<3>(*best)) : std::nullopt;
 }
 
-std::optional<TrunkId> GatewayTrunks::find_sender_trunk(std::uint64_t sender_instance) const {
-  for (const Trunk& trunk : trunks_) {
-    if (trunk.status && trunk.status->sender_instance == sender_instance) return trunk.id;
-  }
-  return std::nullopt;
+GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
+  GatewayOfferFrame offer;
+  if (is_serving_) offer = selector_.make_offer(endpoint, compute_new_deadline());
+  offer.is_minority = is_minority();
+  return offer;
+}
+
+std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
+                                                   ClusterTime deadline) const {
+  const std::optional<GatewayChoice> choice = selector_.select_by_hash(endpoint, deadline);
+  return is_serving_ && choice ? std::optional(choice->trunk_id) : std::nullopt;
 }
 
 bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
-  return std::any_of(trunks_.begin(), trunks_.end(),
-                     [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+  return std::ranges::find(trunks_, trunk_id, &Trunk::id) != trunks_.end();
 }
 
-std::size_t GatewayTrunks::count_live_trunks() const {
-  return std::count_if(trunks_.begin(), trunks_.end(),
-                       [](const Trunk& trunk) { return trunk.status.has_value(); });
+bool GatewayTrunks::has_backlog(TrunkId trunk_id) {
+  Trunk* trunk = find_trunk(trunk_id);
+  return trunk != nullptr && trunk->writer.has_backlog();
+}
+
+GatewayTrunks::Trunk* GatewayTrunks::find_trunk(TrunkId trunk_id) {
+  const auto trunk = std::ranges::find(trunks_, trunk_id, &Trunk::id);
+  return trunk == trunks_.end() ? nullptr : &*trunk;
+}
+
+ClusterTime GatewayTrunks::compute_new_deadline() const {
+  return own_status_.cluster_time + timing::kSendTimeout;
+}
+
+// Another side needs a gateway of its own.
+bool GatewayTrunks::is_minority() const {
+  return count_live_trunks() < expected_count_ &&
+         ((planner_ && planner_->is_minority()) ||
+          (is_serving_ && !selector_.has_accepting_gateway(compute_new_deadline())));
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {
@@ -139,18 +171,6 @@ void GatewayTrunks::update_serving(MonotonicTime now) {
   if (is_serving_ || live_count == 0) return;
   serving_deadline_ = std::min(serving_deadline_, now + kTrunkSettlingTime);
   is_serving_ = live_count >= expected_count_ || now >= serving_deadline_;
-}
-
-void GatewayTrunks::update_complete_gateway() {
-  std::map<std::uint64_t, std::set<std::uint16_t>> worker_indexes_by_process;
-  has_complete_gateway_ = false;
-  for (const Trunk& trunk : trunks_) {
-    if (!trunk.status) continue;
-    const auto& [process_id, worker_index, worker_count] = trunk.status->worker;
-    std::set<std::uint16_t>& worker_indexes = worker_indexes_by_process[process_id];
-    worker_indexes.insert(worker_index);
-    has_complete_gateway_ |= worker_indexes.size() == worker_count;
-  }
 }
 
 void GatewayTrunks::set_own_status(const ProxyStatus& own_status) {
@@ -162,6 +182,18 @@ void GatewayTrunks::report_live_trunk_count() {
   if (own_status_.live_trunk_count == count_live_trunks()) return;
   own_status_.live_trunk_count = count_live_trunks();
   for (Trunk& trunk : trunks_) trunk.writer.send_message(own_status_);
+}
+
+void GatewayTrunks::report_detours() {
+  const DetourReport report{selector_.plan_detours()};
+  for (Trunk& trunk : trunks_) {
+    if (trunk.reported_detours == report.detours) continue;
+    if (trunk.writer.send_message(report)) {
+      trunk.reported_detours = report.detours;
+    } else {
+      needs_detour_report_ = true;
+    }
+  }
 }
 
 }  // namespace sigedge::proxy

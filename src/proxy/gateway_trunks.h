@@ -1,14 +1,22 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "protocol/trunk_messages.h"
+#include "protocol/drop_reason.h"
 #include "protocol/trunk_writer.h"
+#include "proxy/gateway_selector.h"
 
 namespace sigedge::proxy {
 
-// A worker's trunks: their heartbeats, and the choice of a gateway for each frame.
+struct FragmentRelay {
+  std::optional<DropReason> drop_reason;
+  bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer.
+  bool has_backlog = false;  // The gateway has fallen behind in reading its trunk.
+};
+
+// A worker's trunks: their heartbeats, and what is sent on which of them.
 class GatewayTrunks {
  public:
   explicit GatewayTrunks(TrunkOutput& output) : output_(output) {}
@@ -23,28 +31,35 @@ class GatewayTrunks {
   // Sends the heartbeats that are due, and closes silent trunks.
   void handle_tick(MonotonicTime now, const ProxyStatus& own_status);
   void set_expected_count(std::size_t expected_count) { expected_count_ = expected_count; }
+  // `planner` omits the lost proxies.
+  void set_route_planner(const std::shared_ptr<const RoutePlanner>& planner);
 
-  // Returns false if the message was dropped. A RelayedFrame counts against its identity's share of
-  // the trunk's queue.
+  // Returns false if the message was dropped. A phone's frame counts against its identity's share
+  // of the trunk's queue.
   bool send_message(TrunkId trunk_id, const TrunkMessage& message);
-  // Returns whether the gateway of `trunk_id` has fallen behind in reading it.
-  [[nodiscard]] bool has_backlog(TrunkId trunk_id);
-  // Passes a fragment to the gateway that select_trunk() returns for it.
+  // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
+  FragmentRelay relay_fragment(RelayedFrame relayed, const FragmentFrame& fragment,
+                               const GatewayNameFrame* name);
+  // These two pass on a fragment that a gateway has returned.
   void forward_frame(const RedirectedFrame& redirected);
+  void forward_frame(const DetouredFrame& detoured);
 
-  // Every proxy with the same live gateways selects the same one, so that one gateway sees all
-  // copies of a message and can suppress duplicates.
+  [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint) const;
+  // Returns the trunk for a fragment without a name.
   [[nodiscard]] std::optional<TrunkId> select_trunk(const EndpointId& endpoint,
                                                     ClusterTime deadline) const;
-  [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const;
+  [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const {
+    return selector_.find_sender_trunk(sender_instance);
+  }
 
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
-  [[nodiscard]] std::size_t count_live_trunks() const;
-  // Returns whether there are enough live trunks for select_trunk() to consider them.
+  [[nodiscard]] bool has_backlog(TrunkId trunk_id);
+  // A trunk is live once it has a status.
+  [[nodiscard]] std::size_t count_live_trunks() const { return selector_.get_trunk_count(); }
+  // Returns whether there are enough live trunks to relay fragments.
   [[nodiscard]] bool is_serving() const { return is_serving_; }
-  // Returns whether select_trunk() finds a trunk for `endpoint`.
   [[nodiscard]] bool is_serving_endpoint(const EndpointId& endpoint) const {
-    return is_serving_ && (has_complete_gateway_ || select_trunk(endpoint, {}));
+    return is_serving_ && selector_.has_gateway(endpoint);
   }
 
  private:
@@ -53,22 +68,29 @@ class GatewayTrunks {
     TrunkWriter writer;
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
-    std::optional<GatewayStatus> status;  // A trunk is live once it has one.
+    std::vector<Detour> reported_detours;
   };
 
+  Trunk* find_trunk(TrunkId trunk_id);
+  // Returns the deadline of a message that is submitted now.
+  [[nodiscard]] ClusterTime compute_new_deadline() const;
+  // Returns whether phones may reach another side of a partition, which can serve them better.
+  [[nodiscard]] bool is_minority() const;
   void update_serving(MonotonicTime now);
-  void update_complete_gateway();
   void set_own_status(const ProxyStatus& own_status);
   // Gateways compare the proxies' counts of live trunks, so a change must precede the next frame.
   void report_live_trunk_count();
+  void report_detours();
 
   TrunkOutput& output_;
   std::vector<Trunk> trunks_;
+  GatewaySelector selector_;
+  std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
   bool is_serving_ = false;
-  bool has_complete_gateway_ = false;  // Every worker of some gateway has a live trunk.
+  bool needs_detour_report_ = false;
 };
 
 }  // namespace sigedge::proxy

@@ -86,6 +86,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
                  [&](const GatewayStatus& status) { trunks_.update_status(now, trunk_id, status); },
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
                  [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
+                 [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
                  [&](const ProxyReport& report) {
                    peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
                  },

@@ -86,7 +86,7 @@ Bytes ValueGenerator::generate_trunk_message() {
     TrunkMessageBuffer buffer;
     return copy_bytes(encode_trunk_message(message, buffer));
   };
-  switch (generate_index(8)) {
+  switch (generate_index(10)) {
     case 0:
       return encode(ProxyStatus{ProxyId{generate_index(32)}, generate_index(2), generate_index(4),
                                 generate_cluster_time(), generate_bool() ? "a" : "b"});
@@ -97,6 +97,10 @@ Bytes ValueGenerator::generate_trunk_message() {
       return encode(PresenceQuery{generate_endpoint(), generate_index(4)});
     case 3:
       return encode(PresenceReport{generate_endpoint(), generate_index(4), generate_bool()});
+    case 4:
+      return encode(DivertedFrame{{.endpoint = generate_endpoint(), .identity = "phone", .frame = generate_frames(kMaxPlaintextSize), .is_named = generate_bool()}});
+    case 5:
+      return encode(DetouredFrame{{}, {generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)}});
     default:
       return encode(RelayedFrame{generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)});
   }

@@ -1,0 +1,175 @@
+#include "proxy/gateway_selector.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+#include <utility>
+
+namespace sigedge::proxy {
+
+GatewayChoice GatewaySelector::Candidate::make_choice() const {
+  const auto& [trunk_id, status] = *trunk;
+  return {trunk_id, make_gateway_id(status.worker.process_id), status.zone.has_value()};
+}
+
+// Workers suppress duplicates separately, so none may stand in for another of its process (I8).
+GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(const EndpointId& endpoint) const {
+  const std::uint64_t weight = compute_rendezvous_weight(endpoint, process_id);
+  return {trunks_by_worker[weight % trunks_by_worker.size()], weight};
+}
+
+bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& status) {
+  const auto [entry, is_new] = statuses_.try_emplace(trunk_id);
+  const GatewayStatus previous = std::exchange(entry->second, status);
+  const bool needs_index =
+      is_new || previous.worker != status.worker || previous.zone != status.zone || previous.sender_instance != status.sender_instance;
+  if (needs_index) index_gateways();
+  return needs_index || previous.core_nodes != status.core_nodes;
+}
+
+bool GatewaySelector::forget_core_nodes(TrunkId trunk_id) {
+  const auto entry = statuses_.find(trunk_id);
+  return entry != statuses_.end() && !std::exchange(entry->second.core_nodes, {}).empty();
+}
+
+void GatewaySelector::remove_trunk(TrunkId trunk_id) {
+  if (statuses_.erase(trunk_id) != 0) index_gateways();
+}
+
+std::optional<GatewayChoice> GatewaySelector::select_by_hash(const EndpointId& endpoint,
+                                                             ClusterTime deadline) const {
+  const Candidates candidates = list_candidates(endpoint, deadline);
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::max_element(candidates, {}, &Candidate::weight)->make_choice();
+}
+
+std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& endpoint,
+                                                             ClusterTime deadline,
+                                                             GatewayId name) const {
+  Candidates candidates = list_candidates(endpoint, deadline);
+  if (candidates.empty()) return std::nullopt;
+  for (const Candidate& candidate : candidates) {
+    if (const GatewayChoice choice = candidate.make_choice(); choice.gateway_id == name) {
+      return choice;
+    }
+  }
+  sort_for_offer(endpoint, candidates);
+  return candidates.front().make_choice();
+}
+
+GatewayOfferFrame GatewaySelector::make_offer(const EndpointId& endpoint,
+                                              ClusterTime deadline) const {
+  Candidates candidates = list_candidates(endpoint, deadline);
+  sort_for_offer(endpoint, candidates);
+  GatewayOfferFrame offer;
+  const std::size_t count = std::min(candidates.size(), offer.gateway_ids.size());
+  for (std::size_t index = 0; index < count; ++index) {
+    offer.gateway_ids[index] = candidates[index].make_choice().gateway_id;
+  }
+  return offer;
+}
+
+std::vector<Detour> GatewaySelector::plan_detours() const {
+  struct Reach {
+    std::size_t gateway_count = 0;
+    std::uint64_t process_id = 0;  // Of the gateway that the node's ID selects among them.
+  };
+  std::map<CoreNodeId, Reach> reaches;
+  for (const Gateway& gateway : gateways_) {
+    std::map<CoreNodeId, std::size_t> worker_counts;
+    for (const LiveTrunk* trunk : gateway.trunks_by_worker) {
+      if (trunk == nullptr) continue;
+      for (const CoreNodeId node : trunk->second.core_nodes) ++worker_counts[node];
+    }
+    for (const auto& [node, worker_count] : worker_counts) {
+      if (worker_count < gateway.trunks_by_worker.size()) continue;
+      Reach& reach = reaches[node];
+      const std::uint64_t mask = std::uint64_t{static_cast<std::uint32_t>(node)} << 32;
+      if (reach.gateway_count++ == 0 || (gateway.process_id ^ mask) > (reach.process_id ^ mask)) {
+        reach.process_id = gateway.process_id;
+      }
+    }
+  }
+  std::vector<Detour> detours;
+  for (const auto& [node, reach] : reaches) {
+    if (reach.gateway_count < gateways_.size() && detours.size() < kMaxReportedCoreNodeCount) {
+      detours.push_back({make_gateway_id(reach.process_id), node});
+    }
+  }
+  return detours;
+}
+
+std::optional<TrunkId> GatewaySelector::find_sender_trunk(std::uint64_t sender_instance) const {
+  const auto entry = trunks_by_sender_.find(sender_instance);
+  return entry == trunks_by_sender_.end() ? std::nullopt : std::optional(entry->second);
+}
+
+std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& endpoint, GatewayId gateway_id) const {
+  for (const Gateway& gateway : gateways_) {
+    if (make_gateway_id(gateway.process_id) != gateway_id) continue;
+    if (const LiveTrunk* trunk = gateway.select_worker(endpoint).trunk) return trunk->first;
+  }
+  return std::nullopt;
+}
+
+bool GatewaySelector::has_accepting_gateway(ClusterTime deadline) const {
+  return std::ranges::any_of(
+      statuses_, [&](const LiveTrunk& trunk) { return deadline <= trunk.second.max_deadline; });
+}
+
+GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& endpoint,
+                                                             ClusterTime deadline) const {
+  Candidates candidates;
+  std::pair best_rank(false, Duration::min());
+  for (const Gateway& gateway : gateways_) {
+    const Candidate candidate = gateway.select_worker(endpoint);
+    if (candidate.trunk == nullptr) continue;
+    const GatewayStatus& status = candidate.trunk->second;
+    // Among gateways that all joined too late for this message, the earliest is the best.
+    const std::pair rank(deadline <= status.max_deadline,
+                         std::min(deadline - status.min_deadline, 0us));
+    if (rank < best_rank) continue;
+    if (std::exchange(best_rank, rank) < rank) candidates.clear();
+    candidates.push_back(candidate);
+  }
+  return candidates;
+}
+
+// Gateways outside the zones of the phone's two routes come first. The loss of a zone then takes
+// either a route or the named gateway, and never both (journal/0311-zone-partitions.md).
+void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& candidates) const {
+  if (has_several_zones_) {
+    const auto [first_zone, second_zone] = placement_.find_route_zones(endpoint);
+    for (Candidate& candidate : candidates) {
+      const std::optional<std::string>& zone = candidate.trunk->second.zone;
+      candidate.is_in_route_zone = zone == first_zone || zone == second_zone;
+    }
+  }
+  std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
+    return std::tie(left.is_in_route_zone, right.weight) <
+           std::tie(right.is_in_route_zone, left.weight);
+  });
+}
+
+void GatewaySelector::index_gateways() {
+  std::map<std::uint64_t, std::vector<const LiveTrunk*>> trunks_by_process;
+  std::set<std::optional<std::string>> zones;
+  trunks_by_sender_.clear();
+  for (const LiveTrunk& trunk : statuses_) {
+    trunks_by_sender_.emplace(trunk.second.sender_instance, trunk.first);
+    const auto& [process_id, worker_index, worker_count] = trunk.second.worker;
+    std::vector<const LiveTrunk*>& trunks = trunks_by_process[process_id];
+    trunks.resize(worker_count);
+    trunks[worker_index] = &trunk;
+    zones.insert(trunk.second.zone);
+  }
+  has_several_zones_ = zones.size() > 1 && !zones.contains(std::nullopt);
+  has_complete_gateway_ = false;
+  gateways_.clear();
+  for (auto& [process_id, trunks] : trunks_by_process) {
+    has_complete_gateway_ |= std::ranges::count(trunks, nullptr) == 0;
+    gateways_.push_back({process_id, std::move(trunks)});
+  }
+}
+
+}  // namespace sigedge::proxy
