@@ -95,12 +95,11 @@ void Agent::handle_downlink(ByteView message) {
   sip::PhoneDecision decision = rules_.route_downlink(to_string_view(message));
   metrics_.count_downlink(decision.outcome);
   if (decision.is_forwarded()) {
-    const sip::Peer phone{decision.phone.address,
-                          sip::select_transport(decision.phone.transport, decision.message.size())};
-    const sip::Reception reception = transactions_.receive_message(
-        net::read_monotonic_time(), {}, sip::parse_message(to_string_view(message)), {phone});
+    const bool is_admitted = transactions_.receive_message(
+        net::read_monotonic_time(), sip::parse_message(to_string_view(message)),
+        sip::select_transport(decision.phone.transport, decision.message.size()));
     update_timer();
-    if (reception != sip::Reception::kForward) return;
+    if (!is_admitted) return;
   }
   apply_downlink_decision(std::move(decision));
 }
@@ -122,15 +121,13 @@ void Agent::apply_downlink_decision(sip::PhoneDecision decision) {
 
 void Agent::send_uplink(Bytes message, Transport source_transport) {
   if (message.empty()) return;
-  transactions_.send_message(net::read_monotonic_time(), {}, source_transport, std::move(message));
+  transactions_.send_message(net::read_monotonic_time(), source_transport, std::move(message));
   update_timer();
 }
 
 void Agent::complete_send(std::uint64_t message_number, SendOutcome outcome) {
   metrics_.count_send(outcome);
-  const auto entry = keys_by_message_number_.extract(message_number);
-  SIGEDGE_CHECK(!entry.empty());
-  transactions_.complete_send(net::read_monotonic_time(), entry.mapped(), outcome);
+  transactions_.complete_send(net::read_monotonic_time(), message_number, outcome);
   update_timer();
 }
 
@@ -147,23 +144,27 @@ void Agent::add_transaction_metrics(service::MetricsRegistry& metrics) {
   service::Counter& overflow_count = metrics.add_counter(
       "sigedge_agent_retransmission_overflows_total",
       "Messages for which the agent kept no state because the transaction table was full.");
-  metrics.add_scrape_hook([this, &retransmission_count, &overflow_count] {
+  service::Counter& absorbed_count =
+      metrics.add_counter("sigedge_agent_absorbed_requests_total",
+                          "Repeated requests that were not sent to the phone again.");
+  service::Counter& refused_count =
+      metrics.add_counter("sigedge_agent_refused_requests_total",
+                          "Requests for the phone that were refused because the table was full.");
+  metrics.add_scrape_hook([&, this] {
+    absorbed_count.set_total(connection_->get_counters().requests.absorbed_count);
+    refused_count.set_total(connection_->get_counters().requests.refused_count);
     retransmission_count.set_total(transactions_.get_statistics().retransmission_count);
     overflow_count.set_total(transactions_.get_statistics().overflow_count);
   });
 }
 
-bool Agent::send_on_flow(sip::FlowMessage message) {
-  const auto message_number = connection_->send_message(std::move(message.content));
-  if (!message_number) {
-    metrics_.count_send(std::nullopt);
-    return false;
-  }
-  keys_by_message_number_.emplace(*message_number, message.key);
-  return true;
+std::optional<std::uint64_t> Agent::send_on_flow(Bytes message) {
+  if (const auto number = connection_->send_message(std::move(message))) return *number;
+  metrics_.count_send(std::nullopt);
+  return std::nullopt;
 }
 
-void Agent::send_to_peer(ByteView message) {
+void Agent::send_to_phone(ByteView message) {
   apply_downlink_decision(rules_.route_downlink(to_string_view(message)));
 }
 

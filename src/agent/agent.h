@@ -1,19 +1,18 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "agent/config.h"
 #include "client/connection.h"
 #include "sip/agent_rules.h"
-#include "sip/transaction_layer.h"
+#include "sip/agent_transactions.h"
 #include "sip_transport/message_metrics.h"
 #include "sip_transport/transport_layer.h"
 
 namespace sigedge::agent {
 
 // Joins a local phone's SIP sockets to one flow through the proxy rules and the transaction layer.
-class Agent final : private sip::TransactionOutput {
+class Agent final : private sip::AgentTransactionOutput {
  public:
   static Result<std::unique_ptr<Agent>> create(net::EventLoop& loop, const AgentConfig& config,
                                                client::ConnectionOptions connection_options,
@@ -35,15 +34,14 @@ class Agent final : private sip::TransactionOutput {
   void update_timer();
   void add_transaction_metrics(service::MetricsRegistry& metrics);
 
-  bool send_on_flow(sip::FlowMessage message) override;
-  void send_to_peer(ByteView message) override;
+  std::optional<std::uint64_t> send_on_flow(Bytes message) override;
+  void send_to_phone(ByteView message) override;
 
   sip::AgentRules rules_;
   sip_transport::MessageMetrics metrics_;
   sip_transport::TransportLayer transport_;
   net::TcpListener listener_;
-  sip::TransactionLayer transactions_{sip::TransactionRole::kAgent, *this};
-  std::map<std::uint64_t, sip::TransactionKey> keys_by_message_number_;
+  sip::AgentTransactions transactions_{*this};
   net::Timer timer_;
   std::unique_ptr<client::Connection> connection_;
 };

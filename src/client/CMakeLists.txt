@@ -1,2 +1,2 @@
-add_sigedge_library(client PUBLIC sigedge_messaging sigedge_net)
+add_sigedge_library(client PUBLIC sigedge_messaging sigedge_net sigedge_sip)
 add_subdirectory(library)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "client/certificate_expiry.h"
 #include "protocol/datagram.h"
@@ -36,7 +37,13 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
   now_ = now;
-  return client_->send_message(now, std::move(message));
+  const auto message_number = client_->send_message(now, Bytes(message));
+  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  if (message_number) request_repeater_.record_sent_message(now, *message_number, parsed);
+  for (Bytes& response : request_filter_.record_sent_message(now, parsed)) {
+    internal_messages_.push_back(std::move(response));
+  }
+  return message_number;
 }
 
 void Session::handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version) {
@@ -91,11 +98,16 @@ void Session::handle_timeout(MonotonicTime now) {
   }
   if (was_suspended) client_->handle_network_change(now);
   client_->handle_timeout(now);
+  request_filter_.remove_expired_records(now);
+  while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
+    internal_messages_.push_back(*std::move(request));
+  }
 }
 
 MonotonicTime Session::get_next_deadline() const {
   MonotonicTime deadline =
-      std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_});
+      std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
+                request_repeater_.get_next_deadline()});
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -152,6 +164,7 @@ void Session::abandon_flow() {
 
 std::optional<SessionEvent> Session::take_event() {
   if (!is_closed_) {
+    send_internal_messages();
     update_status();
   } else if (!application_events_.empty()) {
     return std::nullopt;  // Input after close_flow() must not be acknowledged.
@@ -191,11 +204,26 @@ void Session::start_handshake(const HandshakeRequest& request) {
 }
 
 void Session::deliver_message(ByteView message) {
-  application_events_.emplace_back(MessageReceived{copy_bytes(message)});
+  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  request_repeater_.record_received_message(parsed);
+  auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
+  counters_.requests = request_filter_.get_statistics();
+  if (is_delivered) application_events_.emplace_back(MessageReceived{copy_bytes(message)});
+  if (!response.empty()) internal_messages_.push_back(std::move(response));
 }
 
 void Session::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  if (internal_message_numbers_.erase(message_number) != 0) return;
+  request_repeater_.complete_send(now_, message_number, outcome == SendOutcome::kAcknowledged);
   application_events_.emplace_back(SendCompleted{message_number, outcome});
+}
+
+// A message that the flow refuses is made again for the request's next copy or repetition.
+void Session::send_internal_messages() {
+  for (Bytes& message : std::exchange(internal_messages_, {})) {
+    const auto message_number = client_->send_message(now_, std::move(message));
+    if (message_number) internal_message_numbers_.insert(*message_number);
+  }
 }
 
 void Session::receive_datagram(ByteView datagram, ArrivalPath path) {

@@ -4,10 +4,13 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/rate_limiter.h"
 #include "client/client.h"
 #include "client/session_events.h"
+#include "sip/request_filter.h"
+#include "sip/request_repeater.h"
 
 namespace sigedge::client {
 
@@ -19,12 +22,13 @@ struct ConnectionCounters {
   std::uint64_t unsent_datagrams = 0;  // The network was unreachable, or a send queue was full.
   std::uint64_t received_datagrams = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_datagrams{};  // Indexed by DropReason.
+  sip::RequestFilterStatistics requests;
 };
 
-// A Client with its TLS handshakes and its TCP fallback: bytes and time in, events and the next
-// deadline out. It opens no socket and reads no clock. After any other call, call take_event()
-// until it returns nothing. `now` must not decrease, and must advance during suspend. Not
-// thread-safe.
+// A Client with its TLS handshakes and its TCP fallback, as a reliable transport for a SIP stack:
+// bytes and time in, events and the next deadline out. It opens no socket and reads no clock. After
+// any other call, call take_event() until it returns nothing. `now` must not decrease, and must
+// advance during suspend. Not thread-safe.
 class Session final : private ClientOutput {
  public:
   // `random` must outlive the Session. The first handle_timeout() starts a handshake.
@@ -95,6 +99,7 @@ class Session final : private ClientOutput {
   void deliver_message(ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  void send_internal_messages();
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void close_streams_unused_since(MonotonicTime time);
@@ -110,6 +115,12 @@ class Session final : private ClientOutput {
   MonotonicTime now_;
   std::deque<SessionEvent> application_events_;
   std::deque<SessionEvent> driver_events_;
+
+  sip::RequestFilter request_filter_;
+  sip::RequestRepeater request_repeater_;
+  // The messages of those two: unsent, and pending. The application gets no event for them.
+  std::vector<Bytes> internal_messages_;
+  std::set<std::uint64_t> internal_message_numbers_;
 
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;

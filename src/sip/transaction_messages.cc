@@ -13,13 +13,6 @@ TransactionKey make_transaction_key(const EndpointId& endpoint, const Message& m
                                  message.get_value(HeaderType::kCallId), message.cseq_number)};
 }
 
-TransactionKey make_merge_key(const EndpointId& endpoint, const Message& request) {
-  return {endpoint,
-          absl::HashOf(request.method, request.request_uri, request.get_value(HeaderType::kFrom),
-                       request.get_value(HeaderType::kTo), request.get_value(HeaderType::kCallId),
-                       request.cseq_number)};
-}
-
 std::string make_reason_header(std::string_view reason) {
   return fmt::format("Sigedge-Reason: {}\r\n", reason);
 }
@@ -37,17 +30,6 @@ Bytes make_cancel(const Message& invite) {
   fmt::format_to(std::back_inserter(cancel), "CSeq: {} CANCEL\r\nContent-Length: 0\r\n\r\n",
                  invite.cseq_number);
   return copy_bytes(to_byte_view(cancel));
-}
-
-Bytes copy_response(const Message& response, const Message& request) {
-  std::string copy(response.text.substr(0, response.text.find('\n') + 1));
-  for (const Header& header : request.headers) {
-    if (header.type == HeaderType::kVia) copy += header.line;
-  }
-  for (const Header& header : response.headers) {
-    if (header.type != HeaderType::kVia) copy += header.line;
-  }
-  return copy_bytes(to_byte_view(copy.append(kCrlf).append(response.body)));
 }
 
 }  // namespace sigedge::sip

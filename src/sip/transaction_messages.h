@@ -1,4 +1,4 @@
-// How the transaction layer identifies messages, and the messages that it makes itself.
+// The timers and keys of transactions, and the messages that an agent or a gateway makes for them.
 #pragma once
 
 #include <compare>
@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "protocol/identifiers.h"
+#include "protocol/timing.h"
 #include "sip/response.h"
 
 namespace sigedge::sip {
@@ -16,6 +17,17 @@ namespace sigedge::sip {
 inline constexpr Duration kTimerT1 = 500ms;
 inline constexpr Duration kTimerT2 = 4s;
 inline constexpr Duration kTransactionTimeout = 64 * kTimerT1;
+// A copy that is put on a flow within this time arrives before its transaction times out.
+inline constexpr Duration kResubmissionPeriod = kTransactionTimeout - timing::kSendTimeout;
+// Timer C ends a ringing call whose core node has died, so it exceeds the core's 3 minutes.
+inline constexpr Duration kRingingTimeout = 190s;
+
+inline constexpr Status kRequestTerminated = {487, "Request Terminated"};
+
+// Returns how long to remember a transaction. Its last copy can spend the send timeout on the flow.
+constexpr Duration get_record_lifetime(bool may_ring) {
+  return (may_ring ? kRingingTimeout : 0s) + kTransactionTimeout + timing::kSendTimeout;
+}
 
 // The two neighbours of an agent or a gateway. The peer is the phone or the core.
 enum class Side : std::uint8_t { kPeer, kFlow };
@@ -36,8 +48,6 @@ struct TransactionKey {
 // `message`. The sent-by is excluded, because copies of a request can pass different gateways.
 TransactionKey make_transaction_key(const EndpointId& endpoint, const Message& message,
                                     Side requester, std::string_view method);
-// Equal for the copies of a request that took different paths (RFC 3261 section 8.2.2.2).
-TransactionKey make_merge_key(const EndpointId& endpoint, const Message& request);
 
 inline bool is_in_dialog(const Message& request) { return !get_to_tag(request).empty(); }
 inline bool is_initial_invite(const Message& message) {
@@ -48,7 +58,5 @@ inline bool is_initial_invite(const Message& message) {
 std::string make_reason_header(std::string_view reason);
 // Keeps every Via, so that the proxy rules route the CANCEL and its response like the INVITE's.
 Bytes make_cancel(const Message& invite);
-// Returns `response` with the Via headers of `request`.
-Bytes copy_response(const Message& response, const Message& request);
 
 }  // namespace sigedge::sip

@@ -25,7 +25,7 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
   send->second.content = content;
   // A receiver that has one of these already is not harmed by a second copy.
   if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
-    send->second.resubmit_until = now + kTransactionTimeout - timing::kSendTimeout;
+    send->second.resubmit_until = now + kResubmissionPeriod;
   }
 
   const bool is_new_call = is_initial_invite(message);

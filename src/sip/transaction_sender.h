@@ -22,20 +22,13 @@ struct FlowMessage {
   bool fails_fast = false;  // The core would rather try another gateway than wait for this one.
 };
 
-// The effects of a TransactionLayer.
-class TransactionOutput {
+class FlowOutput {
  public:
-  virtual ~TransactionOutput() = default;
+  virtual ~FlowOutput() = default;
 
   // Returns false if the flow refused the message. Otherwise complete_send() must follow later.
-  // Must not call the layer.
+  // Must not call the sender.
   virtual bool send_on_flow(FlowMessage message) = 0;
-  // Routes and sends `message` as if it had come from the flow, without receive_message(). May call
-  // the layer. Only an agent's layer uses it.
-  virtual void send_to_peer(ByteView /*message*/) {}
-  // A request of watch_response() has its first response. Must not call the layer.
-  virtual void report_response(MonotonicTime /*now*/, IdentityHash /*identity*/,
-                               Duration /*response_time*/) {}
 };
 
 struct UndeliveredMessage {
@@ -49,7 +42,7 @@ struct UndeliveredMessage {
 // bound its memory.
 class TransactionSender {
  public:
-  explicit TransactionSender(TransactionOutput& output) : output_(output) {}
+  explicit TransactionSender(FlowOutput& output) : output_(output) {}
 
   // `message` is the parsed `content`.
   void send_message(MonotonicTime now, const EndpointId& endpoint, const Message& message,
@@ -66,7 +59,7 @@ class TransactionSender {
     Bytes waiting_cancel;  // Of an INVITE.
   };
 
-  TransactionOutput& output_;
+  FlowOutput& output_;
   absl::flat_hash_map<TransactionKey, Send> sends_;
 };
 

@@ -2,73 +2,96 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <memory>
+#include <algorithm>
 #include <vector>
 
 #include "base/fair_pool.h"
-#include "sip/peer.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
 
-// Where a message from the flow is sent.
-struct NextHop {
-  Peer peer;
-  // Changes whenever a connection to `peer` is lost, and with it any response that it carried.
-  std::uint32_t connection_generation = 0;
-
-  friend bool operator==(const NextHop&, const NextHop&) = default;
-};
-
-// How far a request from the flow has got towards the peer.
-enum class RequestProgress : std::uint8_t { kQueued, kDelivered, kUnconfirmed, kNotSent };
-
-struct TransactionRecord {
-  // What only an agent keeps.
-  struct Messages {
-    Bytes latest_response;
-    Bytes merged_request;  // A copy with another branch, which awaits the final response.
-  };
-
-  MonotonicTime expires_at;
-  IdentityHash identity{};
-  NextHop next_hop;
-  std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
-  RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
-  bool may_have_arrived = false;                        // Of any copy.
-  bool is_answered_locally = false;
-  bool is_response_watched = false;
-  std::uint64_t original_hash = 0;  // In the record of a merge key: that of the first copy's key.
-  std::unique_ptr<Messages> messages;
-
-  [[nodiscard]] bool has_final_response() const { return status_code >= 200; }
-};
-
-// The recent transactions. Each identity has a share of its memory.
+// Keeps a `State` for each recent transaction. Each identity has a share of its memory.
+template <typename State>
 class TransactionTable {
  public:
+  struct Record : State {
+    MonotonicTime expires_at;
+    IdentityHash identity{};
+    std::uint32_t heap_size = 0;
+  };
+
   // Segments grow and are swept one at a time, so that a large table does not stall its thread.
   TransactionTable(ShareLimits byte_limits, std::size_t segment_count)
       : memory_(byte_limits), segments_(segment_count) {}
 
-  // A result is valid until a record is added or removed.
-  TransactionRecord* find_record(const TransactionKey& key);
-  // Replaces any record of `key`. Returns nullptr if the identity's share is exhausted.
-  TransactionRecord* add_record(MonotonicTime now, const TransactionKey& key, IdentityHash identity,
-                                Duration lifetime);
-  void remove_record(const TransactionKey& key);
-  // Replaces record.messages->*field. Returns false, and clears it, if the share is exhausted.
-  bool store_message(TransactionRecord& record, Bytes TransactionRecord::Messages::*field,
-                     std::string_view message);
+  // A result is valid until a record is added or removed. It may have expired since the last sweep.
+  Record* find_record(const TransactionKey& key) {
+    Segment& segment = get_segment(key);
+    const auto entry = segment.find(key);
+    return entry == segment.end() ? nullptr : &entry->second;
+  }
 
-  void remove_expired_records(MonotonicTime now);
+  // Replaces any record of `key`. Returns nullptr if the identity's share is exhausted.
+  Record* add_record(MonotonicTime now, const TransactionKey& key, IdentityHash identity,
+                     Duration lifetime) {
+    if (!memory_.try_acquire(identity, kRecordSize)) return nullptr;
+    const auto [entry, is_new] = get_segment(key).try_emplace(key);
+    if (!is_new) release_memory(entry->second);
+    entry->second = {State(), now + lifetime, identity};
+    next_sweep_at_ = std::min(next_sweep_at_, now + kSweepPeriod);
+    return &entry->second;
+  }
+
+  void remove_record(const TransactionKey& key) {
+    const auto node = get_segment(key).extract(key);
+    if (!node.empty()) release_memory(node.mapped());
+  }
+
+  // Accounts for `heap_size` bytes that `record` owns, instead of the previous amount. Returns
+  // false, and accounts for none, if the share is exhausted.
+  bool set_heap_size(Record& record, std::size_t heap_size) {
+    memory_.release(record.identity, record.heap_size);
+    const bool is_admitted = memory_.try_acquire(record.identity, heap_size);
+    record.heap_size = is_admitted ? static_cast<std::uint32_t>(heap_size) : 0;
+    return is_admitted;
+  }
+
+  void remove_expired_records(MonotonicTime now) {
+    if (now < next_sweep_at_) return;
+    // A caller with a periodic timer can be late by several segments.
+    const Duration interval = kSweepPeriod / std::ssize(segments_);
+    const std::int64_t due_count = (now - next_sweep_at_) / interval + 1;
+    for (auto count = std::min<std::int64_t>(due_count, std::ssize(segments_)); count > 0;
+         --count) {
+      sweep_segment(now, segments_[sweep_count_++ % segments_.size()]);
+    }
+    next_sweep_at_ =
+        memory_.get_total_usage() == 0 ? kNoDeadline : next_sweep_at_ + due_count * interval;
+  }
+
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_sweep_at_; }
 
  private:
-  using Segment = absl::flat_hash_map<TransactionKey, TransactionRecord>;
+  using Segment = absl::flat_hash_map<TransactionKey, Record>;
+
+  // A key, a record and the unused slots of a hash table.
+  static constexpr std::size_t kRecordSize = 128;
+  static constexpr Duration kSweepPeriod = 10s;
 
   Segment& get_segment(const TransactionKey& key) { return segments_[key.hash % segments_.size()]; }
-  void release_memory(const TransactionRecord& record);
+
+  void sweep_segment(MonotonicTime now, Segment& segment) {
+    absl::erase_if(segment, [&](const auto& entry) {
+      if (entry.second.expires_at > now) return false;
+      release_memory(entry.second);
+      return true;
+    });
+    if (segment.empty()) segment = Segment();
+  }
+
+  void release_memory(const Record& record) {
+    memory_.release(record.identity, kRecordSize + record.heap_size);
+  }
 
   FairPool memory_;
   std::vector<Segment> segments_;

@@ -10,24 +10,15 @@ from cryptography.hazmat.primitives.asymmetric import ec, utils
 
 from harness.library_phone import LibraryPhone, SignFunction, make_phone_config, open_tcp_core
 from harness.network_namespace import drop_packets, run_in_network_namespace
-from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, ChildProcess, run_command
+from harness.platforms import PLATFORMS, get_bridge_command
+from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
-
-# scripts/test-platforms builds all but the first.
-PLATFORMS = ["native"] + [
-    pytest.param(name, marks=pytest.mark.slow) for name in ("arm64", "armhf", "java", "windows")
-]
 
 
 @pytest.fixture(params=PLATFORMS)
 def bridge_command(request):
-    if request.param == "native":
-        return [BINARY_DIRECTORY / "session_bridge"]
-    path = REPOSITORY_ROOT / "build/platforms" / request.param / "command"
-    if not path.exists():
-        pytest.skip(f"run scripts/test-platforms {request.param}")
-    return path.read_text().splitlines()
+    return get_bridge_command(request.param)
 
 
 @pytest.fixture(scope="module")

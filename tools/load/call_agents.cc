@@ -15,7 +15,8 @@ CallAgents::CallAgents(PhoneFleet& fleet, std::size_t phone_count) : fleet_(flee
 
 void CallAgents::send_message(MonotonicTime now, std::uint32_t phone_index, Bytes message) {
   Agent& agent = agents_[phone_index];
-  agent.layer.send_message(now, {}, Transport::kTcp, std::move(message));
+  now_ = now;
+  agent.layer.send_message(now, Transport::kTcp, std::move(message));
   update_deadline(agent);
 }
 
@@ -23,17 +24,16 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
   now_ = now;
   for (const Completion& completion : std::exchange(completions_, {})) {
     Agent& agent = agents_[completion.phone_index];
-    const auto entry = agent.keys_by_message_number.extract(completion.message_number);
-    if (!entry) continue;
-    agent.layer.complete_send(now, entry.mapped(), completion.outcome);
+    agent.layer.complete_send(now, completion.message_number, completion.outcome);
     update_deadline(agent);
   }
   for (Delivery& delivery : std::exchange(flow_deliveries_, {})) {
     Agent& agent = agents_[delivery.phone_index];
     const sip::Message message = sip::parse_message(to_string_view(delivery.message));
+    auto [is_delivered, response] = agent.filter.receive_message(now, message);
+    if (!response.empty()) fleet_.send_untracked_message(agent.phone_index, std::move(response));
     if (!message.is_valid() ||
-        agent.layer.receive_message(now, {}, message, {.peer = {.transport = Transport::kTcp}}) ==
-            sip::Reception::kForward) {
+        (is_delivered && agent.layer.receive_message(now, message, Transport::kTcp))) {
       peer_deliveries_.push_back(std::move(delivery));
     }
     update_deadline(agent);
@@ -57,14 +57,15 @@ void CallAgents::update_deadline(Agent& agent) {
   if (agent.deadline != kNoDeadline) deadlines_.emplace(agent.deadline, agent.phone_index);
 }
 
-bool CallAgents::Agent::send_on_flow(sip::FlowMessage message) {
-  const std::optional<std::uint64_t> message_number =
-      owner.fleet_.send_untracked_message(phone_index, std::move(message.content));
-  if (message_number) keys_by_message_number[*message_number] = message.key;
-  return message_number.has_value();
+std::optional<std::uint64_t> CallAgents::Agent::send_on_flow(Bytes message) {
+  for (Bytes& response :
+       filter.record_sent_message(owner.now_, sip::parse_message(to_string_view(message)))) {
+    owner.fleet_.send_untracked_message(phone_index, std::move(response));
+  }
+  return owner.fleet_.send_untracked_message(phone_index, std::move(message));
 }
 
-void CallAgents::Agent::send_to_peer(ByteView message) {
+void CallAgents::Agent::send_to_phone(ByteView message) {
   owner.peer_deliveries_.push_back({phone_index, copy_bytes(message)});
 }
 

@@ -4,12 +4,13 @@
 #include <set>
 
 #include "load/phone_fleet.h"
-#include "sip/transaction_layer.h"
+#include "sip/agent_transactions.h"
+#include "sip/request_filter.h"
 
 namespace sigedge::load {
 
-// The agent's production transaction layer for each phone of a lane, between its flow and a user
-// agent on TCP. Not thread-safe.
+// The agent's production request filter and transaction layer for each phone of a lane, between its
+// flow and a user agent on TCP. Not thread-safe.
 class CallAgents {
  public:
   struct Delivery {
@@ -29,16 +30,16 @@ class CallAgents {
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
  private:
-  struct Agent final : sip::TransactionOutput {
+  struct Agent final : sip::AgentTransactionOutput {
     Agent(CallAgents& agents, std::uint32_t index) : owner(agents), phone_index(index) {}
 
-    bool send_on_flow(sip::FlowMessage message) override;
-    void send_to_peer(ByteView message) override;
+    std::optional<std::uint64_t> send_on_flow(Bytes message) override;
+    void send_to_phone(ByteView message) override;
 
     CallAgents& owner;
     const std::uint32_t phone_index;
-    sip::TransactionLayer layer{sip::TransactionRole::kAgent, *this};
-    absl::flat_hash_map<std::uint64_t, sip::TransactionKey> keys_by_message_number;
+    sip::RequestFilter filter;
+    sip::AgentTransactions layer{*this};
     MonotonicTime deadline = kNoDeadline;
   };
 

@@ -38,5 +38,5 @@ add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
 
 # The library takes only some object files of these, so a unity build must not merge them.
 set_target_properties(
-  sigedge_base sigedge_client sigedge_crypto sigedge_net sigedge_protocol
+  sigedge_base sigedge_client sigedge_crypto sigedge_net sigedge_protocol sigedge_sip
   PROPERTIES UNITY_BUILD_BATCH_SIZE 1)

@@ -201,10 +201,11 @@ class LibraryPhone:
         )
         return result or message_id.value
 
-    def receive_message(self, like: SipMessage) -> SipMessage:
+    def receive_message(self, like: SipMessage | None = None) -> SipMessage:
         """Return the next message, which must have the Call-ID of `like`."""
         message = self._messages.get(timeout=30)
-        assert message.get_values("Call-ID") == like.get_values("Call-ID"), message.start_line
+        if like is not None:
+            assert message.get_values("Call-ID") == like.get_values("Call-ID"), message.start_line
         return message
 
     def handle_event(self, event: EventStruct) -> None:

@@ -1,0 +1,140 @@
+#include "sip/gateway_transactions.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace sigedge::sip {
+namespace {
+
+// An overloaded core can lose a response without closing its connection.
+constexpr Duration kLostResponseTimeout = 7s;
+constexpr ShareLimits kGatewayTableLimits{std::size_t{256} << 20, std::size_t{16} << 20};
+constexpr std::size_t kGatewaySegmentCount = 256;
+
+// Executing one of these twice, even on two nodes, has the effect of executing it once.
+bool is_idempotent_method(std::string_view method) {
+  return method == "BYE" || method == "REGISTER" || method == "OPTIONS";
+}
+
+}  // namespace
+
+GatewayTransactions::GatewayTransactions(GatewayTransactionOutput& output)
+    : output_(output), sender_(output), requests_(kGatewayTableLimits, kGatewaySegmentCount) {}
+
+void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint,
+                                       Bytes content) {
+  const Message message = parse_message(to_string_view(content));
+  if (!message.is_request()) record_response(now, endpoint, message);
+  sender_.send_message(now, endpoint, message, std::move(content));
+}
+
+Reception GatewayTransactions::receive_request(MonotonicTime now, const EndpointId& endpoint,
+                                               const Message& request, const NextHop& next_hop,
+                                               IdentityHash identity) {
+  const Reception reception = select_reception(now, endpoint, request, next_hop, identity);
+  if (reception == Reception::kAbsorb) ++statistics_.absorbed_count;
+  return reception;
+}
+
+std::optional<Peer> GatewayTransactions::find_transaction_peer(const EndpointId& endpoint,
+                                                               const Message& request) {
+  std::string_view method = request.method;
+  if (is_idempotent_method(method)) return std::nullopt;
+  if (method == "CANCEL" || method == "ACK") method = "INVITE";
+  const Record* record = find_request(endpoint, request, method);
+  return record == nullptr ? std::nullopt : std::optional(record->next_hop.peer);
+}
+
+bool GatewayTransactions::record_progress(const TransactionKey& key, RequestProgress progress) {
+  const bool may_have_arrived = progress != RequestProgress::kNotSent;
+  Record* record = requests_.find_record(key);
+  if (record == nullptr) return may_have_arrived;
+  record->progress = progress;
+  record->may_have_arrived |= may_have_arrived;
+  if (record->may_have_arrived) return true;
+  requests_.remove_record(key);
+  return false;
+}
+
+GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId& endpoint,
+                                                               const Message& message,
+                                                               std::string_view method) {
+  return requests_.find_record(make_transaction_key(endpoint, message, Side::kFlow, method));
+}
+
+void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& endpoint,
+                                          const Message& response) {
+  Record* record = find_request(endpoint, response, response.cseq_method);
+  if (record == nullptr || record->status_code >= 200) return;
+  const bool is_invite = response.cseq_method == "INVITE";
+  record->status_code = response.status_code;
+  if (std::exchange(record->is_response_watched, false)) {
+    const MonotonicTime requested_at = record->expires_at - get_record_lifetime(is_invite);
+    output_.report_response(now, record->identity, now - requested_at);
+  }
+  if (is_invite) record->expires_at = now + get_record_lifetime(response.status_code < 200);
+}
+
+Reception GatewayTransactions::select_reception(MonotonicTime now, const EndpointId& endpoint,
+                                                const Message& request, const NextHop& next_hop,
+                                                IdentityHash identity) {
+  if (request.method == "ACK") {
+    const Record* invite = find_request(endpoint, request, "INVITE");
+    return invite != nullptr && invite->is_cancelled ? Reception::kAbsorb : Reception::kForward;
+  }
+  const TransactionKey key = make_transaction_key(endpoint, request, Side::kFlow, request.method);
+  if (Record* record = requests_.find_record(key)) {
+    return record->is_cancelled ? reject_cancelled_invite(now, key, request)
+                                : receive_copy(now, request.method, next_hop, *record);
+  }
+
+  const bool is_invite = request.method == "INVITE";
+  const bool is_cancelled = is_invite && find_request(endpoint, request, "CANCEL") != nullptr;
+  if (Record* record = requests_.add_record(now, key, identity, get_record_lifetime(is_invite))) {
+    record->next_hop = next_hop;
+    record->is_cancelled = is_cancelled;
+  } else {
+    ++statistics_.overflow_count;
+  }
+  return is_cancelled ? reject_cancelled_invite(now, key, request) : Reception::kForward;
+}
+
+// A core on UDP remembers a transaction after its response, and absorbs a copy itself. One on TCP
+// need not (timer J is zero), so it gets a copy only if the request or its response may be lost.
+Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view method,
+                                            const NextHop& next_hop, Record& record) {
+  if (record.progress == RequestProgress::kQueued) return Reception::kDefer;
+
+  // TCP's acknowledgement does not show that the core has read a request. Only a response does.
+  const bool is_connection_lost =
+      record.progress != RequestProgress::kDelivered || next_hop != record.next_hop;
+  const bool may_have_lost_request = is_connection_lost && record.status_code == 0;
+
+  const bool is_overdue =
+      method != "INVITE" &&
+      now >= record.expires_at - get_record_lifetime(false) + kLostResponseTimeout;
+  const bool may_have_lost_response =
+      (is_connection_lost || is_overdue) && record.status_code < 200;
+  // Every core keeps an INVITE until its ACK.
+  const bool is_repeatable =
+      is_idempotent_method(method) || method == "INVITE" || method == "CANCEL";
+
+  if (next_hop.peer.transport == Transport::kUdp || may_have_lost_request ||
+      (may_have_lost_response && is_repeatable)) {
+    record.next_hop = next_hop;
+    record.progress = RequestProgress::kQueued;
+    return Reception::kForward;
+  }
+  return Reception::kAbsorb;
+}
+
+Reception GatewayTransactions::reject_cancelled_invite(MonotonicTime now, const TransactionKey& key,
+                                                       const Message& invite) {
+  send_message(now, key.endpoint,
+               make_response(invite, kRequestTerminated, fmt::format("{:x}", key.hash),
+                             make_reason_header("cancelled")));
+  return Reception::kAbsorb;
+}
+
+}  // namespace sigedge::sip

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+
+#include "sip/peer.h"
+#include "sip/transaction_sender.h"
+#include "sip/transaction_table.h"
+
+namespace sigedge::sip {
+
+// Where a phone's request is sent.
+struct NextHop {
+  Peer peer;
+  // Changes whenever a connection to `peer` is lost, and with it any request that the peer had not
+  // read, and any response.
+  std::uint32_t connection_generation = 0;
+
+  friend bool operator==(const NextHop&, const NextHop&) = default;
+};
+
+// How far one copy of a phone's request has got towards the core.
+enum class RequestProgress : std::uint8_t { kQueued, kDelivered, kUnconfirmed, kNotSent };
+
+// What to do with a phone's request.
+enum class Reception : std::uint8_t {
+  kForward,
+  kAbsorb,  // The core has it already, or the gateway has answered it.
+  kDefer,   // Leave it unacknowledged, because an earlier copy is still queued (P5).
+};
+
+class GatewayTransactionOutput : public FlowOutput {
+ public:
+  // A request of watch_response() has its first response. Must not call the GatewayTransactions.
+  virtual void report_response(MonotonicTime now, IdentityHash identity,
+                               Duration response_time) = 0;
+};
+
+struct GatewayTransactionStatistics {
+  std::uint64_t absorbed_count = 0;
+  std::uint64_t overflow_count = 0;  // Requests that got no record for lack of memory.
+};
+
+// A gateway's part of SIP's transaction rules (RFC 3261 section 17). A request and its response may
+// pass different gateways, so it runs no timers: it only remembers what it has sent, to decide
+// whether the next hop needs a copy. It works on messages in the form that they have on the flow,
+// and routes none. It performs no I/O and reads no clock. Not thread-safe.
+class GatewayTransactions {
+ public:
+  // `output` must outlive it.
+  explicit GatewayTransactions(GatewayTransactionOutput& output);
+
+  // Sends a well-formed message on the flow of `endpoint`.
+  void send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content);
+  // As in TransactionSender.
+  std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
+                                                  std::optional<SendOutcome> outcome) {
+    return sender_.complete_send(now, key, outcome);
+  }
+
+  // Takes a well-formed request from a flow that the proxy rules would forward to `next_hop`.
+  Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
+                            const NextHop& next_hop, IdentityHash identity);
+  // Returns the peer that has the transaction of `request`, if no other may get it.
+  std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
+  // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
+  // any copy may have reached the core through this gateway.
+  bool record_progress(const TransactionKey& key, RequestProgress progress);
+  // Asks for report_response() of a forwarded request.
+  void watch_response(const TransactionKey& key);
+
+  void handle_timeout(MonotonicTime now) { requests_.remove_expired_records(now); }
+  // Any other call may change the result.
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return requests_.get_next_deadline(); }
+  [[nodiscard]] const GatewayTransactionStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct PhoneRequest {
+    NextHop next_hop;
+    std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
+    RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
+    bool may_have_arrived = false;                        // Of any copy.
+    bool is_cancelled = false;                            // An INVITE that its CANCEL overtook.
+    bool is_response_watched = false;
+  };
+  using Record = TransactionTable<PhoneRequest>::Record;
+
+  Record* find_request(const EndpointId& endpoint, const Message& message, std::string_view method);
+  void record_response(MonotonicTime now, const EndpointId& endpoint, const Message& response);
+  Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
+                             const NextHop& next_hop, IdentityHash identity);
+  static Reception receive_copy(MonotonicTime now, std::string_view method, const NextHop& next_hop,
+                                Record& record);
+  Reception reject_cancelled_invite(MonotonicTime now, const TransactionKey& key,
+                                    const Message& invite);
+
+  GatewayTransactionOutput& output_;
+  TransactionSender sender_;
+  TransactionTable<PhoneRequest> requests_;
+  GatewayTransactionStatistics statistics_;
+};
+
+}  // namespace sigedge::sip

@@ -1,0 +1,125 @@
+"""Through every kind of client, a request reaches its receiver exactly once (P5)."""
+
+import contextlib
+
+import pytest
+
+from harness.library_phone import LibraryPhone, make_phone_config, open_tcp_core
+from harness.platforms import PLATFORMS, get_bridge_command
+from harness.processes import ChildProcess
+from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.waiting import wait_until
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(core_transport="tcp", gateways=2)
+
+
+@pytest.fixture
+def core(cluster):
+    with open_tcp_core(cluster) as core:
+        yield core
+
+
+@pytest.fixture
+def open_phone(cluster, ports, tmp_path):
+    with contextlib.ExitStack() as cleanup:
+
+        def open_phone(kind):
+            if kind == "library":
+                return cleanup.enter_context(LibraryPhone(cluster))
+            address = ports.allocate_address()
+            if kind == "agent":
+                peer = Peer(cluster.start_agent().address, "tcp")
+            else:
+                peer = Peer(ports.allocate_address())
+                arguments = [*make_phone_config(cluster).values(), peer.address.port, address.port]
+                bridge = cleanup.enter_context(
+                    ChildProcess([*get_bridge_command(kind), *arguments], tmp_path / "bridge.log")
+                )
+                wait_until(lambda: "routes=2" in bridge.read_log(), "two routes answer", 180)
+            return cleanup.enter_context(SipSocket(address, peer))
+
+        yield open_phone
+
+
+@pytest.fixture(params=["agent", "library", *PLATFORMS])
+def phone(request, open_phone):
+    return open_phone(request.param)
+
+
+def assert_nothing_is_pending(phone, core, binding, gateway):
+    """Check that a new request through `gateway` is the next message that `phone` receives."""
+    marker = binding.make_request(core)
+    core.send_message(marker, gateway)
+    assert phone.receive_message().get_value("Call-ID") == marker.get_value("Call-ID")
+
+
+def test_copy_through_another_gateway_is_answered_but_not_delivered(cluster, core, phone):
+    binding = register_phone(phone, core)
+    other_gateway = Peer(cluster.gateways[1].address, "tcp")
+    request = binding.make_request(core)
+    complete_transaction(core, phone, request)
+    for copy in (request, request.replace_text("branch=z9hG4bK", "branch=z9hG4bKother")):
+        core.send_message(copy, other_gateway)
+        response = core.receive_message(like=copy, timeout_s=5)
+        assert response.status_code == 200
+        assert response.get_value("Via").startswith(copy.get_value("Via"))
+    assert_nothing_is_pending(phone, core, binding, other_gateway)
+
+
+def test_cancelled_call_does_not_ring_again(cluster, core, phone):
+    binding = register_phone(phone, core)
+    other_gateway = Peer(cluster.gateways[1].address, "tcp")
+    invite = binding.make_request(core, "INVITE")
+    core.send_message(invite)
+    received_invite = phone.receive_message(like=invite)
+    complete_transaction(core, phone, invite.replace_text("INVITE", "CANCEL"))
+    core.send_message(invite, other_gateway)
+    assert core.receive_message(like=invite).status_code == 100
+    assert_nothing_is_pending(phone, core, binding, other_gateway)
+    phone.send_message(received_invite.make_response(487))
+    assert core.receive_final_message(invite).status_code == 487
+
+
+def test_request_that_the_cores_reset_discarded_is_sent_again(cluster, core, open_phone):
+    phones = [open_phone(kind) for kind in ("agent", "library")]
+    for phone in phones:
+        register_phone(phone, core)
+
+    def count_deliveries():
+        return sum(
+            gateway.get_metric("sigedge_sip_deliveries_total", result="delivered")
+            for gateway in cluster.gateways
+        )
+
+    expected_count = count_deliveries() + len(phones)
+    requests = [phone.make_request() for phone in phones]
+    for phone, request in zip(phones, requests):
+        phone.send_message(request)
+    wait_until(lambda: count_deliveries() >= expected_count, "the core's TCP has acknowledged")
+    core.close_connections()
+
+    for _ in requests:
+        core.send_message(core.receive_message(timeout_s=10).make_response(), core.last_source)
+    for phone, request in zip(phones, requests):
+        assert phone.receive_message(like=request).status_code == 200
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["agent", "library"])
+def test_full_table_refuses_new_requests_and_still_absorbs_copies(core, open_phone, kind):
+    phone = open_phone(kind)
+    binding = register_phone(phone, core)
+    # The responses to the last batch take the table beyond its 64 MiB.
+    for _ in range(6):
+        requests = [binding.make_request(core) for _ in range(200)]
+        for request in requests:
+            core.send_message(request)
+        for request in [phone.receive_message() for _ in requests]:
+            phone.send_message(request.make_response(body=bytes(60_000)))
+            assert core.receive_message(like=request).status_code == 200
+    for request, status_code in [(requests[-1], 200), (binding.make_request(core), 480)]:
+        core.send_message(request)
+        assert core.receive_message(like=request, timeout_s=3).status_code == status_code
