@@ -126,6 +126,7 @@ void GatewayWorker::handle_timeout(MonotonicTime now) {
 
 void GatewayWorker::finish_batch(MonotonicTime now) {
   now_ = now;
+  send_ready_requests();
   drain_queue(
       queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
       [&](const MessageKey& key) { relay_.confirm_delivery(now, key); });
@@ -216,6 +217,7 @@ void GatewayWorker::handle_tick() {
   rules_.advance_time(now_);
   pool_.handle_tick(now_);
   transactions_.handle_timeout(now_);
+  connection_selector_.handle_tick(now_);
   update_probe_status();
 
   const RelayStatistics statistics = relay_.get_statistics();

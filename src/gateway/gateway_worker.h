@@ -16,7 +16,7 @@
 #include "gateway/worker_types.h"
 #include "protocol/membership.h"
 #include "protocol/revocations.h"
-#include "sip/transaction_layer.h"
+#include "sip/gateway_transactions.h"
 
 namespace sigedge::gateway {
 
@@ -27,7 +27,7 @@ namespace sigedge::gateway {
 // Call finish_batch() after any other calls, before waiting for input.
 class GatewayWorker final : private RelayOutput,
                             private CorePoolOutput,
-                            private sip::TransactionOutput {
+                            private sip::GatewayTransactionOutput {
  public:
   // `random`, `metrics` and `output` must outlive the worker. Calls no method of `output`.
   GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
@@ -94,7 +94,8 @@ class GatewayWorker final : private RelayOutput,
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
-  void report_response(MonotonicTime now, IdentityHash identity, Duration response_time) override;
+  void report_response(const sip::FirstResponse& response) override;
+  void send_ready_requests();
 
   // gateway_worker_downlink.cc
   void send_to_phone(const EndpointId& endpoint, Bytes message);
@@ -103,7 +104,8 @@ class GatewayWorker final : private RelayOutput,
   void report_transmission(std::uint64_t message_number, ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
   // `outcome` is empty if the Relay refused the message.
-  void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome);
+  void complete_downlink(const sip::TransactionKey& key, std::optional<SendOutcome> outcome,
+                         Bytes content);
   // Does nothing for a response or an ACK.
   void answer_core_request(ByteView forwarded_message, const LocalResponse& response);
 
@@ -128,7 +130,7 @@ class GatewayWorker final : private RelayOutput,
   WorkerMetrics metrics_;
   Relay relay_;
   sip::GatewayRules rules_;
-  sip::TransactionLayer transactions_{sip::TransactionRole::kGateway, *this};
+  sip::GatewayTransactions transactions_{*this};
   CorePool pool_;
   CoreProbes probes_;
   ConnectionSelector connection_selector_;

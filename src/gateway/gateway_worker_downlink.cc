@@ -30,8 +30,7 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
     if (is_request && source.transport == Transport::kTcp) throttle_.count_core_request();
-    transactions_.send_message(now, endpoint, source.transport,
-                               replace_timeout_ack(std::move(decision.message)));
+    transactions_.send_message(now, endpoint, replace_timeout_ack(std::move(decision.message)));
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
@@ -40,7 +39,7 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
 
 void GatewayWorker::send_to_phone(const EndpointId& endpoint, Bytes message) {
   if (message.empty()) return;
-  transactions_.send_message(now_, endpoint, Transport::kUdp, std::move(message));
+  transactions_.send_message(now_, endpoint, std::move(message));
 }
 
 bool GatewayWorker::send_on_flow(sip::FlowMessage message) {
@@ -58,7 +57,8 @@ void GatewayWorker::submit_downlink(sip::FlowMessage message) {
                               {message.timeout, message.fails_fast})) {
     keys_by_message_number_.emplace(*number, message.key);
   } else {
-    complete_downlink(message.key, std::nullopt);
+    // NOLINTNEXTLINE(bugprone-use-after-move): send_message() moves only on success.
+    complete_downlink(message.key, std::nullopt, std::move(message.content));
   }
 }
 
@@ -67,16 +67,16 @@ void GatewayWorker::report_transmission(std::uint64_t /*message_number*/, ByteVi
 }
 
 void GatewayWorker::complete_send(std::uint64_t message_number, SendOutcome outcome,
-                                  Bytes /*message*/) {
+                                  Bytes message) {
   const auto key = keys_by_message_number_.extract(message_number);
   SIGEDGE_CHECK(!key.empty());
-  complete_downlink(key.mapped(), outcome);
+  complete_downlink(key.mapped(), outcome, std::move(message));
 }
 
 void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
-                                      std::optional<SendOutcome> outcome) {
+                                      std::optional<SendOutcome> outcome, Bytes content) {
   metrics_.messages.count_send(outcome);
-  const auto message = transactions_.complete_send(now_, key, outcome);
+  const auto message = transactions_.complete_send(now_, key, outcome, std::move(content));
   if (!message) return;
   const sip::Message parsed = sip::parse_message(to_string_view(message->content));
   const LocalResponse response = select_failure_response(parsed, message->outcome);

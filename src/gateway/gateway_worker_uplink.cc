@@ -77,23 +77,25 @@ void GatewayWorker::forward_request(const sip::Message& request, sip::UplinkDeci
   const EndpointId& endpoint = delivery.key->peer;
   const sip::NextHop next_hop = select_next_hop(endpoint, request, decision);
   const sip::Reception reception =
-      transactions_.receive_message(now_, endpoint, request, next_hop, delivery.identity);
+      transactions_.receive_request(now_, endpoint, request, next_hop, delivery.identity);
   if (reception == sip::Reception::kAbsorb) return queued_confirmations_.push_back(*delivery.key);
   if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
 
   delivery.node = next_hop.peer.address;
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
-  const std::size_t connection_index = connection_selector_.select_connection(
-      now_, delivery.identity,
-      std::hash<std::string_view>()(request.get_value(sip::HeaderType::kCallId)), delivery.size,
-      request.method != "ACK");
-  if (connection_selector_.is_common(connection_index)) {
-    transactions_.watch_response(*delivery.transaction);
-  }
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
-    output_.send_to_core(next_hop.peer, connection_index, *std::move(message));
+    connection_selector_.submit_request(
+        now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
+               request.method == "ACK", next_hop.peer, *std::move(message)});
+    send_ready_requests();
   }
+}
+
+void GatewayWorker::send_ready_requests() {
+  connection_selector_.send_ready_requests([this](CoreRequest request) {
+    output_.send_to_core(request.destination, request.connection_index, std::move(request.message));
+  });
 }
 
 sip::NextHop GatewayWorker::select_next_hop(const EndpointId& endpoint, const sip::Message& request,
@@ -128,9 +130,9 @@ std::optional<CoreMessage> GatewayWorker::start_uplink(const Delivery& delivery,
 void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome outcome,
                                     ByteView unsent_message) {
   const MessageKey& key = *delivery.key;
-  if (delivery.transaction) {
-    transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
-  }
+  const bool may_have_arrived =
+      delivery.transaction &&
+      transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
   if (outcome == DeliveryOutcome::kUnconfirmed) return;
   if (outcome == DeliveryOutcome::kDelivered) return queued_confirmations_.push_back(key);
 
@@ -147,15 +149,14 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
     queued_confirmations_.push_back(key);
   } else if (now_ < delivery.deadline) {
     queued_cancellations_.push_back(key);
-  } else {
+  } else if (!may_have_arrived) {
     // Before the deadline, another gateway could still have delivered a retransmission.
     answer_request({503, "Service Unavailable"}, "no-core");
   }
 }
 
-void GatewayWorker::report_response(MonotonicTime now, IdentityHash identity,
-                                    Duration response_time) {
-  connection_selector_.record_response(now, identity, response_time);
+void GatewayWorker::report_response(const sip::FirstResponse& response) {
+  connection_selector_.record_response(now_, response);
 }
 
 }  // namespace sigedge::gateway

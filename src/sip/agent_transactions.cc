@@ -41,8 +41,8 @@ void AgentTransactions::send_message(MonotonicTime now, Transport source_transpo
 // The timers answer a request that has failed for good.
 void AgentTransactions::complete_send(MonotonicTime now, std::uint64_t message_number,
                                       SendOutcome outcome) {
-  if (const auto entry = keys_by_message_number_.extract(message_number)) {
-    sender_.complete_send(now, entry.mapped(), outcome);
+  if (auto entry = pending_messages_.extract(message_number)) {
+    sender_.complete_send(now, entry.mapped().key, outcome, std::move(entry.mapped().content));
   }
 }
 
@@ -69,8 +69,8 @@ MonotonicTime AgentTransactions::get_next_deadline() const {
 }
 
 bool AgentTransactions::send_on_flow(FlowMessage message) {
-  const auto message_number = output_.send_on_flow(std::move(message.content));
-  if (message_number) keys_by_message_number_[*message_number] = message.key;
+  const auto message_number = output_.send_on_flow(message.content);
+  if (message_number) pending_messages_[*message_number] = std::move(message);
   return message_number.has_value();
 }
 

@@ -73,7 +73,7 @@ class AgentTransactions final : private FlowOutput {
 
   AgentTransactionOutput& output_;
   TransactionSender sender_{*this};
-  absl::flat_hash_map<std::uint64_t, TransactionKey> keys_by_message_number_;
+  absl::flat_hash_map<std::uint64_t, FlowMessage> pending_messages_;  // By message number.
   TransactionTable<Transaction> table_;
   TransactionTimers timers_;
   AgentTransactionStatistics statistics_;

@@ -65,13 +65,15 @@ GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId&
 
 void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& endpoint,
                                           const Message& response) {
-  Record* record = find_request(endpoint, response, response.cseq_method);
+  const TransactionKey key =
+      make_transaction_key(endpoint, response, Side::kFlow, response.cseq_method);
+  Record* record = requests_.find_record(key);
   if (record == nullptr || record->status_code >= 200) return;
   const bool is_invite = response.cseq_method == "INVITE";
-  record->status_code = response.status_code;
-  if (std::exchange(record->is_response_watched, false)) {
+  if (std::exchange(record->status_code, response.status_code) == 0) {
     const MonotonicTime requested_at = record->expires_at - get_record_lifetime(is_invite);
-    output_.report_response(now, record->identity, now - requested_at);
+    output_.report_response(
+        {make_call_key(endpoint, response), key, record->identity, now - requested_at});
   }
   if (is_invite) record->expires_at = now + get_record_lifetime(response.status_code < 200);
 }

@@ -28,11 +28,18 @@ enum class Reception : std::uint8_t {
   kDefer,   // Leave it unacknowledged, because an earlier copy is still queued (P5).
 };
 
+// The first response to a forwarded request, which shows that the core has read it.
+struct FirstResponse {
+  TransactionKey call;
+  TransactionKey transaction;
+  IdentityHash identity{};
+  Duration response_time{};
+};
+
 class GatewayTransactionOutput : public FlowOutput {
  public:
-  // A request of watch_response() has its first response. Must not call the GatewayTransactions.
-  virtual void report_response(MonotonicTime now, IdentityHash identity,
-                               Duration response_time) = 0;
+  // Must not call the GatewayTransactions.
+  virtual void report_response(const FirstResponse& response) = 0;
 };
 
 struct GatewayTransactionStatistics {
@@ -53,8 +60,9 @@ class GatewayTransactions {
   void send_message(MonotonicTime now, const EndpointId& endpoint, Bytes content);
   // As in TransactionSender.
   std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
-                                                  std::optional<SendOutcome> outcome) {
-    return sender_.complete_send(now, key, outcome);
+                                                  std::optional<SendOutcome> outcome,
+                                                  Bytes content) {
+    return sender_.complete_send(now, key, outcome, std::move(content));
   }
 
   // Takes a well-formed request from a flow that the proxy rules would forward to `next_hop`.
@@ -65,8 +73,6 @@ class GatewayTransactions {
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
   // any copy may have reached the core through this gateway.
   bool record_progress(const TransactionKey& key, RequestProgress progress);
-  // Asks for report_response() of a forwarded request.
-  void watch_response(const TransactionKey& key);
 
   void handle_timeout(MonotonicTime now) { requests_.remove_expired_records(now); }
   // Any other call may change the result.
@@ -80,7 +86,6 @@ class GatewayTransactions {
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
     bool may_have_arrived = false;                        // Of any copy.
     bool is_cancelled = false;                            // An INVITE that its CANCEL overtook.
-    bool is_response_watched = false;
   };
   using Record = TransactionTable<PhoneRequest>::Record;
 

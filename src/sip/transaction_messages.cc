@@ -13,6 +13,10 @@ TransactionKey make_transaction_key(const EndpointId& endpoint, const Message& m
                                  message.get_value(HeaderType::kCallId), message.cseq_number)};
 }
 
+TransactionKey make_call_key(const EndpointId& endpoint, const Message& message) {
+  return {endpoint, std::hash<std::string_view>()(message.get_value(HeaderType::kCallId))};
+}
+
 std::string make_reason_header(std::string_view reason) {
   return fmt::format("Sigedge-Reason: {}\r\n", reason);
 }

@@ -48,6 +48,8 @@ struct TransactionKey {
 // `message`. The sent-by is excluded, because copies of a request can pass different gateways.
 TransactionKey make_transaction_key(const EndpointId& endpoint, const Message& message,
                                     Side requester, std::string_view method);
+// Identifies the messages of `endpoint` with the Call-ID of `message`.
+TransactionKey make_call_key(const EndpointId& endpoint, const Message& message);
 
 inline bool is_in_dialog(const Message& request) { return !get_to_tag(request).empty(); }
 inline bool is_initial_invite(const Message& message) {

@@ -3,13 +3,23 @@
 #include <absl/hash/hash.h>
 
 namespace sigedge::sip {
+namespace {
+
+IdentityHash hash_endpoint(const EndpointId& endpoint) {
+  return IdentityHash{absl::HashOf(endpoint)};
+}
+
+}  // namespace
 
 void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoint,
                                      const Message& message, Bytes content) {
   const std::string_view method = message.method;
   if (method == "CANCEL") {
     const auto invite = sends_.find(make_transaction_key(endpoint, message, Side::kPeer, "INVITE"));
-    if (invite != sends_.end()) {
+    if (invite != sends_.end() && !invite->second.waiting_cancel.empty()) return;
+    // Without memory it is sent at once, and the receiver rejects an INVITE that it overtakes.
+    if (invite != sends_.end() &&
+        waiting_cancel_bytes_.try_acquire(hash_endpoint(endpoint), content.size())) {
       invite->second.waiting_cancel = std::move(content);
       return;
     }
@@ -22,7 +32,6 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
                                  : TransactionKey{endpoint, absl::HashOf(message.text)};
   const auto [send, is_new] = sends_.try_emplace(key);
   if (!is_new) return;
-  send->second.content = content;
   // A receiver that has one of these already is not harmed by a second copy.
   if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
     send->second.resubmit_until = now + kResubmissionPeriod;
@@ -38,23 +47,25 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
 }
 
 std::optional<UndeliveredMessage> TransactionSender::complete_send(
-    MonotonicTime now, const TransactionKey& key, std::optional<SendOutcome> outcome) {
+    MonotonicTime now, const TransactionKey& key, std::optional<SendOutcome> outcome,
+    Bytes content) {
   const auto entry = sends_.find(key);
   if (entry == sends_.end()) return std::nullopt;
   entry->second.has_timed_out |= outcome == SendOutcome::kTimedOut;
   if (outcome == SendOutcome::kTimedOut && now < entry->second.resubmit_until &&
-      output_.send_on_flow({key, entry->second.content})) {
+      output_.send_on_flow({key, content})) {
     return std::nullopt;
   }
 
-  Send send = std::move(entry->second);
+  const Send send = std::move(entry->second);
   sends_.erase(entry);
   if (!send.waiting_cancel.empty()) {
+    waiting_cancel_bytes_.release(hash_endpoint(key.endpoint), send.waiting_cancel.size());
     send_message(now, key.endpoint, parse_message(to_string_view(send.waiting_cancel)),
                  send.waiting_cancel);
   }
   if (outcome == SendOutcome::kAcknowledged) return std::nullopt;
-  return UndeliveredMessage{std::move(send.content),
+  return UndeliveredMessage{std::move(content),
                             send.has_timed_out ? SendOutcome::kTimedOut : outcome};
 }
 

@@ -38,8 +38,8 @@ struct UndeliveredMessage {
 
 // Keeps at most one copy of a message on its flow, because the flow retransmits by itself. It
 // resubmits what ends a transaction or a call, so that an outage longer than the flow's timeout
-// leaves no phone ringing, and it keeps a CANCEL from overtaking its INVITE. The flow's limits
-// bound its memory.
+// leaves no phone ringing, and it keeps a CANCEL from overtaking its INVITE. Only the flow keeps a
+// pending message's content, so the flow's limits bound the memory.
 class TransactionSender {
  public:
   explicit TransactionSender(FlowOutput& output) : output_(output) {}
@@ -47,13 +47,14 @@ class TransactionSender {
   // `message` is the parsed `content`.
   void send_message(MonotonicTime now, const EndpointId& endpoint, const Message& message,
                     Bytes content);
-  // Returns the message if it was not acknowledged and is not resubmitted.
+  // `content` is that of the FlowMessage, and `outcome` is empty if the flow refused it. Returns
+  // the message if it was not acknowledged and is not resubmitted.
   std::optional<UndeliveredMessage> complete_send(MonotonicTime now, const TransactionKey& key,
-                                                  std::optional<SendOutcome> outcome);
+                                                  std::optional<SendOutcome> outcome,
+                                                  Bytes content);
 
  private:
   struct Send {
-    Bytes content;
     MonotonicTime resubmit_until;
     bool has_timed_out = false;
     Bytes waiting_cancel;  // Of an INVITE.
@@ -61,6 +62,7 @@ class TransactionSender {
 
   FlowOutput& output_;
   absl::flat_hash_map<TransactionKey, Send> sends_;
+  FairPool waiting_cancel_bytes_{{.capacity = std::size_t{16} << 20}};  // Shared by endpoint.
 };
 
 }  // namespace sigedge::sip

@@ -83,28 +83,46 @@ def test_cancelled_call_does_not_ring_again(cluster, core, phone):
     assert core.receive_final_message(invite).status_code == 487
 
 
-def test_request_that_the_cores_reset_discarded_is_sent_again(cluster, core, open_phone):
-    phones = [open_phone(kind) for kind in ("agent", "library")]
-    for phone in phones:
-        register_phone(phone, core)
-
+def test_request_that_the_core_discarded_unread_is_sent_again(cluster, open_phone):
     def count_deliveries():
         return sum(
             gateway.get_metric("sigedge_sip_deliveries_total", result="delivered")
             for gateway in cluster.gateways
         )
 
-    expected_count = count_deliveries() + len(phones)
+    phones = [open_phone(kind) for kind in ("agent", "library")]
     requests = [phone.make_request() for phone in phones]
-    for phone, request in zip(phones, requests):
-        phone.send_message(request)
-    wait_until(lambda: count_deliveries() >= expected_count, "the core's TCP has acknowledged")
-    core.close_connections()
+    expected_count = count_deliveries() + 2 * len(phones)
+    with open_tcp_core(cluster) as core:
+        for phone in phones:
+            register_phone(phone, core)
+        for phone, request in zip(phones, requests):
+            phone.send_message(request)
+        wait_until(lambda: count_deliveries() >= expected_count, "the core's TCP has acknowledged")
 
-    for _ in requests:
-        core.send_message(core.receive_message(timeout_s=10).make_response(), core.last_source)
-    for phone, request in zip(phones, requests):
-        assert phone.receive_message(like=request).status_code == 200
+    with open_tcp_core(cluster) as core:
+        for _ in requests:
+            core.send_message(core.receive_message(timeout_s=10).make_response(), core.last_source)
+        for phone, request in zip(phones, requests):
+            assert phone.receive_message(like=request).status_code == 200
+
+
+def test_requests_of_a_call_share_a_connection_to_the_core(cluster, core, open_phone):
+    phone = open_phone("library")
+    register_phone(phone, core)
+    for gateway in cluster.gateways:
+        wait_until(
+            lambda: gateway.get_metric("sigedge_gateway_core_connections") == 12,
+            "all connections are open",
+        )
+    for _ in range(50):
+        ack = phone.make_request("ACK")
+        sources = set()
+        for request in (ack, ack.replace_text("ACK", "INVITE")):
+            phone.send_message(request)
+            core.receive_message(like=request)
+            sources.add(core.last_source)
+        assert len(sources) == 1
 
 
 @pytest.mark.slow

@@ -8,48 +8,121 @@
 namespace sigedge::gateway {
 namespace {
 
-TEST(ConnectionSelectorTest, SpreadsABusyIdentityWhoseRequestsAreAnswered) {
-  ConnectionSelector selector(8);
-  const IdentityHash identity{1};
+class ConnectionSelectorTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kCommonCount = 8;
+
+  // Returns the connection, unless the request waits.
+  std::optional<std::size_t> submit_request(std::uint64_t call_number, bool is_ack = false) {
+    selector.submit_request(now, {.call = {{}, call_number},
+                                  .transaction = {{}, ++request_number},
+                                  .is_ack = is_ack,
+                                  .destination = {.transport = Transport::kTcp},
+                                  .message = {.content = Bytes(500), .identity = identity}});
+    const std::vector<CoreRequest> requests = take_ready_requests();
+    return requests.empty() ? std::nullopt : std::optional(requests.back().connection_index);
+  }
+  void record_response(std::uint64_t call_number, std::uint64_t number, Duration time = 20ms) {
+    selector.record_response(now, {{{}, call_number}, {{}, number}, identity, time});
+  }
+  std::vector<CoreRequest> take_ready_requests() {
+    std::vector<CoreRequest> requests;
+    selector.send_ready_requests(
+        [&](CoreRequest request) { requests.push_back(std::move(request)); });
+    return requests;
+  }
+
   MonotonicTime now{1h};
+  IdentityHash identity{1};
+  std::uint64_t request_number = 0;
+  ConnectionSelector selector{kCommonCount};
+};
+
+TEST_F(ConnectionSelectorTest, SpreadsABusyIdentityWhoseRequestsAreAnswered) {
+  std::vector<std::uint64_t> invite_numbers;
   for (std::size_t call_number = 0; call_number < 1000; ++call_number, now += 2ms) {
-    ASSERT_EQ(selector.select_connection(now, identity, call_number, 500, true), call_number % 8);
-    if (call_number >= 10) selector.record_response(now, identity, 20ms);
-    selector.select_connection(now, identity, call_number, 500, /*awaits_response=*/false);
+    ASSERT_EQ(submit_request(call_number), call_number % kCommonCount);
+    invite_numbers.push_back(request_number);
+    if (call_number < 10) continue;
+    record_response(call_number - 10, invite_numbers[call_number - 10]);
+    ASSERT_TRUE(submit_request(call_number - 10, /*is_ack=*/true));
   }
 }
 
-TEST(ConnectionSelectorTest, BoundsTheDelayThatALastingFloodCausesOnCommonConnections) {
-  ConnectionSelector selector(8);
-  const IdentityHash identity{1};
-  std::deque<MonotonicTime> request_times;
-  // The identity sends 4,000 requests a second, and the core answers 1,000.
-  for (MonotonicTime now{1h}; now < MonotonicTime(1h + 60s); now += 1ms) {
-    for (int count = 0; count < 4; ++count) {
-      if (selector.is_common(selector.select_connection(now, identity, 0, 500, true))) {
-        request_times.push_back(now);
+TEST_F(ConnectionSelectorTest, BoundsTheDelayThatALastingFloodCausesOnCommonConnections) {
+  for (const std::uint64_t call_count : {1, 8, 1'000'000}) {
+    selector = ConnectionSelector(kCommonCount);
+    std::deque<std::pair<MonotonicTime, std::uint64_t>> unanswered_requests;
+    // The identity sends 4,000 requests a second, and the core answers 1,000.
+    for (const MonotonicTime end = now + 60s; now < end; now += 1ms) {
+      for (int count = 0; count < 4; ++count) {
+        if (submit_request((request_number + 1) % call_count).value_or(kCommonCount) <
+            kCommonCount) {
+          unanswered_requests.emplace_back(now, request_number);
+        }
       }
+      selector.handle_tick(now);
+      ASSERT_LT(unanswered_requests.size(), 130);
+      if (unanswered_requests.empty()) continue;
+      const auto [sent_at, number] = unanswered_requests.front();
+      record_response(number % call_count, number, now - sent_at);
+      unanswered_requests.pop_front();
     }
-    ASSERT_LT(request_times.size(), 130);
-    if (request_times.empty()) continue;
-    selector.record_response(now, identity, now - request_times.front());
-    request_times.pop_front();
   }
 }
 
-TEST(ConnectionSelectorTest, MovesOnlyAnIdentitysUnansweredBacklogToOneOverflowConnection) {
-  ConnectionSelector selector(8);
-  const MonotonicTime now{1h};
+TEST_F(ConnectionSelectorTest, MovesOnlyAnIdentitysUnansweredBacklogToOneOverflowConnection) {
   std::multiset<std::size_t> overflow_indexes;
   for (std::size_t call_number = 0; call_number < 1000; ++call_number) {
-    const std::size_t index =
-        selector.select_connection(now, IdentityHash{1}, call_number, 500, true);
+    const std::size_t index = submit_request(call_number).value();
     ASSERT_LT(index, selector.get_connection_count());
-    if (!selector.is_common(index)) overflow_indexes.insert(index);
+    if (index >= kCommonCount) overflow_indexes.insert(index);
   }
   ASSERT_FALSE(overflow_indexes.empty());
   EXPECT_EQ(overflow_indexes.count(*overflow_indexes.begin()), 976);
-  EXPECT_TRUE(selector.is_common(selector.select_connection(now, IdentityHash{2}, 0, 500, true)));
+  identity = IdentityHash{2};
+  EXPECT_LT(submit_request(1000).value(), kCommonCount);
+}
+
+TEST_F(ConnectionSelectorTest, KeepsARequestBehindTheAckOfItsCall) {
+  for (std::size_t call_number = 0; call_number < 9; ++call_number) submit_request(call_number);
+  for (std::size_t call_number = 9; call_number < 2000; ++call_number, now += 10ms) {
+    const std::size_t ack_index = submit_request(call_number, /*is_ack=*/true).value();
+    ASSERT_EQ(submit_request(call_number), ack_index);
+  }
+}
+
+TEST_F(ConnectionSelectorTest, ReturnsACallToACommonConnectionOnceItsLatestRequestIsAnswered) {
+  for (std::size_t call_number = 0; call_number <= 24; ++call_number) submit_request(call_number);
+  now += 5s;
+  EXPECT_GE(submit_request(24), kCommonCount);
+  record_response(24, request_number - 1);
+  EXPECT_GE(submit_request(24), kCommonCount);
+  record_response(24, request_number);
+  EXPECT_EQ(submit_request(24), 0);
+}
+
+TEST_F(ConnectionSelectorTest, MovesAFloodingCallOnlyAfterItsEarlierRequestsAreRead) {
+  for (const bool is_answered : {true, false}) {
+    selector = ConnectionSelector(kCommonCount);
+    request_number = 0;
+    while (request_number < 96) ASSERT_EQ(submit_request(3), 3);
+    while (request_number < 200) ASSERT_EQ(submit_request(3), std::nullopt);
+    record_response(3, 95);
+    selector.handle_tick(now += 1s);
+    EXPECT_EQ(submit_request(3), std::nullopt);
+    if (is_answered) {
+      record_response(3, 96);
+    } else {
+      selector.handle_tick(now += 1s);
+    }
+    std::uint64_t expected_number = 96;
+    for (const CoreRequest& request : take_ready_requests()) {
+      EXPECT_EQ(request.transaction.hash, ++expected_number);
+      EXPECT_EQ(request.connection_index, selector.select_overflow_connection(identity));
+    }
+    EXPECT_EQ(expected_number, request_number);
+  }
 }
 
 }  // namespace

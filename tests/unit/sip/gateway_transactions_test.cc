@@ -1,5 +1,7 @@
 #include "sip/gateway_transactions.h"
 
+#include <malloc.h>
+
 #include <variant>
 
 #include "unit/sip/transaction_fixture.h"
@@ -32,7 +34,8 @@ class GatewayTransactionTest : public TransactionTest, private GatewayTransactio
   std::vector<std::string> complete_sends(SendOutcome outcome = SendOutcome::kAcknowledged) {
     std::vector<std::string> failed_messages;
     for (FlowMessage& message : std::exchange(pending_messages, {})) {
-      const auto undelivered = layer.complete_send(now, message.key, outcome);
+      const auto undelivered =
+          layer.complete_send(now, message.key, outcome, std::move(message.content));
       if (undelivered) failed_messages.push_back(copy_text(undelivered->content));
     }
     return failed_messages;
@@ -48,8 +51,7 @@ class GatewayTransactionTest : public TransactionTest, private GatewayTransactio
     pending_messages.push_back(std::move(message));
     return true;
   }
-  void report_response(MonotonicTime /*now*/, IdentityHash /*identity*/,
-                       Duration /*response_time*/) override {}
+  void report_response(const FirstResponse& /*response*/) override {}
 };
 
 TEST_F(GatewayTransactionTest, ResubmitsAFinalResponseForThirtySeconds) {
@@ -69,6 +71,18 @@ TEST_F(GatewayTransactionTest, HoldsACancelWhileItsInviteIsOnTheFlow) {
   EXPECT_THAT(take_flow_messages(), ElementsAre(invite));
   complete_sends();
   EXPECT_THAT(take_flow_messages(), ElementsAre(cancel));
+}
+
+TEST_F(GatewayTransactionTest, KeepsLittleMemoryBesideWhatTheFlowAccountsFor) {
+  const std::string body(60'000, 'x');
+  const std::size_t initial_heap_size = mallinfo2().uordblks;
+  for (int number = 0; number < 500; ++number) {
+    send_message(change_branch(make_request({.body = body}), number));
+    send_message(change_branch(make_request({.method = "CANCEL", .body = body}), number));
+    flow_messages.clear();
+    pending_messages.clear();
+  }
+  EXPECT_LT(mallinfo2().uordblks, initial_heap_size + 3'000'000);
 }
 
 TEST_F(GatewayTransactionTest, AcknowledgesACopyOnlyOnceTheCoreHasTheRequest) {
