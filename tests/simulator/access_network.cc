@@ -52,16 +52,13 @@ void AccessNetwork::attach_phone(const Host& phone) {
 }
 
 void AccessNetwork::send_uplink(const Host& phone, const SocketAddress& destination,
-                                Transport transport, ByteView datagram) {
+                                Transport transport, const std::shared_ptr<Datagram>& datagram) {
   const Duration now = world_.scheduler.get_time();
   Host& proxy = world_.get_hosts(Role::kProxy)[get_host_index(destination)];
-  Packet packet{world_.datagram_checker.record_datagram(datagram),
-                Direction::kUplink,
-                &proxy,
-                {phone.address, transport}};
+  Packet packet{datagram, Direction::kUplink, &proxy, {phone.address, transport}};
   world_.budget_checker.check_uplink(*packet.datagram);
   AccessLink& link = get_link(phone);
-  if (transport == Transport::kTcp) world_.message_checker.check_tcp_fallback(phone);
+  if (transport == Transport::kTcp) world_.delay_checker.check_tcp_fallback(phone);
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
   const std::size_t expiry_count = link.nat.get_expiry_count();

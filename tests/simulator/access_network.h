@@ -50,7 +50,7 @@ class AccessNetwork {
   AccessLink& get_link(const Host& phone) { return links_[phone.index]; }
 
   void send_uplink(const Host& phone, const SocketAddress& destination, Transport transport,
-                   ByteView datagram);
+                   const std::shared_ptr<Datagram>& datagram);
   void send_downlink(Host& proxy, const proxy::PhonePath& path, ByteView datagram);
 
  private:

@@ -64,7 +64,7 @@ void run_congestion(World& world, FaultInjector& injector) {
   const bool is_surge = world.random.generate_bool(50);
   const Duration duration = world.random.generate_duration(5s, is_surge ? 20s : interval * 3 / 2);
   world.record_fault(is_surge ? "fault: surge" : "fault: outage of all phones");
-  world.message_checker.suspend_bound(duration + kSettlingTime);
+  world.delay_checker.suspend_bound(duration + kSettlingTime);
   if (!is_surge) injector.isolate_phones(duration);
   run_traffic(world, duration, is_surge ? kSurgeFactor : 1);
   world.scheduler.write_trace("the cause of the congestion has ended");
@@ -78,7 +78,7 @@ void run_congestion(World& world, FaultInjector& injector) {
     throw Violation("P8", "after the congestion, phones send {}% of their normal control datagrams",
                     100 * final_count / normal_count);
   }
-  world.message_checker.check_tail_delay();
+  world.delay_checker.check_tail_delay();
   for (Capacity* capacity : capacities) *capacity = {};
 }
 

@@ -3,6 +3,11 @@
 #include "simulator/world.h"
 
 namespace sigedge::simulator {
+namespace {
+
+Duration generate_lease_time(SeededRandom& random) { return random.generate_duration(3s, 10s); }
+
+}  // namespace
 
 void ControlPlane::register_proxy(Host& proxy, const ProxyMember& member) {
   proxies_[proxy.index] = member;
@@ -33,12 +38,51 @@ void ControlPlane::write_partition_map(const PartitionMap& map) {
 
 void ControlPlane::stall_watch(const Host& host, Duration duration) {
   world_.scheduler.write_trace("watch of {} stalls: duration_ms={}", host.name, duration / 1ms);
-  watch_stalled_until_[&host] = world_.scheduler.get_time() + duration;
+  Duration& end = watch_stalled_until_[&host];
+  end = std::max(end, world_.scheduler.get_time() + duration);
+}
+
+void ControlPlane::disconnect_host(const Host& host, Duration duration) {
+  stall_watch(host, duration);
+  const Duration lease_time = generate_lease_time(world_.random);
+  if (duration <= lease_time || !lease_numbers_.contains(&host)) return;
+  world_.scheduler.schedule_task(lease_time, [this, &host] {
+    world_.scheduler.write_trace("lease of {} expires", host.name);
+    disconnected_hosts_.insert(&host);
+    notify_watchers();
+  });
+  world_.scheduler.schedule_task(duration, [this, &host] {
+    disconnected_hosts_.extract(&host);
+    notify_watchers();
+  });
+}
+
+std::vector<ProxyMember> ControlPlane::list_proxies() const {
+  std::vector<ProxyMember> members;
+  for (const auto& [index, member] : proxies_) {
+    const Host& proxy = world_.get_hosts(Role::kProxy)[index];
+    if (!disconnected_hosts_.contains(&proxy)) members.push_back(member);
+  }
+  return members;
+}
+
+// The port of a trunk address is the worker's index.
+std::vector<GatewayMember> ControlPlane::list_gateways() const {
+  std::vector<GatewayMember> members;
+  for (const std::size_t index : gateways_) {
+    const Host& gateway = world_.get_hosts(Role::kGateway)[index];
+    if (disconnected_hosts_.contains(&gateway)) continue;
+    GatewayMember& member = members.emplace_back(GatewayMember{.name = gateway.name});
+    for (std::size_t port = 0; port < world_.parameters.gateway_worker_count; ++port) {
+      member.trunk_addresses.push_back({gateway.address.ip, static_cast<std::uint16_t>(port)});
+    }
+  }
+  return members;
 }
 
 void ControlPlane::grant_lease(Host& host) {
   host.add_exit_hook([this, &host, lease_number = ++lease_numbers_[&host]] {
-    world_.scheduler.schedule_task(world_.random.generate_duration(3s, 10s), [=, this, &host] {
+    world_.scheduler.schedule_task(generate_lease_time(world_.random), [=, this, &host] {
       if (lease_numbers_[&host] == lease_number) remove_registration(host);
     });
   });
@@ -46,7 +90,7 @@ void ControlPlane::grant_lease(Host& host) {
 }
 
 void ControlPlane::notify_watchers() {
-  for (const Role role : {Role::kProxy, Role::kStore}) {
+  for (const Role role : {Role::kProxy, Role::kGateway, Role::kStore}) {
     for (Host& host : world_.get_hosts(role)) {
       if (!host.is_running()) continue;
       const Duration delay =

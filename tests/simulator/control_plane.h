@@ -22,10 +22,11 @@ class ControlPlane {
   std::uint32_t allocate_generation() { return ++last_generation_; }
   // `host` sees no change for `duration`.
   void stall_watch(const Host& host, Duration duration);
+  // As stall_watch(). The lease of `host` may also expire, and it registers again afterwards.
+  void disconnect_host(const Host& host, Duration duration);
 
-  // The keys are host indexes.
-  [[nodiscard]] const std::map<std::size_t, ProxyMember>& get_proxies() const { return proxies_; }
-  [[nodiscard]] const std::set<std::size_t>& get_gateways() const { return gateways_; }
+  [[nodiscard]] std::vector<ProxyMember> list_proxies() const;
+  [[nodiscard]] std::vector<GatewayMember> list_gateways() const;
   [[nodiscard]] const std::shared_ptr<const PartitionMap>& get_partition_map() const {
     return partition_map_;
   }
@@ -35,12 +36,13 @@ class ControlPlane {
   void notify_watchers();
 
   World& world_;
-  std::map<std::size_t, ProxyMember> proxies_;
+  std::map<std::size_t, ProxyMember> proxies_;  // By host index, as is the next.
   std::set<std::size_t> gateways_;
   std::shared_ptr<const PartitionMap> partition_map_;
   std::uint32_t last_generation_ = 0;
   std::map<const Host*, std::uint64_t> lease_numbers_;
   std::map<const Host*, Duration> watch_stalled_until_;
+  std::multiset<const Host*> disconnected_hosts_;  // Whose leases have expired.
 };
 
 }  // namespace sigedge::simulator

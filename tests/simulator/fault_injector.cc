@@ -1,5 +1,6 @@
 #include "simulator/fault_injector.h"
 
+#include "simulator/core_process.h"
 #include "simulator/phone_process.h"
 
 namespace sigedge::simulator {
@@ -13,18 +14,17 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
 void FaultInjector::inject_any_fault() {
   if (random_.generate_bool(15)) return change_membership();
   if (random_.generate_bool(20)) return inject_access_fault();
+  if (random_.generate_bool(15)) return inject_link_fault();
   if (random_.generate_bool(75)) {
-    return run_random_action(
-        {{"fault: crash", &FaultInjector::crash_any_host},
-         {"fault: pause", &FaultInjector::pause_any_host},
-         {"fault: isolation", &FaultInjector::isolate_any_host},
-         {"fault: partition", &FaultInjector::partition_host_pair},
-         {"fault: disk rollback", &FaultInjector::lose_disk},
-         {"fault: core node", &FaultInjector::fail_core_node},
-         {"fault: gateway without core", &FaultInjector::cut_gateway_from_core}});
+    return run_random_action({{"fault: crash", &FaultInjector::crash_any_host},
+                              {"fault: pause", &FaultInjector::pause_any_host},
+                              {"fault: isolation", &FaultInjector::isolate_any_host},
+                              {"fault: partition", &FaultInjector::partition_host_pair},
+                              {"fault: disk rollback", &FaultInjector::lose_disk},
+                              {"fault: core node", &FaultInjector::fail_core_node}});
   }
   run_random_action({{"fault: frozen clock", &FaultInjector::freeze_proxy},
-                     {"fault: zone", &FaultInjector::fail_zone},
+                     {"fault: zone", &FaultInjector::fail_whole_zone},
                      {"fault: crash of a whole role", &FaultInjector::restart_role},
                      {"fault: loss of all disks", &FaultInjector::lose_all_disks},
                      {"fault: full disk", &FaultInjector::fill_disk},
@@ -68,12 +68,6 @@ RouteLoss FaultInjector::fail_proxy() {
   }
 }
 
-void FaultInjector::cut_trunk() {
-  Host& proxy = choose_serving_proxy();
-  Host& gateway = world_.choose_host(Role::kGateway);
-  partition_hosts(proxy, gateway);
-}
-
 void FaultInjector::run_random_action(std::initializer_list<Action> actions) {
   disk_snapshots_.push_back(world_.store_hardware[unreliable_store_.index].disk);
   const Action action = random_.choose_value(actions);
@@ -103,32 +97,19 @@ void FaultInjector::isolate_any_host() {
   isolate_host(host, roles, generate_fault_duration());
 }
 
-void FaultInjector::partition_host_pair() {
-  using enum Role;
-  Host& first = choose_any_host();
-  Role second_role = kProxy;
-  if (first.role == kProxy) second_role = random_.choose_value({kPhone, kGateway, kStore});
-  if (first.role == kStore) second_role = random_.choose_value({kProxy, kStore});
-  partition_hosts(first, world_.choose_host(second_role));
-}
-
-void FaultInjector::partition_hosts(Host& first, Host& second) {
-  const Duration duration = generate_fault_duration();
-  const std::string_view direction = random_.choose_value({"->", "<-", "<->"});
-  world_.scheduler.write_trace("{} {} {} is blocked: duration_ms={}", first.name, direction,
-                               second.name, duration / 1ms);
-  if (direction != "<-") block_traffic(first, second, duration);
-  if (direction != "->") block_traffic(second, first, duration);
-}
-
-void FaultInjector::fail_zone() {
+void FaultInjector::fail_zone(std::span<const Role> roles) {
   const std::string zone = choose_serving_proxy().zone;
   const Duration duration = generate_fault_duration();
-  for (const Role role : {Role::kProxy, Role::kStore}) {
+  for (const Role role : roles) {
+    if (role == Role::kGateway) world_.message_checker.record_gateway_fault(duration);
     for (Host& host : world_.get_hosts(role)) {
       if (host.zone == zone) crash_host(host, duration);
     }
   }
+}
+
+void FaultInjector::fail_whole_zone() {
+  fail_zone(std::array{Role::kProxy, Role::kGateway, Role::kStore, Role::kCore});
 }
 
 void FaultInjector::restart_role() {
@@ -177,21 +158,22 @@ void FaultInjector::restart_phone() {
 
 // Under a delivery bound, the first node of the core never fails.
 void FaultInjector::fail_core_node() {
-  const auto& members = world_.core_network.get_members();
-  const std::size_t index = random_.generate_integer(0, members.size() - 1);
-  if (index == 0 && world_.parameters.has_delivery_bound()) return;
-  using enum CoreCondition;
-  const CoreCondition condition = random_.choose_value({kRefusing, kHung, kDown});
-  world_.core_network.fail_node(members[index].address, condition, generate_fault_duration());
+  Host& node = world_.choose_host(Role::kCore);
+  if (!node.is_running() || (node.index == 0 && world_.parameters.has_delivery_bound())) return;
+  const Duration duration = generate_fault_duration();
+  if (random_.generate_bool(33)) {
+    exempt_core_node(node, duration);
+    crash_host(node, duration);
+  } else {
+    node.get_process<CoreProcess>().set_condition(
+        random_.choose_value({CoreCondition::kRefusing, CoreCondition::kHung}), duration);
+  }
 }
 
-// Under a delivery bound, only the first gateway loses the core, and only while another serves.
-void FaultInjector::cut_gateway_from_core() {
-  const bool has_bound = world_.parameters.has_delivery_bound();
-  if (has_bound && world_.list_active_hosts(Role::kGateway).size() < 2) return;
-  const Host& gateway =
-      has_bound ? world_.get_hosts(Role::kGateway).front() : world_.choose_host(Role::kGateway);
-  world_.core_network.cut_off_gateway(gateway, generate_fault_duration());
+// A transaction fails with its core node, which serves again once gateways have reconnected.
+void FaultInjector::exempt_core_node(const Host& node, Duration duration) {
+  constexpr Duration kMaxReconnectTime = 2s;
+  world_.delay_checker.suspend_bound(duration + kMaxReconnectTime, &node);
 }
 
 Duration FaultInjector::generate_fault_duration() {
@@ -224,19 +206,12 @@ RouteLoss FaultInjector::crash_host(Host& host, Duration duration) {
   return is_silent ? RouteLoss::kSilent : RouteLoss::kCrash;
 }
 
-void FaultInjector::block_traffic(Host& source, const Host& destination, Duration duration) {
-  world_.scheduler.schedule_task(
-      duration, [&source, entry = source.blocked_destinations.insert(&destination)] {
-        source.blocked_destinations.erase(entry);
-      });
-}
-
 void FaultInjector::isolate_host(Host& host, std::span<const Role> roles, Duration duration) {
   std::string role_names;
   for (const Role role : roles) {
     for (Host& peer : world_.get_hosts(role)) {
-      block_traffic(host, peer, duration);
-      block_traffic(peer, host, duration);
+      host.block_traffic(peer, duration);
+      peer.block_traffic(host, duration);
     }
     role_names += fmt::format(" {}", kRoleNames[static_cast<std::size_t>(role)]);
   }

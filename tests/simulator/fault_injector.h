@@ -23,7 +23,12 @@ class FaultInjector {
   // Each affects a proxy that serves a phone, most of the time.
   RouteLoss fail_proxy();
   void cut_trunk();
-  void fail_zone();
+  void fail_zone(std::span<const Role> roles);
+  void cut_off_zone();  // From the other zones, but not from phones.
+  // Cuts the link between two nodes.
+  void cut_one_link();
+  // Cuts any set of links between nodes.
+  void inject_link_fault();
   // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
 
@@ -37,6 +42,11 @@ class FaultInjector {
     void (FaultInjector::*method)();
   };
 
+  struct Cut {
+    std::string_view direction;  // "->", "<-" or "<->".
+    Duration duration{};
+  };
+
   void run_random_action(std::initializer_list<Action> actions);
 
   // fault_injector.cc
@@ -44,7 +54,6 @@ class FaultInjector {
   void pause_any_host();
   void freeze_proxy();
   void isolate_any_host();
-  void partition_host_pair();
   void restart_role();
   void lose_disk();
   void lose_all_disks();
@@ -53,16 +62,25 @@ class FaultInjector {
   void stall_watch();
   void restart_phone();
   void fail_core_node();
-  void cut_gateway_from_core();
+  void fail_whole_zone();
 
   Duration generate_fault_duration();
+  void exempt_core_node(const Host& node, Duration duration);
   Host& choose_any_host();
   Host& choose_serving_proxy();
   RouteLoss crash_host(Host& host, Duration duration);
-  void partition_hosts(Host& first, Host& second);
-  void block_traffic(Host& source, const Host& destination, Duration duration);
   void isolate_host(Host& host, std::span<const Role> roles, Duration duration);
   void replace_disk(Host& store, const store::MemoryDisk& disk);
+
+  // link_faults.cc
+  void divide_network();
+  void cut_random_links();
+  void partition_host_pair();
+  void cut_gateway_from_core();
+  Cut generate_cut();
+  void cut_off_nodes(const std::function<bool(const Host&)>& is_selected, Cut cut);
+  void visit_links(const std::function<void(Host&, Host&)>& visitor);
+  void cut_link(Host& left, Host& right, Cut cut);
 
   // access_faults.cc
   void rebind_phone();

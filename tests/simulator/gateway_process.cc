@@ -5,16 +5,23 @@
 namespace sigedge::simulator {
 
 GatewayProcess::GatewayProcess(World& world, Host& host) : world_(world), host_(host) {
-  GatewayWorkerId id{
-      .process_id = world.random.generate_u64(),
-      .worker_count = static_cast<std::uint16_t>(world.parameters.gateway_worker_count)};
-  for (; id.worker_index < id.worker_count; ++id.worker_index)
-    workers_.emplace_back(world, host, id);
+  gateway::GatewayWorkerOptions options{
+      .gateway_name = host.name,
+      .id = {.process_id = world.random.generate_u64(),
+             .worker_count = static_cast<std::uint16_t>(world.parameters.gateway_worker_count)},
+      .probe_secret = world.random.generate_u64(),
+      .sip = {.advertised_address = std::string(kGatewayDomain),
+              .identity_domain = std::string(kGatewayDomain)}};
+  for (; options.id.worker_index < options.id.worker_count; ++options.id.worker_index) {
+    workers_.emplace_back(world, host, options, metrics_);
+  }
   world.control_plane.register_gateway(host);
+  update_view();
 }
 
-std::size_t GatewayProcess::send_message(const Host& phone, std::size_t size) {
-  return world_.random.choose_element(workers_).send_message(phone, size);
+void GatewayProcess::update_view() {
+  const std::vector<GatewayMember> gateways = world_.control_plane.list_gateways();
+  for (GatewayThread& worker : workers_) worker.set_gateways(gateways);
 }
 
 void GatewayProcess::accept_stream(Stream& stream) {
@@ -22,7 +29,7 @@ void GatewayProcess::accept_stream(Stream& stream) {
 }
 
 void GatewayProcess::start_drain() {
-  for (GatewayWorker& worker : workers_) worker.start_drain();
+  for (GatewayThread& worker : workers_) worker.start_drain();
   host_.post_periodic_task(
       gateway::kGatewayTickInterval,
       [this, drain = gateway::Drain{host_.read_clock()}] { check_drain(drain); });
@@ -30,7 +37,7 @@ void GatewayProcess::start_drain() {
 
 void GatewayProcess::check_drain(const gateway::Drain& drain) {
   MonotonicTime last_busy_time;
-  for (const GatewayWorker& worker : workers_) {
+  for (const GatewayThread& worker : workers_) {
     last_busy_time = std::max(last_busy_time, worker.get_last_busy_time());
   }
   if (drain.get_state(host_.read_clock(), last_busy_time) == gateway::DrainState::kBusy) return;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "simulator/gateway_worker.h"
+#include "simulator/gateway_thread.h"
 
 namespace sigedge::simulator {
 
@@ -10,8 +10,7 @@ class GatewayProcess final : public Process {
  public:
   GatewayProcess(World& world, Host& host);
 
-  // Any worker may send it. Returns the message's index in the MessageChecker.
-  std::size_t send_message(const Host& phone, std::size_t size);
+  void update_view() override;
   void accept_stream(Stream& stream) override;
   void start_drain() override;
 
@@ -20,7 +19,8 @@ class GatewayProcess final : public Process {
 
   World& world_;
   Host& host_;
-  std::deque<GatewayWorker> workers_;
+  service::MetricsRegistry metrics_;
+  std::deque<GatewayThread> workers_;
 };
 
 }  // namespace sigedge::simulator

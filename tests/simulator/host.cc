@@ -22,6 +22,7 @@ Host::Host(Scheduler& scheduler, SeededRandom& random, Role role, std::size_t in
 void Host::start_process(const std::function<std::unique_ptr<Process>()>& create_process) {
   SIGEDGE_CHECK(!is_running());
   scheduler_.write_trace("{} starts", name);
+  record_change();
   clock_offset_ = random_.choose_value<Duration>({1s, 1000h}) - scheduler_.get_time();
   process_ = create_process();
 }
@@ -29,6 +30,7 @@ void Host::start_process(const std::function<std::unique_ptr<Process>()>& create
 void Host::kill_process() {
   if (!is_running()) return;
   scheduler_.write_trace("{} exits", name);
+  record_change();
   ++process_number_;
   is_paused_ = false;
   deferred_tasks_.clear();
@@ -45,6 +47,14 @@ void Host::pause_process(Duration duration, bool freezes_clock) {
     if (process_number != process_number_) return;
     if (freezes_clock) clock_offset_ -= duration;
     resume_process();
+  });
+}
+
+void Host::block_traffic(const Host& destination, Duration duration) {
+  record_change();
+  scheduler_.schedule_task(duration, [this, entry = blocked_destinations.insert(&destination)] {
+    blocked_destinations.erase(entry);
+    record_change();
   });
 }
 
@@ -67,6 +77,7 @@ void Host::deliver_input(Task task) {
 
 void Host::resume_process() {
   scheduler_.write_trace("{} resumes", name);
+  record_change();
   is_paused_ = false;
   // An event loop may see either its expired timers or its readable sockets first.
   if (random_.generate_bool(50)) std::swap(deferred_tasks_, deferred_inputs_);

@@ -14,9 +14,10 @@
 
 namespace sigedge::simulator {
 
-enum class Role : std::uint8_t { kPhone, kProxy, kGateway, kStore };
-inline constexpr std::array kRoles = {Role::kPhone, Role::kProxy, Role::kGateway, Role::kStore};
-inline constexpr std::array kRoleNames = {"phone", "proxy", "gateway", "store"};
+enum class Role : std::uint8_t { kPhone, kProxy, kGateway, kStore, kCore };
+inline constexpr std::array kRoles = {Role::kPhone, Role::kProxy, Role::kGateway, Role::kStore,
+                                      Role::kCore};
+inline constexpr std::array kRoleNames = {"phone", "proxy", "gateway", "store", "core"};
 
 class Host;
 class Stream;
@@ -28,9 +29,9 @@ using ProcessId = std::pair<const Host*, std::uint32_t>;
 class Process {
  public:
   virtual ~Process() = default;
-  // Gateways and stores listen for streams. `stream` is the server's end.
+  // Gateways, stores and core nodes listen for streams. `stream` is the server's end.
   virtual void accept_stream(Stream& /*stream*/) {}
-  // Proxies and stores watch the control plane.
+  // Proxies, gateways and stores watch the control plane.
   virtual void update_view() {}
   // Proxies and gateways exit once they have drained.
   virtual void start_drain() {}
@@ -47,6 +48,10 @@ class Host {
   void kill_process();
   // If `freezes_clock`, the monotonic clock stops too, as in a suspended virtual machine.
   void pause_process(Duration duration, bool freezes_clock);
+  // Nothing that it sends reaches `destination` for `duration`.
+  void block_traffic(const Host& destination, Duration duration);
+  // A fault of this host has started or ended.
+  void record_change() { changed_at_ = scheduler_.get_time(); }
 
   // Runs `task` in the current process after `delay`, or when the process resumes after that.
   void post_task(Duration delay, Task task);
@@ -62,6 +67,7 @@ class Host {
   }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] Duration get_stable_time() const { return scheduler_.get_time() - changed_at_; }
   [[nodiscard]] ProcessId get_process_id() const { return {this, process_number_}; }
   [[nodiscard]] MonotonicTime read_clock() const {
     return MonotonicTime(scheduler_.get_time() + clock_offset_);
@@ -91,6 +97,7 @@ class Host {
   std::unique_ptr<Process> process_;
   std::uint32_t process_number_ = 0;
   Duration clock_offset_{};
+  Duration changed_at_{};
   bool is_paused_ = false;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> deferred_inputs_;

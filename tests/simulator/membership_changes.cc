@@ -42,7 +42,7 @@ void FaultInjector::drain_node(Role role) {
   std::vector<Host*> hosts = world_.list_active_hosts(role);
   std::erase_if(hosts, [&](const Host* host) {
     return role == Role::kProxy ? !host->get_process<ProxyProcess>().is_ready()
-                                : world_.core_network.is_cut_off(*host);
+                                : !host->is_connected_to(world_.get_hosts(Role::kCore).front());
   });
   if (hosts.size() < 2) return;
   Host& host = *random_.choose_element(hosts);

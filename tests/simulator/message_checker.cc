@@ -1,189 +1,166 @@
 #include "simulator/message_checker.h"
 
-#include "protocol/limits.h"
 #include "simulator/world.h"
+#include "sip/gateway_rules.h"
 
 namespace sigedge::simulator {
 
-Bytes make_message_content(std::size_t index, std::size_t size) {
-  Bytes content(size);
-  // The period is a prime, so that no two fragments of a message are equal.
-  for (std::size_t offset = 0; offset < size; ++offset) content[offset] = (index + offset) % 251;
-  ByteWriter(MutableByteView(content)).write_u64(index);
-  return content;
-}
-
-std::size_t MessageChecker::record_send(const Host& sender, const Host& phone, std::size_t size) {
+std::size_t MessageChecker::record_request(const Host& sender, const Host& phone,
+                                           std::size_t size) {
   const std::size_t index = messages_.size();
   world_.scheduler.write_trace("{} sends message {} of {}: size={}", sender.name, index, phone.name,
                                size);
-  world_.count_event("message sent");
-  messages_.push_back({&sender, &phone, size, world_.scheduler.get_time()});
-  Message& message = messages_.back();
-  message.has_bound =
-      world_.parameters.has_delivery_bound() && message.sent_at >= bound_resumes_at_;
-  update_exemption(message);
-  world_.scheduler.schedule_task(
-      kMaxTakeoverDelay + world_.access_network.get_link(phone).one_way_delay,
-      [this, index] { check_delivery_deadline(index); });
+  world_.count_event("request sent");
+  messages_.push_back({.sender = &sender,
+                       .phone = &phone,
+                       .size = size,
+                       .overlaps_gateway_fault = world_.scheduler.get_time() < gateway_fault_end_});
+  const bool is_uplink = &sender == &phone;
+  world_.delay_checker.record_send(phone, is_uplink ? Direction::kUplink : Direction::kDownlink,
+                                   is_uplink ? nullptr : &sender, size);
   return index;
 }
 
-std::size_t MessageChecker::check_reception(const Host& receiver, std::string_view identity,
-                                            ByteView content) {
-  const std::size_t index = ByteReader(content).read_u64();
-  world_.scheduler.write_trace("{} receives message {} of {}", receiver.name, index, identity);
-  if (index >= messages_.size() || identity != messages_[index].phone->name ||
-      messages_[index].is_uplink() != (receiver.role == Role::kGateway) ||
-      !std::ranges::equal(content, make_message_content(index, messages_[index].size))) {
-    throw Violation("P4", "{} output {} bytes of {} that were not sent to it", receiver.name,
-                    content.size(), identity);
-  }
-  Message& message = messages_[index];
-  if (!message.receivers.insert(receiver.get_process_id()).second) {
-    throw Violation("I8", "{} output message {} twice", receiver.name, index);
-  }
-  check_unsent_outcome(index);
-  if (is_hitless_) check_hitless_delivery(index);
-  if (message.receivers.size() > 1 && !message.may_be_repeated &&
-      world_.parameters.has_delivery_bound()) {
-    throw Violation("I8", "two gateways output message {}, and neither has failed", index);
-  }
+std::size_t MessageChecker::record_response(std::size_t request_index) {
+  const std::size_t index = messages_.size();
+  Message& request = messages_[request_index];
+  const Host& phone = *request.phone;
+  world_.scheduler.write_trace("{} sends message {}, its response to message {}", phone.name, index,
+                               request_index);
+  world_.delay_checker.record_send(phone, Direction::kUplink, request.sender, 0);
+  request.response_indexes.push_back(index);
+  messages_.push_back({.sender = &phone, .phone = &phone});
   return index;
 }
 
-void MessageChecker::record_delivery(std::size_t index) {
-  Message& message = messages_[index];
-  if (message.delivered_at) return;
-  const Duration now = world_.scheduler.get_time();
-  message.delivered_at = now;
-  world_.count_event("message delivered");
-  if (!message.has_bound ||
-      world_.access_network.get_link(*message.phone).has_outage(message.sent_at, now))
-    return;
-  world_.statistics.max_takeover_delay =
-      std::max(world_.statistics.max_takeover_delay, compute_added_delay(message, now));
-}
+void MessageChecker::record_timeout(std::size_t index) { messages_[index].has_timed_out = true; }
 
 void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
-  constexpr std::array kOutcomeNames = {"message acknowledged", "message timed out",
-                                        "message unreachable", "message without trunk"};
-  const std::string_view outcome_name = kOutcomeNames[static_cast<std::size_t>(outcome)];
   Message& message = messages_[index];
-  world_.count_event(outcome_name);
-  world_.scheduler.write_trace("{} completes message {} of {}: {}", message.sender->name, index,
-                               message.phone->name, outcome_name);
+  const bool is_acknowledged = outcome == SendOutcome::kAcknowledged;
+  world_.count_event(is_acknowledged ? "message acknowledged" : "message timed out");
+  world_.scheduler.write_trace("{} completes message {}: is_acknowledged={}", message.sender->name,
+                               index, is_acknowledged);
   if (std::exchange(message.outcome, outcome)) {
     throw Violation("P5", "message {} was completed twice", index);
   }
-  if (outcome == SendOutcome::kAcknowledged && !message.delivered_at) {
+  if (is_acknowledged && message.delivered_copies.empty()) {
     throw Violation("P5", "message {} was acknowledged, but not delivered", index);
   }
-  check_unsent_outcome(index);
 }
 
-void MessageChecker::record_core_loss(const Host& gateway) {
-  for (Message& message : messages_) {
-    if (!message.outcome && message.receivers.contains(gateway.get_process_id()))
-      message.may_be_repeated = true;
-  }
-}
-
-void MessageChecker::suspend_bound(Duration duration) {
-  bound_resumes_at_ = world_.scheduler.get_time() + duration;
-  for (Message& message : messages_) message.has_bound = false;
-}
-
-void MessageChecker::update_exemptions() {
-  for (Message& message : messages_) update_exemption(message);
-}
-
-void MessageChecker::check_tcp_fallback(const Host& phone) const {
-  const AccessLink& link = world_.access_network.get_link(phone);
-  if (is_hitless_ && link.impairments.empty() && link.outages.empty() &&
-      world_.parameters.profile >= Profile::kAccess) {
-    throw Violation("hitless takeover", "{} uses TCP, although UDP works", phone.name);
-  }
-}
-
-void MessageChecker::check_tail_delay() const {
-  constexpr Duration kMaxTailDelay = 500ms;
-  std::size_t message_count = 0;
-  std::size_t late_count = 0;
-  for (const Message& message : messages_) {
-    if (!message.has_bound || !message.delivered_at) continue;
-    ++message_count;
-    if (compute_added_delay(message, *message.delivered_at) >= kMaxTailDelay) ++late_count;
-  }
-  if (late_count > (message_count + 99) / 100) {
-    throw Violation("P8", "after the congestion, {} of {} messages took over {} ms", late_count,
-                    message_count, kMaxTailDelay / 1ms);
-  }
-}
-
-bool MessageChecker::has_pending_deadline() const {
-  return std::ranges::any_of(
-      messages_, [](const Message& message) { return message.has_bound && !message.delivered_at; });
-}
-
-void MessageChecker::update_exemption(Message& message) const {
-  if (message.has_bound && !message.delivered_at && !message.is_uplink() &&
-      world_.route_checker.is_exempt_from_downlink(*message.phone)) {
-    message.has_bound = false;
-    world_.count_event("message exempt, because its phone has no route");
-  }
-}
-
-Duration MessageChecker::compute_added_delay(const Message& message, Duration time) const {
-  return time - message.sent_at - world_.access_network.get_link(*message.phone).one_way_delay;
-}
-
-void MessageChecker::check_hitless_delivery(std::size_t index) const {
-  // Up to two proxies may report the phone absent, or a copy may be redirected.
-  constexpr int kMaxTrunkCrossingCount = 5;
-  constexpr Duration kMaxAccessJitter = 3ms;
-  const Message& message = messages_[index];
-  // In a longer burst, jitter can move a datagram out of the replay window, which loses it.
-  constexpr std::size_t kMaxBurstSize = 4 * kFragmentSize;
-  std::size_t burst_size = 0;
-  for (const Message& other : messages_) {
-    if (other.phone == message.phone && std::chrono::abs(other.sent_at - message.sent_at) < 50ms)
-      burst_size += other.size;
-  }
-  const Duration now = world_.scheduler.get_time();
-  if (burst_size > kMaxBurstSize || !world_.access_network.get_link(*message.phone).outages.empty())
-    return;
-
-  const Duration delay = compute_added_delay(message, now);
-  world_.count_event("message checked for hitless delivery");
-  if (delay > kMaxTrunkCrossingCount * world_.parameters.max_stream_delay + kMaxAccessJitter) {
-    throw Violation("hitless takeover", "message {} of {} was delayed by {} ms", index,
-                    message.phone->name, delay / 1ms);
-  }
-}
-
-// The core sends such a request again through another gateway, so it would execute twice.
-void MessageChecker::check_unsent_outcome(std::size_t index) const {
-  const Message& message = messages_[index];
-  if (message.outcome == SendOutcome::kNoTrunk && !message.receivers.empty()) {
-    throw Violation("I8", "message {} was reported as not sent, but was delivered", index);
-  }
-}
-
-void MessageChecker::check_delivery_deadline(std::size_t index) {
+void MessageChecker::check_request_at_core(const Host& node, ProcessId gateway,
+                                           const sip::Message& request) {
+  const std::size_t index = find_request(request);
   Message& message = messages_[index];
-  update_exemption(message);
-  if (message.delivered_at || !message.has_bound) return;
-  const AccessLink& link = world_.access_network.get_link(*message.phone);
-  const Duration deadline = link.extend_deadline(
-      message.sent_at, message.sent_at + kMaxTakeoverDelay + link.one_way_delay);
-  if (const Duration now = world_.scheduler.get_time(); now < deadline) {
-    return world_.scheduler.schedule_task(deadline - now,
-                                          [this, index] { check_delivery_deadline(index); });
+  const std::string identity = sip::make_identity_uri(message.sender->name, kGatewayDomain);
+  check_content(node, request,
+                request.get_value(sip::HeaderType::kAssertedIdentity) == '<' + identity + '>');
+  world_.scheduler.write_trace("{} has sent message {}", gateway.first->name, index);
+  record_delivery(node, index, 0);
+  if (!message.delivering_processes.insert(gateway).second) {
+    throw Violation("I8", "{} delivered message {} twice", gateway.first->name, index);
   }
-  throw Violation("P2", "{} message {} of {} was not delivered within {} s",
-                  message.is_uplink() ? "uplink" : "downlink", index, message.phone->name,
-                  kMaxTakeoverDelay / 1s);
+  if (message.delivering_processes.size() == 1) return;
+  if (!message.has_timed_out) {
+    throw Violation("P5", "message {} reached the core twice without a timeout", index);
+  }
+  if (world_.parameters.has_delivery_bound() && !message.overlaps_gateway_fault) {
+    throw Violation("I8", "two gateways delivered message {}, and neither has failed", index);
+  }
+  world_.count_event("request delivered again after a timeout");
+}
+
+void MessageChecker::check_response_at_core(const Host& node, const sip::Message& response) {
+  if (!get_local_reason(response).empty()) return check_local_response(node, response);
+  const std::size_t request_index = find_request(response);
+  Message& request = messages_[request_index];
+  if (request.sender != &node || request.response_indexes.empty()) {
+    throw Violation("P4", "{} received a response {} to message {} that was not sent to it",
+                    node.name, response.status_code, request_index);
+  }
+  request.is_answered = true;
+  for (const std::size_t index : request.response_indexes) record_delivery(node, index, 0);
+}
+
+void MessageChecker::check_message_at_phone(const Host& phone, const sip::Message& message) {
+  const std::size_t index = find_request(message);
+  Message& request = messages_[index];
+  if (message.is_request()) {
+    check_content(phone, message, request.phone == &phone && request.sender != &phone);
+    record_delivery(phone, index, get_copy_index(message));
+  } else if (request.sender != &phone) {
+    throw Violation("P4", "{} received a response to message {} of another", phone.name, index);
+  } else if (!get_local_reason(message).empty()) {
+    check_local_response(phone, message);
+  } else {
+    request.is_answered = true;
+  }
+}
+
+void MessageChecker::check_request_at_application(const Host& phone, const sip::Message& request) {
+  const std::size_t index = find_request(request);
+  if (!messages_[index].delivering_processes.insert(phone.get_process_id()).second) {
+    throw Violation("P5", "the application of {} received message {} twice", phone.name, index);
+  }
+  world_.delay_checker.check_delivery(index);
+}
+
+void MessageChecker::record_gateway_fault(Duration duration) {
+  // Its connections recover only with TCP's next retransmission.
+  constexpr Duration kMaxTcpRecoveryTime = 1s;
+  gateway_fault_end_ =
+      std::max(gateway_fault_end_, world_.scheduler.get_time() + duration + kMaxTcpRecoveryTime);
+  for (Message& message : messages_) message.overlaps_gateway_fault |= !message.outcome;
+}
+
+std::size_t MessageChecker::find_request(const sip::Message& message) const {
+  const std::size_t index = get_request_index(message);
+  if (index >= messages_.size()) throw Violation("P4", "message {} was never sent", index);
+  return index;
+}
+
+void MessageChecker::check_content(const Host& receiver, const sip::Message& request,
+                                   bool has_right_phone) const {
+  const std::size_t index = find_request(request);
+  if (has_right_phone && request.body == make_body(index, messages_[index].size)) return;
+  throw Violation("P4", "{} received message {} with another content or phone", receiver.name,
+                  index);
+}
+
+void MessageChecker::record_delivery(const Host& receiver, std::size_t index,
+                                     std::size_t copy_index) {
+  world_.scheduler.write_trace("{} receives copy {} of message {}", receiver.name, copy_index,
+                               index);
+  const bool is_new = messages_[index].delivered_copies.insert(copy_index).second;
+  check_refusal(index, copy_index);
+  if (receiver.role == Role::kCore) return world_.delay_checker.check_delivery(index);
+  if (is_new && copy_index > 0) world_.count_event("retransmission of the core at a phone");
+  if (!messages_[index].phone_receptions.emplace(receiver.get_process_id(), copy_index).second) {
+    throw Violation("I8", "{} delivered copy {} of message {} twice", receiver.name, copy_index,
+                    index);
+  }
+}
+
+void MessageChecker::check_local_response(const Host& receiver, const sip::Message& response) {
+  const std::size_t index = find_request(response);
+  const std::size_t copy_index = get_copy_index(response);
+  world_.scheduler.write_trace("{} receives {} {} for copy {} of message {}", receiver.name,
+                               response.status_code, get_local_reason(response), copy_index, index);
+  if (!reports_not_sent(response)) return;
+  world_.count_event(receiver.role == Role::kCore ? "request reported to the core as not sent"
+                                                  : "request reported to a phone as not sent");
+  messages_[index].refused_copies.insert(copy_index);
+  check_refusal(index, copy_index);
+}
+
+void MessageChecker::check_refusal(std::size_t index, std::size_t copy_index) const {
+  const Message& message = messages_[index];
+  if (message.refused_copies.contains(copy_index) &&
+      message.delivered_copies.contains(copy_index)) {
+    throw Violation("P5", "message {} of {} was reported as not sent, but was delivered", index,
+                    message.sender->name);
+  }
 }
 
 }  // namespace sigedge::simulator

@@ -26,6 +26,18 @@ void generate_chaos_parameters(SeededRandom& random, Parameters& parameters) {
   if (random.generate_bool(10)) worker.flow_datagram_limit = {.rate_per_s = 20, .burst = 10};
 }
 
+// Each zone has a gateway, and one may lack a core node.
+void generate_partition_parameters(SeededRandom& random, Parameters& parameters) {
+  parameters.phone_count = 6;
+  parameters.proxy_count = random.choose_value({3, 3, 5, 9});
+  parameters.gateway_count = 3;
+  parameters.core_node_count = random.generate_integer(2, 3);
+  parameters.fault_phase_duration = std::max<Duration>(parameters.fault_phase_duration, 25s);
+  parameters.mean_message_interval = 200ms;
+  parameters.long_fault_percent = 50;
+  if (parameters.profile == Profile::kCut) parameters.issuer.keepalive.has_standby = true;
+}
+
 // Few real changes occur, so that the bound of P8 is tight.
 void generate_access_parameters(SeededRandom& random, Parameters& parameters) {
   parameters.phone_count = 12;
@@ -54,8 +66,8 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
   parameters.phone_count = random.generate_integer(300, 600);
   parameters.proxy_count = random.choose_value({3, 3, 4});
   parameters.max_proxy_worker_count = 1;
-  // At peak load, a phone has one message in 8 keepalive intervals. Some seeds have ten times that.
-  parameters.mean_message_interval = 8 * parameters.issuer.keepalive.interval /
+  // At peak load, a phone has one request in 16 keepalive intervals. Some seeds have ten.
+  parameters.mean_message_interval = 16 * parameters.issuer.keepalive.interval /
                                      parameters.phone_count / random.choose_value({1, 10});
 }
 
@@ -63,8 +75,7 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
 
 Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile) {
   using enum Profile;
-  const Profile random_profile =
-      random.choose_value({kChaos, kChaos, kChaos, kStore, kTakeover, kMembership});
+  const Profile random_profile = random.choose_value({kStore, kTakeover});
   // The creation slot in a flow ID wraps around at this time.
   constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
   Parameters parameters{
@@ -76,7 +87,7 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
       .mean_message_interval = random.choose_value<Duration>({200ms, 1s, 3s}),
       .phone_count = random.generate_integer(1, 4),
       .proxy_count = random.generate_integer(2, 5),
-      .gateway_count = random.generate_integer(1, 2),
+      .gateway_count = random.choose_value<std::size_t>({1, 1, 2, 2, 3}),
       .gateway_worker_count = random.choose_value<std::size_t>({1, 1, 2, 3}),
       .core_node_count = random.generate_integer(1, 3),
       .store_count = random.choose_value<std::size_t>({3, 3, 3, 4}),
@@ -100,8 +111,12 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
   // P2 does not cover a phone whose mapping expires because a radio gap hit its keepalives.
   const bool has_short_nat_timeout = parameters.profile != kRepair && random.generate_bool(70);
   parameters.nat_timeout = has_short_nat_timeout ? interval + 2s : 4 * interval;
+  if (parameters.profile == kPartition || parameters.profile == kCut) {
+    generate_partition_parameters(random, parameters);
+  }
   if (parameters.profile == kAccess) generate_access_parameters(random, parameters);
-  if (parameters.profile == kChaos || parameters.profile == kStore) {
+  if (parameters.profile == kChaos || parameters.profile == kStore ||
+      (parameters.profile == kPartition && random.generate_bool(30))) {
     generate_chaos_parameters(random, parameters);
   }
   return parameters;

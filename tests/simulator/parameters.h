@@ -15,12 +15,15 @@ enum class Profile : std::uint8_t {
   kStore,     // As kChaos, but with frequent reads and writes, and only faults that affect stores.
   kTakeover,  // Proxies or a zone fail under P2's conditions.
   kMembership,  // Nodes are added and drained while a store fails.
+  kPartition,   // Any sets of links between nodes are cut, in one direction or both.
+  kCut,         // One link or one zone is cut off in a cluster of three zones.
   kAccess,      // The cluster is healthy, and phones' links lose and delay datagrams.
   kRepair,      // As kTakeover, but with many phones, some of which have radio gaps.
   kCongestion,  // Many phones load the cluster to near its limit, and then exceed it for a while.
 };
-inline constexpr auto kProfileNames = std::to_array<std::string_view>(
-    {"chaos", "store", "takeover", "membership", "access", "repair", "congestion"});
+inline constexpr auto kProfileNames =
+    std::to_array<std::string_view>({"chaos", "store", "takeover", "membership", "partition", "cut",
+                                     "access", "repair", "congestion"});
 
 // The part of an epoch that repeats when a proxy restarts. I1 must hold with either.
 enum class RepeatedEpochPart : std::uint8_t { kGeneration, kRandomBits };
@@ -68,7 +71,8 @@ struct Parameters {
 
   // Whether every message must arrive within 5 s, with no handshake except for renewals (P2).
   [[nodiscard]] bool has_delivery_bound() const {
-    return profile == Profile::kTakeover || profile == Profile::kMembership || has_many_phones();
+    return profile == Profile::kTakeover || profile == Profile::kMembership ||
+           profile == Profile::kCut || has_many_phones();
   }
   [[nodiscard]] bool has_many_phones() const {
     return profile == Profile::kRepair || profile == Profile::kCongestion;

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kHandshakeTimeout = 3s;
 // The TCP and TLS handshakes take two round trips, and the flow request follows.
 constexpr int kOneWayTripsPerRequest = 5;
+// What a phone resends sooner, or in reply to a datagram, is not a retransmission after a timeout.
+constexpr Duration kMinMessageTimeout = 80ms;
 
 client::ClientOptions make_client_options(World& world) {
   client::ClientOptions options{.silence_timeout = world.parameters.silence_timeout};
@@ -23,18 +25,14 @@ PhoneProcess::PhoneProcess(World& world, Host& host)
       host_(host),
       options_(make_client_options(world)),
       client_(options_, world.random, *this),
-      timer_(host, [this] {
-        client_.handle_timeout(host_.read_clock());
-        update_timer();
-      }) {
-  update_timer();
+      timer_(host, [this] { handle_timeout(); }) {
+  finish_client_call();
 }
 
 std::size_t PhoneProcess::send_message(std::size_t size) {
-  const std::size_t index = world_.message_checker.record_send(host_, host_, size);
-  const auto number = client_.send_message(host_.read_clock(), make_message_content(index, size));
-  message_indexes_[*number] = index;
-  update_timer();
+  const std::size_t index = world_.message_checker.record_request(host_, host_, size);
+  queued_messages_.push_back({make_request(host_, {.index = index, .body_size = size}), index});
+  finish_client_call();
   return index;
 }
 
@@ -47,12 +45,12 @@ void PhoneProcess::receive_packet(const Packet& packet) {
   } else {
     world_.datagram_checker.check_phone_acceptance(packet);
   }
-  update_timer();
+  finish_client_call();
 }
 
 void PhoneProcess::handle_network_change() {
   client_.handle_network_change(host_.read_clock());
-  update_timer();
+  finish_client_call();
 }
 
 bool PhoneProcess::is_ready() const {
@@ -64,7 +62,17 @@ bool PhoneProcess::is_ready() const {
 
 void PhoneProcess::send_datagram(const SocketAddress& destination, Transport transport,
                                  ByteView datagram) {
-  world_.access_network.send_uplink(host_, destination, transport, datagram);
+  const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);
+  world_.access_network.send_uplink(host_, destination, transport, decrypted);
+
+  const auto* fragment = find_frame<FragmentFrame>(decrypted->frames);
+  if (fragment == nullptr || !pending_messages_.contains(fragment->message_id.number)) return;
+  PendingMessage& message = pending_messages_.at(fragment->message_id.number);
+  const Duration now = world_.scheduler.get_time();
+  if (!message.first_sent_at) message.first_sent_at = now;
+  if (is_handling_timeout_ && now - *message.first_sent_at >= kMinMessageTimeout) {
+    world_.message_checker.record_timeout(message.index);
+  }
 }
 
 void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
@@ -101,11 +109,41 @@ void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
 
 void PhoneProcess::deliver_message(ByteView message) {
   MessageChecker& checker = world_.message_checker;
-  checker.record_delivery(checker.check_reception(host_, host_.name, message));
+  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  checker.check_message_at_phone(host_, parsed);
+  if (!parsed.is_request()) return;
+  if (!received_requests_.insert(get_request_index(parsed)).second) {
+    queued_messages_.push_back({sip::make_response(parsed, kOkStatus, "2")});
+    return;
+  }
+  checker.check_request_at_application(host_, parsed);
+  const std::size_t index = checker.record_response(get_request_index(parsed));
+  queued_messages_.push_back({sip::make_response(parsed, kOkStatus, "2"), index});
 }
 
 void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outcome) {
-  world_.message_checker.check_completion(message_indexes_.at(message_number), outcome);
+  if (const auto entry = pending_messages_.extract(message_number)) {
+    world_.message_checker.check_completion(entry.mapped().index, outcome);
+  }
+}
+
+void PhoneProcess::handle_timeout() {
+  is_handling_timeout_ = true;
+  client_.handle_timeout(host_.read_clock());
+  is_handling_timeout_ = false;
+  finish_client_call();
+}
+
+void PhoneProcess::finish_client_call() {
+  for (; !queued_messages_.empty(); queued_messages_.pop_front()) {
+    QueuedMessage& message = queued_messages_.front();
+    // The Client transmits a message before it returns its number.
+    ++last_message_number_;
+    if (message.index) pending_messages_[last_message_number_] = {*message.index};
+    const auto number = client_.send_message(host_.read_clock(), std::move(message.content));
+    SIGEDGE_CHECK(*number == last_message_number_);
+  }
+  timer_.set_deadline(client_.get_next_deadline());
 }
 
 void PhoneProcess::finish_admission_check(std::uint64_t handshake_number, Host& proxy) {
@@ -115,7 +153,7 @@ void PhoneProcess::finish_admission_check(std::uint64_t handshake_number, Host& 
   }
   ++handshake_number_;
   client_.handle_admission(host_.read_clock());
-  update_timer();
+  finish_client_call();
 }
 
 void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const HandshakeResult& result) {
@@ -131,7 +169,7 @@ void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const Handsh
     options_ = make_client_options(world_);  // The service name is resolved again.
     client_.handle_handshake_failure(host_.read_clock(), result.retry_after);
   }
-  update_timer();
+  finish_client_call();
 }
 
 }  // namespace sigedge::simulator

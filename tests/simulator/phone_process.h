@@ -6,7 +6,8 @@
 
 namespace sigedge::simulator {
 
-// Runs a client::Client. A handshake is a delayed call of the proxy's FlowIssuer, without TLS.
+// Runs a client::Client, under an application that answers every request with 200. A handshake is a
+// delayed call of the proxy's FlowIssuer, without TLS.
 class PhoneProcess final : public Process, private client::ClientOutput {
  public:
   PhoneProcess(World& world, Host& host);
@@ -22,6 +23,16 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   [[nodiscard]] bool is_ready() const;
 
  private:
+  struct QueuedMessage {
+    Bytes content;
+    std::optional<std::size_t> index;  // In the MessageChecker, unless it is a repeated response.
+  };
+
+  struct PendingMessage {
+    std::size_t index = 0;
+    std::optional<Duration> first_sent_at;
+  };
+
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
   void start_handshake(const client::HandshakeRequest& request) override;
@@ -30,7 +41,9 @@ class PhoneProcess final : public Process, private client::ClientOutput {
 
   void finish_admission_check(std::uint64_t handshake_number, Host& proxy);
   void finish_handshake(std::uint64_t handshake_number, const HandshakeResult& result);
-  void update_timer() { timer_.set_deadline(client_.get_next_deadline()); }
+  void handle_timeout();
+  // Follows every call of the Client, which its output must not call.
+  void finish_client_call();
 
   World& world_;
   Host& host_;
@@ -39,7 +52,11 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   DeadlineTimer timer_;
   std::uint64_t handshake_number_ = 0;  // Of the running or the next handshake.
   bool has_received_grant_ = false;
-  std::map<std::uint64_t, std::size_t> message_indexes_;  // By message number.
+  bool is_handling_timeout_ = false;
+  std::set<std::size_t> received_requests_;
+  std::uint64_t last_message_number_ = 0;
+  std::deque<QueuedMessage> queued_messages_;
+  std::map<std::uint64_t, PendingMessage> pending_messages_;  // By message number.
 };
 
 }  // namespace sigedge::simulator

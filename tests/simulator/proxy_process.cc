@@ -82,17 +82,10 @@ void ProxyProcess::start_store_operation() {
 }
 
 void ProxyProcess::update_view() {
-  const auto proxies = std::make_shared<std::vector<ProxyMember>>();
-  for (const auto& [index, member] : world_.control_plane.get_proxies()) proxies->push_back(member);
-  const auto gateways = std::make_shared<std::vector<GatewayMember>>();
-  for (const std::size_t index : world_.control_plane.get_gateways()) {
-    const Host& gateway = world_.get_hosts(Role::kGateway)[index];
-    GatewayMember& member = gateways->emplace_back(GatewayMember{gateway.name});
-    for (std::size_t worker_index = 0; worker_index < world_.parameters.gateway_worker_count;
-         ++worker_index) {
-      member.trunk_addresses.push_back(get_trunk_address(gateway, worker_index));
-    }
-  }
+  const auto proxies =
+      std::make_shared<std::vector<ProxyMember>>(world_.control_plane.list_proxies());
+  const auto gateways =
+      std::make_shared<std::vector<GatewayMember>>(world_.control_plane.list_gateways());
   lifecycle_.set_inputs(host_.read_clock(),
                         {.key_ring = world_.key_ring,
                          .proxies = proxies,

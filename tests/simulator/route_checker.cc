@@ -25,7 +25,7 @@ Duration RouteChecker::expect_repair(RouteLoss loss, bool may_lose_all_routes) {
     world_.scheduler.schedule_task(
         repair_time, [this, &phone, number = loss_count_] { check_routes(phone, number); });
   }
-  world_.message_checker.update_exemptions();
+  world_.delay_checker.update_exemptions();
   return repair_time;
 }
 

@@ -5,15 +5,24 @@
 namespace sigedge::simulator {
 namespace {
 
-std::size_t generate_message_size(World& world) {
+std::size_t generate_body_size(World& world) {
+  constexpr std::size_t kMaxHeaderSize = 1000;  // With those that a gateway adds.
   SeededRandom& random = world.random;
   std::size_t max_size = 100;
   // At the rates of a few hundred phones, one large message would be a surge by itself.
   if (world.parameters.profile != Profile::kCongestion) {
     if (random.generate_bool(15)) max_size = 4 * kFragmentSize;
-    if (random.generate_bool(1)) max_size = kMaxMessageSize;
+    if (random.generate_bool(1)) max_size = kMaxMessageSize - kMaxHeaderSize;
   }
-  return random.generate_integer(kMinMessageSize, max_size);
+  return random.generate_integer(0, max_size);
+}
+
+// From 5 s after a link or a zone is cut, messages must be timely again.
+void start_single_cut(World& world, FaultInjector& injector) {
+  const bool is_zone = world.random.generate_bool(50);
+  world.record_fault(is_zone ? "fault: zone cut off" : "fault: one link cut");
+  world.delay_checker.suspend_bound(kMaxTakeoverDelay);
+  is_zone ? injector.cut_off_zone() : injector.cut_one_link();
 }
 
 }  // namespace
@@ -33,6 +42,14 @@ void run_fault_phase(World& world, FaultInjector& injector) {
       schedule_repeatedly(world, 0s, duration, 50ms, [&world] {
         world.choose_host(Role::kProxy).get_process<ProxyProcess>().start_store_operation();
       });
+      break;
+    case Profile::kPartition:
+      schedule_faults(2 * parameters.mean_fault_interval, &FaultInjector::inject_link_fault);
+      if (world.random.generate_bool(50)) schedule_faults(4s, &FaultInjector::inject_any_fault);
+      break;
+    case Profile::kCut:
+      world.scheduler.schedule_task(world.random.generate_duration(1s, duration / 3),
+                                    [&world, &injector] { start_single_cut(world, injector); });
       break;
     case Profile::kAccess:
       schedule_faults(parameters.mean_fault_interval, &FaultInjector::inject_access_fault);
@@ -63,7 +80,7 @@ void schedule_repeatedly(World& world, Duration start, Duration end, Duration me
 void schedule_messages(World& world, Duration start, Duration end, Duration mean_interval,
                        Host* phone) {
   schedule_repeatedly(world, start, end, mean_interval, [&world, phone] {
-    const std::size_t size = generate_message_size(world);
+    const std::size_t size = generate_body_size(world);
     const auto direction = world.random.choose_value({Direction::kUplink, Direction::kDownlink});
     world.send_message(phone != nullptr ? *phone : world.choose_host(Role::kPhone), direction,
                        size);

@@ -1,5 +1,6 @@
 #include "simulator/simulation.h"
 
+#include "simulator/core_process.h"
 #include "simulator/phone_process.h"
 #include "simulator/scenarios.h"
 #include "simulator/store_process.h"
@@ -41,11 +42,13 @@ void start_cluster(World& world) {
   std::vector<StoreNode> stores;
   for (const Host& store : world.get_hosts(Role::kStore)) stores.push_back(make_store_node(store));
   world.control_plane.write_partition_map(*make_initial_partition_map(stores));
+  start_hosts(Role::kCore, world.parameters.core_node_count);
   start_hosts(Role::kGateway, world.parameters.gateway_count);
   wait_until_ready<StoreProcess>(world, Role::kStore);
 
   start_hosts(Role::kProxy, world.parameters.proxy_count);
   wait_until_ready<ProxyProcess>(world, Role::kProxy);
+  wait_until_ready<CoreProcess>(world, Role::kCore);
   // P2 applies to flows that have their standby route.
   const bool needs_steady_state = world.parameters.has_delivery_bound();
   if (needs_steady_state) world.scheduler.run_for(world.parameters.max_view_delay);
@@ -54,15 +57,15 @@ void start_cluster(World& world) {
   wait_until_ready<PhoneProcess>(world, Role::kPhone);
 }
 
-// Sends one message for every phone. Returns a phone whose message is not acknowledged in time.
+// Sends one message for every phone. Returns a phone whose message is not answered in time.
 const Host* find_failing_phone(World& world, Direction direction) {
   std::vector<std::pair<std::size_t, const Host*>> pending_messages;
   for (Host& phone : world.get_hosts(Role::kPhone)) {
-    pending_messages.emplace_back(*world.send_message(phone, direction, kMinMessageSize), &phone);
+    pending_messages.emplace_back(*world.send_message(phone, direction, /*size=*/0), &phone);
   }
   wait_until(world, kMaxTakeoverDelay, [&] {
     std::erase_if(pending_messages, [&](const auto& entry) {
-      return world.message_checker.is_acknowledged(entry.first);
+      return world.message_checker.is_answered(entry.first);
     });
     return pending_messages.empty();
   });
@@ -104,8 +107,7 @@ void check_recovery(World& world) {
   }
   world.store_checker.check_durability("P1");
   // A message that stays undelivered raises a violation at its own deadline.
-  wait_until(world, kRecoveryTimeout,
-             [&] { return !world.message_checker.has_pending_deadline(); });
+  wait_until(world, kRecoveryTimeout, [&] { return !world.delay_checker.has_pending_deadline(); });
 }
 
 }  // namespace

@@ -29,7 +29,13 @@ void Stream::close_stream() {
   if (std::exchange(state_, State::kClosed) != State::kClosed) queue_segment(std::nullopt);
 }
 
+void Stream::reset_stream() {
+  unsent_segments_.clear();
+  close_stream();
+}
+
 void Stream::open_stream() {
+  process_id_ = host_.get_process_id();
   state_ = State::kOpen;
   host_.add_exit_hook([this] { close_stream(); });
 }
@@ -105,6 +111,11 @@ void StreamClient::reconnect_stream() {
                       if (attempt_number == attempt_number_) connect_stream();
                     });
   backoff_ = std::min(2 * backoff_, kMaxBackoff);
+}
+
+void StreamClient::reset_stream() {
+  stream_->reset_stream();
+  reconnect_stream();
 }
 
 void StreamClient::send_message(ByteView message) {

@@ -21,8 +21,11 @@ class Stream {
   void send_message(ByteView message);
   // No handler of this end is called afterwards.
   void close_stream();
+  // Also discards the messages that the peer has not received.
+  void reset_stream();
+  [[nodiscard]] ProcessId get_peer_process_id() const { return peer_->process_id_; }
   [[nodiscard]] const Host& get_peer_host() const { return peer_->host_; }
-  // Of the server's worker, whose port the client connected to.
+  // Of the gateway's worker, at either end.
   [[nodiscard]] std::size_t get_worker_index() const { return worker_index_; }
 
   std::function<void(ByteView)> on_message;
@@ -39,6 +42,7 @@ class Stream {
 
   World& world_;
   Host& host_;
+  ProcessId process_id_;
   Stream* peer_ = nullptr;
   std::size_t worker_index_ = 0;
   State state_ = State::kListening;
@@ -54,9 +58,10 @@ class StreamClient {
       : world_(world), client_(client), server_(server), worker_index_(worker_index) {}
 
   void connect_stream();
-  // Neither of these two calls a handler.
+  // None of these three calls a handler.
   void close_stream();
   void reconnect_stream();
+  void reset_stream();  // It then reconnects.
   // Drops `message` unless the stream is open.
   void send_message(ByteView message);
 

@@ -31,7 +31,7 @@ void fail_proxies(World& world, FaultInjector& injector, std::size_t failure_cou
   if (failure_count == 1 || repair_time + 1s >= injector.get_remaining_time()) return;
   schedule_failure(world, injector, repair_time, [&world, &injector, failure_count] {
     world.count_event("fault: later takeover");
-    world.message_checker.set_hitless(false);
+    world.delay_checker.set_hitless(false);
     fail_proxies(world, injector, failure_count - 1);
   });
 }
@@ -42,12 +42,18 @@ void fail_proxies(World& world, FaultInjector& injector, std::size_t failure_cou
 void schedule_takeovers(World& world, FaultInjector& injector) {
   const Parameters& parameters = world.parameters;
   const bool has_standby = parameters.issuer.keepalive.has_standby;
-  world.message_checker.set_hitless(has_standby);
+  world.delay_checker.set_hitless(has_standby);
 
   const Duration delay = world.random.generate_duration(1s, parameters.fault_phase_duration / 2);
   schedule_failure(world, injector, delay, [&world, &injector, has_standby] {
     if (world.random.generate_bool(20)) {
-      injector.fail_zone();
+      // The core must resend what it has handed to a gateway that fails.
+      const bool includes_gateways =
+          world.parameters.gateway_count > 1 && world.random.generate_bool(50);
+      if (includes_gateways) world.delay_checker.set_hitless(false);
+      std::vector<Role> roles = {Role::kProxy, Role::kStore};
+      if (includes_gateways) roles.push_back(Role::kGateway);
+      injector.fail_zone(roles);
       expect_repair(world, RouteLoss::kZone);
     } else if (has_standby && world.random.generate_bool(25)) {
       injector.cut_trunk();

@@ -6,11 +6,6 @@
 
 namespace sigedge::simulator {
 
-// The port is the worker's index.
-inline SocketAddress get_trunk_address(const Host& gateway, std::size_t worker_index) {
-  return {gateway.address.ip, static_cast<std::uint16_t>(worker_index)};
-}
-
 // Runs one proxy::Worker with its store::QuorumClient and its trunks, as proxy::WorkerRuntime does.
 class WorkerThread final : private proxy::WorkerOutput {
  public:

@@ -1,5 +1,6 @@
 #include "simulator/world.h"
 
+#include "simulator/core_process.h"
 #include "simulator/gateway_process.h"
 #include "simulator/phone_process.h"
 #include "simulator/proxy_process.h"
@@ -29,6 +30,7 @@ void World::start_host(Host& host) {
     if (host.role == Role::kPhone) return std::make_unique<PhoneProcess>(*this, host);
     if (host.role == Role::kProxy) return std::make_unique<ProxyProcess>(*this, host);
     if (host.role == Role::kGateway) return std::make_unique<GatewayProcess>(*this, host);
+    if (host.role == Role::kCore) return std::make_unique<CoreProcess>(*this, host);
     return std::make_unique<StoreProcess>(*this, host);
   });
 }
@@ -46,9 +48,9 @@ std::optional<std::size_t> World::send_message(Host& phone, Direction direction,
     if (!phone.is_running() || phone.is_paused()) return std::nullopt;
     return phone.get_process<PhoneProcess>().send_message(size);
   }
-  const std::vector<Host*> gateways = list_active_hosts(Role::kGateway);
-  if (gateways.empty()) return std::nullopt;
-  return random.choose_element(gateways)->get_process<GatewayProcess>().send_message(phone, size);
+  const std::vector<Host*> nodes = list_active_hosts(Role::kCore);
+  if (nodes.empty()) return std::nullopt;
+  return random.choose_element(nodes)->get_process<CoreProcess>().send_message(phone, size);
 }
 
 void World::add_to_digest(ByteView bytes) {

@@ -5,8 +5,8 @@
 #include "simulator/access_network.h"
 #include "simulator/budget_checker.h"
 #include "simulator/control_plane.h"
-#include "simulator/core_network.h"
 #include "simulator/datagram_checker.h"
+#include "simulator/delay_checker.h"
 #include "simulator/message_checker.h"
 #include "simulator/parameters.h"
 #include "simulator/route_checker.h"
@@ -60,13 +60,13 @@ struct World {
 
   BudgetChecker budget_checker{*this};
   DatagramChecker datagram_checker{*this};
+  DelayChecker delay_checker{*this};
   MessageChecker message_checker{*this};
   RouteChecker route_checker{*this};
   StoreChecker store_checker{*this};
 
   ControlPlane control_plane{*this};
   AccessNetwork access_network{*this};
-  CoreNetwork core_network{*this};
   std::deque<Stream> streams;
   std::deque<StoreHardware> store_hardware;  // By host index.
   std::array<std::deque<Host>, kRoles.size()> hosts;

@@ -1,0 +1,141 @@
+#include "simulator/gateway_thread.h"
+
+#include "simulator/core_process.h"
+
+namespace sigedge::simulator {
+namespace {
+
+constexpr Duration kMaxCoreFailoverTime = 3s;
+
+bool is_application_request(ByteView text) { return to_string_view(text).starts_with("MESSAGE "); }
+
+}  // namespace
+
+GatewayThread::GatewayThread(World& world, Host& host, const gateway::GatewayWorkerOptions& options,
+                             service::MetricsRegistry& metrics)
+    : world_(world),
+      host_(host),
+      index_(options.id.worker_index),
+      worker_(host.read_clock(), options, world.key_ring, world.random, metrics, *this) {
+  std::vector<gateway::CoreMember> members;
+  for (const Host& node : world.get_hosts(Role::kCore)) {
+    members.push_back({node.address, to_string(node.address)});
+  }
+  worker_.set_core_members(prepare_worker_call(), members);
+}
+
+void GatewayThread::accept_stream(Stream& stream) {
+  const TrunkId trunk_id = trunks_.size();
+  trunks_.push_back(&stream);
+  stream.on_message = [this, trunk_id](ByteView message) {
+    worker_.handle_trunk_message(prepare_worker_call(), trunk_id, message);
+  };
+  stream.on_close = [this, trunk_id] {
+    worker_.handle_trunk_close(prepare_worker_call(), trunk_id);
+  };
+  worker_.handle_trunk_open(prepare_worker_call(), trunk_id,
+                            make_proxy_id(stream.get_peer_host().name));
+}
+
+bool GatewayThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
+  if (world_.random.generate_bool(world_.parameters.trunk_overflow_percent)) return false;
+  trunks_[trunk_id]->send_message(message);
+  return true;
+}
+
+void GatewayThread::close_trunk(TrunkId trunk_id) {
+  world_.scheduler.write_trace("{} worker {} closes a trunk of {}", host_.name, index_,
+                               trunks_[trunk_id]->get_peer_host().name);
+  trunks_[trunk_id]->close_stream();
+}
+
+void GatewayThread::maintain_connections(const SocketAddress& node, std::size_t /*count*/) {
+  CoreConnection::Callbacks callbacks;
+  callbacks.on_message = [this, node](ByteView text) {
+    worker_.handle_core_frame(prepare_worker_call(), {node, Transport::kTcp},
+                              {sip::FrameType::kMessage, to_string_view(text)});
+  };
+  callbacks.on_complete = [this](const gateway::CoreMessage& message,
+                                 gateway::DeliveryOutcome outcome) {
+    if (message.id == 0) return;
+    worker_.complete_delivery(prepare_worker_call(), message.id, outcome, message.content);
+  };
+  callbacks.on_connect_failure = [this, node] { worker_.handle_connect_failure(node); };
+  Host& node_host = world_.get_hosts(Role::kCore)[get_host_index(node)];
+  callbacks.on_write = [this, &node_host](ByteView text) {
+    if (!is_application_request(text)) return;
+    world_.delay_checker.record_core_node(
+        get_request_index(sip::parse_message(to_string_view(text))), node_host);
+  };
+  connections_.try_emplace(node_host.index, world_, host_, index_, node_host, std::move(callbacks));
+}
+
+std::uint32_t GatewayThread::count_lost_connections(const SocketAddress& node) const {
+  return connections_.at(get_host_index(node)).get_loss_count();
+}
+
+void GatewayThread::send_to_core(const sip::Peer& destination, std::size_t /*connection_index*/,
+                                 gateway::CoreMessage message) {
+  const std::size_t node_index = get_host_index(destination.address);
+  if (is_application_request(message.content)) {
+    check_selection(world_.get_hosts(Role::kCore)[node_index]);
+  }
+  connections_.at(node_index).send_message(std::move(message));
+}
+
+void GatewayThread::send_response(const sip::ReturnPath& path, gateway::CoreMessage response) {
+  connections_.at(get_host_index(path.source.address)).send_message(std::move(response));
+}
+
+void GatewayThread::fail_unsent_messages(const SocketAddress& node) {
+  connections_.at(get_host_index(node)).fail_unsent_messages();
+}
+
+void GatewayThread::reset_connections(Duration min_stall_duration, const Error& /*reason*/) {
+  for (auto& [index, connection] : connections_) connection.reset_connection(min_stall_duration);
+}
+
+void GatewayThread::report_node_state(const SocketAddress& node, gateway::CoreNodeState state) {
+  world_.scheduler.write_trace("{} worker {}: core:{} is {}", host_.name, index_,
+                               get_host_index(node),
+                               gateway::kCoreNodeStateNames[static_cast<std::size_t>(state)]);
+}
+
+void GatewayThread::report_phone_event(std::string_view /*identity*/,
+                                       const EndpointId& /*endpoint*/, std::string_view text) {
+  world_.scheduler.write_trace("{} worker {}: {}", host_.name, index_, text);
+}
+
+MonotonicTime GatewayThread::prepare_worker_call() {
+  if (!std::exchange(is_batch_open_, true)) {
+    host_.post_task(0s, [this] {
+      is_batch_open_ = false;
+      worker_.finish_batch(host_.read_clock());
+      timer_.set_deadline(worker_.get_next_deadline());
+    });
+  }
+  return host_.read_clock();
+}
+
+void GatewayThread::handle_timeout() {
+  worker_.handle_timeout(prepare_worker_call());
+  for (auto& [index, connection] : connections_) connection.check_timeouts();
+}
+
+void GatewayThread::check_selection(const Host& node) const {
+  const auto is_stable = [](const Host& host) {
+    return !host.is_paused() && host.get_stable_time() > kMaxCoreFailoverTime;
+  };
+  const auto is_usable = [this](const Host& candidate) {
+    return candidate.is_running() && candidate.is_connected_to(host_) &&
+           candidate.get_process<CoreProcess>().is_healthy();
+  };
+  if (!is_stable(host_) || !is_stable(node) || is_usable(node)) return;
+  for (const Host& other : world_.get_hosts(Role::kCore)) {
+    if (!is_stable(other) || !is_usable(other)) continue;
+    throw Violation("core pool", "{} selected {}, which failed {} ms ago, instead of {}",
+                    host_.name, node.name, node.get_stable_time() / 1ms, other.name);
+  }
+}
+
+}  // namespace sigedge::simulator
