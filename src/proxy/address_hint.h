@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "protocol/identifiers.h"
 #include "proxy/phone_path.h"
 
@@ -14,6 +15,8 @@ struct AddressHint {
   FlowId flow_id;
   EndpointId endpoint;
   PhonePath path;
+  // Set by the first process that restores the hint, so that further restarts do not prolong it.
+  ClusterTime expires_at = ClusterTime::max();
 };
 
 using HintIndex = std::uint32_t;

@@ -36,7 +36,7 @@ AdmissionDecision AdmissionController::decide_admission(
     return HandshakePriority::kRenewal;
   }
 
-  if (load.data_path_load > options_.max_data_path_load) {
+  if (load.is_worker_overloaded && !options_.ignores_worker_overload) {
     return make_refusal(now, load, RefusalReason::kDataPathLoad);
   }
   if (load.new_flow_queue_delay > options_.max_queue_delay) {

@@ -12,8 +12,8 @@ namespace sigedge::proxy {
 struct AdmissionOptions {
   // A new flow that would wait longer for a handshake thread is refused.
   Duration max_queue_delay = 200ms;
-  // New flows are refused while the busiest worker's utilization (0 to 1) exceeds this.
-  double max_data_path_load = 0.85;
+  // Admits new flows while a worker is overloaded, which only a benchmark of its capacity needs.
+  bool ignores_worker_overload = false;
   // Per IPv4 address or IPv6 /64. The burst admits every phone behind one carrier NAT address.
   RateLimit source_limit{.rate_per_s = 200, .burst = 4000};
   // Renewals in excess of this rate have no priority over new flows.
@@ -29,7 +29,7 @@ struct ProxyLoad {
   Duration renewal_queue_delay{};
   // The reciprocal of the handshake capacity.
   Duration handshake_interval{};
-  double data_path_load = 0;
+  bool is_worker_overloaded = false;  // Some worker has ShedLevel::kHandshakes or higher.
   bool has_store_quorum = true;
   bool is_draining = false;
 };

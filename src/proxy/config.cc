@@ -46,6 +46,9 @@ void read_flow_table(const ConfigValue& table, ProxyConfig& config) {
         fmt::format("more than keepalive_interval_s ({})", keepalive.interval / 1.0s));
   }
 
+  worker.renewals_per_s =
+      table["renewals_per_s"].read_integer<std::int64_t>(1, 1'000'000, worker.renewals_per_s);
+
   const RateLimit limit =
       read_rate_limit(table, "datagram", worker.flow_datagram_limit, kMaxFragmentCount);
   worker.flow_datagram_limit = limit;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/rate_limiter.h"
 #include "crypto/aead.h"
 #include "crypto/hash.h"
+#include "crypto/key_ring.h"
 #include "protocol/identifiers.h"
 #include "protocol/replay_window.h"
 #include "proxy/address_hint.h"
@@ -15,6 +17,16 @@ namespace sigedge::proxy {
 // A time in whole seconds, which halves its size in a table of millions.
 using Seconds32 = std::chrono::duration<std::uint32_t>;
 using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
+
+// Counts the events of which a worker notifies phones, modulo 2^16.
+using CauseNumber = std::uint16_t;
+
+// The upper half of a ProxyId, to save memory.
+using ProxyTag = std::uint32_t;
+inline constexpr ProxyTag kUnreportedProxy = 0;  // Phones up to release 0.2.0 report none.
+constexpr ProxyTag to_proxy_tag(ProxyId proxy_id) {
+  return std::max<ProxyTag>(static_cast<std::uint64_t>(proxy_id) >> 32, 1);
+}
 
 struct TrafficKeys {
   AeadKey uplink;
@@ -39,6 +51,10 @@ struct Flow {
 
   [[nodiscard]] ClusterTime get_creation_time() const { return ClusterTime(expires_at) - lifetime; }
 
+  [[nodiscard]] bool knows_cause(CauseNumber cause) const {
+    return static_cast<std::int16_t>(confirmed_cause - cause) >= 0;
+  }
+
   FlowId id;
   [[no_unique_address]] DenseReplayWindow window;
   CoarseClusterTime expires_at;
@@ -52,17 +68,24 @@ struct Flow {
   CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
+  ProxyTag other_proxy = kUnreportedProxy;  // From the latest PhoneStatusFrame.
+  CauseNumber confirmed_cause = 0;          // The phone needs no notice of this or any earlier one.
+  std::uint16_t notified_at = 0;            // In the unit of NoticeScan.
+
   std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
-  std::uint16_t revocation_number = 0;  // Of the revocation list that `is_revoked` reflects.
+  std::uint16_t revocation_number = 0;  // Of the view that `is_revoked` and `key_state` reflect.
   bool has_path : 1 = false;
   bool is_revoked : 1 = false;
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
   bool is_validating : 1 = false;     // PathValidator has an entry for it.
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
+  std::uint8_t notice_count : 3 = 0;  // Since the latest keepalive.
+  KeyState key_state = KeyState::kCurrent;
+  KeyId key_id = 0;  // Of the cluster key that sealed its record.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 8> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 5> identity_start{};  // FlowArena allocates the rest after the struct.
 };
-static_assert(sizeof(Flow) == 200, "a proxy has two flows per phone, which are most of its memory");
+static_assert(sizeof(Flow) == 208, "a proxy has two flows per phone, which are most of its memory");
 
 }  // namespace sigedge::proxy

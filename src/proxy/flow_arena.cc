@@ -17,6 +17,7 @@ FlowHandle FlowArena::create_flow(const FlowRecord& record) {
   flow.expires_at = std::chrono::ceil<Seconds32>(record.expires_at);
   flow.endpoint = make_endpoint_id(record.identity, record.instance);
   flow.lifetime = std::chrono::ceil<decltype(Flow::lifetime)>(flow.expires_at - record.created_at);
+  flow.key_id = record.key_id;
   flow.secret = record.secret;
   flow.certificate_tag = record.certificate_tag;
   flow.certificate_expires_at =

@@ -23,8 +23,7 @@ HandshakeOptions read_handshake_options(const service::ConfigValue& table) {
   AdmissionOptions& admission = options.admission;
   admission.max_queue_delay =
       table["max_queue_delay_ms"].read_duration(1ms, 1s, admission.max_queue_delay);
-  admission.max_data_path_load =
-      table["max_data_path_load"].read_number(0.01, 1, admission.max_data_path_load);
+  admission.ignores_worker_overload = table["max_data_path_load"].read_number(0.01, 1, 0.85) == 1;
   admission.source_limit = read_rate_limit(table, "source", admission.source_limit);
   admission.renewal_limit = read_rate_limit(table, "renewal", admission.renewal_limit);
   admission.renewal_burst_per_source = admission.renewal_limit.burst / 2;

@@ -188,7 +188,7 @@ class HandshakeService::State {
     if (!has_client_hello) {
       load.new_flow_queue_delay = std::max(load.new_flow_queue_delay, reserved_until_ - now);
     }
-    load.data_path_load = callbacks_.get_data_path_load();
+    load.is_worker_overloaded = callbacks_.is_worker_overloaded();
     const AdmissionDecision decision = granter_.decide_admission(now, load, peer.ip, preamble);
     if (!has_client_hello && !std::holds_alternative<Refusal>(decision)) {
       reserved_until_ = std::max(reserved_until_, now) + load.handshake_interval;

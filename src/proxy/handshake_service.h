@@ -17,8 +17,7 @@ struct HandshakeCallbacks {
   decltype(StoreCallbacks::get_cluster_time) get_cluster_time;
   decltype(StoreCallbacks::has_store_quorum) has_store_quorum;
   decltype(StoreCallbacks::write_record) write_record;
-  // Returns the utilization of the busiest worker, from 0 to 1.
-  std::function<double()> get_data_path_load;
+  std::function<bool()> is_worker_overloaded;
   // Takes over a kDatagramStream connection, of which exactly the preamble has been read. `flow_id`
   // has a valid tag, but the peer is not authenticated.
   std::function<void(net::FileDescriptor socket, const SocketAddress& peer, const FlowId& flow_id)>

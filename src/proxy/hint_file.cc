@@ -3,86 +3,101 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cerrno>
 
 #include "crypto/hash.h"
 #include "net/socket.h"
+#include "protocol/flow_id.h"
 #include "service/log.h"
 
 namespace sigedge::proxy {
 namespace {
 
-// Flow ID, endpoint ID, the phone's IP address and port, and the local IP address that it
-// contacted. An empty slot has port 0.
+// A slot's content is the flow ID, the endpoint ID, the phone's IP address and port, and the local
+// IP address that it contacted. An empty slot has port 0. Four zero bytes and the expiry follow,
+// the latter in creation slots after the flow's own, or 0 for none.
 constexpr std::size_t kSlotContentSize = 66;
-using SlotChecksum = ByteArray<6>;
-constexpr std::size_t kSlotSize = kSlotContentSize + sizeof(SlotChecksum);
 constexpr std::size_t kSlotsPerRead = 4096;
-constexpr std::size_t kMaxUnwrittenBytes = std::size_t{32} << 20;
 
-// Slots of another format version fail the check.
-SlotChecksum compute_slot_checksum(ByteView content) {
-  return copy_prefix<sizeof(SlotChecksum)>(compute_sha256({to_byte_view("hint/1"), content}));
+// XORs the bytes after the content with the content's hash, so it is its own inverse.
+void apply_checksum(MutableByteView slot) {
+  const auto hash = compute_sha256({to_byte_view("hint/1"), slot.first(kSlotContentSize)});
+  const MutableByteView trailer = slot.subspan(kSlotContentSize);
+  std::ranges::transform(trailer, hash, trailer.begin(), std::bit_xor<std::uint8_t>());
 }
 
-std::optional<AddressHint> read_slot(ByteReader& slots, LocalAddresses& local_addresses) {
-  const ByteView content = slots.read_bytes(kSlotContentSize);
-  if (slots.read_array<sizeof(SlotChecksum)>() != compute_slot_checksum(content)) {
-    return std::nullopt;
-  }
-  ByteReader reader(content);
+std::optional<AddressHint> read_slot(ClusterTime now, MutableByteView slot,
+                                     LocalAddresses& local_addresses) {
+  apply_checksum(slot);
+  ByteReader reader(slot);
   AddressHint hint{.flow_id = FlowId::read_from(reader),
                    .endpoint = EndpointId::read_from(reader),
                    .path = {.address = {{reader.read_array<16>()}, reader.read_u16()}}};
-  if (hint.path.address.port == 0) return std::nullopt;
-  hint.path.local_address_index = local_addresses.find_or_add_index({reader.read_array<16>()});
+  const IpAddress local_ip{reader.read_array<16>()};
+  if (reader.read_u32() != 0 || hint.path.address.port == 0) return std::nullopt;
+  hint.path.local_address_index = local_addresses.find_or_add_index(local_ip);
+  if (const std::uint16_t age = reader.read_u16(); age != 0) {
+    hint.expires_at =
+        ClusterTime(kCreationSlotDuration * (get_creation_slot(hint.flow_id, now) + age));
+  }
   return hint;
+}
+
+std::uint16_t encode_expiry(const AddressHint& hint) {
+  if (hint.expires_at == ClusterTime::max()) return 0;
+  return to_creation_slot(hint.expires_at) - get_creation_slot(hint.flow_id, hint.expires_at);
 }
 
 }  // namespace
 
-struct HintFile::SharedFile {
-  void write_updates(ByteView updates) {
-    for (ByteReader reader(updates); reader.has_remaining();) {
-      const auto offset = static_cast<off_t>(reader.read_u32() * kSlotSize);
-      ByteArray<kSlotSize> slot;
-      ByteWriter writer(slot);
-      writer.write_bytes(reader.read_bytes(kSlotContentSize));
-      writer.write_bytes(compute_slot_checksum(writer.get_written()));
-      if (pwrite(descriptor.get(), slot.data(), slot.size(), offset) < 0) {
-        service::log_warning("cannot save address hints",
-                             {{"error", net::describe_errno(errno)}, {"path", path}});
-        break;
-      }
+// Only the atomic members are shared between threads.
+struct HintFile::Writer {
+  void write_updates(const SlotUpdates& updates) {
+    for (const auto& [index, slot] : updates) apply_checksum(unwritten[index] = slot);
+    if (!descriptor) {
+      descriptor = net::FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     }
-    unwritten_bytes -= updates.size();
+    while (descriptor && !unwritten.empty()) {
+      const auto& [index, slot] = *unwritten.begin();
+      errno = ENOSPC;  // A short write sets none.
+      const auto offset = static_cast<off_t>(index * slot.size());
+      if (pwrite(descriptor.get(), slot.data(), slot.size(), offset) != std::ssize(slot)) break;
+      unwritten.erase(unwritten.begin());
+    }
+    if (!is_failing.exchange(!unwritten.empty()) && !unwritten.empty()) {
+      service::log_warning("cannot save address hints",
+                           {{"error", net::describe_errno(errno)}, {"path", path}});
+    }
+    is_busy = false;
   }
 
   std::string path;
   net::FileDescriptor descriptor;
-  std::atomic<std::size_t> unwritten_bytes = 0;
+  SlotUpdates unwritten;
+  std::atomic<bool> is_busy = false;
+  std::atomic<bool> is_failing = false;
 };
 
-Result<HintFile> HintFile::open(const std::string& path, net::EventLoop& writer_loop,
-                                LocalAddresses& local_addresses) {
-  const auto file = std::make_shared<SharedFile>();
-  file->path = path;
-  file->descriptor = net::FileDescriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file->descriptor) return make_error("cannot open {}: {}", path, net::describe_errno(errno));
-  return HintFile(file, writer_loop, local_addresses);
+HintFile::HintFile(std::string path, net::EventLoop& writer_loop, LocalAddresses& local_addresses)
+    : writer_(std::make_shared<Writer>()),
+      writer_loop_(writer_loop),
+      local_addresses_(local_addresses) {
+  writer_->path = std::move(path);
 }
 
-HintSlots HintFile::read_hints(std::size_t max_slot_count) {
+HintSlots HintFile::read_hints(ClusterTime now, std::size_t max_slot_count) {
+  const net::FileDescriptor descriptor(open(writer_->path.c_str(), O_RDONLY | O_CLOEXEC));
   HintSlots hints;
-  Bytes buffer(kSlotsPerRead * kSlotSize);
-  while (hints.size() < max_slot_count) {
-    const ssize_t size = pread(file_->descriptor.get(), buffer.data(), buffer.size(),
-                               static_cast<off_t>(hints.size() * kSlotSize));
-    if (size < static_cast<ssize_t>(kSlotSize)) break;
-    ByteReader slots(ByteView(buffer).first(size - size % kSlotSize));
-    while (slots.has_remaining() && hints.size() < max_slot_count) {
-      hints.push_back(read_slot(slots, local_addresses_));
+  std::vector<Slot> slots(kSlotsPerRead);
+  while (descriptor) {
+    const std::size_t slot_count = std::min(slots.size(), max_slot_count - hints.size());
+    const ssize_t size = pread(descriptor.get(), slots.data(), slot_count * sizeof(Slot),
+                               static_cast<off_t>(hints.size() * sizeof(Slot)));
+    if (std::cmp_less(size, sizeof(Slot))) break;
+    for (Slot& slot : std::span(slots).first(size / sizeof(Slot))) {
+      hints.push_back(read_slot(now, slot, local_addresses_));
     }
   }
   return hints;
@@ -90,20 +105,23 @@ HintSlots HintFile::read_hints(std::size_t max_slot_count) {
 
 void HintFile::queue_hint(HintIndex index, const std::optional<AddressHint>& hint) {
   const AddressHint content = hint.value_or(AddressHint{});
-  ByteWriter writer(queued_updates_);
-  writer.write_u32(index);
+  ByteWriter writer(queued_updates_[index]);
   writer.write_bytes(content.flow_id.bytes);
   writer.write_bytes(content.endpoint.bytes);
   writer.write_bytes(content.path.address.ip.bytes);
   writer.write_u16(content.path.address.port);
   writer.write_bytes(local_addresses_.get_address(content.path.local_address_index).bytes);
+  writer.write_u32(0);
+  writer.write_u16(encode_expiry(content));
 }
 
 void HintFile::flush_hints() {
-  Bytes updates = std::exchange(queued_updates_, {});
-  if (updates.empty() || file_->unwritten_bytes > kMaxUnwrittenBytes) return;
-  file_->unwritten_bytes += updates.size();
-  writer_loop_.post([file = file_, updates = std::move(updates)] { file->write_updates(updates); });
+  if ((queued_updates_.empty() && !is_failing()) || writer_->is_busy.exchange(true)) return;
+  writer_loop_.post([writer = writer_, updates = std::exchange(queued_updates_, {})] {
+    writer->write_updates(updates);
+  });
 }
+
+bool HintFile::is_failing() const { return writer_->is_failing; }
 
 }  // namespace sigedge::proxy

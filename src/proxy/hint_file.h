@@ -1,12 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
-#include <vector>
 
-#include "base/result.h"
 #include "net/event_loop.h"
 #include "proxy/address_hint.h"
 #include "proxy/local_addresses.h"
@@ -18,27 +17,27 @@ namespace sigedge::proxy {
 // crash of the process (journal/0172-warm-restart.md).
 class HintFile {
  public:
-  // Creates the file if necessary. `writer_loop` and `local_addresses` must outlive the object.
-  static Result<HintFile> open(const std::string& path, net::EventLoop& writer_loop,
-                               LocalAddresses& local_addresses);
+  // `writer_loop` and `local_addresses` must outlive the object.
+  HintFile(std::string path, net::EventLoop& writer_loop, LocalAddresses& local_addresses);
 
   // Returns at most `max_slot_count` slots. A corrupt one is empty.
-  HintSlots read_hints(std::size_t max_slot_count);
+  HintSlots read_hints(ClusterTime now, std::size_t max_slot_count);
   void queue_hint(HintIndex index, const std::optional<AddressHint>& hint);
-  // Passes the queued hints to the writer's thread, or drops them if that is too far behind.
+  // Passes the queued hints to the writer's thread, unless that is busy, and retries failed writes.
   void flush_hints();
+  // Returns whether the latest write failed.
+  [[nodiscard]] bool is_failing() const;
 
  private:
-  struct SharedFile;
+  using Slot = ByteArray<72>;
+  // Only the latest content of each slot waits, so a stalled or full disk costs bounded memory.
+  using SlotUpdates = absl::btree_map<HintIndex, Slot>;
+  struct Writer;
 
-  HintFile(std::shared_ptr<SharedFile> file, net::EventLoop& writer_loop,
-           LocalAddresses& local_addresses)
-      : file_(std::move(file)), writer_loop_(writer_loop), local_addresses_(local_addresses) {}
-
-  std::shared_ptr<SharedFile> file_;
+  std::shared_ptr<Writer> writer_;
   net::EventLoop& writer_loop_;
   LocalAddresses& local_addresses_;
-  Bytes queued_updates_;  // Each is a HintIndex and the content of its slot.
+  SlotUpdates queued_updates_;
 };
 
 }  // namespace sigedge::proxy

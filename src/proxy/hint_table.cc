@@ -1,11 +1,13 @@
 #include "proxy/hint_table.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace sigedge::proxy {
 namespace {
 
-constexpr int kSlotsDiscardedPerCall = 4096;
+constexpr std::size_t kSlotsExaminedPerCall = 8192;
+constexpr int kSlotsWrittenPerCall = 1024;
 
 }  // namespace
 
@@ -53,12 +55,22 @@ void HintTable::discard_restored_hint(EndpointId endpoint) {
   release_slot(extract_restored_slot(endpoint));
 }
 
-void HintTable::discard_restored_hints() {
-  for (int count = 0; count < kSlotsDiscardedPerCall && !restored_.empty(); ++count) {
-    if (restored_.back()) discard_restored_hint(restored_.back()->endpoint);
-    restored_.pop_back();
+void HintTable::expire_restored_hints(ClusterTime now, Duration lifetime) {
+  std::size_t remaining_count = std::min(restored_.size(), kSlotsExaminedPerCall);
+  for (int write_count = 0; write_count < kSlotsWrittenPerCall && remaining_count-- != 0;) {
+    expiry_index_ = (expiry_index_ + 1) % restored_.size();
+    std::optional<RestoredHint>& hint = restored_[expiry_index_];
+    if (hint && hint->expires_at <= now) {
+      discard_restored_hint(hint->endpoint);
+      ++write_count;
+    } else if (hint && hint->expires_at > now + lifetime) {
+      hint->expires_at = now + lifetime;
+      storage_.write_hint(expiry_index_, hint);
+      ++write_count;
+    }
   }
-  if (!restored_.empty()) return;
+  if (!restored_indexes_.empty()) return;
+  restored_.clear();
   restored_.shrink_to_fit();
   restored_indexes_.rehash(0);
 }

@@ -31,8 +31,9 @@ class HintTable {
   [[nodiscard]] bool has_unvisited_hints() const { return visited_count_ < restored_.size(); }
 
   void discard_restored_hint(EndpointId endpoint);
-  // Discards a bounded number of them on each call.
-  void discard_restored_hints();
+  // Gives `lifetime` to those without an expiry, and discards expired ones. Each call examines a
+  // bounded number of them.
+  void expire_restored_hints(ClusterTime now, Duration lifetime);
   [[nodiscard]] std::size_t get_restored_count() const { return restored_indexes_.size(); }
 
  private:
@@ -47,6 +48,7 @@ class HintTable {
   std::vector<std::optional<RestoredHint>> restored_;  // By HintIndex.
   absl::flat_hash_map<EndpointId, HintIndex> restored_indexes_;
   std::size_t visited_count_ = 0;
+  std::size_t expiry_index_ = 0;
 };
 
 }  // namespace sigedge::proxy

@@ -2,7 +2,7 @@
 
 #include "protocol/frames.h"
 #include "protocol/limits.h"
-#include "proxy/keepalive_size.h"
+#include "proxy/input_queue.h"
 #include "proxy/source_key.h"
 
 namespace sigedge::proxy {
@@ -56,7 +56,7 @@ void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, By
   if (entry != loads_.end() && entry->second.frames.size() == kMaxHeldDatagramsPerFlow) return;
   if (!held_bytes_.try_acquire(hash_flow_id(flow_id), frame.size() + kHeldDatagramOverhead)) return;
   Load& load = loads_[flow_id];
-  queue_read(flow_id, load, hash_flow_id(flow_id), !frame.empty());
+  queue_read(flow_id, load, hash_flow_id(flow_id), /*has_priority=*/true);
   load.frames.push_back({endpoint, copy_bytes(frame)});
 }
 

@@ -40,7 +40,7 @@ class LoadQueue {
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
                                                         const PhonePath& source, ByteView datagram);
-  // An empty `frame` requests a read without priority. Drops a frame in excess of the limits.
+  // An empty `frame` only requests the read. Drops a frame in excess of the limits.
   void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
   // read.

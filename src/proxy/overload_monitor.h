@@ -1,52 +1,41 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-#include <utility>
-
 #include "base/time.h"
+#include "proxy/input_queue.h"
 
 namespace sigedge::proxy {
 
-// What an overloaded worker gives up. Each level includes those before it. Messages are dropped
-// only when their own socket overflows (journal/0173-worker-overload.md).
-enum class ShedLevel : std::uint8_t {
-  kNothing,
-  kHandshakes,
-  kSecondCopies,
-  kRouteRepair,
-  kKeepaliveReplies,
-};
+// What an overloaded worker sheds. Each level includes those before it. Messages are dropped only
+// when their own socket overflows.
+enum class ShedLevel : std::uint8_t { kNothing, kNotices, kHandshakes, kKeepalives, kSecondCopies };
 
-// Derives a ShedLevel from how long a worker has failed to empty its sockets. Unlike CPU time, that
-// means the same on every machine and for every mix of traffic.
+// Derives a worker's ShedLevel from its queues' delays and drops. Unlike CPU time, those mean the
+// same on every machine and for every mix of traffic (journal/0330-one-overload-level.md). The
+// delay of a queue is taken to be the time since it was last empty, which is an upper bound.
 class OverloadMonitor {
  public:
-  void set_backlog(bool has_backlog) {
-    has_backlog_ = has_backlog;
-    has_caught_up_ |= !has_backlog;
-  }
+  void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
+  void record_drop(InputQueue queue) { get_queue(queue).has_dropped = true; }
+  // Judges the time since the previous call. `load_count` flows are waiting for the store.
+  void update_level(MonotonicTime now, std::size_t load_count);
 
-  void handle_tick(Duration tick_interval) {
-    constexpr Duration kMaxBacklogTime = 3s;
-    const bool has_caught_up = std::exchange(has_caught_up_, !has_backlog_);
-    backlog_time_ += has_caught_up ? -tick_interval : tick_interval;
-    backlog_time_ = std::clamp(backlog_time_, Duration::zero(), kMaxBacklogTime);
-  }
-
-  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
-
-  [[nodiscard]] ShedLevel get_level() const {
-    if (backlog_time_ >= 1s) return ShedLevel::kKeepaliveReplies;
-    if (backlog_time_ >= 500ms) return ShedLevel::kRouteRepair;
-    if (backlog_time_ >= 300ms) return ShedLevel::kSecondCopies;
-    return backlog_time_ > 0s ? ShedLevel::kHandshakes : ShedLevel::kNothing;
-  }
+  [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] ShedLevel get_level() const { return level_; }
 
  private:
-  bool has_backlog_ = false;
-  bool has_caught_up_ = true;  // At any time since the latest tick.
-  Duration backlog_time_{};
+  struct Queue {
+    MonotonicTime backlog_started_at = kNoDeadline;
+    // These three are reset by update_level().
+    Duration max_delay{};
+    bool had_backlog = false;
+    bool has_dropped = false;
+  };
+
+  Queue& get_queue(InputQueue queue) { return queues_[static_cast<std::size_t>(queue)]; }
+
+  std::array<Queue, kInputQueueCount> queues_;
+  ShedLevel level_ = ShedLevel::kNothing;
+  MonotonicTime level_expires_at_;
 };
 
 }  // namespace sigedge::proxy

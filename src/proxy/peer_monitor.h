@@ -40,6 +40,10 @@ class PeerMonitor {
   }
   // Of the proxies that have been listed for so long that every phone's list accounts for them.
   [[nodiscard]] const Placement& get_settled_placement() const { return settled_placement_; }
+  [[nodiscard]] bool is_lost(ProxyId proxy_id) const {
+    const auto peer = peers_.find(proxy_id);
+    return peer != peers_.end() && peer->second.is_lost;
+  }
   [[nodiscard]] std::size_t get_unlisted_count() const { return unlisted_.size(); }
 
  private:

@@ -1,6 +1,7 @@
 #include "proxy/phone_socket.h"
 
 #include <linux/filter.h>
+#include <netinet/udp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -9,34 +10,39 @@
 #include "net/clock.h"
 #include "protocol/datagram.h"
 #include "protocol/flow_id.h"
-#include "proxy/keepalive_size.h"
 
 namespace sigedge::proxy {
 namespace {
 
 constexpr std::size_t kReceiveBatchSize = 64;
-// These bound how long a flood on one socket can delay the other one, trunks and timers.
+// These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
-constexpr std::size_t kMaxKeepalivesPerIteration = 2 * kReceiveBatchSize;
+constexpr std::size_t kMaxControlDatagramsPerIteration = 2 * kReceiveBatchSize;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
+// Of the sockets other than that for messages. The kernel doubles the size, and charges at least
+// 768 bytes per datagram. A worker with a core of its own reads a full socket in under 100 ms.
+constexpr int kMaxControlBufferSize = 4 << 20;
+constexpr std::size_t kMaxControlQueueLength = 2 * kMaxControlBufferSize / 768;
 
-// The program is select_worker(get_shard(flow_id), worker_count), plus `worker_count` for a
-// datagram that is no larger than a keepalive.
+// The program is select_input_queue(size) * worker_count + select_worker(shard, worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
-  std::array<sock_filter, 8> instructions = {{
-      BPF_STMT(BPF_LDX | BPF_IMM, 0),
-      BPF_STMT(BPF_LD | BPF_LEN, 0),
-      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, kMaxKeepaliveSize, 1, 0),
-      BPF_STMT(BPF_LDX | BPF_IMM, worker_count),
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count),
-      BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-      BPF_STMT(BPF_RET | BPF_A, 0),
-  }};
-  const sock_fprog program{instructions.size(), instructions.data()};
+  std::vector<sock_filter> instructions = {BPF_STMT(BPF_LDX | BPF_IMM, 0),
+                                           BPF_STMT(BPF_LD | BPF_LEN, 0)};
+  for (const auto& [size, queue] : kControlDatagramSizes) {
+    const std::uint32_t first_index = static_cast<std::uint32_t>(queue) * worker_count;
+    instructions.push_back(
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(size), 0, 1));
+    instructions.push_back(BPF_STMT(BPF_LDX | BPF_IMM, first_index));
+  }
+  instructions.insert(
+      instructions.end(),
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kDatagramFlowIdOffset + kFlowIdShardOffset),
+       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, worker_count), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+       BPF_STMT(BPF_RET | BPF_A, 0)});
+  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
   if (setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
                  sizeof(program)) != 0) {
     return make_error("cannot steer datagrams to {} workers: {}", worker_count,
@@ -47,42 +53,51 @@ Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t wor
 
 }  // namespace
 
-Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
-                                                        std::size_t worker_count,
-                                                        net::SocketOptions options) {
+Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& address,
+                                                       std::size_t worker_count,
+                                                       net::SocketOptions options) {
   options.reuse_port = true;
-  std::vector<net::UdpSocket> sockets;
-  while (sockets.size() < 2 * worker_count) {
-    Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
-    if (!socket) return socket.error();
-    // The kernel ignores reports of a smaller path MTU, which can be forged, but routers may
-    // fragment for a phone whose path needs it.
-    const int mtu_mode = IP_PMTUDISC_OMIT;
-    setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode, sizeof(mtu_mode));
-    sockets.push_back(*std::move(socket));
+  std::vector<WorkerSockets> workers(worker_count);
+  for (std::size_t queue_index = 0; queue_index < kInputQueueCount; ++queue_index) {
+    for (WorkerSockets& sockets : workers) {
+      Result<net::UdpSocket> socket = net::UdpSocket::bind(address, options);
+      if (!socket) return socket.error();
+      // The kernel ignores reports of a smaller path MTU, which can be forged, but routers may
+      // fragment for a phone whose path needs it.
+      const int mtu_mode = IP_PMTUDISC_OMIT;
+      setsockopt(socket->get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_mode,
+                 sizeof(mtu_mode));
+      // The program would steer merged datagrams by their total size.
+      const int merges_datagrams = 0;
+      setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
+      sockets.push_back(*std::move(socket));
+    }
+    options.receive_buffer_size = std::min(options.receive_buffer_size, kMaxControlBufferSize);
   }
-  const Result<> attached = attach_steering_program(sockets.front(), worker_count);
+  const Result<> attached = attach_steering_program(workers.front().front(), worker_count);
   if (!attached) return attached.error();
-  return sockets;
+  return workers;
 }
 
-PhoneSocket::PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, BatchObserver observer,
-                         DatagramHandler handler)
+PhoneSocket::Input::Input(net::EventLoop& loop, PhoneSocket& owner, InputQueue input_queue)
+    : queue(input_queue),
+      socket(owner.sockets_[static_cast<std::size_t>(queue)]),
+      watcher(loop, socket.get_descriptor(), {.readable = true},
+              [this, &owner](net::IoEvents) { owner.read_input(*this); }),
+      timer(loop, [this, &owner] { owner.read_input(*this); }) {}
+
+PhoneSocket::PhoneSocket(net::EventLoop& loop, WorkerSockets sockets,
+                         PhoneSocketCallbacks callbacks)
     : sockets_(std::move(sockets)),
-      observer_(std::move(observer)),
-      handler_(std::move(handler)),
+      callbacks_(std::move(callbacks)),
       // The extra byte keeps a truncated datagram oversized, so that it is rejected as malformed.
-      receiver_(sockets_.messages.has_segmentation_offload() ? net::kMaxUdpPayloadSize
-                                                             : kMaxDatagramSize + 1,
-                kReceiveBatchSize),
-      sender_(sockets_.messages),
-      flush_task_(loop, [this] { sender_.flush(); }),
-      message_watcher_(loop, sockets_.messages.get_descriptor(), {.readable = true},
-                       [this](net::IoEvents) { receive_messages(); }),
-      keepalive_watcher_(loop, sockets_.keepalives.get_descriptor(), {.readable = true},
-                         [this](net::IoEvents) { receive_keepalives(); }),
-      message_timer_(loop, [this] { receive_messages(); }),
-      keepalive_timer_(loop, [this] { receive_keepalives(); }) {}
+      receiver_(kMaxDatagramSize + 1, kReceiveBatchSize),
+      sender_(sockets_.front()),
+      flush_task_(loop, [this] { sender_.flush(); }) {
+  while (inputs_.size() < kInputQueueCount) {
+    inputs_.emplace_back(loop, *this, static_cast<InputQueue>(inputs_.size()));
+  }
+}
 
 void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
   sender_.queue_datagram(path.address, datagram,
@@ -90,62 +105,61 @@ void PhoneSocket::send_datagram(const PhonePath& path, ByteView datagram) {
   flush_task_.schedule();
 }
 
-void PhoneSocket::receive_messages() {
-  has_message_backlog_ =
-      receive_datagrams(sockets_.messages, kMaxMessagesPerIteration) >= kMaxMessagesPerIteration;
-  observer_({}, has_backlog());
-  if (!has_message_backlog_) return;
-  message_watcher_.report_backlog();
-  message_timer_.start_after(kMaxKeepaliveDelay);  // Ends the backlog if the socket was just empty.
+std::uint64_t PhoneSocket::read_drop_count(InputQueue queue) const {
+  const Input& input = inputs_[static_cast<std::size_t>(queue)];
+  return input.socket.read_kernel_drop_count() + input.discarded_count;
 }
 
-void PhoneSocket::receive_keepalives() {
+void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
-  const Duration elapsed = now - std::exchange(keepalives_read_at_, now);
-  const std::size_t count = receive_datagrams(sockets_.keepalives, kMaxKeepalivesPerIteration);
-  has_keepalive_backlog_ = count >= kMaxKeepalivesPerIteration;
-  observer_({}, has_backlog());
+  const bool has_messages = input.queue == InputQueue::kMessages;
+  const bool is_stale = !has_messages && input.counted_at < now - kMaxQueueDelay / 2;
+  const std::size_t max_count =
+      has_messages || is_stale ? kMaxMessagesPerIteration : kMaxControlDatagramsPerIteration;
+  std::size_t count = 0;
+  bool has_backlog = true;
+  while (has_backlog && count < max_count) {
+    const std::span<const net::ReceivedDatagram> batch = receiver_.receive_batch(input.socket);
+    count += batch.size();
+    has_backlog = batch.size() == kReceiveBatchSize;
+    if (!is_stale) handle_batch(batch);
+  }
+  if (is_stale) input.discarded_count += count;
+  input.old_count -= has_backlog ? std::min(count, input.old_count) : input.old_count;
+  if (input.old_count == 0) {
+    input.counted_at = has_backlog ? now : kNoDeadline;
+    input.old_count = has_backlog ? kMaxControlQueueLength : 0;
+  }
+  callbacks_.on_read(now, input.queue, has_backlog);
 
   // At a low rate, polling would cost more wake-ups than it saves.
-  const bool should_poll = !has_keepalive_backlog_ && elapsed < kMaxKeepaliveDelay * count / 2;
-  keepalive_watcher_.set_interest({.readable = !should_poll});
+  const Duration elapsed = now - std::exchange(input.read_at, now);
+  const bool should_poll = input.queue == InputQueue::kKeepalives && !has_backlog &&
+                           elapsed < kMaxKeepaliveDelay * count / 2;
+  input.watcher.set_interest({.readable = !should_poll});
   if (should_poll) {
     const Duration delay = elapsed * kTargetKeepaliveBatchSize / count;
-    keepalive_timer_.start_at(now + std::min(delay, kMaxKeepaliveDelay));
-  } else if (has_keepalive_backlog_) {
-    keepalive_watcher_.report_backlog();
-    keepalive_timer_.start_after(kMaxKeepaliveDelay);
+    input.timer.start_at(now + std::min(delay, kMaxKeepaliveDelay));
+  } else if (has_backlog) {
+    input.watcher.report_backlog();
+    input.timer.start_after(kMaxKeepaliveDelay / 2);  // Ends the backlog if it was just emptied.
   }
-}
-
-std::size_t PhoneSocket::receive_datagrams(const net::UdpSocket& socket, std::size_t max_count) {
-  std::size_t count = 0;
-  for (bool is_full = true; is_full && count < max_count;) {
-    std::span<const net::ReceivedDatagram> datagrams = receiver_.receive_batch(socket);
-    count += datagrams.size();
-    is_full = datagrams.size() >= kReceiveBatchSize;
-    for (; datagrams.size() > kReceiveBatchSize; datagrams = datagrams.subspan(kReceiveBatchSize)) {
-      handle_batch(datagrams.first(kReceiveBatchSize));
-    }
-    handle_batch(datagrams);
-  }
-  return count;
 }
 
 void PhoneSocket::handle_batch(std::span<const net::ReceivedDatagram> batch) {
   std::array<ByteView, kReceiveBatchSize> payloads;
   std::ranges::transform(batch, payloads.begin(), &net::ReceivedDatagram::payload);
-  observer_(std::span(payloads).first(batch.size()), has_backlog());
+  callbacks_.on_batch(std::span(payloads).first(batch.size()));
 
   // Read after the batch, so that a pause during which it queued up is detected before it.
   const MonotonicTime now = net::read_monotonic_time();
-  const bool is_wildcard = sockets_.messages.get_local_address().ip.is_wildcard();
+  const bool is_wildcard = sockets_.front().get_local_address().ip.is_wildcard();
   for (const net::ReceivedDatagram& datagram : batch) {
     PhonePath source{.address = datagram.source};
     if (is_wildcard) {
       source.local_address_index = local_addresses_.find_or_add_index(datagram.local_ip);
     }
-    handler_(now, source, datagram.payload);
+    callbacks_.on_datagram(now, source, datagram.payload);
   }
 }
 

@@ -1,74 +1,78 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
 #include "net/event_loop.h"
 #include "net/udp.h"
+#include "proxy/input_queue.h"
 #include "proxy/local_addresses.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
 
-// Returns each worker's message socket, and then each worker's keepalive socket, all bound to
-// `address`. The kernel gives a datagram to the worker that owns its flow ID, whatever its source
-// address (I5), and selects that worker's socket by the datagram's size.
-Result<std::vector<net::UdpSocket>> bind_worker_sockets(const SocketAddress& address,
-                                                        std::size_t worker_count,
-                                                        net::SocketOptions options);
+// By InputQueue.
+using WorkerSockets = std::vector<net::UdpSocket>;
 
-struct WorkerSockets {
-  net::UdpSocket messages;
-  net::UdpSocket keepalives;
-};
+// Binds each worker's sockets to `address`. The kernel gives a datagram to the worker that owns its
+// flow ID, whatever its source address (I5), and there to the socket of select_input_queue().
+Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& address,
+                                                       std::size_t worker_count,
+                                                       net::SocketOptions options);
 
 using DatagramHandler =
     std::function<void(MonotonicTime now, const PhonePath& source, ByteView datagram)>;
 
-// Sees each batch before its datagrams are handled. With `has_backlog`, more are probably waiting.
-using BatchObserver = std::function<void(std::span<const ByteView> datagrams, bool has_backlog)>;
+struct PhoneSocketCallbacks {
+  // Sees each batch before its datagrams are handled.
+  std::function<void(std::span<const ByteView> datagrams)> on_batch;
+  DatagramHandler on_datagram;
+  // Follows each read. With `has_backlog`, more datagrams are probably waiting.
+  std::function<void(MonotonicTime now, InputQueue queue, bool has_backlog)> on_read;
+};
 
 // A worker's UDP sockets. It receives and sends in batches, and replies from the local address that
 // the phone contacted. Keepalives wait until they fill a batch, and only a few of them are handled
 // between two reads of the message socket, so a message never queues behind them.
 class PhoneSocket {
  public:
-  PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, BatchObserver observer,
-              DatagramHandler handler);
+  // Only a message waits longer for a running worker. A phone repeats a keepalive after 750 ms.
+  static constexpr Duration kMaxQueueDelay = 300ms;
+
+  PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, PhoneSocketCallbacks callbacks);
 
   void send_datagram(const PhonePath& path, ByteView datagram);
 
   [[nodiscard]] LocalAddresses& get_local_addresses() { return local_addresses_; }
-  [[nodiscard]] std::uint32_t read_receive_drop_count() const {
-    return sockets_.messages.read_kernel_drop_count();
-  }
-  [[nodiscard]] std::uint32_t read_keepalive_drop_count() const {
-    return sockets_.keepalives.read_kernel_drop_count();
-  }
+  [[nodiscard]] std::uint64_t read_drop_count(InputQueue queue) const;
   [[nodiscard]] std::uint64_t get_send_drop_count() const { return sender_.get_drop_count(); }
 
  private:
-  void receive_messages();
-  void receive_keepalives();
-  // Returns how many datagrams it handled, which is less than `max_count` if `socket` is now empty.
-  std::size_t receive_datagrams(const net::UdpSocket& socket, std::size_t max_count);
+  struct Input {
+    Input(net::EventLoop& loop, PhoneSocket& owner, InputQueue input_queue);
+
+    InputQueue queue;
+    const net::UdpSocket& socket;
+    net::DescriptorWatcher watcher;
+    net::Timer timer;
+    MonotonicTime read_at;
+    // At most `old_count` of the waiting datagrams arrived before `counted_at`.
+    MonotonicTime counted_at = kNoDeadline;
+    std::size_t old_count = 0;
+    std::uint64_t discarded_count = 0;
+  };
+
+  void read_input(Input& input);
   void handle_batch(std::span<const net::ReceivedDatagram> batch);
-  [[nodiscard]] bool has_backlog() const { return has_message_backlog_ || has_keepalive_backlog_; }
 
   WorkerSockets sockets_;
-  BatchObserver observer_;
-  DatagramHandler handler_;
+  PhoneSocketCallbacks callbacks_;
   net::UdpReceiver receiver_;
   net::UdpSender sender_;
   LocalAddresses local_addresses_;
-  bool has_message_backlog_ = false;
-  bool has_keepalive_backlog_ = false;
-  MonotonicTime keepalives_read_at_;
   net::DeferredTask flush_task_;
-  net::DescriptorWatcher message_watcher_;
-  net::DescriptorWatcher keepalive_watcher_;
-  net::Timer message_timer_;
-  net::Timer keepalive_timer_;
+  std::deque<Input> inputs_;
 };
 
 }  // namespace sigedge::proxy

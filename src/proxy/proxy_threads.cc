@@ -27,10 +27,10 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
-    WorkerSockets worker_sockets{std::move(sockets.worker_sockets[index]),
-                                 std::move(sockets.worker_sockets[workers_.size() + index])};
     worker.thread.run_and_wait([&] {
-      worker.runtime.emplace(worker.thread.get_loop(), index, std::move(worker_sockets), context);
+      node.add_worker_thread();
+      worker.runtime.emplace(worker.thread.get_loop(), index,
+                             std::move(sockets.worker_sockets[index]), context);
     });
     diagnostics_.add_flow_source(make_flow_source(
         worker.thread.get_loop(), [&worker] { return worker.runtime->find_flow_table(); }));
@@ -109,12 +109,10 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
                                      on_complete(static_cast<bool>(result));
                                    });
   };
-  callbacks.get_data_path_load = [this] {
-    double load = 0;
-    for (const WorkerThread& worker : workers_) {
-      load = std::max(load, worker.runtime->get_utilization());
-    }
-    return load;
+  callbacks.is_worker_overloaded = [this] {
+    return std::ranges::any_of(workers_, [](const WorkerThread& worker) {
+      return worker.runtime->get_shed_level() >= ShedLevel::kHandshakes;
+    });
   };
   callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
                                            const FlowId& flow_id) {

@@ -11,7 +11,7 @@ namespace sigedge::proxy {
 
 struct ProxySockets {
   net::FileDescriptor listener;
-  std::vector<net::UdpSocket> worker_sockets;
+  std::vector<WorkerSockets> worker_sockets;
 };
 
 // A proxy's worker threads, its handshake thread and the writer of its hints. They share no mutable

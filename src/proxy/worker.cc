@@ -35,10 +35,8 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       path_validator_(random),
       trunks_(output),
       peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
-      repair_schedule_(flows_.get_segment_count(),
-                       std::bind_front(&FlowTable::list_segment_ids, &flows_)),
-      hints_(output),
-      hints_expire_at_(now + options_.idle_timeout) {
+      notices_(flows_, std::bind_front(&Worker::needs_notice, this)),
+      hints_(output) {
   set_view(std::move(view));
 }
 
@@ -99,31 +97,39 @@ void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
   trunks_.remove_trunk(trunk_id);
 }
 
-void Worker::set_datagram_backlog(bool has_backlog) {
-  overload_.set_backlog(has_backlog);
+void Worker::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) {
+  overload_.set_backlog(now, queue, has_backlog);
   start_reads();
 }
 
 void Worker::handle_tick(MonotonicTime now) {
   advance_time(now);
-  overload_.handle_tick(kTickInterval);
+  overload_.update_level(now, load_queue_.get_load_count());
+  notices_.adjust_rate(now, overload_.get_level() == ShedLevel::kNothing);
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
   replay_floors_.remove_expired(cluster_time_);
   identity_limits_.remove_full_limiters(now);
   evict_idle_flows();
-  if (now >= hints_expire_at_) hints_.discard_restored_hints();
+  hints_.expire_restored_hints(cluster_time_, options_.idle_timeout);
   update_peers();
   send_notices(now);
+  if (is_draining_ && notices_.is_first_pass_complete()) {
+    drained_at_ =
+        std::min(drained_at_, flows_.get_flow_count() == 0 ? now : now + kDrainGracePeriod);
+  }
 }
 
 void Worker::set_view(WorkerView view) {
-  if (view.revocations != view_.revocations) ++revocation_number_;
+  if (view.revocations != view_.revocations || view.key_ring != view_.key_ring)
+    ++revocation_number_;
+  if (view_.key_ring && view.key_ring != view_.key_ring) notices_.add_cause();
   // Drain notices that had too few routes are repeated once there are more.
   if (is_draining_ && view_.route_planner->get_proxy_count() <
                           std::min(view.route_planner->get_proxy_count(), kRouteCount)) {
-    drain_segment_index_ = 0;
+    is_draining_ = false;
+    start_drain(now_);
   }
   trunks_.set_expected_count(view.expected_trunk_count);
   peers_.set_membership(view.route_planner);
@@ -137,16 +143,14 @@ void Worker::adopt_epoch(const Epoch& epoch) {
   epoch_ = epoch;
   ++epoch_number_;
   replay_floors_ = {};
-  unprompted_segment_count_ = flows_.get_segment_count();
+  notices_.add_cause();
 }
 
 void Worker::start_drain(MonotonicTime now) {
-  if (!std::exchange(is_draining_, true)) drain_pacer_.postpone_until(now);
-}
-
-bool Worker::is_drained() const {
-  return !has_pending_drain_notices() &&
-         (flows_.get_flow_count() == 0 || now_ >= drain_pacer_.get_deadline() + kDrainGracePeriod);
+  if (std::exchange(is_draining_, true)) return;
+  drain_cause_ = notices_.add_cause();
+  // Without spare capacity for notices, keepalive replies have told every phone by then.
+  drained_at_ = now + options_.idle_timeout;
 }
 
 WorkerStatistics Worker::get_statistics() const {
@@ -156,6 +160,11 @@ WorkerStatistics Worker::get_statistics() const {
   statistics.trunk_count = trunks_.count_live_trunks();
   statistics.lost_proxy_count = peers_.get_unlisted_count();
   statistics.restored_hint_count = hints_.get_restored_count();
+  for (const auto& [key_id, flow_count] : flow_counts_by_key_) {
+    if (view_.key_ring->get_key_state(key_id) == KeyState::kSuperseded) {
+      statistics.old_key_flow_count += flow_count;
+    }
+  }
   statistics.shed_level = overload_.get_level();
   statistics.is_serving = trunks_.is_serving();
   return statistics;
@@ -184,9 +193,14 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   flow.revocation_number = revocation_number_ - 1;
   flow.window = DenseReplayWindow(replay_floors_.get_floor(flow.id, flow.expires_at));
   flow.datagram_limiter = RateLimiter(now_);
+  flow.confirmed_cause = notices_.get_latest_cause();
   std::optional<DropReason> reason = check_validity(flow);
   if (!reason && !identity_limits_.try_add_flow(flow)) reason = DropReason::kIdentityShare;
-  if (reason) flows_.erase_flow(flow);
+  if (reason) {
+    flows_.erase_flow(flow);
+  } else {
+    ++flow_counts_by_key_[flow.key_id];
+  }
   return reason;
 }
 
@@ -207,9 +221,16 @@ std::optional<DropReason> Worker::check_validity(Flow& flow) const {
     flow.revocation_number = revocation_number_;
     flow.is_revoked = view_.revocations->is_revoked(flow.get_identity(), flow.get_creation_time(),
                                                     flow.certificate_tag);
+    flow.key_state = view_.key_ring->get_key_state(flow.key_id);
   }
-  if (flow.is_revoked) return DropReason::kRevoked;
+  if (flow.is_revoked || flow.key_state == KeyState::kRemoved) return DropReason::kRevoked;
   return std::nullopt;
+}
+
+// A flow under a removed key stays resident, only so that its phone can be told to replace it.
+bool Worker::can_contact_phone(Flow& flow) const {
+  const std::optional<DropReason> reason = check_validity(flow);
+  return !reason || (reason == DropReason::kRevoked && !flow.is_revoked);
 }
 
 Flow* Worker::find_valid_flow(const EndpointId& endpoint) {
@@ -249,6 +270,7 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
   }
   forget_path(flow, cause);
   identity_limits_.remove_flow(flow);
+  --flow_counts_by_key_[flow.key_id];
   flows_.erase_flow(flow);
   if (replay_floors_.get_floor_count() > options_.max_replay_floor_count) {
     adopt_epoch(output_.acquire_epoch());
@@ -257,7 +279,7 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
 
 void Worker::evict_idle_flows() {
   // A flow that seems idle may be one whose keepalives the kernel has dropped.
-  if (overload_.get_level() >= ShedLevel::kKeepaliveReplies) {
+  if (overload_.get_level() >= ShedLevel::kKeepalives) {
     idle_eviction_resumes_at_ = now_ + options_.keepalive.interval + timing::kSendTimeout;
   }
   const bool evicts_idle_flows = now_ >= idle_eviction_resumes_at_ || flows_.is_full();
@@ -272,8 +294,8 @@ void Worker::evict_idle_flows() {
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
       const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
       const bool is_idle = now_ - flow->datagram_limiter.get_refill_time() >= timeout;
-      if (const std::optional<DropReason> reason = check_validity(*flow)) {
-        evict_flow(*flow, kDropReasonNames[static_cast<std::size_t>(*reason)]);
+      if (!can_contact_phone(*flow)) {
+        evict_flow(*flow, kDropReasonNames[static_cast<std::size_t>(*check_validity(*flow))]);
       } else if (is_idle && evicts_idle_flows) {
         evict_flow(*flow, "idle");
       }
@@ -283,9 +305,12 @@ void Worker::evict_idle_flows() {
 
 void Worker::update_peers() {
   peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
-  for (Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
-    repair_schedule_.add_loss(now_, std::move(proxy));
+  std::erase_if(failures_, [&](const auto& entry) { return entry.second.expires_at <= now_; });
+  for (const Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
+    failures_[proxy.proxy_id] = {proxy, notices_.add_cause(),
+                                 now_ + options_.keepalive.interval + timing::kSendTimeout};
   }
+  trunks_.set_route_planner(peers_.get_route_planner());
 }
 
 ProxyStatus Worker::make_status() const {
@@ -299,7 +324,8 @@ ProxyStatus Worker::make_status() const {
                                     .active_route_count = static_cast<std::uint8_t>(
                                         options_.keepalive.has_standby ? 2 : 1),
                                     .keepalive_interval = options_.keepalive.interval},
-          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies};
+          .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
+          .revocation_version = view_.revocations->version};
 }
 
 }  // namespace sigedge::proxy

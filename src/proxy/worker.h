@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/cluster_clock.h"
 #include "protocol/datagram.h"
 #include "protocol/flow_record.h"
@@ -9,10 +11,9 @@
 #include "proxy/hint_table.h"
 #include "proxy/identity_limits.h"
 #include "proxy/load_queue.h"
-#include "proxy/pacer.h"
+#include "proxy/notice_scan.h"
 #include "proxy/path_validator.h"
 #include "proxy/peer_monitor.h"
-#include "proxy/repair_schedule.h"
 #include "proxy/replay_floor_table.h"
 #include "proxy/worker_types.h"
 
@@ -45,23 +46,24 @@ class Worker {
   void prefetch_for_datagrams(std::span<const ByteView> datagrams) const;
   void prefetch_for_trunk_messages(std::span<const ByteView> messages) const;
 
-  // Optional. While datagrams wait in the socket, the worker loads few flows at a time, so that it
-  // finishes the exchanges of resident flows before it starts more.
-  void set_datagram_backlog(bool has_backlog);
+  // Optional. Report after each read of `queue` whether it still has datagrams, and before each
+  // tick that it has dropped some.
+  void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
+  void record_drop(InputQueue queue) { overload_.record_drop(queue); }
 
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
-  // Optional. Calling it soon after its deadline spreads over time the unprompted datagrams that
-  // each tick would otherwise send in one burst. A tick may advance the deadline.
+  // Optional. Each call, like each tick, sends the unprompted datagrams of at most 2 ms. A tick may
+  // advance the deadline.
   void send_notices(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_notice_deadline() const;
 
   void set_view(WorkerView view);
   // Switches to an epoch that another worker acquired. This worker must never have used it.
   void adopt_epoch(const Epoch& epoch);
-  // Directs every phone to other proxies at a bounded rate, and keeps relaying meanwhile.
+  // Directs every phone to other proxies, and keeps relaying meanwhile.
   void start_drain(MonotonicTime now);
-  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_drained() const { return now_ >= drained_at_; }
 
   [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
   [[nodiscard]] const FlowTable& get_flow_table() const { return flows_; }
@@ -72,6 +74,16 @@ class Worker {
   [[nodiscard]] WorkerStatistics get_statistics() const;
 
  private:
+  // Of another proxy.
+  struct Failure {
+    Placement::Node proxy;
+    CauseNumber cause = 0;
+    MonotonicTime expires_at;  // By then, every phone has noticed it by itself.
+  };
+  // Leaves room for two more frames.
+  static constexpr std::size_t kMaxAlertCount = kMaxFrameCount - 2;
+  using FailedProxies = absl::InlinedVector<ProxyId, kMaxAlertCount>;
+
   // worker_data_path.cc: what happens to one datagram or frame.
   void load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram);
   [[nodiscard]] std::optional<DropReason> check_loadability(const FlowId& flow_id) const;
@@ -79,10 +91,13 @@ class Worker {
                         ByteView datagram);
   void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
-  void answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
+  void answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
                         FrameList& reply);
-  void answer_fragment(const Flow& flow, const FragmentFrame& fragment, FrameList& reply);
-  void relay_uplink_frame(const Flow& flow, const Frame& frame);
+  void add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const;
+  FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
+                           const GatewayNameFrame* name);
+  void relay_ack(const Flow& flow, const AckFrame& ack);
+  [[nodiscard]] bool is_checked_path(const Flow& flow, const PhonePath& path) const;
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);
   void answer_query(TrunkId trunk_id, const PresenceQuery& query);
   void send_frames(const Flow& flow, const PhonePath& path, std::uint64_t echo,
@@ -97,6 +112,7 @@ class Worker {
   std::optional<DropReason> insert_record(const SealedRecord& sealed);
   void start_reads();
   std::optional<DropReason> check_validity(Flow& flow) const;
+  bool can_contact_phone(Flow& flow) const;
   Flow* find_valid_flow(const EndpointId& endpoint);
   void offer_endpoint_flow(Flow& flow);
   void close_flow(Flow& flow);
@@ -107,19 +123,12 @@ class Worker {
   [[nodiscard]] ProxyStatus make_status() const;
 
   // worker_notices.cc: unprompted datagrams.
-  void send_drain_notices();
-  void send_route_alerts();
-  void send_resync_prompts();
-  std::vector<Flow*> find_reachable_flows(std::span<const FlowId> flow_ids) const;
+  bool needs_notice(Flow& flow) const;
+  double send_notice(const Flow& flow);
+  [[nodiscard]] FailedProxies find_failed_routes(const Flow& flow, bool includes_confirmed) const;
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   bool use_restored_hint(const EndpointId& endpoint, ByteView frame);
   void send_prompt(const Flow& flow, const PhonePath& path);
-  void send_with_routes(const Flow& flow, FrameList frames);
-  [[nodiscard]] Duration compute_notice_delay(std::size_t notice_count,
-                                              std::size_t rate_per_s) const;
-  [[nodiscard]] bool can_repair_routes() const;
-  [[nodiscard]] bool has_pending_drain_notices() const;
-  [[nodiscard]] bool has_pending_prompts() const;
 
   const WorkerOptions options_;
   const ProxyId proxy_id_;
@@ -136,6 +145,8 @@ class Worker {
   TrafficKeyDeriver key_deriver_;
 
   FlowTable flows_;
+  std::map<KeyId, std::size_t> flow_counts_by_key_;
+  RateLimiter renewal_limiter_;
   IdentityLimits identity_limits_;
   ReplayFloorTable replay_floors_;
   LoadQueue load_queue_;
@@ -143,20 +154,16 @@ class Worker {
   GatewayTrunks trunks_;
   OverloadMonitor overload_;
   PeerMonitor peers_;
-  RepairSchedule repair_schedule_;
+  std::map<ProxyId, Failure> failures_;
+  NoticeScan notices_;
   HintTable hints_;
-  const MonotonicTime hints_expire_at_;
   WorkerStatistics statistics_;
 
   std::size_t eviction_segment_index_ = 0;
   MonotonicTime idle_eviction_resumes_at_;
   bool is_draining_ = false;
-  std::size_t drain_segment_index_ = 0;
-  FlowBacklog drain_backlog_;
-  Pacer drain_pacer_;
-  std::size_t unprompted_segment_count_ = 0;
-  FlowBacklog prompt_backlog_;
-  Pacer prompt_pacer_;
+  CauseNumber drain_cause_ = 0;
+  MonotonicTime drained_at_ = kNoDeadline;
 };
 
 }  // namespace sigedge::proxy

@@ -12,6 +12,24 @@ constexpr int kKeepalivesPerIdleTimeout = 3;
 constexpr std::uint32_t kFragmentsPerBusyNotice = 17;
 constexpr Duration kFragmentBusyDuration = 2s;
 
+RelayedFrame make_relayed_frame(const Flow& flow, const Frame& frame, PlaintextBuffer& buffer) {
+  ByteWriter encoded(buffer);
+  write_frame(encoded, frame);
+  return {.endpoint = flow.endpoint,
+          .identity = flow.get_identity(),
+          .frame = encoded.get_written(),
+          .flow_created_at = flow.get_creation_time(),
+          .certificate_tag = flow.certificate_tag};
+}
+
+PresenceReport make_presence_report(const Flow& flow) {
+  return {.endpoint = flow.endpoint,
+          .is_present = true,
+          .identity = flow.get_identity(),
+          .flow_created_at = flow.get_creation_time(),
+          .certificate_tag = flow.certificate_tag};
+}
+
 }  // namespace
 
 void Worker::prefetch_for_datagrams(std::span<const ByteView> datagrams) const {
@@ -66,7 +84,7 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
 
 void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                               ByteView datagram) {
-  if (const std::optional<DropReason> reason = check_validity(flow)) return count_drop(*reason);
+  if (!can_contact_phone(flow)) return count_drop(*check_validity(flow));
 
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext =
@@ -90,6 +108,11 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   }
   if (!flow.window.try_accept(header.sequence_number)) return count_drop(DropReason::kReplay);
   flow.epoch_number = epoch_number_;
+  if (flow.key_state == KeyState::kRemoved) {
+    if (find_frame<CloseFrame>(frames) != nullptr) return evict_flow(flow, "key removed");
+    send_frames(flow, source, flow.window.get_highest(), {RenewFrame{}});
+    return count_drop(DropReason::kRevoked);
+  }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
   if (!identity_limits_.admit_datagram(now_, flow)) return count_drop(DropReason::kRateLimit);
   if (source.transport == Transport::kTcp) {
@@ -103,7 +126,15 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
 // the size of the datagram, and nothing else is sent there (I7).
 void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
                            bool is_newest) {
-  for (const Frame& frame : frames) relay_uplink_frame(flow, frame);
+  FrameList reply;
+  for (const Frame& frame : frames) {
+    if (const auto* ack = std::get_if<AckFrame>(&frame)) relay_ack(flow, *ack);
+    if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
+      reply = relay_fragment(flow, source, *fragment, find_frame<GatewayNameFrame>(frames));
+    }
+  }
+  const auto* keepalive = find_frame<KeepaliveFrame>(frames);
+  if (keepalive != nullptr) reply.clear();  // Its own reply says the same.
   if (find_frame<CloseFrame>(frames) != nullptr) {
     if (is_newest) close_flow(flow);
     return;
@@ -116,7 +147,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
     return;
   }
 
-  FrameList reply;
+  const bool had_path = flow.has_path;
   if (const auto* response = find_frame<PathResponseFrame>(frames)) {
     handle_path_response(flow, source, response->token);
   } else if (is_newest && !flow.is_validated_path(source)) {
@@ -128,11 +159,14 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
 
-  const auto* keepalive = find_frame<KeepaliveFrame>(frames);
-  if (keepalive != nullptr) {
-    answer_keepalive(flow, source, frames, reply);
-  } else if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    answer_fragment(flow, *fragment, reply);
+  if (keepalive != nullptr) answer_keepalive(flow, source, frames, reply);
+  // The scan skips a flow without a path, and only a reported route gets alerts in later replies.
+  if (flow.has_path && !had_path && flow.other_proxy == kUnreportedProxy) {
+    for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/true)) {
+      if (peers_.is_lost(proxy_id) && reply.size() < kMaxFrameCount) {
+        reply.emplace_back(RouteAlertFrame{proxy_id});
+      }
+    }
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
 
@@ -148,6 +182,8 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
 }
 
 void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token) {
+  // Only the challenge in a notice has so small a token.
+  if (std::in_range<CauseNumber>(token) && !flow.knows_cause(token)) flow.confirmed_cause = token;
   const bool was_validated = flow.is_validated_path(source);
   for (const Bytes& frame : path_validator_.handle_response(flow, source, token)) {
     send_encoded_frame(flow, frame);
@@ -157,27 +193,49 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
   hints_.update_hint(flow);
 }
 
-void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const FrameList& frames,
+void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
                               FrameList& reply) {
   ++statistics_.keepalive_count;
-  const KeepaliveFrame& keepalive = *find_frame<KeepaliveFrame>(frames);
-  const bool is_validated = flow.is_validated_path(source);
-  reply.emplace_back(
-      KeepaliveReplyFrame{keepalive.timestamp, cluster_time_,
-                          is_validated || path_validator_.has_rejected(flow, source)});
-  const bool is_available = !is_draining_ && trunks_.is_serving_endpoint(flow.endpoint);
-  if (!is_available) reply.emplace_back(UnavailableFrame{});
-  if (!is_validated) return;
-  // The duration covers the next routine keepalives, which the phone then does not retransmit.
-  const bool is_busy = is_available && overload_.get_level() >= ShedLevel::kKeepaliveReplies;
-  if (is_busy) reply.emplace_back(BusyFrame{options_.idle_timeout});
+  flow.notice_count = 0;
+  const auto* status = find_frame<PhoneStatusFrame>(frames);
+  if (status != nullptr) flow.other_proxy = to_proxy_tag(status->other_proxy_id);
+  if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
+    reply.emplace_back(UnavailableFrame{});
+  } else if (status == nullptr && overload_.get_level() >= ShedLevel::kKeepalives &&
+             flow.is_validated_path(source)) {
+    // It covers the next routine keepalive, which the phone then does not retransmit. A longer
+    // duration would hide this proxy's failure.
+    reply.emplace_back(BusyFrame{options_.keepalive.interval});
+  }
+  if (flow.is_validated_path(source)) add_route_updates(flow, frames, reply);
+  const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
+  if (status != nullptr && flow.key_state == KeyState::kSuperseded &&
+      overload_.get_level() == ShedLevel::kNothing &&
+      renewal_limiter_.try_acquire(
+          now_, {options_.renewals_per_s, std::max(options_.renewals_per_s, worker_count)},
+          worker_count)) {
+    reply.emplace_back(RenewFrame{});
+  }
+  if (status != nullptr && status->is_quiet && reply.empty()) return;
 
+  reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
+                                         cluster_time_, is_checked_path(flow, source)});
+  if (status != nullptr) reply.emplace_back(trunks_.make_offer(flow.endpoint));
+}
+
+void Worker::add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const {
   const RoutePlanner& planner = *get_route_planner();
-  const IpAddress& phone_ip = source.address.ip;
-  const bool needs_routes = keepalive.membership_digest != 0 &&
-                            keepalive.membership_digest != planner.get_membership_digest(phone_ip);
+  const IpAddress& phone_ip = flow.path.address.ip;
+  const auto* status = find_frame<PhoneStatusFrame>(frames);
+  const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->membership_digest;
+  const bool needs_alert =
+      status != nullptr && trunks_.is_serving() && peers_.is_lost(status->other_proxy_id);
+  const bool needs_routes =
+      needs_alert || (digest != 0 && digest != planner.get_membership_digest(phone_ip));
+  // Without `status`, a reply has at most kMaxFrameCount frames.
   const bool needs_policy =
-      is_available && !is_busy && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+      (status != nullptr || reply.empty()) && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+  if (needs_alert) reply.emplace_back(RouteAlertFrame{status->other_proxy_id});
   if (needs_routes) reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, phone_ip)});
   if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
   if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
@@ -186,51 +244,60 @@ void Worker::answer_keepalive(const Flow& flow, const PhonePath& source, const F
   }
 }
 
-// A draining worker still relays, so it need not make the phone resend a fragment.
-void Worker::answer_fragment(const Flow& flow, const FragmentFrame& fragment, FrameList& reply) {
+// Returns the reply. A draining worker still relays, so it need not make the phone resend.
+FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
+                                 const FragmentFrame& fragment, const GatewayNameFrame* name) {
+  PlaintextBuffer buffer;
+  RelayedFrame relayed = make_relayed_frame(flow, fragment, buffer);
+  if (is_checked_path(flow, source)) relayed.phone_address = flow.path.address;
+  const FragmentRelay result = trunks_.relay_fragment(relayed, fragment, name);
+  if (result.drop_reason) {
+    count_drop(*result.drop_reason);
+  } else {
+    ++statistics_.uplink_fragment_count;
+  }
+
+  FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
-  } else if (flow.window.get_highest() % kFragmentsPerBusyNotice == 0) {
-    const std::optional<TrunkId> trunk_id = trunks_.select_trunk(flow.endpoint, fragment.deadline);
-    if (overload_.get_level() >= ShedLevel::kSecondCopies ||
-        (trunk_id && trunks_.has_backlog(*trunk_id))) {
-      reply.emplace_back(BusyFrame{kFragmentBusyDuration});
-    }
+  } else if (flow.other_proxy == kUnreportedProxy &&
+             flow.window.get_highest() % kFragmentsPerBusyNotice == 0 &&
+             (overload_.get_level() >= ShedLevel::kSecondCopies || result.has_backlog)) {
+    reply.emplace_back(BusyFrame{kFragmentBusyDuration});
+  }
+  if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  return reply;
+}
+
+void Worker::relay_ack(const Flow& flow, const AckFrame& ack) {
+  const std::optional<TrunkId> trunk_id = trunks_.find_sender_trunk(ack.message_id.sender_instance);
+  if (!trunk_id) return count_drop(DropReason::kNoGateway);
+  PlaintextBuffer buffer;
+  if (!trunks_.send_message(*trunk_id, make_relayed_frame(flow, ack, buffer))) {
+    count_drop(DropReason::kOverload);
   }
 }
 
-void Worker::relay_uplink_frame(const Flow& flow, const Frame& frame) {
-  const auto* fragment = std::get_if<FragmentFrame>(&frame);
-  const auto* ack = std::get_if<AckFrame>(&frame);
-  if (fragment == nullptr && ack == nullptr) return;
-  const std::optional<TrunkId> trunk_id =
-      fragment != nullptr ? trunks_.select_trunk(flow.endpoint, fragment->deadline)
-                          : trunks_.find_sender_trunk(ack->message_id.sender_instance);
-  if (!trunk_id) return count_drop(DropReason::kNoGateway);
-
-  PlaintextBuffer buffer;
-  ByteWriter encoded(buffer);
-  write_frame(encoded, frame);
-  RelayedFrame relayed{flow.endpoint, flow.get_identity(), encoded.get_written(),
-                       flow.get_creation_time()};
-  if (fragment != nullptr && flow.has_path) relayed.phone_address = flow.path.address;
-  if (!trunks_.send_message(*trunk_id, relayed)) return count_drop(DropReason::kOverload);
-  if (fragment != nullptr) ++statistics_.uplink_fragment_count;
+// Returns whether flow.path is known to reach the phone that sends from `path`.
+bool Worker::is_checked_path(const Flow& flow, const PhonePath& path) const {
+  return flow.is_validated_path(path) || path_validator_.has_rejected(flow, path);
 }
 
 void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
   Flow* flow = find_valid_flow(relayed.endpoint);
-  PresenceReport resync_report{.endpoint = relayed.endpoint, .is_present = true};
   if (flow == nullptr) {
-    const bool is_held = use_restored_hint(relayed.endpoint, relayed.frame);
-    trunks_.send_message(trunk_id, is_held ? resync_report : make_absence_report(relayed));
+    const bool has_hint =
+        use_restored_hint(relayed.endpoint, relayed.needs_live_path ? ByteView() : relayed.frame);
+    PresenceReport report = has_hint && !relayed.needs_live_path
+                                ? PresenceReport{.endpoint = relayed.endpoint}
+                                : make_absence_report(relayed);
+    report.is_present = has_hint;
+    trunks_.send_message(trunk_id, report);
     return;
   }
   // The phone may not know this epoch yet. The frame then only prompts it to resync.
-  if (flow->epoch_number != epoch_number_) {
-    resync_report.identity = flow->get_identity();
-    trunks_.send_message(trunk_id, resync_report);
-  }
+  if (flow->epoch_number != epoch_number_)
+    trunks_.send_message(trunk_id, make_presence_report(*flow));
   const bool is_held = path_validator_.hold_frame(*flow, relayed.frame);
   if (flow->has_path) {
     send_encoded_frame(*flow, relayed.frame);
@@ -244,9 +311,11 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
 
 void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {
   const Flow* flow = find_valid_flow(query.endpoint);
-  PresenceReport report{.endpoint = query.endpoint, .query_number = query.query_number};
-  report.is_present = flow != nullptr || find_usable_hint(query.endpoint) != nullptr;
-  if (flow != nullptr) report.identity = flow->get_identity();
+  PresenceReport report =
+      flow != nullptr ? make_presence_report(*flow)
+                      : PresenceReport{.endpoint = query.endpoint,
+                                       .is_present = find_usable_hint(query.endpoint) != nullptr};
+  report.query_number = query.query_number;
   trunks_.send_message(trunk_id, report);
 }
 

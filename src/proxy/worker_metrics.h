@@ -7,13 +7,15 @@
 
 namespace sigedge::proxy {
 
+using InputDropCounts = std::array<std::uint64_t, kInputQueueCount>;  // By InputQueue.
+
 // What a worker's sockets and thread measure, as opposed to its state machine.
 struct WorkerIoStatistics {
-  std::uint64_t receive_drop_count = 0;
-  std::uint64_t keepalive_drop_count = 0;
+  InputDropCounts drop_counts{};
   std::uint64_t send_drop_count = 0;
   std::size_t stream_count = 0;
   Duration cpu_time{};
+  bool is_hint_write_failing = false;
 };
 
 // One worker's shards of the proxy metrics. The data path counts in plain integers, and publishes
@@ -26,11 +28,13 @@ class WorkerMetrics {
 
  private:
   service::Gauge& flows_;
+  service::Gauge& old_key_flows_;
   service::Gauge& replay_floors_;
   service::Gauge& trunks_;
   service::Gauge& streams_;
   service::Gauge& lost_proxies_;
   service::Gauge& address_hints_;
+  service::Gauge& failing_hint_files_;
   service::Gauge& overloaded_workers_;
   service::Gauge& cpu_seconds_;
   service::Counter& received_datagrams_;
@@ -41,10 +45,10 @@ class WorkerMetrics {
   service::Counter& path_validations_;
   service::Counter& route_alerts_;
   service::Counter& resync_prompts_;
-  service::Counter& receive_drops_;
-  service::Counter& keepalive_drops_;
   service::Counter& send_drops_;
+  std::vector<service::Counter*> drops_by_queue_;
   std::vector<service::Counter*> drops_by_reason_;
+  std::vector<service::Gauge*> shedding_workers_;  // By ShedLevel, from kNotices.
 };
 
 }  // namespace sigedge::proxy

@@ -1,5 +1,5 @@
 // The part of Worker that contacts phones unprompted: when it drains, when another proxy is lost,
-// and when they have yet to learn its epoch.
+// when they have yet to learn its epoch, and when their flows' cluster key is removed.
 
 #include <algorithm>
 
@@ -8,110 +8,98 @@
 namespace sigedge::proxy {
 namespace {
 
-static_assert(Pacer::kMaxLag >= Worker::kTickInterval, "ticks alone must keep the pace");
-
-// Each prompt, and two alerts in three, cost some worker a store read and two or three exchanges.
-constexpr std::size_t kAlertsPerSecond = 45'000;
-// After a mass failure, the survivors need their capacity for messages. Most phones of a large
-// proxy then repair their routes at their next keepalive.
-constexpr std::size_t kAlertsPerSecondAfterMassFailure = 5000;
-// A prompt is not urgent: a phone that is being called gets its own at once.
-constexpr std::size_t kPromptsPerSecond = 5000;
-constexpr std::size_t kNoticesPerSecondDuringCongestion = 2000;
-// More waiting loads mean that the stores are not keeping up.
-constexpr std::size_t kCongestedLoadCount = 2048;
-
-// Includes the third route, which a phone uses while another is silent. Leaves room for a route
-// list.
-FrameList make_route_alerts(const EndpointId& endpoint, const Placement& settled_placement,
-                            std::span<const Placement::Node> lost_proxies) {
-  FrameList alerts;
-  for (const Placement::Node& proxy : lost_proxies) {
-    if (alerts.size() == kMaxFrameCount - 1) break;
-    if (settled_placement.would_list_proxy(endpoint, proxy)) {
-      alerts.emplace_back(RouteAlertFrame{proxy.proxy_id});
-    }
-  }
-  return alerts;
-}
+// Alerts about a proxy that has returned send all of its phones back to it, and its load is unknown
+// here. All other proxies together therefore use only this fraction of one worker's rate.
+constexpr double kReturnRateFraction = 0.125;
+// A handshake takes about this many times the CPU time of a new route.
+constexpr double kRenewalCost = 64;
+constexpr ProxyTag kNoStandby = to_proxy_tag(ProxyId{});
 
 }  // namespace
 
 void Worker::send_notices(MonotonicTime now) {
   advance_time(now);
-  if (is_draining_) return send_drain_notices();
-  if (!can_repair_routes()) return;
-  send_route_alerts();
-  send_resync_prompts();
+  if (overload_.has_backlog() || get_notice_deadline() > now) return;
+  while (const Flow* flow = notices_.take_due_flow(now)) notices_.add_cost(now, send_notice(*flow));
+  // A hint is no validated path, so it gets only one prompt.
+  while (!is_draining_ && notices_.get_next_send_time() <= now) {
+    const RestoredHint* hint = hints_.visit_next_hint();
+    if (hint == nullptr) break;
+    if (hint->next_prompt_at == MonotonicTime{}) use_restored_hint(hint->endpoint, {});
+    notices_.add_cost(now, 1);
+  }
 }
 
+// Without a gateway, phones would find this worker unavailable, and its view of the other proxies
+// is outdated.
 MonotonicTime Worker::get_notice_deadline() const {
+  if (is_draining_) return notices_.get_next_deadline();
+  if (!trunks_.is_serving()) return kNoDeadline;
+  return hints_.has_unvisited_hints() ? notices_.get_next_send_time()
+                                      : notices_.get_next_deadline();
+}
+
+bool Worker::needs_notice(Flow& flow) const {
+  if (!flow.has_path || !can_contact_phone(flow)) return false;
+  if (flow.key_state == KeyState::kRemoved) return flow.other_proxy != kUnreportedProxy;
+  return flow.epoch_number != epoch_number_ || (is_draining_ && !flow.knows_cause(drain_cause_)) ||
+         !find_failed_routes(flow, /*includes_confirmed=*/false).empty();
+}
+
+// Returns the cost of the notice, for NoticeScan.
+double Worker::send_notice(const Flow& flow) {
+  if (flow.epoch_number != epoch_number_) {
+    send_prompt(flow, flow.path);
+    return 1;
+  }
+  if (flow.key_state == KeyState::kRemoved) {
+    send_frames(flow, flow.path, flow.window.get_highest(), {RenewFrame{}});
+    return kRenewalCost;
+  }
+  const RoutePlanner& planner = *get_route_planner();
+  FrameList frames{RoutesFrame{planner.plan_routes(flow.endpoint, flow.path.address.ip)}};
+  bool has_lost_route = false;
   if (is_draining_) {
-    return has_pending_drain_notices() ? drain_pacer_.get_deadline() : kNoDeadline;
-  }
-  if (!can_repair_routes()) return kNoDeadline;
-  return std::min(repair_schedule_.get_next_deadline(),
-                  has_pending_prompts() ? prompt_pacer_.get_deadline() : kNoDeadline);
-}
-
-void Worker::send_drain_notices() {
-  while (has_pending_drain_notices() && drain_pacer_.is_due(now_)) {
-    if (drain_backlog_.is_empty()) {
-      drain_backlog_ = FlowBacklog(flows_.list_segment_ids(drain_segment_index_++));
+    frames.emplace_back(UnavailableFrame{});
+  } else {
+    ++statistics_.route_alert_count;
+    for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/false)) {
+      if (flow.other_proxy != kNoStandby) frames.emplace_back(RouteAlertFrame{proxy_id});
+      has_lost_route |= peers_.is_lost(proxy_id);
     }
-    const std::vector<Flow*> flows = find_reachable_flows(drain_backlog_.take_batch());
-    for (const Flow* flow : flows) send_with_routes(*flow, {UnavailableFrame{}});
-    drain_pacer_.add_delay(now_, Duration(1s) * flows.size() / options_.drain_flows_per_s);
   }
+  const bool reports_routes = flow.other_proxy != kUnreportedProxy;
+  if (reports_routes) frames.emplace_back(trunks_.make_offer(flow.endpoint));
+  // A phone confirms by reporting another route. Otherwise it must answer a challenge.
+  if (!reports_routes || !has_lost_route) {
+    frames.emplace_back(PathChallengeFrame{notices_.get_latest_cause()});
+  }
+  send_frames(flow, flow.path, flow.window.get_highest(), frames);
+  if (is_draining_ || has_lost_route) return 1;
+  return static_cast<double>(planner.get_proxy_count()) / kReturnRateFraction;
 }
 
-void Worker::send_route_alerts() {
-  const std::size_t lost_count = peers_.get_unlisted_count();
-  const bool is_mass_failure = 3 * lost_count >= view_.route_planner->get_proxy_count();
-  const std::size_t rate = is_mass_failure ? kAlertsPerSecondAfterMassFailure : kAlertsPerSecond;
-  while (const std::optional<RepairSchedule::Step> step = repair_schedule_.start_step(now_)) {
-    std::size_t alert_count = 0;
-    for (const Flow* flow : find_reachable_flows(step->flow_ids)) {
-      FrameList alerts =
-          make_route_alerts(flow->endpoint, peers_.get_settled_placement(), step->lost_proxies);
-      if (alerts.empty()) continue;
-      send_with_routes(*flow, std::move(alerts));
-      ++alert_count;
-    }
-    statistics_.route_alert_count += alert_count;
-    repair_schedule_.finish_step(now_, *step, compute_notice_delay(alert_count, rate));
-  }
-}
-
-void Worker::send_resync_prompts() {
-  while (has_pending_prompts() && prompt_pacer_.is_due(now_)) {
-    std::size_t flow_count = 1;
-    if (prompt_backlog_.is_empty() && unprompted_segment_count_ != 0) {
-      prompt_backlog_ = FlowBacklog(flows_.list_segment_ids(--unprompted_segment_count_));
+// A phone that reports no route may be using any in its list. One without a standby needs to know
+// only of those that have returned.
+Worker::FailedProxies Worker::find_failed_routes(const Flow& flow, bool includes_confirmed) const {
+  const bool is_route_known = flow.other_proxy > kNoStandby;
+  const ProxyId first_id{is_route_known ? std::uint64_t{flow.other_proxy} << 32 : 0};
+  FailedProxies proxy_ids;
+  for (auto entry = failures_.lower_bound(first_id); entry != failures_.end(); ++entry) {
+    const auto& [proxy_id, failure] = *entry;
+    if (is_route_known && to_proxy_tag(proxy_id) != flow.other_proxy) break;
+    if (flow.knows_cause(failure.cause) && !includes_confirmed) continue;
+    if (flow.other_proxy == kNoStandby &&
+        (!options_.keepalive.has_standby || peers_.is_lost(proxy_id))) {
       continue;
     }
-    if (!prompt_backlog_.is_empty()) {
-      // Flows that need no prompt count too, or a search through many of them would have no pause.
-      const std::vector<FlowId> flow_ids = prompt_backlog_.take_batch();
-      for (const Flow* flow : find_reachable_flows(flow_ids)) {
-        if (flow->epoch_number != epoch_number_) send_prompt(*flow, flow->path);
-      }
-      flow_count = flow_ids.size();
-    } else if (const RestoredHint* hint = hints_.visit_next_hint()) {
-      if (hint->next_prompt_at == MonotonicTime{}) use_restored_hint(hint->endpoint, {});
+    if (is_route_known ||
+        peers_.get_settled_placement().would_list_proxy(flow.endpoint, failure.proxy)) {
+      proxy_ids.push_back(proxy_id);
+      if (proxy_ids.size() == kMaxAlertCount) break;
     }
-    prompt_pacer_.add_delay(now_, compute_notice_delay(flow_count, kPromptsPerSecond));
   }
-}
-
-std::vector<Flow*> Worker::find_reachable_flows(std::span<const FlowId> flow_ids) const {
-  flows_.prefetch_flows(flow_ids);
-  std::vector<Flow*> flows;
-  for (const FlowId& flow_id : flow_ids) {
-    Flow* flow = flows_.find_flow(flow_id);
-    if (flow != nullptr && flow->has_path && !check_validity(*flow)) flows.push_back(flow);
-  }
-  return flows;
+  return proxy_ids;
 }
 
 // Returns null, and discards the hint, if its flow is known to be of no use for `endpoint`.
@@ -152,36 +140,6 @@ bool Worker::use_restored_hint(const EndpointId& endpoint, ByteView frame) {
 void Worker::send_prompt(const Flow& flow, const PhonePath& path) {
   ++statistics_.resync_prompt_count;
   send_frames(flow, path, /*echo=*/0, {});
-}
-
-void Worker::send_with_routes(const Flow& flow, FrameList frames) {
-  frames.emplace_back(
-      RoutesFrame{get_route_planner()->plan_routes(flow.endpoint, flow.path.address.ip)});
-  send_frames(flow, flow.path, flow.window.get_highest(), frames);
-}
-
-// Surviving proxies share the work of a repair evenly, so this worker's congestion stands for that
-// of the workers to which it sends phones.
-Duration Worker::compute_notice_delay(std::size_t notice_count, std::size_t rate_per_s) const {
-  const bool is_congested =
-      overload_.has_backlog() || load_queue_.get_load_count() > kCongestedLoadCount;
-  return Duration(1s) * notice_count /
-         (is_congested ? kNoticesPerSecondDuringCongestion : rate_per_s);
-}
-
-// Without a gateway, phones would find this worker unavailable, and its view of the other proxies
-// is outdated.
-bool Worker::can_repair_routes() const {
-  return trunks_.is_serving() && overload_.get_level() < ShedLevel::kRouteRepair;
-}
-
-bool Worker::has_pending_drain_notices() const {
-  return drain_segment_index_ < flows_.get_segment_count() || !drain_backlog_.is_empty();
-}
-
-bool Worker::has_pending_prompts() const {
-  return unprompted_segment_count_ != 0 || !prompt_backlog_.is_empty() ||
-         hints_.has_unvisited_hints();
 }
 
 }  // namespace sigedge::proxy

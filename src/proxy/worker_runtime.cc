@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "net/clock.h"
 #include "service/log.h"
@@ -11,7 +12,13 @@ namespace sigedge::proxy {
 namespace {
 
 // Notices that are due within this time share a wake-up and a system call.
-constexpr Duration kNoticeBatchInterval = 2ms;
+constexpr Duration kNoticeBatchInterval = 1ms;
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
 
 WorkerOptions make_worker_options(WorkerOptions options, std::size_t worker_index) {
   options.worker_index = worker_index;
@@ -32,13 +39,16 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       store_(loop, context.node.get_tls_context()),
       lifecycle_(make_worker_options(context.config.worker, worker_index), store_.get_clock(),
                  get_system_random(), *this),
-      socket_(loop, std::move(sockets), make_batch_observer(), make_datagram_handler()),
+      socket_(loop, std::move(sockets), make_socket_callbacks()),
       streams_(loop, compute_max_stream_count(context.config), context.config.worker.idle_timeout,
                make_datagram_handler()),
       trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
       tick_timer_(loop, [this] { handle_tick(); }),
       notice_timer_(loop, [this] { send_notices(); }) {
-  open_hint_file(worker_index);
+  if (const std::string& directory = context.config.node.state_directory; !directory.empty()) {
+    hint_file_.emplace(fmt::format("{}/address-hints-{}", directory, worker_index),
+                       context.hint_writer_loop, socket_.get_local_addresses());
+  }
   loop.set_batch_interval(context.config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval);
 }
@@ -107,29 +117,24 @@ std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {
 }
 
 HintSlots WorkerRuntime::read_hints() {
-  return hint_file_ ? hint_file_->read_hints(context_.config.worker.max_flow_count) : HintSlots();
+  if (!hint_file_) return {};
+  return hint_file_->read_hints(store_.get_clock().get_time(net::read_monotonic_time()),
+                                context_.config.worker.max_flow_count);
 }
 
 void WorkerRuntime::write_hint(HintIndex index, const std::optional<AddressHint>& hint) {
   if (hint_file_) hint_file_->queue_hint(index, hint);
 }
 
-void WorkerRuntime::open_hint_file(std::size_t worker_index) {
-  const std::string& directory = context_.config.node.state_directory;
-  if (directory.empty()) return;
-  Result<HintFile> file =
-      HintFile::open(fmt::format("{}/address-hints-{}", directory, worker_index),
-                     context_.hint_writer_loop, socket_.get_local_addresses());
-  if (!file) return service::log_warning("keeping no address hints", {{"error", file.error()}});
-  hint_file_.emplace(*std::move(file));
-}
-
-BatchObserver WorkerRuntime::make_batch_observer() {
-  return [this](std::span<const ByteView> datagrams, bool has_backlog) {
-    if (lifecycle_.get_worker() == nullptr) return;
-    get_worker().set_datagram_backlog(has_backlog);
-    get_worker().prefetch_for_datagrams(datagrams);
+PhoneSocketCallbacks WorkerRuntime::make_socket_callbacks() {
+  PhoneSocketCallbacks callbacks{.on_datagram = make_datagram_handler()};
+  callbacks.on_batch = [this](std::span<const ByteView> datagrams) {
+    if (Worker* worker = lifecycle_.get_worker()) worker->prefetch_for_datagrams(datagrams);
   };
+  callbacks.on_read = [this](MonotonicTime now, InputQueue queue, bool has_backlog) {
+    if (Worker* worker = lifecycle_.get_worker()) worker->set_backlog(now, queue, has_backlog);
+  };
+  return callbacks;
 }
 
 DatagramHandler WorkerRuntime::make_datagram_handler() {
@@ -157,6 +162,7 @@ TrunkCallbacks WorkerRuntime::make_trunk_callbacks() {
 
 void WorkerRuntime::handle_tick() {
   const bool was_started = lifecycle_.get_worker() != nullptr;
+  if (was_started) read_drop_counts();
   lifecycle_.handle_tick(net::read_monotonic_time(), context_.epoch.get_epoch());
   if (lifecycle_.get_worker() != nullptr) {
     if (!was_started) trunks_.set_gateways(trunk_addresses_);
@@ -167,6 +173,14 @@ void WorkerRuntime::handle_tick() {
     publish_statistics();
   }
   state_ = lifecycle_.get_state();
+}
+
+void WorkerRuntime::read_drop_counts() {
+  for (std::size_t index = 0; index < kInputQueueCount; ++index) {
+    const auto queue = static_cast<InputQueue>(index);
+    const std::uint64_t count = socket_.read_drop_count(queue);
+    if (std::exchange(drop_counts_[index], count) != count) get_worker().record_drop(queue);
+  }
 }
 
 void WorkerRuntime::send_notices() {
@@ -184,15 +198,14 @@ void WorkerRuntime::publish_route_planner() {
 
 void WorkerRuntime::publish_statistics() {
   const WorkerStatistics statistics = get_worker().get_statistics();
-  const double thread_load = load_meter_.sample_load(net::read_monotonic_time());
-  utilization_ = statistics.shed_level >= ShedLevel::kHandshakes ? 1 : thread_load;
+  shed_level_ = statistics.shed_level;
   metrics_.publish_statistics(
       statistics,
-      {.receive_drop_count = socket_.read_receive_drop_count(),
-       .keepalive_drop_count = socket_.read_keepalive_drop_count(),
+      {.drop_counts = drop_counts_,
        .send_drop_count = socket_.get_send_drop_count() + streams_.get_send_drop_count(),
        .stream_count = streams_.get_stream_count(),
-       .cpu_time = load_meter_.get_cpu_time()});
+       .cpu_time = read_thread_cpu_time(),
+       .is_hint_write_failing = hint_file_ && hint_file_->is_failing()});
 }
 
 }  // namespace sigedge::proxy

@@ -10,7 +10,6 @@
 #include "proxy/phone_socket.h"
 #include "proxy/phone_streams.h"
 #include "proxy/process_epoch.h"
-#include "proxy/thread_load_meter.h"
 #include "proxy/trunk_connector.h"
 #include "proxy/worker_lifecycle.h"
 #include "proxy/worker_metrics.h"
@@ -44,7 +43,7 @@ class WorkerRuntime final : private WorkerOutput {
 
   // These two are thread-safe.
   [[nodiscard]] WorkerState get_state() const { return state_; }
-  [[nodiscard]] double get_utilization() const { return utilization_; }
+  [[nodiscard]] ShedLevel get_shed_level() const { return shed_level_; }
 
  private:
   void send_datagram(const PhonePath& path, ByteView datagram) override;
@@ -59,11 +58,11 @@ class WorkerRuntime final : private WorkerOutput {
   HintSlots read_hints() override;
   void write_hint(HintIndex index, const std::optional<AddressHint>& hint) override;
 
-  void open_hint_file(std::size_t worker_index);
-  BatchObserver make_batch_observer();
+  PhoneSocketCallbacks make_socket_callbacks();
   DatagramHandler make_datagram_handler();
   TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
+  void read_drop_counts();
   void send_notices();
   void publish_route_planner();
   void publish_statistics();
@@ -83,9 +82,9 @@ class WorkerRuntime final : private WorkerOutput {
   net::Timer tick_timer_;
   net::Timer notice_timer_;
 
-  ThreadLoadMeter load_meter_;
+  InputDropCounts drop_counts_{};
   std::atomic<WorkerState> state_ = WorkerState::kWaitingForStore;
-  std::atomic<double> utilization_ = 0;
+  std::atomic<ShedLevel> shed_level_ = ShedLevel::kNothing;
 };
 
 }  // namespace sigedge::proxy

@@ -38,7 +38,8 @@ struct WorkerOptions {
   RateLimit flow_datagram_limit{.rate_per_s = 5000, .burst = 2000};
   // For all but the first flow of an identity together.
   RateLimit identity_datagram_limit{.rate_per_s = 10'000, .burst = 4000};
-  std::size_t drain_flows_per_s = 50'000;
+  // Of the whole proxy: requests to renew a flow whose cluster key is superseded.
+  std::int64_t renewals_per_s = 500;
 };
 
 // The shared, immutable inputs of a worker. No pointer is null.
@@ -72,6 +73,7 @@ struct WorkerStatistics {
   std::size_t trunk_count = 0;
   std::size_t lost_proxy_count = 0;
   std::size_t restored_hint_count = 0;
+  std::size_t old_key_flow_count = 0;
   ShedLevel shed_level = ShedLevel::kNothing;
   bool is_serving = false;  // It has a gateway for uplink messages.
 

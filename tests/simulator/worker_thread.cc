@@ -1,6 +1,6 @@
 #include "simulator/worker_thread.h"
 
-#include "proxy/keepalive_size.h"
+#include "proxy/input_queue.h"
 
 namespace sigedge::simulator {
 namespace {
@@ -39,9 +39,10 @@ void WorkerThread::set_view(const proxy::ClusterView& view) {
 
 void WorkerThread::receive_packet(const Packet& packet) {
   if (lifecycle_.get_worker() == nullptr) return;
-  std::deque<Packet>& socket = packet.datagram->bytes.size() <= proxy::kMaxKeepaliveSize
-                                   ? keepalive_socket_
-                                   : message_socket_;
+  std::deque<Packet>& socket =
+      proxy::select_input_queue(packet.datagram->bytes.size()) != proxy::InputQueue::kMessages
+          ? keepalive_socket_
+          : message_socket_;
   if (packet.path.transport == Transport::kUdp &&
       socket.size() * capacity_.get_service_time() > kSocketBufferTime) {
     world_.count_event("datagram dropped by a full socket");
@@ -159,7 +160,7 @@ void WorkerThread::read_sockets() {
     socket.pop_front();
     get_worker().handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
   }
-  get_worker().set_datagram_backlog(has_backlog());
+  get_worker().set_backlog(host_.read_clock(), proxy::InputQueue::kKeepalives, has_backlog());
   if (has_backlog()) socket_timer_.set_deadline(host_.read_clock() + capacity_.get_wait_time(now));
 }
 

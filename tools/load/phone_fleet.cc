@@ -6,7 +6,7 @@
 #include "checker/datagram_decryption.h"
 #include "client/route_table.h"
 #include "load/test_message.h"
-#include "proxy/keepalive_size.h"
+#include "proxy/input_queue.h"
 
 namespace sigedge::load {
 namespace {
@@ -46,7 +46,7 @@ bool traces_during_faults(const Scenario& scenario) {
 
 // Only an MTU probe is a large datagram without a fragment.
 bool is_control_datagram(const SecretKey& flow_secret, ByteView datagram) {
-  if (datagram.size() <= proxy::kMaxKeepaliveSize) return true;
+  if (proxy::is_keepalive_size(datagram.size())) return true;
   if (datagram.size() >= kMinFirstFragmentSize && datagram.size() < kMaxDatagramSize) return false;
   PlaintextBuffer buffer;
   const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);

@@ -2,7 +2,7 @@
 
 #include "protocol/datagram.h"
 #include "protocol/flow_id.h"
-#include "proxy/keepalive_size.h"
+#include "proxy/input_queue.h"
 
 namespace sigedge::load {
 namespace {
@@ -57,14 +57,17 @@ void SegmentingSender::flush() {
 SegmentingSender::Group* SegmentingSender::find_group(std::size_t destination_index,
                                                       std::size_t datagram_size,
                                                       std::size_t flow_hash) {
-  // Within one machine, the kernel would select the worker's message socket by the group's size.
-  if (datagram_size <= proxy::kMaxKeepaliveSize) return nullptr;
+  // Within one machine, the kernel would select the worker's socket by the group's total size.
+  const auto is_message_size = [](std::size_t size) {
+    return proxy::select_input_queue(size) == proxy::InputQueue::kMessages;
+  };
+  if (!is_message_size(datagram_size)) return nullptr;
   Group* group = latest_groups_[destination_index];
   for (int count = 0; group != nullptr && count < kMaxSearchedGroupCount; ++count) {
     if (group->segment_size == datagram_size) {
       const bool is_full = group->segment_count == max_segment_count_ ||
                            group->payload.size() + datagram_size > net::kMaxSegmentedPayloadSize;
-      return is_full ? nullptr : group;
+      return is_full || !is_message_size(group->payload.size() + datagram_size) ? nullptr : group;
     }
     if (group->flow_filter.test(flow_hash)) break;
     group = group->previous;

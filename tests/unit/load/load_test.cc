@@ -8,7 +8,7 @@
 #include "load/timer_wheel.h"
 #include "load/zipf_sampler.h"
 #include "protocol/flow_id.h"
-#include "proxy/keepalive_size.h"
+#include "proxy/input_queue.h"
 #include "proxy/phone_socket.h"
 
 namespace sigedge::load {
@@ -204,8 +204,8 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
   // With 4 flows, one worker gets half of the datagrams, which exceeds both limits of a group.
   const std::pair<std::size_t, std::vector<std::size_t>> cases[] = {
       {4, {200}},
-      {4, {kMaxDatagramSize}},
-      {4, {proxy::kMaxKeepaliveSize}},
+      {4, {kMaxDatagramSize - 1}},
+      {4, {proxy::kMinKeepaliveSize}},
       {40, {proxy::kMinKeepaliveSize, 200, 200, 201, 500, kMaxDatagramSize}}};
   for (const auto& [flow_count, sizes] : cases) {
     // By socket index and shard.
@@ -216,15 +216,17 @@ TEST(SegmentingSenderTest, DeliversEachFlowsDatagramsUnchangedAndInOrderToItsWor
       datagram.front() = static_cast<std::uint8_t>(Direction::kUplink);
       datagram.back() = count;
       sender.queue_datagram(0, datagram);
-      const std::size_t first_index = datagram.size() > proxy::kMaxKeepaliveSize ? 0 : kWorkerCount;
+      const std::size_t first_index =
+          kWorkerCount * static_cast<std::size_t>(proxy::select_input_queue(datagram.size()));
       expected[{first_index + select_worker(shard, kWorkerCount), shard}].push_back(datagram);
     }
     sender.flush();
 
     const MonotonicTime deadline = net::read_monotonic_time() + 10s;
     for (std::size_t count = 0; count < kDatagramCount && net::read_monotonic_time() < deadline;) {
-      for (std::size_t index = 0; index < workers->size(); ++index) {
-        for (const net::ReceivedDatagram& datagram : receiver.receive_batch((*workers)[index])) {
+      for (std::size_t index = 0; index < kWorkerCount * proxy::kInputQueueCount; ++index) {
+        const net::UdpSocket& input = (*workers)[index % kWorkerCount][index / kWorkerCount];
+        for (const net::ReceivedDatagram& datagram : receiver.receive_batch(input)) {
           const int shard = datagram.payload[kDatagramFlowIdOffset + kFlowIdShardOffset];
           received[{index, shard}].push_back(copy_bytes(datagram.payload));
           ++count;

@@ -46,7 +46,7 @@ TEST_F(AdmissionTest, OverloadRefusesNewFlowsButNotRenewals) {
   load_.new_flow_queue_delay = 201ms;
   EXPECT_EQ(describe_decision(), "queue_delay");
   EXPECT_EQ(describe_renewal(1), "renewal");
-  load_ = {.data_path_load = 0.9};
+  load_ = {.is_worker_overloaded = true};
   EXPECT_EQ(describe_decision(), "data_path_load");
   EXPECT_EQ(describe_renewal(2), "renewal");
   load_ = {};
@@ -111,7 +111,7 @@ TEST_F(AdmissionTest, RetryHintFollowsTheExcessLoad) {
   EXPECT_EQ(measure_hint_ms(100'000), 30'000);
   now_ += 10s;
   EXPECT_NEAR(measure_hint_ms(10), 500, 10);
-  load_.data_path_load = 1;
+  load_.is_worker_overloaded = true;
   EXPECT_NEAR(measure_hint_ms(250), 5500, 100);
 }
 

@@ -36,7 +36,7 @@ class HandshakeServiceTest : public testing::Test {
   void start_service() {
     HandshakeCallbacks callbacks{.get_cluster_time = [this] { return cluster_time_; },
                                  .has_store_quorum = [this] { return has_store_quorum_; },
-                                 .get_data_path_load = [this] { return data_path_load_; }};
+                                 .is_worker_overloaded = [this] { return is_worker_overloaded_; }};
     callbacks.write_record = [this](SealedRecord record, std::function<void(bool)> on_complete) {
       records_.push_back(std::move(record));
       complete_write_ = std::move(on_complete);
@@ -107,7 +107,7 @@ class HandshakeServiceTest : public testing::Test {
   // Stands still, at a time when certificates issued during the test are valid.
   std::optional<ClusterTime> cluster_time_ = net::read_wall_time() + 1h;
   bool has_store_quorum_ = true;
-  double data_path_load_ = 0;
+  bool is_worker_overloaded_ = false;
   bool completes_writes_ = true;
   std::function<void(bool)> complete_write_;
   std::vector<SealedRecord> records_;
@@ -234,7 +234,7 @@ TEST_F(HandshakeServiceTest, RefusalIsOnlyACleartextVerdict) {
 TEST_F(HandshakeServiceTest, OnlyAValidRenewalProofPassesAnOverload) {
   start_service();
   const FlowGrant grant = run_handshake()->grant;
-  data_path_load_ = 1;
+  is_worker_overloaded_ = true;
   EXPECT_FALSE(run_handshake());
   EXPECT_FALSE(run_handshake(make_renewal_preamble(grant.flow_id, {}, *cluster_time_)));
   EXPECT_TRUE(

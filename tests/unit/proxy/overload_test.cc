@@ -1,84 +1,172 @@
-#include "proxy/keepalive_size.h"
+#include <thread>
+
 #include "proxy/phone_socket.h"
 #include "unit/proxy/worker_fixture.h"
 
 namespace sigedge::proxy {
 namespace {
 
-using WorkerOverloadTest = WorkerTest;
+using enum InputQueue;
 
-TEST_F(WorkerOverloadTest, ShedsInFixedOrderAndRecovers) {
-  using enum ShedLevel;
-  std::vector<ShedLevel> levels{kNothing};
-  for (const bool has_backlog : {true, false}) {
-    worker_->set_datagram_backlog(has_backlog);
-    for (int count = 0; count < 60; ++count) {
-      advance_time(50ms);
-      const ShedLevel level = worker_->get_statistics().shed_level;
-      if (level != levels.back()) levels.push_back(level);
+class OverloadMonitorTest : public testing::Test {
+ protected:
+  // Returns the level after a tick at whose end `queue` has had a backlog for `delay`.
+  ShedLevel run_tick(InputQueue queue, Duration delay, bool has_dropped = false) {
+    now_ += std::max(Worker::kTickInterval, delay);
+    monitor_.set_backlog(now_ - delay, queue, delay > 0s);
+    monitor_.set_backlog(now_, queue, false);
+    if (has_dropped) monitor_.record_drop(queue);
+    monitor_.update_level(now_, /*load_count=*/0);
+    return monitor_.get_level();
+  }
+
+  MonotonicTime now_{1h};
+  OverloadMonitor monitor_;
+};
+
+TEST_F(OverloadMonitorTest, ShedsInFixedOrderAndRecovers) {
+  EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kKeepalives, 20ms), ShedLevel::kNotices);
+  EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kPathChecks, 100ms), ShedLevel::kHandshakes);
+  EXPECT_EQ(run_tick(kKeepalives, 1min, /*has_dropped=*/true), ShedLevel::kKeepalives);
+  EXPECT_EQ(run_tick(kMessages, 100ms), ShedLevel::kSecondCopies);
+  for (int count = 0; count < 9; ++count) {
+    EXPECT_EQ(run_tick(kMessages, 0s), ShedLevel::kSecondCopies);
+  }
+  EXPECT_EQ(run_tick(kMessages, 0s), ShedLevel::kNothing);
+}
+
+TEST_F(OverloadMonitorTest, IgnoresDropsWithoutBacklog) {
+  EXPECT_EQ(run_tick(kMessages, 0s, /*has_dropped=*/true), ShedLevel::kNothing);
+  EXPECT_EQ(run_tick(kMessages, 1ms, /*has_dropped=*/true), ShedLevel::kSecondCopies);
+}
+
+TEST_F(OverloadMonitorTest, SlowStoreShedsOnlyNotices) {
+  monitor_.update_level(now_, /*load_count=*/100'000);
+  EXPECT_EQ(monitor_.get_level(), ShedLevel::kNotices);
+}
+
+class WorkerOverloadTest : public WorkerTest {
+ protected:
+  WorkerOverloadTest() { validate_first_path(); }
+
+  void overflow_queue(InputQueue queue, Duration duration) {
+    worker_->set_backlog(now_, queue, true);
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      worker_->record_drop(queue);
+      advance_time(Worker::kTickInterval);
     }
+    worker_->set_backlog(now_, queue, false);
   }
-  EXPECT_THAT(levels, testing::ElementsAre(kNothing, kHandshakes, kSecondCopies, kRouteRepair,
-                                           kKeepaliveReplies, kRouteRepair, kSecondCopies,
-                                           kHandshakes, kNothing));
-}
+};
 
-TEST_F(WorkerOverloadTest, ShedsNothingWhileItCatchesUpBetweenTicks) {
-  for (int count = 0; count < 100; ++count) {
-    worker_->set_datagram_backlog(false);
-    worker_->set_datagram_backlog(true);
-    advance_time(50ms);
-  }
-  EXPECT_EQ(worker_->get_statistics().shed_level, ShedLevel::kNothing);
-}
-
-TEST_F(WorkerOverloadTest, TellsPhoneToWaitAndKeepsFlowWhoseKeepalivesAreDropped) {
-  validate_first_path();
-  worker_->set_datagram_backlog(true);
-  advance_time(5min);
+TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
+  overflow_queue(kKeepalives, 5min);
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
-  send_from_phone(seal_frame(KeepaliveFrame{}));
   EXPECT_EQ(get_relayed_count(), 34);
-  ASSERT_EQ(replies_.size(), 3);
-  EXPECT_EQ(replies_[0].get_frame<BusyFrame>().value().duration, 2s);
-  EXPECT_GT(replies_[2].get_frame<BusyFrame>().value().duration, 60s);
-
-  worker_->set_datagram_backlog(false);
-  advance_time(3s);
-  send_from_phone(seal_frame(KeepaliveFrame{}));
-  EXPECT_FALSE(replies_.back().get_frame<BusyFrame>());
+  EXPECT_TRUE(replies_.empty());
   advance_time(3min);
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
 
-TEST(PhoneSocketTest, MessageOvertakesWaitingKeepalives) {
-  constexpr std::size_t kKeepaliveCount = 384;
-  const SocketAddress loopback{IpAddress::from_ipv4({127, 0, 0, 1})};
-  const auto phone = net::UdpSocket::bind(loopback);
-  const SocketAddress address = net::UdpSocket::bind(loopback)->get_local_address();
-  auto sockets = *bind_worker_sockets(address, 1, {.receive_buffer_size = 1 << 20});
-  net::EventLoop loop;
-  std::vector<bool> backlogs;
-  std::vector<std::size_t> sizes;
-  PhoneSocket socket(
-      loop, {std::move(sockets[0]), std::move(sockets[1])},
-      [&](std::span<const ByteView>, bool has_backlog) { backlogs.push_back(has_backlog); },
-      [&](MonotonicTime, const PhonePath&, ByteView datagram) {
-        sizes.push_back(datagram.size());
-      });
+TEST_F(WorkerOverloadTest, BusyCoversOneKeepaliveOfPhoneWithoutBudget) {
+  overflow_queue(kKeepalives, 2s);
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  EXPECT_EQ(replies_.at(0).get_frame<BusyFrame>().value().duration, 30s);
+  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{}}));
+  EXPECT_FALSE(replies_.at(1).get_frame<BusyFrame>());
+  advance_time(1s);
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  EXPECT_FALSE(replies_.at(2).get_frame<BusyFrame>());
+}
 
-  for (std::size_t count = 0; count < kKeepaliveCount; ++count) {
-    phone->send_datagram(address, Bytes(kMaxKeepaliveSize));
+TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopies) {
+  overflow_queue(kMessages, 1s);
+  for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 34);
+  ASSERT_EQ(replies_.size(), 2);
+  EXPECT_EQ(replies_[0].get_frame<BusyFrame>().value().duration, 2s);
+}
+
+TEST_F(WorkerTest, SizeOfDatagramSelectsItsQueue) {
+  const auto select_queue = [&](const FrameList& frames) {
+    return select_input_queue(seal_frames(frames).size());
+  };
+  const KeepalivePolicyFrame policy{1s};
+  for (FrameList frames : {FrameList{}, FrameList{PhoneStatusFrame{}}}) {
+    frames.emplace_back(KeepaliveFrame{});
+    EXPECT_EQ(select_queue(frames), kKeepalives);
+    frames.emplace_back(policy);
+    EXPECT_NE(select_queue(frames), kMessages);
+    frames.back() = PathResponseFrame{};
+    EXPECT_EQ(select_queue(frames), kPathChecks);
+    frames.emplace_back(policy);
+    EXPECT_EQ(select_queue(frames), kPathChecks);
   }
-  phone->send_datagram(address, Bytes(kMaxKeepaliveSize + 1));
-  ASSERT_TRUE(loop.run_until(
-      [&] {
-        return sizes.size() + socket.read_keepalive_drop_count() > kKeepaliveCount &&
-               !backlogs.back();
-      },
-      30s));
-  EXPECT_LE(std::ranges::find(sizes, kMaxKeepaliveSize + 1) - sizes.begin(), 128);
-  EXPECT_THAT(backlogs, testing::Contains(true));
+  EXPECT_EQ(select_queue({CloseFrame{}}), kKeepalives);
+  EXPECT_EQ(select_queue({make_mtu_probe(Direction::kUplink)}), kPathChecks);
+  EXPECT_EQ(select_queue({AckFrame{}}), kMessages);
+  const Bytes content(kFragmentSize);
+  EXPECT_EQ(select_queue({FragmentFrame{.content = content}, GatewayNameFrame{}}), kMessages);
+}
+
+class PhoneSocketTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kMessageSize = 500;
+
+  void send_datagrams(std::size_t count, std::size_t size) {
+    for (sent_count_ += count; count != 0; --count) phone_.send_datagram(address_, Bytes(size));
+  }
+
+  bool receive_all_datagrams() {
+    return loop_.run_until(
+        [&] {
+          return !has_backlog_ && sizes_.size() + socket_.read_drop_count(kKeepalives) +
+                                          socket_.read_drop_count(kPathChecks) ==
+                                      sent_count_;
+        },
+        30s);
+  }
+
+  PhoneSocketCallbacks make_callbacks() {
+    return {
+        [this](std::span<const ByteView>) { std::this_thread::sleep_for(batch_delay_); },
+        [this](MonotonicTime, const PhonePath&, ByteView bytes) { sizes_.push_back(bytes.size()); },
+        [this](MonotonicTime, InputQueue, bool has_backlog) { has_backlog_ = has_backlog; }};
+  }
+
+  const SocketAddress loopback_{IpAddress::from_ipv4({127, 0, 0, 1})};
+  const net::UdpSocket phone_ = *net::UdpSocket::bind(loopback_);
+  const SocketAddress address_ = net::UdpSocket::bind(loopback_)->get_local_address();
+  net::EventLoop loop_;
+  PhoneSocket socket_{
+      loop_, std::move(bind_worker_sockets(address_, 1, {.receive_buffer_size = 1 << 20})->front()),
+      make_callbacks()};
+  Duration batch_delay_{};
+  std::size_t sent_count_ = 0;
+  std::vector<std::size_t> sizes_;
+  bool has_backlog_ = false;
+};
+
+TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
+  for (const auto& [size, queue] : kControlDatagramSizes) {
+    const auto first_index = std::ssize(sizes_);
+    send_datagrams(384, size);
+    send_datagrams(1, kMessageSize);
+    ASSERT_TRUE(receive_all_datagrams());
+    const auto first = sizes_.begin() + first_index;
+    EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 128) << size;
+  }
+}
+
+TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
+  batch_delay_ = PhoneSocket::kMaxQueueDelay / 3;
+  send_datagrams(200, kMinKeepaliveSize);
+  send_datagrams(130, kMessageSize);
+  ASSERT_TRUE(receive_all_datagrams());
+  EXPECT_EQ(std::ranges::count(sizes_, kMinKeepaliveSize), 128);
+  EXPECT_EQ(std::ranges::count(sizes_, kMessageSize), 130);
 }
 
 }  // namespace

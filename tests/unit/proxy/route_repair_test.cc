@@ -1,5 +1,3 @@
-#include <map>
-
 #include "unit/proxy/worker_fixture.h"
 
 namespace sigedge::proxy {
@@ -50,11 +48,48 @@ class RouteRepairTest : public WorkerTest {
     return list_proxy_ids(worker_->get_route_planner()->plan_routes(endpoint_, {}));
   }
 
+  void report_other_proxy(ProxyId proxy_id) {
+    send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{proxy_id, /*is_quiet=*/true}}));
+  }
+
+  void confirm_notice() {
+    const std::uint64_t token = replies_.back().get_frame<PathChallengeFrame>().value().token;
+    send_from_phone(seal_frames({PathResponseFrame{token}, KeepaliveFrame{}}));
+    replies_.pop_back();
+  }
+
+  void lose_proxies(std::vector<ProxyId> proxy_ids) {
+    report_proxies(true, all_proxies_);
+    report_proxies(false, std::move(proxy_ids));
+    advance_time(250ms);
+  }
+
+  void add_flows(int flow_count) {
+    for (int count = 0; count < flow_count; ++count) {
+      record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+      validate_first_path();
+      if (count % 200 == 0) advance_time(50ms);  // Stays within the identity's rate limit.
+    }
+  }
+
+  // Calls the worker as its runtime does. In each tick, keepalives wait for `queue_delay`.
+  std::size_t count_notices(Duration duration, Duration queue_delay = {}) {
+    replies_.clear();
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      worker_->set_backlog(now_ - queue_delay, InputQueue::kKeepalives, true);
+      worker_->set_backlog(now_, InputQueue::kKeepalives, false);
+      for (int step = 0; step < 50; ++step) worker_->send_notices(now_ += 1ms);
+      worker_->handle_tick(now_);
+      send_from_gateway(GatewayStatus{});
+    }
+    return replies_.size();
+  }
+
   std::vector<ProxyId> all_proxies_;
   std::vector<ProxyId> routes_;
 };
 
-TEST_F(RouteRepairTest, AlertsTwiceWithListThatOmitsLostStandbyUntilItReturns) {
+TEST_F(RouteRepairTest, AlertsWithListThatOmitsLostStandbyUntilItReturns) {
   report_proxies(true, all_proxies_);
   report_proxies(false, {routes_[1]});
   advance_time(400ms);
@@ -62,8 +97,9 @@ TEST_F(RouteRepairTest, AlertsTwiceWithListThatOmitsLostStandbyUntilItReturns) {
   EXPECT_EQ(replies_[0].get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
   const RouteList routes = replies_[0].get_frame<RoutesFrame>().value().routes;
   EXPECT_THAT(list_proxy_ids(routes), AllOf(testing::SizeIs(3), Not(Contains(routes_[1]))));
+  confirm_notice();
   advance_time(1min);
-  EXPECT_EQ(replies_.size(), 2);
+  EXPECT_EQ(replies_.size(), 1);
 
   report_proxies(true, {routes_[1]});
   advance_time(50ms);
@@ -92,6 +128,7 @@ TEST_F(RouteRepairTest, AlertsAboutUnlistedProxyOnlyWhilePhoneMayStillUseIt) {
     advance_time(downtime);
     report_proxies(true, {proxy_id});
     advance_time(5s);
+    if (!replies_.empty()) confirm_notice();
   };
   const std::vector<ProxyId> interim_routes =
       list_proxy_ids(view_.route_planner->omit_proxies({routes_[1]}).plan_routes(endpoint_, {}));
@@ -134,10 +171,11 @@ TEST_F(RouteRepairTest, FlappingProxyCausesFewAlertsAndIsUnlistedUntilItIsStable
   for (int count = 0; count < 30; ++count) {
     report_proxies(false, {routes_[1]});
     advance_time(1s);
+    confirm_notice();
     report_proxies(true, {routes_[1]});
     advance_time(1s);
   }
-  EXPECT_EQ(replies_.size(), 3 * 2);
+  EXPECT_EQ(replies_.size(), 3);
   EXPECT_THAT(plan_routes(), Not(Contains(routes_[1])));
   advance_time(1min);
   EXPECT_EQ(plan_routes(), routes_);
@@ -152,6 +190,7 @@ TEST_F(RouteRepairTest, AlertsAboutLastingLossOfFlappingProxyThatIsStillListed) 
     advance_time(1s);
     report_proxies(false, {routes_[1]});
     advance_time(1s);
+    if (!replies_.empty()) confirm_notice();
   }
   EXPECT_TRUE(replies_.empty());
   advance_time(2s);
@@ -161,6 +200,7 @@ TEST_F(RouteRepairTest, AlertsAboutLastingLossOfFlappingProxyThatIsStillListed) 
 TEST_F(RouteRepairTest, AlertsAboutReturnIfPhoneHasNoStandby) {
   report_proxies(true, {routes_[0]});
   advance_time(20s);
+  confirm_notice();
   replies_.clear();
   report_proxies(true, {routes_[2]});
   advance_time(100ms);
@@ -168,37 +208,83 @@ TEST_F(RouteRepairTest, AlertsAboutReturnIfPhoneHasNoStandby) {
             routes_[2]);
 }
 
-TEST_F(RouteRepairTest, BacklogSlowsAlertsAndThenPostponesThem) {
-  for (int count = 0; count < 1500; ++count) {
-    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
-    validate_first_path();
+TEST_F(RouteRepairTest, RepeatsUnconfirmedAlertWithBackoff) {
+  lose_proxies({routes_[1]});
+  for (const Duration backoff : {1s, 2s, 4s, 8s}) {
+    EXPECT_EQ(count_notices(backoff - 50ms), 0);
+    EXPECT_EQ(count_notices(50ms), 1);
   }
-  report_proxies(true, all_proxies_);
-  report_proxies(false, {routes_[1]});
-  advance_time(200ms);
-  worker_->set_datagram_backlog(true);
-  advance_time(300ms);
-  EXPECT_NEAR(replies_.size(), 500, 20);
-  advance_time(700ms);
-  EXPECT_NEAR(replies_.size(), 900, 20);
-  worker_->set_datagram_backlog(false);
-  advance_time(1s);
-  EXPECT_EQ(replies_.size(), 1501);
+  EXPECT_EQ(count_notices(1min), 0);
 }
 
-TEST(RepairScheduleTest, SpreadsEachPassOverLargeTableEvenly) {
-  RepairSchedule schedule(1024, [](std::size_t) { return std::vector<FlowId>(250); });
-  schedule.add_loss({}, {});
-  std::map<std::int64_t, std::size_t> flow_counts_by_second;
-  for (MonotonicTime now; now != kNoDeadline; now = schedule.get_next_deadline()) {
-    const RepairSchedule::Step step = schedule.start_step(now).value();
-    ASSERT_LE(step.flow_ids.size(), 32);
-    schedule.finish_step(now, step, 0s);
-    flow_counts_by_second[now.time_since_epoch() / 1s] += step.flow_ids.size();
+TEST_F(RouteRepairTest, AlertsOnlyAboutReportedRouteUntilPhoneReportsAnother) {
+  report_other_proxy(routes_[2]);
+  lose_proxies({routes_[1]});
+  EXPECT_TRUE(replies_.empty());
+  lose_proxies({routes_[2]});
+  EXPECT_EQ(count_notices(1s), 1);
+  EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, routes_[2]);
+  EXPECT_TRUE(replies_[0].get_frame<GatewayOfferFrame>());
+  EXPECT_FALSE(replies_[0].get_frame<PathChallengeFrame>());
+  report_other_proxy(routes_[1]);
+  EXPECT_EQ(count_notices(1min), 0);
+}
+
+TEST_F(RouteRepairTest, OverloadedWorkerAlertsInRepliesEvenToQuietKeepalives) {
+  report_other_proxy(routes_[1]);
+  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  lose_proxies({routes_[1]});
+  advance_time(20s);
+  EXPECT_TRUE(replies_.empty());
+  report_other_proxy(routes_[1]);
+  EXPECT_EQ(replies_.at(0).get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
+  EXPECT_THAT(list_proxy_ids(replies_[0].get_frame<RoutesFrame>().value().routes),
+              Not(Contains(routes_[1])));
+}
+
+TEST_F(RouteRepairTest, AlertsPhoneThatArrivesAfterLoss) {
+  lose_proxies({routes_[1]});
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  const std::uint64_t token = replies_.back().get_frame<PathChallengeFrame>().value().token;
+  send_from_phone(seal_frames({PathResponseFrame{token}, KeepaliveFrame{}}));
+  EXPECT_EQ(replies_.back().get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
+}
+
+TEST_F(RouteRepairTest, RateOfAlertsFollowsSpareCapacity) {
+  add_flows(16'000);
+  lose_proxies({routes_[1]});
+  const std::size_t initial_count = count_notices(100ms);
+  count_notices(300ms);
+  EXPECT_GT(count_notices(100ms), 2 * initial_count);
+  count_notices(800ms, /*queue_delay=*/10ms);
+  EXPECT_LT(count_notices(100ms, /*queue_delay=*/10ms), initial_count / 2);
+}
+
+TEST_F(RouteRepairTest, ExpiryOfLeasesDoesNotRaiseRateOfAlerts) {
+  add_flows(16'000);
+  std::vector<ProxyId> lost_zone;
+  std::vector<ProxyMember> survivors;
+  const auto members = view_.route_planner->get_members();
+  for (const auto& [proxy_id, member] : members) {
+    const bool is_lost = member.zone == members.at(routes_[1]).zone;
+    is_lost ? lost_zone.push_back(proxy_id) : survivors.push_back(member);
   }
-  for (const int second : {0, 1, 2, 4, 5, 6}) {
-    EXPECT_NEAR(flow_counts_by_second[second], 85'333, 1000);
-  }
+  lose_proxies(lost_zone);
+  count_notices(1s, /*queue_delay=*/10ms);
+  const std::size_t previous_count = count_notices(100ms, /*queue_delay=*/10ms);
+  view_.route_planner = std::make_shared<RoutePlanner>(survivors);
+  worker_->set_view(view_);
+  EXPECT_THAT(count_notices(100ms, /*queue_delay=*/10ms),
+              AllOf(testing::Gt(0), testing::Le(previous_count + 32)));
+}
+
+TEST_F(RouteRepairTest, SendsPhonesSlowlyToProxyThatHasReturned) {
+  add_flows(16'000);
+  lose_proxies({routes_[1]});
+  report_proxies(true, {routes_[1]});
+  advance_time(50ms);
+  EXPECT_THAT(count_notices(2s), AllOf(testing::Gt(500), testing::Lt(2000)));
 }
 
 TEST(RoutePlannerTest, ListsLostProxiesLastUnlessTheyAreTheMajority) {

@@ -50,13 +50,13 @@ TEST_F(WarmRestartTest, IdlePhoneIsPromptedOnceAndFramesRepeatPromptAtLimitedRat
   EXPECT_EQ(replies_.size(), 3);
 }
 
-TEST_F(WarmRestartTest, HintSurvivesAnotherRestartAndExpiresAfterIdleTimeout) {
+TEST_F(WarmRestartTest, HintSurvivesAnotherRestartButExpiresOneIdleTimeoutAfterTheFirst) {
   start_worker({});
-  advance_time(10s);
+  advance_time(60s);
   start_worker({});
-  advance_time(99s);
+  advance_time(39s);
   EXPECT_TRUE(query_presence());
-  advance_time(1s);
+  advance_time(2s);
   EXPECT_FALSE(query_presence());
   EXPECT_FALSE(hints_.at(0));
 }
@@ -99,14 +99,44 @@ TEST_F(WarmRestartTest, RevokedPhoneIsNotPrompted) {
   EXPECT_FALSE(query_presence());
 }
 
-TEST_F(WarmRestartTest, NewEpochPromptsResidentFlowOnce) {
+TEST_F(WarmRestartTest, NewEpochPromptsResidentFlowUntilItResyncs) {
   worker_->adopt_epoch(acquire_epoch());
-  advance_time(10s);
-  ASSERT_EQ(replies_.size(), 1);
+  advance_time(2s);
+  ASSERT_EQ(replies_.size(), 2);
   EXPECT_EQ(replies_[0].header.epoch, worker_->get_epoch());
+  send_from_phone(seal_frame());
+  advance_time(1min);
+  EXPECT_EQ(replies_.size(), 2);
 }
 
-TEST(HintFileTest, RestoresAllButErasedCorruptAndTruncatedSlots) {
+TEST_F(WarmRestartTest, OverloadDefersPromptOnlyUntilMessageWaits) {
+  start_worker({});
+  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  advance_time(5s);
+  EXPECT_FALSE(is_reading_);
+  send_downlink_ack();
+  finish_read();
+  EXPECT_EQ(replies_.size(), 1);
+}
+
+TEST(HintFileTest, RetriesFailedWrites) {
+  const test::TemporaryDirectory directory;
+  net::EventLoop loop;
+  LocalAddresses addresses;
+  HintFile file(directory.get_path("state/hints"), loop, addresses);
+  const auto flush_hints = [&] {
+    file.flush_hints();
+    loop.run_once(1s);
+    return !file.is_failing();
+  };
+  file.queue_hint(0, AddressHint{.path = kFirstPath});
+  EXPECT_FALSE(flush_hints());
+  std::filesystem::create_directory(directory.get_path("state"));
+  EXPECT_TRUE(flush_hints());
+  EXPECT_EQ(file.read_hints(kWorkerStartTime, 100).at(0).value().path, kFirstPath);
+}
+
+TEST_F(WarmRestartTest, FileRestoresAllButErasedCorruptAndTruncatedSlots) {
   const test::TemporaryDirectory directory;
   const std::string path = directory.get_path("hints");
   const IpAddress local_ip = *parse_ip_address("192.0.2.9");
@@ -114,24 +144,26 @@ TEST(HintFileTest, RestoresAllButErasedCorruptAndTruncatedSlots) {
   net::EventLoop loop;
   LocalAddresses old_addresses;
   old_addresses.find_or_add_index(phone_address.ip);
-  Result<HintFile> file = HintFile::open(path, loop, old_addresses);
+  HintFile file(path, loop, old_addresses);
   const PhonePath phone_path{.address = phone_address,
                              .local_address_index = old_addresses.find_or_add_index(local_ip)};
   for (const HintIndex index : {0, 1, 2, 4}) {
-    file->queue_hint(index, AddressHint{FlowId{{7}}, EndpointId{{8}}, phone_path});
+    file.queue_hint(
+        index, AddressHint{record_.flow_id, EndpointId{{8}}, phone_path, kWorkerStartTime + 100s});
   }
-  file->queue_hint(1, std::nullopt);
-  file->flush_hints();
+  file.queue_hint(1, std::nullopt);
+  file.flush_hints();
   loop.run_once(1s);
   std::fstream(path).seekp(40).put('x');
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
 
   LocalAddresses new_addresses;
-  const HintSlots hints = HintFile::open(path, loop, new_addresses)->read_hints(100);
+  const HintSlots hints = HintFile(path, loop, new_addresses).read_hints(kWorkerStartTime, 100);
   EXPECT_EQ(std::ranges::count(hints, true, &std::optional<AddressHint>::has_value), 1);
   const AddressHint& hint = hints.at(2).value();
-  EXPECT_EQ(hint.flow_id, FlowId{{7}});
+  EXPECT_EQ(hint.flow_id, record_.flow_id);
   EXPECT_EQ(hint.endpoint, EndpointId{{8}});
+  EXPECT_EQ(hint.expires_at, kWorkerStartTime + 100s);
   EXPECT_EQ(hint.path.address, phone_address);
   EXPECT_EQ(new_addresses.get_address(hint.path.local_address_index), local_ip);
 }

@@ -47,6 +47,9 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
     const TrunkMessage decoded = decode_trunk_message(message).value();
     if (const auto* report = std::get_if<PresenceReport>(&decoded)) reports_.push_back(*report);
+    if (const auto* relayed = std::get_if<RelayedFrame>(&decoded)) {
+      relayed_addresses_.push_back(relayed->phone_address);
+    }
     return true;
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
@@ -120,6 +123,12 @@ class WorkerTest : public testing::Test, public WorkerOutput {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
   }
 
+  // The last key is active.
+  void set_cluster_keys(const std::vector<ClusterKey>& keys) {
+    view_.key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, keys.back().id));
+    worker_->set_view(view_);
+  }
+
   void advance_time(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       worker_->handle_tick(now_ += Worker::kTickInterval);
@@ -147,6 +156,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   std::optional<Worker> worker_;
   std::vector<Reply> replies_;
   std::vector<PresenceReport> reports_;
+  std::vector<std::optional<SocketAddress>> relayed_addresses_;
   HintSlots hints_;
   bool is_reading_ = false;
 };

@@ -88,13 +88,13 @@ TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
 }
 
 TEST_F(WorkerTest, PostponesMostReadsDuringDatagramBacklog) {
-  worker_->set_datagram_backlog(true);
+  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
   for (int count = 0; count < 1000; ++count) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
     worker_->handle_datagram(now_, kFirstPath, seal_frame());
   }
   EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
-  worker_->set_datagram_backlog(false);
+  worker_->set_backlog(now_, InputQueue::kKeepalives, false);
   EXPECT_EQ(worker_->get_statistics().record_read_count, 1000);
 }
 
@@ -186,6 +186,62 @@ TEST_F(WorkerTest, ReplaysDoNotConsumeFlowsRateLimit) {
   send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 2);
   EXPECT_EQ(get_drop_count(DropReason::kRateLimit), 1);
+}
+
+TEST_F(WorkerTest, AnswersQuietKeepaliveOnlyWithOtherFrames) {
+  validate_first_path();
+  const FrameList quiet_keepalive{KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}};
+  send_from_phone(seal_frames(quiet_keepalive));
+  EXPECT_TRUE(replies_.empty());
+  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{}}));
+  EXPECT_TRUE(replies_.at(0).get_frame<GatewayOfferFrame>());
+  send_from_phone(seal_frames(quiet_keepalive), kSecondPath);
+  EXPECT_TRUE(replies_.back().get_frame<PathChallengeFrame>());
+  EXPECT_TRUE(replies_.back().get_frame<KeepaliveReplyFrame>());
+}
+
+TEST_F(WorkerTest, RelaysNoPhoneAddressUntilNewOneIsValidated) {
+  validate_first_path();
+  send_from_phone(seal_frame());
+  send_from_phone(seal_frame(), kSecondPath);
+  answer_challenge(replies_.back());
+  send_from_phone(seal_frame(), kSecondPath);
+  EXPECT_THAT(relayed_addresses_,
+              testing::ElementsAre(kFirstPath.address, std::nullopt, kSecondPath.address));
+}
+
+TEST_F(WorkerTest, RequestsRenewalOfFlowsUnderSupersededKeyAtConfiguredRate) {
+  start_worker({.renewals_per_s = 2});
+  validate_first_path();
+  set_cluster_keys({ClusterKey{}, ClusterKey{.id = 1}});
+  EXPECT_EQ(worker_->get_statistics().old_key_flow_count, 1);
+  for (int count = 0; count < 5; ++count) {
+    send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}}));
+  }
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 1);
+  ASSERT_EQ(replies_.size(), 2);
+  EXPECT_TRUE(replies_[0].get_frame<RenewFrame>());
+}
+
+TEST_F(WorkerTest, FlowUnderRemovedKeyGetsOnlyRequestsToRenew) {
+  validate_first_path();
+  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}}));
+  set_cluster_keys({ClusterKey{.id = 1}});
+  advance_time(1min);
+  EXPECT_EQ(replies_.size(), NoticeScan::kMaxNoticeCount);
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  send_from_phone(seal_frame());
+  send_downlink_ack();
+  EXPECT_EQ(get_relayed_count(), 0);
+  EXPECT_FALSE(reports_.at(0).is_present);
+  EXPECT_EQ(replies_.size(), NoticeScan::kMaxNoticeCount + 2);
+  for (const Reply& reply : replies_) {
+    EXPECT_TRUE(reply.get_frame<RenewFrame>());
+    EXPECT_EQ(reply.plaintext.size(), sizeof(std::uint64_t) + kFrameHeaderSize);
+  }
+  advance_time(70s);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
 
 TEST_F(WorkerTest, DrainNotifiesPhoneAndKeepsRelaying) {

@@ -1,0 +1,52 @@
+// Classifies a datagram before it is decrypted, by its size.
+#pragma once
+
+#include <array>
+#include <utility>
+
+#include "protocol/frames.h"
+#include "protocol/limits.h"
+
+namespace sigedge::proxy {
+
+// Each is one socket of a worker, so that none waits behind another or overflows because of it.
+enum class InputQueue : std::uint8_t { kMessages, kKeepalives, kPathChecks };
+inline constexpr std::size_t kInputQueueCount = 3;
+
+inline constexpr std::size_t kMinKeepaliveSize = kDatagramOverhead + KeepaliveFrame::kEncodedSize;
+
+// Any other size is that of a message. A last fragment with 1, 3, 5 or 12 bytes of content can have
+// the size of a path check.
+inline constexpr auto kControlDatagramSizes = [] {
+  using enum InputQueue;
+  constexpr std::size_t kStatusSize = PhoneStatusFrame::kEncodedSize;
+  constexpr std::size_t kPolicySize = kFrameHeaderSize + sizeof(std::uint32_t);
+  constexpr std::size_t kResponseSize = kFrameHeaderSize + sizeof(std::uint64_t);
+  return std::to_array<std::pair<std::size_t, InputQueue>>({
+      {kDatagramOverhead + kFrameHeaderSize, kKeepalives},  // A close.
+      {kMinKeepaliveSize, kKeepalives},
+      {kMinKeepaliveSize + kPolicySize, kKeepalives},
+      {kMinKeepaliveSize + kStatusSize, kKeepalives},
+      {kMinKeepaliveSize + kStatusSize + kPolicySize, kPathChecks},  // The first to a proxy.
+      {kMinKeepaliveSize + kResponseSize, kPathChecks},
+      {kMinKeepaliveSize + kResponseSize + kPolicySize, kPathChecks},
+      {kMinKeepaliveSize + kResponseSize + kStatusSize, kPathChecks},
+      {kMinKeepaliveSize + kResponseSize + kStatusSize + kPolicySize, kPathChecks},
+      {kMaxDatagramSize, kPathChecks},  // An MTU probe.
+  });
+}();
+
+constexpr InputQueue select_input_queue(std::size_t datagram_size) {
+  for (const auto& [size, queue] : kControlDatagramSizes) {
+    if (datagram_size == size) return queue;
+  }
+  return InputQueue::kMessages;
+}
+
+// A close is smaller.
+constexpr bool is_keepalive_size(std::size_t datagram_size) {
+  return datagram_size >= kMinKeepaliveSize &&
+         select_input_queue(datagram_size) == InputQueue::kKeepalives;
+}
+
+}  // namespace sigedge::proxy

@@ -1,0 +1,53 @@
+#include "proxy/overload_monitor.h"
+
+#include <algorithm>
+
+namespace sigedge::proxy {
+namespace {
+
+constexpr Duration kTargetDelay = 5ms;
+constexpr Duration kOverloadDelay = 100ms;
+// More waiting loads mean that the stores are not keeping up.
+constexpr std::size_t kTargetLoadCount = 2048;
+// Longer than a round trip, in which shedding takes effect. kNotices is not held, because
+// NoticeScan integrates it.
+constexpr Duration kLevelHoldTime = 500ms;
+
+}  // namespace
+
+void OverloadMonitor::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) {
+  Queue& state = get_queue(queue);
+  const MonotonicTime started_at = std::min(state.backlog_started_at, now);
+  state.max_delay = std::max(state.max_delay, now - started_at);
+  state.had_backlog |= has_backlog;
+  state.backlog_started_at = has_backlog ? started_at : kNoDeadline;
+}
+
+void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
+  using enum ShedLevel;
+  ShedLevel level = load_count > kTargetLoadCount ? kNotices : kNothing;
+  for (Queue& queue : queues_) {
+    // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
+    const bool has_messages = &queue == &get_queue(InputQueue::kMessages);
+    const Duration delay = std::max(queue.max_delay, now - std::min(queue.backlog_started_at, now));
+    if (delay >= kTargetDelay) level = std::max(level, kNotices);
+    if (delay >= kOverloadDelay)
+      level = std::max(level, has_messages ? kSecondCopies : kHandshakes);
+    // The kernel also counts datagrams with a wrong checksum, which anyone can send.
+    if (queue.has_dropped && queue.had_backlog) {
+      level = std::max(level, has_messages ? kSecondCopies : kKeepalives);
+    }
+    queue = {.backlog_started_at = queue.backlog_started_at,
+             .had_backlog = queue.backlog_started_at != kNoDeadline};
+  }
+  if (level < level_ && now < level_expires_at_) return;
+  level_ = level;
+  level_expires_at_ = level > kNotices ? now + kLevelHoldTime : now;
+}
+
+bool OverloadMonitor::has_backlog() const {
+  return std::ranges::any_of(
+      queues_, [](const Queue& queue) { return queue.backlog_started_at != kNoDeadline; });
+}
+
+}  // namespace sigedge::proxy
