@@ -94,7 +94,8 @@ typedef struct sigedge_status {
 
 /* Later versions may add types, which an application must ignore. */
 typedef enum sigedge_event_type {
-  /* `message` arrived. It is acknowledged when the callback returns. */
+  /* `message` arrived. It is acknowledged when the callback returns. A SIP request is reported
+     once: the client answers its copies with the application's latest response. */
   SIGEDGE_EVENT_MESSAGE = 0,
   /* Message `message_id` was delivered. */
   SIGEDGE_EVENT_SEND_ACKNOWLEDGED = 1,

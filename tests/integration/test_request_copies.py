@@ -7,8 +7,11 @@ import pytest
 from harness.library_phone import LibraryPhone, make_phone_config, open_tcp_core
 from harness.platforms import PLATFORMS, get_bridge_command
 from harness.processes import ChildProcess
+from harness.python_phone import PythonPhone
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
+
+CLIENT_KINDS = ["agent", "library", "python", *PLATFORMS]
 
 
 @pytest.fixture(scope="module")
@@ -26,27 +29,27 @@ def core(cluster):
 def open_phone(cluster, ports, tmp_path):
     with contextlib.ExitStack() as cleanup:
 
-        def open_phone(kind):
-            if kind == "library":
-                return cleanup.enter_context(LibraryPhone(cluster))
+        def open_phone(kind, core):
+            """Return a phone that is registered with `core`, and its binding."""
+            if kind == "python":
+                phone = PythonPhone(cluster, cleanup, core)
+                return phone, phone.binding
+            phone = LibraryPhone(cluster) if kind == "library" else open_socket(kind)
+            return phone, register_phone(cleanup.enter_context(phone), core)
+
+        def open_socket(kind):
             address = ports.allocate_address()
             if kind == "agent":
-                peer = Peer(cluster.start_agent().address, "tcp")
-            else:
-                peer = Peer(ports.allocate_address())
-                arguments = [*make_phone_config(cluster).values(), peer.address.port, address.port]
-                bridge = cleanup.enter_context(
-                    ChildProcess([*get_bridge_command(kind), *arguments], tmp_path / "bridge.log")
-                )
-                wait_until(lambda: "routes=2" in bridge.read_log(), "two routes answer", 180)
-            return cleanup.enter_context(SipSocket(address, peer))
+                return SipSocket(address, Peer(cluster.start_agent().address, "tcp"))
+            peer = Peer(ports.allocate_address())
+            arguments = [*make_phone_config(cluster).values(), peer.address.port, address.port]
+            bridge = cleanup.enter_context(
+                ChildProcess([*get_bridge_command(kind), *arguments], tmp_path / "bridge.log")
+            )
+            wait_until(lambda: "routes=2" in bridge.read_log(), "two routes answer", 180)
+            return SipSocket(address, peer)
 
         yield open_phone
-
-
-@pytest.fixture(params=["agent", "library", *PLATFORMS])
-def phone(request, open_phone):
-    return open_phone(request.param)
 
 
 def assert_nothing_is_pending(phone, core, binding, gateway):
@@ -56,8 +59,9 @@ def assert_nothing_is_pending(phone, core, binding, gateway):
     assert phone.receive_message().get_value("Call-ID") == marker.get_value("Call-ID")
 
 
-def test_copy_through_another_gateway_is_answered_but_not_delivered(cluster, core, phone):
-    binding = register_phone(phone, core)
+@pytest.mark.parametrize("kind", CLIENT_KINDS)
+def test_copy_through_another_gateway_is_only_answered(cluster, core, open_phone, kind):
+    phone, binding = open_phone(kind, core)
     other_gateway = Peer(cluster.gateways[1].address, "tcp")
     request = binding.make_request(core)
     complete_transaction(core, phone, request)
@@ -69,8 +73,9 @@ def test_copy_through_another_gateway_is_answered_but_not_delivered(cluster, cor
     assert_nothing_is_pending(phone, core, binding, other_gateway)
 
 
-def test_cancelled_call_does_not_ring_again(cluster, core, phone):
-    binding = register_phone(phone, core)
+@pytest.mark.parametrize("kind", CLIENT_KINDS)
+def test_cancelled_call_does_not_ring_again(cluster, core, open_phone, kind):
+    phone, binding = open_phone(kind, core)
     other_gateway = Peer(cluster.gateways[1].address, "tcp")
     invite = binding.make_request(core, "INVITE")
     core.send_message(invite)
@@ -90,26 +95,27 @@ def test_request_that_the_core_discarded_unread_is_sent_again(cluster, open_phon
             for gateway in cluster.gateways
         )
 
-    phones = [open_phone(kind) for kind in ("agent", "library")]
-    requests = [phone.make_request() for phone in phones]
-    expected_count = count_deliveries() + 2 * len(phones)
+    expected_count = count_deliveries() + 6  # A REGISTER and a MESSAGE of each phone.
     with open_tcp_core(cluster) as core:
-        for phone in phones:
-            register_phone(phone, core)
+        phones = [open_phone(kind, core)[0] for kind in ("agent", "library", "python")]
+        requests = [phone.make_request() for phone in phones]
         for phone, request in zip(phones, requests):
             phone.send_message(request)
         wait_until(lambda: count_deliveries() >= expected_count, "the core's TCP has acknowledged")
 
     with open_tcp_core(cluster) as core:
-        for _ in requests:
-            core.send_message(core.receive_message(timeout_s=10).make_response(), core.last_source)
+        missing_call_ids = {request.get_value("Call-ID") for request in requests}
+        while missing_call_ids:
+            copy = core.receive_message(timeout_s=10)
+            if copy.get_value("Call-ID") in missing_call_ids:
+                missing_call_ids.remove(copy.get_value("Call-ID"))
+                core.send_message(copy.make_response(), core.last_source)
         for phone, request in zip(phones, requests):
             assert phone.receive_message(like=request).status_code == 200
 
 
 def test_requests_of_a_call_share_a_connection_to_the_core(cluster, core, open_phone):
-    phone = open_phone("library")
-    register_phone(phone, core)
+    phone, _ = open_phone("library", core)
     for gateway in cluster.gateways:
         wait_until(
             lambda: gateway.get_metric("sigedge_gateway_core_connections") == 12,
@@ -126,10 +132,9 @@ def test_requests_of_a_call_share_a_connection_to_the_core(cluster, core, open_p
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("kind", ["agent", "library"])
+@pytest.mark.parametrize("kind", ["agent", "library", "python"])
 def test_full_table_refuses_new_requests_and_still_absorbs_copies(core, open_phone, kind):
-    phone = open_phone(kind)
-    binding = register_phone(phone, core)
+    phone, binding = open_phone(kind, core)
     # The responses to the last batch take the table beyond its 64 MiB.
     for _ in range(6):
         requests = [binding.make_request(core) for _ in range(200)]

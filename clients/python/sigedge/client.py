@@ -22,6 +22,7 @@ from sigedge.handshake import (
 )
 from sigedge.messages import MessageReceiver, MessageSender
 from sigedge.route import Route, RouteState
+from sigedge.transactions import TransactionLayer
 from sigedge.transport import UdpTransport
 from sigedge.wire import Address, ProtocolError, is_ipv6_address
 
@@ -56,7 +57,8 @@ class Client:
         self._clock = ClusterClock()
         self._transport = UdpTransport(self._handle_datagram)
         self._sender = MessageSender(self._clock, self._rank_routes)
-        self._receiver = MessageReceiver(self._clock)
+        self._transactions = TransactionLayer(self._sender.send_message)
+        self._receiver = MessageReceiver(self._clock, self._transactions.accept_message)
         self._fork_detector = ForkDetector()
         self._tasks: list[asyncio.Task[None]] = []
 
@@ -85,6 +87,7 @@ class Client:
             task.cancel()
         while self._flows:
             self._flows.pop().close()
+        self._transactions.close()
         self._sender.close()
         self._receiver.close()
         self._transport.close()
@@ -98,10 +101,13 @@ class Client:
         if not self._tasks:
             raise RuntimeError("send_message was called before entering the Client")
         self._check_process()
-        await self._sender.send_message(content)
+        await self._transactions.send_message(content)
 
     async def receive_message(self) -> bytes:
-        """Return the next SIP message. Each is returned at most once, in any order."""
+        """Return the next SIP message. Each is returned at most once, in any order.
+
+        The client itself answers the copies of a request that the core repeats.
+        """
         self._check_process()
         return await self._receiver.receive_message()
 

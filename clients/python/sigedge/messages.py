@@ -177,8 +177,12 @@ class _ForgottenMessages:
 
 
 class MessageReceiver:
-    def __init__(self, clock: ClusterClock) -> None:
+    def __init__(
+        self, clock: ClusterClock, accept_message: Callable[[bytes], bool] = lambda _: True
+    ) -> None:
+        """A message for which `accept_message` returns False is acknowledged, but not queued."""
         self.dropped_fragment_count = 0
+        self._accept_message = accept_message
         self._clock = clock
         self._incomplete_messages: dict[MessageId, _IncompleteMessage] = {}
         self._delivered_ids: set[MessageId] = set()
@@ -223,8 +227,9 @@ class MessageReceiver:
 
         del self._incomplete_messages[message_id]
         self._delivered_ids.add(message_id)
-        self._queue.append(b"".join(chunks))
-        self._wakeup.set()
+        if self._accept_message(content := b"".join(chunks)):
+            self._queue.append(content)
+            self._wakeup.set()
         return Ack(message_id, 0)
 
     def _is_acceptable(self, fragment: Fragment, now: int) -> bool:

@@ -12,8 +12,9 @@ import sigedge
 from harness.cluster import Cluster
 from harness.library_phone import open_tcp_core
 from harness.node import Node
+from harness.ports import Address
 from harness.sip_message import SipMessage, make_request
-from harness.sip_socket import Binding
+from harness.sip_socket import Binding, Peer, SipSocket
 from harness.waiting import wait_until
 
 T = TypeVar("T")
@@ -48,10 +49,18 @@ class PythonPhone:
     `overrides` sets fields of sigedge.Config.
     """
 
-    def __init__(self, cluster: Cluster, cleanup: contextlib.ExitStack, **overrides: Any) -> None:
+    last_source = Peer(Address("python.invalid", 5060), "tcp")
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        cleanup: contextlib.ExitStack,
+        core: SipSocket | None = None,
+        **overrides: Any,
+    ) -> None:
         self.cluster = cluster
         self.loop = cleanup.enter_context(run_event_loop_thread())
-        self.core = cleanup.enter_context(open_tcp_core(cluster))
+        self.core = core or cleanup.enter_context(open_tcp_core(cluster))
         config = dataclasses.replace(make_config(cluster), **overrides)
         self.client = self.run_coroutine(sigedge.Client(config).__aenter__())
         cleanup.callback(lambda: self.run_coroutine(self.client.__aexit__()))
@@ -66,13 +75,13 @@ class PythonPhone:
     def make_request(self, method: str = "MESSAGE", headers: Sequence[str] = ()) -> SipMessage:
         return make_request(method, "sip:sigedge.test", "TCP python.invalid", headers)
 
-    def send_message(self, message: SipMessage) -> None:
+    def send_message(self, message: SipMessage, peer: Peer | None = None) -> None:
         self.run_coroutine(self.client.send_message(message.data))
 
-    def receive_message(self, like: SipMessage) -> SipMessage:
+    def receive_message(self, like: SipMessage | None = None) -> SipMessage:
         """Unlike SipSocket, this skips no message, so a duplicate delivery fails the test."""
         message = SipMessage(self.run_coroutine(self.client.receive_message()))
-        assert message.get_value("Call-ID") == like.get_value("Call-ID")
+        assert like is None or message.get_value("Call-ID") == like.get_value("Call-ID")
         return message
 
     def complete_request(self, request: SipMessage) -> SipMessage:
