@@ -1,6 +1,6 @@
 #include "load/cpu_limiter.h"
 
-#include <sys/prctl.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <csignal>
@@ -27,7 +27,10 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
 // The process runs for at most `quota` in each period. If it uses more CPU time than that, because
 // several threads ran or the signal was late, the excess is deducted from the next periods.
 void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration quota) {
-  prctl(PR_SET_TIMERSLACK, 1);
+  // Without the privilege for this, signals are later, and the process is stopped for longer at a
+  // time.
+  const sched_param priority{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO, &priority);
   std::optional<Duration> cpu_time = read_cpu_time(pid);
   Duration allowed_cpu_time = cpu_time.value_or(0s);
   for (; cpu_time && !stop_token.stop_requested(); cpu_time = read_cpu_time(pid)) {
