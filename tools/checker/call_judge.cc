@@ -14,6 +14,7 @@ struct CallGroup {
   bool may_fail = false;
   // A transaction may lack a final response, and the callee may be left ringing.
   bool may_stay_open = false;
+  // Its INVITE may time out, so that it is late and reaches a second core node.
   bool may_ring_late = may_fail;
   // If set, the call is expected to reach voicemail.
   std::optional<Duration> max_voicemail_delay;
@@ -23,7 +24,7 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
                         Duration recovery_time) {
   const auto has_fault = [&](Interval interval, std::optional<CoreNodeSet> core_nodes = {}) {
     return std::ranges::any_of(faults, [&](const CallFault& fault) {
-      return interval.start <= fault.time && fault.time <= interval.end &&
+      return interval.overlaps({fault.time, fault.time + fault.overload_duration}) &&
              (!core_nodes || (fault.failed_core_nodes & *core_nodes).any());
     });
   };
@@ -119,6 +120,9 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   count_defect(statistics.failed_count, "a call failed", failure, group.may_fail);
   count_defect(statistics.executed_twice_count, "a request was executed twice",
                call.repeated_request, /*is_excused=*/false);
+  if (call.repeated_request.empty() && call.first_core_nodes.count() > 1) {
+    count_defect(statistics.executed_twice_count, "a request was executed twice", "two core nodes forwarded the INVITE", group.may_ring_late);
+  }
   count_defect(statistics.no_final_response_count, "a transaction has no final response",
                call.unanswered_request, group.may_stay_open);
   count_defect(statistics.left_ringing_count, "a phone was left ringing",

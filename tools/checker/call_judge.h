@@ -21,6 +21,7 @@ struct CallHistory {
   Duration caller_delay{};             // One way, as is `callee_delay`.
   Duration callee_delay{};
   CoreNodeSet core_nodes;  // Those that the callee's INVITE passed.
+  CoreNodeSet first_core_nodes;  // Those that got it from a gateway, and so executed it.
 
   RunTime placed_at{};
   RunTime rang_at = kNever;
@@ -44,6 +45,7 @@ struct CallHistory {
 struct CallFault {
   RunTime time{};
   CoreNodeSet failed_core_nodes;
+  Duration overload_duration{};  // New calls may be refused throughout an overload.
 };
 
 struct CallExpectations {

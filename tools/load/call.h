@@ -46,6 +46,7 @@ class Call {
   // Returns kNever once the call has ended or timed out. A late message can restart it.
   [[nodiscard]] checker::RunTime get_next_deadline() const;
 
+  void record_first_core_node(checker::CoreNodeSet node) { history_.first_core_nodes |= node; }
   void record_core_node(std::size_t core_index) { history_.core_nodes.set(core_index); }
   // Returns the start of the oldest unfinished transaction, or kNever.
   [[nodiscard]] checker::RunTime get_oldest_transaction_start() const;

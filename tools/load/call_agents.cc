@@ -32,10 +32,8 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
     const sip::Message message = sip::parse_message(to_string_view(delivery.message));
     auto [is_delivered, response] = agent.filter.receive_message(now, message);
     if (!response.empty()) fleet_.send_untracked_message(agent.phone_index, std::move(response));
-    if (!message.is_valid() ||
-        (is_delivered && agent.layer.receive_message(now, message, Transport::kTcp))) {
-      peer_deliveries_.push_back(std::move(delivery));
-    }
+    delivery.is_absorbed = message.is_valid() && !(is_delivered && agent.layer.receive_message(now, message, Transport::kTcp));
+    peer_deliveries_.push_back(std::move(delivery));
     update_deadline(agent);
   }
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {

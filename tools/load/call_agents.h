@@ -16,6 +16,7 @@ class CallAgents {
   struct Delivery {
     std::uint32_t phone_index = 0;
     Bytes message;
+    bool is_absorbed = false;  // The agent did not pass it to the user agent.
   };
 
   // `fleet` must outlive the agents.
@@ -25,7 +26,7 @@ class CallAgents {
 
   void send_message(MonotonicTime now, std::uint32_t phone_index, Bytes message);
   // Handles what the flows have reported and the timers that are due. Returns the messages for the
-  // user agents.
+  // user agents, and those that the agents have absorbed.
   std::vector<Delivery> run_due_work(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 

@@ -44,8 +44,12 @@ std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     // No node notices a shorter pause or isolation, so it only delays messages.
     const bool is_brief = event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
-    if (!event.is_node_action() || event.action == Action::kAdd || is_brief) continue;
+    const bool is_limit = event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
+    if (event.is_overload) {
+      faults.push_back({.time = event.time, .overload_duration = event.duration});
+    } else if (event.is_node_action() && event.action != Action::kAdd && !is_brief && !is_limit) {
     faults.push_back({event.time, list_failed_core_nodes(event)});
+    }
   }
   return faults;
 }
@@ -58,6 +62,20 @@ RunTime find_core_kill_time(const Scenario& scenario, std::size_t core_index,
            std::ranges::count(candidate.core_indexes, core_index) > 0;
   });
   return event == scenario.events.end() ? checker::kNever : event->time;
+}
+
+// Returns the node that got `request` from the caller's gateway.
+checker::CoreNodeSet find_first_core_node(const sip::Message& request, const std::vector<std::string>& core_addresses) {
+  checker::CoreNodeSet core_node;
+  for (const std::string_view via : request.get_elements(sip::HeaderType::kVia)) {
+    for (std::size_t index = 0; index < core_addresses.size(); ++index) {
+      const std::string& address = core_addresses[index];
+      if (const auto parsed = sip::parse_via(via); parsed && parsed->sent_by.host == address.substr(0, address.rfind(':'))) {
+        core_node.reset().set(index);
+      }
+    }
+  }
+  return core_node;
 }
 
 }  // namespace
@@ -204,6 +222,8 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
 
 void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& delivery) {
   const sip::Message message = sip::parse_message(to_string_view(delivery.message));
+  const bool is_initial_invite = message.method == "INVITE" && sip::get_to_tag(message).empty();
+  if (delivery.is_absorbed && !is_initial_invite) return;
   if (message.cseq_method == "REGISTER") {
     if (message.status_code == 200) ++registered_count_;
     if (message.status_code > 200) {
@@ -222,7 +242,9 @@ void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& de
     return;
   }
   CallEntry& entry = calls_[call_index];
-  if (message.method == "INVITE" && sip::get_to_tag(message).empty()) {
+  if (is_initial_invite) {
+    entry.call.record_first_core_node(find_first_core_node(message, core_addresses_));
+    if (delivery.is_absorbed) return;
     for (std::size_t index = 0; index < core_addresses_.size(); ++index) {
       if (message.text.find(core_addresses_[index]) != std::string_view::npos) {
         entry.call.record_core_node(index);
