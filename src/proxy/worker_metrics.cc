@@ -39,7 +39,7 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                                    "User and kernel time of the data path.")),
       received_datagrams_(registry.add_counter("sigedge_datagrams_received_total",
                                                "Datagrams received from phones.")),
-      keepalives_(registry.add_counter("sigedge_keepalives_total", "Keepalives answered.")),
+      keepalives_(registry.add_counter("sigedge_keepalives_total", "Keepalives accepted.")),
       uplink_frames_(add_frame_counter(registry, "uplink")),
       downlink_frames_(add_frame_counter(registry, "downlink")),
       record_reads_(registry.add_counter("sigedge_record_reads_total",
