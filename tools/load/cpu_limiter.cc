@@ -12,7 +12,8 @@
 namespace sigedge::load {
 namespace {
 
-constexpr Duration kCpuLimitPeriod = 5ms;
+// Stopping and continuing all threads of a proxy costs it about a tenth of this.
+constexpr Duration kCpuQuota = 1ms;
 
 // Returns nothing once the process has been reaped.
 std::optional<Duration> read_cpu_time(pid_t pid) {
@@ -24,9 +25,9 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
 }
 
-// The process runs for at most `quota` in each period. If it uses more CPU time than that, because
+// The process runs for at most kCpuQuota in each period. If it uses more CPU time than that, because
 // several threads ran or the signal was late, the excess is deducted from the next periods.
-void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration quota) {
+void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
   // Without the privilege for this, signals are later, and the process is stopped for longer at a
   // time.
   const sched_param priority{.sched_priority = 1};
@@ -34,8 +35,8 @@ void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration quota
   std::optional<Duration> cpu_time = read_cpu_time(pid);
   Duration allowed_cpu_time = cpu_time.value_or(0s);
   for (; cpu_time && !stop_token.stop_requested(); cpu_time = read_cpu_time(pid)) {
-    const MonotonicTime period_end = net::read_monotonic_time() + kCpuLimitPeriod;
-    allowed_cpu_time = std::min(allowed_cpu_time, *cpu_time) + quota;
+    const MonotonicTime period_end = net::read_monotonic_time() + period;
+    allowed_cpu_time = std::min(allowed_cpu_time, *cpu_time) + kCpuQuota;
     if (allowed_cpu_time > *cpu_time) {
       kill(pid, SIGCONT);
       std::this_thread::sleep_for(allowed_cpu_time - *cpu_time);
@@ -49,6 +50,6 @@ void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration quota
 }  // namespace
 
 CpuLimiter::CpuLimiter(pid_t pid, double core_fraction)
-    : thread_(limit_cpu_time, pid, std::chrono::ceil<Duration>(core_fraction * kCpuLimitPeriod)) {}
+    : thread_(limit_cpu_time, pid, std::chrono::ceil<Duration>(kCpuQuota / core_fraction)) {}
 
 }  // namespace sigedge::load

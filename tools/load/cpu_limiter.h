@@ -6,8 +6,8 @@
 
 namespace sigedge::load {
 
-// Limits the CPU time of a process for as long as it exists. It stops and continues the process
-// every few milliseconds, which, unlike a cgroup, needs no privileges.
+// Limits the CPU time of a process for as long as it exists. It stops the process after each
+// millisecond that it has run, which, unlike a cgroup, needs no privileges.
 class CpuLimiter {
  public:
   // `core_fraction` is the share of one core for all threads together, below 1. The process may
