@@ -13,6 +13,7 @@
 #include "cli/table.h"
 #include "cluster/config_files.h"
 #include "cluster/core_files.h"
+#include "cluster/etcd_members.h"
 #include "cluster/operations.h"
 #include "cluster/redundancy.h"
 #include "cluster/upgrade.h"
@@ -277,11 +278,11 @@ Result<> upgrade_cluster(Plan& plan) {
 Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
   std::optional<cluster::Host> host;
   if (!arguments.host.empty()) {
-    const auto known = std::ranges::find(plan.options.hosts, arguments.host, &cluster::Host::name);
     const Result<cluster::Host> resolved =
-        known != plan.options.hosts.end() ? *known : cluster::resolve_host(arguments.host);
+        cluster::resolve_host(arguments.host, plan.options.hosts);
     if (!resolved) return resolved.error();
     host = *resolved;
+    host->zone_index = arguments.zone_index;
   }
   const Result<Node> node =
       cluster::activate_node(plan, arguments.target, host, [](const std::string& key) {
@@ -289,14 +290,25 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
       });
   if (!node) return node.error();
   print_nodes({&*node});
+  const cluster::OperationOptions options = make_operation_options(arguments);
+  // In a host's export, which has no administrator's key, the command only starts the node.
+  if (node->is_joining && fs::exists(plan.get_credential_path("admin.key"))) {
+    if (Result<> added = cluster::announce_etcd_members(plan, options); !added) return added;
+  }
   notify_supervisor(plan.directory);
   if (!arguments.wait_until_ready) return {};
-  return cluster::join_node(plan, *node, make_operation_options(arguments));
+  const Result<> joined = cluster::join_node(plan, *node, options);
+  return joined && node->is_joining ? cluster::finish_etcd_join(plan, node->name) : joined;
 }
 
 Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
   const Result<const Node*> node = plan.find_node(arguments.target);
   if (!node) return node.error();
+  if ((*node)->role == cluster::Role::kControl) {
+    if (Result<> lost = arguments.is_lost ? cluster::check_node_lost(**node) : Result<>(); !lost)
+      return lost;
+    return cluster::remove_etcd_member(plan, arguments.target, make_operation_options(arguments));
+  }
   const Result<> drained = cluster::drain_node(plan, **node, make_operation_options(arguments));
   return drained ? cluster::deactivate_node(plan, arguments.target) : drained;
 }

@@ -14,7 +14,8 @@ struct PlanArguments {
 };
 
 struct MembershipArguments {
-  std::string target;  // ROLE:INDEX. `add` also accepts ROLE.
+  std::string target;                     // ROLE:INDEX. `add` also accepts ROLE.
+  std::optional<std::size_t> zone_index;  // Of `host`.
   std::string host;
   bool wait_until_ready = true;
   bool is_lost = false;

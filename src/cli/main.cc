@@ -213,12 +213,12 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   add_count_option(command, "--etcd-members", options.control_count, 1, 9, "etcd members");
   add_count_option(command, "--zones", options.zone_count, 1, kMaxNodeCount,
                    "Zones; node i of a role is in zone i % COUNT");
-  add_count_option(command, "--proxy-workers", options.proxies.worker_count, 1, kMaxWorkerCount,
-                   "Worker threads per proxy");
-  add_count_option(command, "--store-workers", options.stores.worker_count, 1, kMaxWorkerCount,
-                   "Worker threads per store");
-  add_count_option(command, "--gateway-workers", options.gateways.worker_count, 1, kMaxWorkerCount,
-                   "Worker threads per gateway");
+  add_count_option(command, "--proxy-workers", options.proxies.worker_count, 0, kMaxWorkerCount,
+                   "Worker threads per proxy; 0 follows its CPUs");
+  add_count_option(command, "--store-workers", options.stores.worker_count, 0, kMaxWorkerCount,
+                   "Worker threads per store; 0 follows its CPUs");
+  add_count_option(command, "--gateway-workers", options.gateways.worker_count, 0, kMaxWorkerCount,
+                   "Worker threads per gateway; 0 follows its CPUs");
   for (const auto& [name, role] :
        {std::pair("proxies", &options.proxies), std::pair("stores", &options.stores),
         std::pair("gateways", &options.gateways)}) {
@@ -301,7 +301,8 @@ void CommandLine::add_cluster_commands() {
                   "First port of each host (default 7400); 0 selects free local ports")
       ->option_text("PORT");
   CLI::App& hosts =
-      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][/ROLE+ROLE...]")->require_option(1);
+      *plan.add_option_group("Hosts", "A host is NAME[=ADDRESS][@PUBLIC_IP][/ROLE+ROLE...]")
+           ->require_option(1);
   hosts.add_option("--hosts", plan_.hosts, "Hosts; host i is in zone i % zones")
       ->delimiter(',')
       ->option_text("HOST,...");
@@ -344,11 +345,17 @@ void CommandLine::add_operation_commands() {
   add_seconds_option(probe, "--timeout-s", probe_timeout_, "Timeout (default 10)");
 
   CLI::App& add = add_plan_command(
-      root_, {"add", "Add a proxy, gateway or store to a running cluster", "store"},
+      root_,
+      {"add", "Add a proxy, gateway, store or etcd member (control) to a running cluster", "store"},
       [this](cluster::Plan& plan) { return add_member(plan, membership_); });
   add_text_option(add, "node", "ROLE[:INDEX]", membership_.target, "A spare or new node")
       ->required();
-  add_text_option(add, "--host", "NAME[=ADDRESS]", membership_.host, "The host of a new node");
+  add_text_option(add, "--host", "NAME[=ADDRESS][@PUBLIC_IP]", membership_.host,
+                  "The host of a new node");
+  add.add_option("--zone", membership_.zone_index, "The zone of the host and the new node")
+      ->option_text("INDEX")
+      ->check(CLI::NonNegativeNumber)
+      ->needs("--host");
   add.add_flag_callback(
       "--no-wait", [this] { membership_.wait_until_ready = false; },
       "Only write its files; repeat the command once it runs");

@@ -12,11 +12,13 @@
 namespace sigedge::cluster {
 namespace {
 
+constexpr const char* kAdvertisedAddressesKey = "advertised_addresses";
 constexpr std::array kNodeSpecificKeys = {"name",
                                           "zone",
                                           "admin_address",
                                           "listen_address",
-                                          "advertised_addresses",
+                                          kAdvertisedAddressesKey,
+                                          "cpu_share",
                                           "data_directory",
                                           "state_directory",
                                           "tls.certificate",
@@ -47,6 +49,16 @@ void flatten_toml_table(const toml::table& table, const std::string& key_prefix,
       settings[key] = text.str();
     }
   }
+}
+
+// Lines and columns start at 1, and a column is a code point.
+std::size_t find_text_offset(std::string_view text, toml::source_position position) {
+  std::size_t offset = 0;
+  for (; position.line > 1; --position.line) offset = text.find('\n', offset) + 1;
+  for (; offset < text.size(); ++offset) {
+    if ((text[offset] & 0xc0) != 0x80 && --position.column == 0) break;
+  }
+  return offset;
 }
 
 // Equal values have equal text in the result.
@@ -111,6 +123,8 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
   for (const char* key : kNodeSpecificKeys) keys.erase(key);
 
   Settings settings = config->settings;
+  // The host of a spare may have got its public address after the file was written.
+  settings.insert(make_node_settings(plan, node).extract(kAdvertisedAddressesKey));
   std::vector<std::string> differing_keys;
   for (const std::string& key : keys) {
     const std::string value = get_setting(peer_settings.front(), key);
@@ -129,6 +143,44 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
     if (!written) return written.error();
   }
   return differing_keys;
+}
+
+Result<> check_public_address(const Plan& plan, const Node& proxy) {
+  if (plan.options.hosts.empty() ||
+      make_node_settings(plan, proxy).contains(kAdvertisedAddressesKey))
+    return {};
+  Result<> result;
+  for (const Node& node : plan.nodes) {
+    const bool is_peer = node.name != proxy.name;
+    const std::string path = plan.get_config_path(node);
+    if (node.role != Role::kProxy || (is_peer && node.is_spare) || !std::filesystem::exists(path))
+      continue;
+    const Result<Settings> settings = parse_settings(net::read_text_file(path), path);
+    if (!settings) return settings.error();
+    const bool has_public_address = settings->contains(kAdvertisedAddressesKey);
+    if (is_peer ? !has_public_address : has_public_address) return {};
+    if (!is_peer) continue;
+    result = make_error(
+        "{} would advertise {}, but every other proxy has advertised_addresses; expected --host "
+        "{}={}@PUBLIC_IP",
+        proxy.name, to_string(proxy.address), proxy.host_name, to_string(proxy.address.ip));
+  }
+  return result;
+}
+
+Result<> update_control_endpoints(const Plan& plan, const Node& node) {
+  constexpr const char* kKey = "control.endpoints";
+  const std::string path = plan.get_config_path(node);
+  Result<std::string> text = net::read_text_file(path);
+  const Result<toml::table> table = parse_toml_text(text, path);
+  if (!table) return table.error();
+  const toml::array* const endpoints = table->at_path(kKey).as_array();
+  if (endpoints == nullptr)
+    return make_error("cannot update {}: expected an array at {}", path, kKey);
+  const std::size_t begin_offset = find_text_offset(*text, endpoints->source().begin);
+  const std::size_t end_offset = find_text_offset(*text, endpoints->source().end);
+  text->replace(begin_offset, end_offset - begin_offset, make_node_settings(plan, node)[kKey]);
+  return net::write_file_atomically(path, *text, 0644, net::IfExists::kReplace);
 }
 
 Result<> upgrade_config_file(const Plan& plan, const Node& node) {

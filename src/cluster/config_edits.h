@@ -13,6 +13,12 @@ Result<std::string> read_config_string(const Plan& plan, const Node& node, std::
 // their own addresses and files. Returns the keys whose values differ among those nodes.
 Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const Node& node);
 
+// Fails if `proxy` would advertise its own address, whereas no other active proxy does.
+Result<> check_public_address(const Plan& plan, const Node& proxy);
+
+// Replaces the value of control.endpoints in the file of `node` with the plan's etcd members.
+Result<> update_control_endpoints(const Plan& plan, const Node& node);
+
 // Gives a file of release 0.1.0 the keys of make_cluster_settings() and its role's key ring. The
 // rest of the text stays as it is.
 Result<> upgrade_config_file(const Plan& plan, const Node& node);

@@ -7,6 +7,7 @@
 
 #include "cluster/certificates.h"
 #include "net/file.h"
+#include "service/cpu_count.h"
 
 namespace sigedge::cluster {
 namespace {
@@ -74,10 +75,36 @@ Settings make_tls_settings(const Plan& plan, const std::filesystem::path& config
           {"tls.authority", format_credential("node-ca.crt")}};
 }
 
+void add_worker_settings(const Plan& plan, const Node& node, const RoleOptions& options,
+                         Settings& settings) {
+  if (options.worker_count != 0) {
+    settings["workers"] = fmt::to_string(options.worker_count);
+    return;
+  }
+  const auto neighbor_count = std::ranges::count_if(plan.nodes, [&](const Node& other) {
+    return other.host_name == node.host_name && other.name != node.name && !other.is_spare &&
+           other.role != Role::kControl;
+  });
+  if (neighbor_count != 0)
+    settings["cpu_share"] = fmt::format("{:.4g}", 1 / static_cast<double>(1 + neighbor_count));
+}
+
+// Returns nothing for a proxy that is behind no NAT.
+std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& proxy) {
+  std::vector<SocketAddress> addresses;
+  const auto host = std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name);
+  if (host == plan.options.hosts.end()) return addresses;
+  for (const IpAddress& ip : host->public_ips) addresses.push_back({ip, proxy.address.port});
+  return addresses;
+}
+
 void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) {
   const PlanOptions& options = plan.options;
   settings["listen_address"] = format_value(node.address);
-  settings["workers"] = fmt::to_string(options.proxies.worker_count);
+  if (const auto addresses = list_public_addresses(plan, node); !addresses.empty()) {
+    settings["advertised_addresses"] = format_value(addresses);
+  }
+  add_worker_settings(plan, node, options.proxies, settings);
   settings["service_name"] = format_value(options.service_name);
   settings["tls.phone_authority"] =
       format_path(plan, plan.get_config_path(node), plan.get_credential_path("phone-ca.crt"));
@@ -90,13 +117,15 @@ void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) 
 
 void add_store_settings(const Plan& plan, const Node& node, Settings& settings) {
   settings["listen_address"] = format_value(node.address);
-  settings["workers"] = fmt::to_string(plan.options.stores.worker_count);
+  add_worker_settings(plan, node, plan.options.stores, settings);
   settings["data_directory"] =
       format_path(plan, plan.get_config_path(node), *plan.get_data_directory(node));
 }
 
 void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings) {
-  settings["workers"] = fmt::to_string(plan.options.gateways.worker_count);
+  add_worker_settings(plan, node, plan.options.gateways, settings);
+  if (plan.options.gateways.worker_count == 0)
+    settings["trunk.reserved_ports"] = fmt::to_string(service::kMaxDefaultWorkerCount);
   settings["trunk.listen_address"] = format_value(node.peer_address);
   settings["sip.listen_address"] = format_value(node.address);
   settings["sip.advertised_address"] = format_value(plan.get_gateway_name());
@@ -110,9 +139,9 @@ Result<> write_toml_file(const std::filesystem::path& path, const Settings& sett
   return net::write_file_atomically(path, format_toml(settings), 0644, net::IfExists::kFail);
 }
 
-std::string make_https_url(const SocketAddress& address) { return "https://" + to_string(address); }
-
 }  // namespace
+
+std::string make_https_url(const SocketAddress& address) { return "https://" + to_string(address); }
 
 Result<> validate_overrides(const Plan& plan) {
   for (const std::string& text : plan.options.overrides) {
@@ -172,7 +201,12 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
 }
 
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path) {
-  std::vector<SocketAddress> proxies = plan.get_addresses(Role::kProxy);
+  std::vector<SocketAddress> proxies;
+  for (const Node& node : plan.nodes) {
+    if (node.role != Role::kProxy || node.is_spare) continue;
+    const std::vector<SocketAddress> public_addresses = list_public_addresses(plan, node);
+    proxies.push_back(public_addresses.empty() ? node.address : public_addresses.front());
+  }
   proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
   Settings settings = make_tls_settings(plan, path, "phone");
   settings["proxies"] = format_value(proxies);
@@ -184,7 +218,7 @@ Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path)
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node) {
   std::vector<std::string> members;
   for (const Node& member : plan.nodes) {
-    if (member.role == Role::kControl) {
+    if (member.role == Role::kControl && !member.is_spare) {
       members.push_back(member.get_file_stem() + "=" + make_https_url(member.peer_address));
     }
   }
@@ -211,6 +245,7 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node)
       std::filesystem::exists(path)) {
     flags["client-crl-file"] = flags["peer-crl-file"] = path;
   }
+  if (node.is_joining) flags["initial-cluster-state"] = "existing";
   if (members.size() == 1) {
     // A single member loses no election, but waits for up to one timeout before its first.
     flags["heartbeat-interval"] = "40";

@@ -21,6 +21,7 @@ Settings make_cluster_settings(const Plan& plan, const Node& node);
 Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path);
+std::string make_https_url(const SocketAddress& address);
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node);
 
 }  // namespace sigedge::cluster

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "cluster/port_reservation.h"
+#include "service/cpu_count.h"
 
 namespace sigedge::cluster {
 namespace {
@@ -20,7 +21,10 @@ struct HostUsage {
 };
 
 std::size_t count_ports(const PlanOptions& options, Role role) {
-  if (role == Role::kGateway) return kPeerPortOffset + options.gateways.worker_count;
+  if (role == Role::kGateway) {
+    const std::size_t worker_count = options.gateways.worker_count;
+    return kPeerPortOffset + (worker_count != 0 ? worker_count : service::kMaxDefaultWorkerCount);
+  }
   return kPeerPortOffset + (role == Role::kControl ? 1 : 0);
 }
 
@@ -47,13 +51,14 @@ Result<Host> select_host(const Plan& plan, const Node& node,
     if (host.roles.empty() ? host.node_names.empty()
                            : absl::c_linear_search(host.roles, node.role)) {
       candidates.push_back(&host);
-      if (node.zone_index == index % plan.options.zone_count) candidates_in_zone.push_back(&host);
+      if (node.zone_index == host.zone_index.value_or(index % plan.options.zone_count))
+        candidates_in_zone.push_back(&host);
     }
   }
   if (candidates.empty()) {
     return make_error("cannot assign {}: no host accepts role {}", node.name, to_string(node.role));
   }
-  // A gateway has no zone of its own, so this is what spreads the gateways over the zones.
+  // This spreads the nodes whose own zone has no candidate.
   std::map<std::size_t, std::size_t> node_counts_by_zone;
   for (const auto& [name, usage] : usage_by_host) {
     node_counts_by_zone[get_host_zone(plan, name)] += usage.same_role_node_count;
@@ -84,8 +89,9 @@ Result<std::uint16_t> allocate_ports(Plan& plan, const Host& host, const HostUsa
 
 std::size_t get_host_zone(const Plan& plan, std::string_view host_name) {
   const std::vector<Host>& hosts = plan.options.hosts;
-  const auto index = std::ranges::find(hosts, host_name, &Host::name) - hosts.begin();
-  return static_cast<std::size_t>(index) % plan.options.zone_count;
+  const auto host = std::ranges::find(hosts, host_name, &Host::name);
+  if (host != hosts.end() && host->zone_index) return *host->zone_index;
+  return static_cast<std::size_t>(host - hosts.begin()) % plan.options.zone_count;
 }
 
 Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_host) {
@@ -100,7 +106,7 @@ Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_
     }
   }
   node.name = make_node_name(role, node.index);
-  if (role != Role::kGateway) node.zone_index = node.index % plan.options.zone_count;
+  node.zone_index = node.index % plan.options.zone_count;
 
   const Result<Host> host =
       required_host != nullptr ? *required_host : select_host(plan, node, usage_by_host);
@@ -109,6 +115,7 @@ Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_
       allocate_ports(plan, *host, usage_by_host[host->name], count_ports(plan.options, role));
   if (!port) return port.error();
   node.host_name = host->name;
+  node.zone_index = host->zone_index.value_or(node.zone_index);
   node.address = {host->ip, *port};
   node.admin_address = {host->ip, static_cast<std::uint16_t>(*port + 1)};
   node.peer_address = {host->ip, static_cast<std::uint16_t>(*port + kPeerPortOffset)};

@@ -78,14 +78,16 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
   return result;
 }
 
+Result<> check_node_lost(const Node& node) {
+  if (node.is_excluded || !check_readiness(node)) return {};
+  return make_error("cannot declare {} lost: it is running, expected a destroyed node", node.name);
+}
+
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
   if (node.role == Role::kControl) {
     return make_error("node is {}, expected a proxy, store or gateway", node.name);
   }
-  if (options.is_lost && !node.is_excluded && check_readiness(node)) {
-    return make_error("cannot declare {} lost: it is running, expected a destroyed node",
-                      node.name);
-  }
+  if (Result<> lost = options.is_lost ? check_node_lost(node) : Result<>(); !lost) return lost;
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
   control::ControlAdmin& control = admin->control;

@@ -21,6 +21,9 @@ struct OperationOptions {
 // Waits until the started `node` is ready. A store then receives its share of the partitions.
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 
+// Fails if `node` still serves the cluster.
+Result<> check_node_lost(const Node& node);
+
 // Moves the flows or partitions of `node` to other nodes. Its process then exits.
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 

@@ -22,16 +22,19 @@ std::string make_node_name(Role role, std::size_t index) {
   return fmt::format("{}:{}", to_string(role), index);
 }
 
-Result<Host> resolve_host(std::string_view text) {
+Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_hosts) {
   using StringPair = std::pair<std::string, std::string>;
   const StringPair host_and_targets = absl::StrSplit(std::string(text), absl::MaxSplits('/', 1));
-  const StringPair name_and_address =
-      absl::StrSplit(host_and_targets.first, absl::MaxSplits('=', 1));
+  const std::vector<std::string> fields = absl::StrSplit(host_and_targets.first, '@');
+  const StringPair name_and_address = absl::StrSplit(fields.front(), absl::MaxSplits('=', 1));
   Host host{.name = name_and_address.first};
   if (host.name.empty()) return make_error("host is {:?}, expected NAME[=ADDRESS][/ROLES]", text);
 
   const std::string address = name_and_address.second.empty() ? host.name : name_and_address.second;
-  if (const Result<IpAddress> ip = parse_ip_address(address)) {
+  const auto known = std::ranges::find(known_hosts, fields.front(), &Host::name);
+  if (known != known_hosts.end()) {
+    host.ip = known->ip;
+  } else if (const Result<IpAddress> ip = parse_ip_address(address)) {
     host.ip = *ip;
   } else {
     const auto resolved = net::resolve_addresses(address + ":1");
@@ -41,6 +44,18 @@ Result<Host> resolve_host(std::string_view text) {
   if (host.ip.is_wildcard()) {
     return make_error("host {} has address {}, expected one that other hosts can reach", host.name,
                       address);
+  }
+
+  for (const std::string& field : std::span(fields).subspan(1)) {
+    const Result<IpAddress> ip = parse_ip_address(field);
+    if (!ip || ip->is_wildcard() ||
+        std::ranges::count(host.public_ips, ip->is_ipv4(), &IpAddress::is_ipv4) != 0) {
+      return make_error(
+          "host {} has public address {:?}, expected at most one IPv4 and one IPv6 address, "
+          "without ports",
+          host.name, field);
+    }
+    host.public_ips.push_back(*ip);
   }
 
   const std::vector<std::string> targets =
@@ -57,9 +72,7 @@ Result<Host> resolve_host(std::string_view text) {
   return host;
 }
 
-std::string Node::get_zone_name() const {
-  return zone_index ? fmt::format("zone-{}", *zone_index) : "core";
-}
+std::string Node::get_zone_name() const { return fmt::format("zone-{}", zone_index); }
 
 std::string Node::get_file_stem() const { return fmt::format("{}-{}", to_string(role), index); }
 

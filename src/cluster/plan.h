@@ -34,22 +34,24 @@ struct Host {
   // The host runs `node_names`, and its share of `roles`. If both are empty, it may run any node.
   std::vector<Role> roles;
   std::vector<std::string> node_names;
+  std::vector<IpAddress> public_ips;      // Of a one-to-one NAT. Its proxies advertise them.
+  std::optional<std::size_t> zone_index;  // If empty, its index in the plan decides.
 };
 
-// Parses NAME[=ADDRESS][/TARGET+TARGET...], where TARGET is ROLE or ROLE:INDEX. Resolves NAME if
-// there is no ADDRESS.
-Result<Host> resolve_host(std::string_view text);
+// Parses NAME[=ADDRESS][@PUBLIC_IP...][/TARGET+TARGET...], where TARGET is ROLE or ROLE:INDEX.
+// Resolves NAME if there is no ADDRESS, unless one of `known_hosts` has that name.
+Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_hosts = {});
 
 struct RoleOptions {
   std::size_t count = 1;
   // Nodes with the next indexes. They are configured, but not started or in the partition map.
   std::size_t spare_count = 0;
-  std::size_t worker_count = 1;
+  std::size_t worker_count = 0;  // With 0, each node derives it from its share of the host's CPUs.
 };
 
 struct PlanOptions {
   RoleOptions proxies{.count = 3};
-  RoleOptions stores{.count = 3, .worker_count = 2};
+  RoleOptions stores{.count = 3};
   RoleOptions gateways;
   std::size_t control_count = 1;
   // Node i of each role, and host i, are in zone i % zone_count. A node runs on a host of its
@@ -81,10 +83,11 @@ struct Node {
   std::string name;  // ROLE:INDEX; also its name in etcd and in the partition map.
   Role role = Role::kProxy;
   std::size_t index = 0;
-  std::optional<std::size_t> zone_index;  // A gateway is in no zone.
+  std::size_t zone_index = 0;
   std::string host_name;
   bool is_spare = false;
   bool is_excluded = false;          // By `sigedge exclude`. It is then a spare for ever.
+  bool is_joining = false;           // An added etcd member that has not been seen ready.
   std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
   // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
   SocketAddress address;

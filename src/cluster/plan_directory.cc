@@ -110,32 +110,44 @@ Result<> write_plan_files(Plan& plan) {
   return result ? save_plan(plan) : result;
 }
 
+// Appends `host`, or gives the planned host of that name its public addresses.
+Result<> merge_host(Plan& plan, const Host& host) {
+  std::vector<Host>& hosts = plan.options.hosts;
+  if (hosts.empty()) return make_error("host is {}, expected none for a local cluster", host.name);
+  if (host.zone_index >= plan.options.zone_count) {
+    return make_error("zone is {}, expected 0 to {}", *host.zone_index,
+                      plan.options.zone_count - 1);
+  }
+  auto entry = std::ranges::find(hosts, host.name, &Host::name);
+  if (entry == hosts.end()) entry = hosts.insert(entry, host);
+  const std::size_t zone_index = get_host_zone(plan, host.name);
+  if (entry->ip != host.ip || host.zone_index.value_or(zone_index) != zone_index) {
+    return make_error("host {} is planned at {} in zone {}, expected those values or a new name",
+                      host.name, to_string(entry->ip), zone_index);
+  }
+  if (host.zone_index) entry->zone_index = zone_index;
+  if (!host.public_ips.empty()) entry->public_ips = host.public_ips;
+  return validate_hosts(plan.options);
+}
+
 Result<> append_new_node(Plan& plan, Role role, std::string_view target,
                          const std::optional<Host>& host) {
   const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
   if (target != name && target != to_string(role)) {
     return make_error("node is {:?}, expected a planned node or {}", target, name);
   }
-  const Host* required_host = nullptr;
-  if (host) {
-    std::vector<Host>& hosts = plan.options.hosts;
-    if (hosts.empty()) {
-      return make_error("host is {}, expected none for a local cluster", host->name);
-    }
-    auto entry = std::ranges::find(hosts, host->name, &Host::name);
-    if (entry == hosts.end()) entry = hosts.insert(entry, *host);
-    required_host = &*entry;
-    if (Result<> valid = validate_hosts(plan.options); !valid) return valid;
-  }
+  const Host* required_host =
+      host ? &*std::ranges::find(plan.options.hosts, host->name, &Host::name) : nullptr;
   // An invalid file must fail the command before the new node has files.
   for (const Node& peer : plan.nodes) {
-    if (peer.role != role || peer.is_spare) continue;
+    if (peer.role != role || peer.is_spare || role == Role::kControl) continue;
     if (const auto parsed = read_config_string(plan, peer, "name", ""); !parsed)
       return parsed.error();
   }
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
   Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
+  if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
   if (result) result = write_node_files(plan, plan.nodes.back(), *authority);
   return result && role == Role::kGateway ? append_core_gateway(plan, plan.nodes.back()) : result;
 }
@@ -254,14 +266,16 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
 Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host,
                            const std::function<void(const std::string&)>& report_differing_key) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
-  if (!role || *role == Role::kControl) {
-    return make_error("node is {:?}, expected a proxy, store or gateway", target);
-  }
+  if (!role) return make_error("node is {:?}, expected a proxy, store, gateway or control", target);
   auto node = plan.nodes.end();
   const Result<> updated = update_plan(plan, [&]() -> Result<> {
+    if (Result<> merged = host ? merge_host(plan, *host) : Result<>(); !merged) return merged;
     node = std::ranges::find_if(plan.nodes, [&](const Node& planned) {
+      // A drained etcd member cannot rejoin with its old data, so only its name selects it.
+      const bool is_candidate =
+          *role == Role::kControl ? planned.is_joining && !planned.is_spare : planned.is_spare;
       return planned.name == target ||
-             (planned.is_spare && !planned.is_excluded && to_string(planned.role) == target &&
+             (is_candidate && !planned.is_excluded && to_string(planned.role) == target &&
               (!host || host->name == planned.host_name));
     });
     const bool was_active = node != plan.nodes.end() && !node->is_spare;
@@ -275,7 +289,12 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
     if (host && host->name != node->host_name) {
       return make_error("host is {}, expected {} for {}", host->name, node->host_name, node->name);
     }
-    if (!was_active) {
+    if (node->is_spare && *role == Role::kProxy) {
+      if (Result<> checked = check_public_address(plan, *node); !checked) return checked;
+    }
+    if (!was_active && *role == Role::kControl) {
+      node->is_joining = true;
+    } else if (!was_active) {
       const auto differing_keys = inherit_config_edits(plan, *node);
       if (!differing_keys) return differing_keys.error();
       std::ranges::for_each(*differing_keys, report_differing_key);

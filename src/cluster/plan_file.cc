@@ -61,15 +61,15 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Transport, {{Transport::kUdp, "udp"}, {Transport::k
 
 namespace sigedge::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, control_count,
                                    zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
                                    service_name, core_transport, gateway_name, standby_keepalive,
                                    keepalive_interval, flow_lifetime, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
-                                   is_excluded, activation_count, address, admin_address,
-                                   peer_address)
+                                   is_excluded, is_joining, activation_count, address,
+                                   admin_address, peer_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes, cluster_id)
 
 namespace {
@@ -90,11 +90,22 @@ Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json
   return net::write_file_atomically(path, text + "\n", 0644, net::IfExists::kReplace);
 }
 
-// Adds the members that a plan of release 0.1.0 lacks.
+// Adds the members that a plan of an earlier release lacks.
 void add_default_members(nlohmann::json& document) {
   document.emplace("cluster_id", "");
   document.at("options").emplace("gateway_name", "");
-  for (nlohmann::json& node : document.at("nodes")) node.emplace("is_excluded", false);
+  for (nlohmann::json& host : document["options"].at("hosts")) {
+    host.emplace("public_ips", nlohmann::json::array());
+    host.emplace("zone_index", nullptr);
+  }
+  const std::size_t zone_count = document["options"].at("zone_count");
+  if (zone_count == 0) throw std::invalid_argument("zone_count is 0, expected at least 1");
+  for (nlohmann::json& node : document.at("nodes")) {
+    node.emplace("is_excluded", false);
+    node.emplace("is_joining", false);
+    if (node["zone_index"].is_null())
+      node["zone_index"] = node.at("index").get<std::size_t>() % zone_count;
+  }
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ std::vector<std::string_view> list_consequences(const Plan& plan,
     return plan.get_addresses(role).size() - count_failed(role);
   };
   // With enough zones, a record has at most one replica in each.
-  std::set<std::optional<std::size_t>> store_zones;
+  std::set<std::size_t> store_zones;
   for (const Node* node : failed_nodes) {
     if (node->role == Role::kStore) store_zones.insert(node->zone_index);
   }
@@ -66,6 +66,36 @@ std::vector<std::string> find_single_points_of_failure(const Plan& plan) {
   }
   if (core_hosts.size() == 1) {
     sentences.push_back(fmt::format("{} is the only host of the core pool", *core_hosts.begin()));
+  }
+  return sentences;
+}
+
+std::vector<std::string> find_capacity_shortages(Role role, const std::vector<WorkerLoad>& loads) {
+  // The rest is for route repair and handshakes.
+  constexpr double kMaxUtilization = 0.85;
+  double usage_cores = 0;
+  std::set<std::string> zones;
+  for (const WorkerLoad& load : loads) {
+    if (load.node->role != role) continue;
+    if (load.capacity_cores == 0) return {};
+    usage_cores += load.usage_cores;
+    zones.insert(load.node->get_zone_name());
+  }
+  std::vector<std::string> sentences;
+  for (const std::string& zone : zones) {
+    std::vector<double> capacities;
+    for (const WorkerLoad& load : loads) {
+      if (load.node->role == role && load.node->get_zone_name() != zone)
+        capacities.push_back(load.capacity_cores);
+    }
+    if (capacities.empty()) continue;
+    // Placement gives every node an equal share, so the smallest survivor saturates first.
+    const double utilization =
+        usage_cores / static_cast<double>(capacities.size()) / std::ranges::min(capacities);
+    if (utilization <= kMaxUtilization) continue;
+    sentences.push_back(fmt::format(
+        "after the loss of {}, a {} would need {:.0f}% of its capacity, expected at most {:.0f}%",
+        zone, to_string(role), 100 * utilization, 100 * kMaxUtilization));
   }
   return sentences;
 }

@@ -136,7 +136,7 @@ Result<> Supervisor::start_added_nodes() {
                                               node.activation_count) != node.activation_count;
     if (is_reactivated && !find_pid(node)) children_.erase(child);
   }
-  const auto started = start_roles({Role::kStore, Role::kGateway, Role::kProxy});
+  const auto started = start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy});
   const Result<> written = write_process_list();
   return started ? written : started.error();
 }

@@ -76,7 +76,7 @@ def test_large_plan_is_even_and_keeps_each_host_in_one_zone(tmp_path):
     assert len(proxy_counts) == 100 and set(proxy_counts.values()) <= {9, 10, 11}
     used_addresses = []
     for node in nodes:
-        assert node["zone_index"] in (None, int(node["host_name"].removeprefix("edge")) % 3)
+        assert node["zone_index"] == int(node["host_name"].removeprefix("edge")) % 3
         host, first_port = Address.parse(node["address"])
         port_count = {"gateway": 10, "control": 3}.get(node["role"], 2)
         used_addresses += [(host, first_port + offset) for offset in range(port_count)]
@@ -95,11 +95,29 @@ def test_base_port_zero_selects_distinct_ports_for_hosts_with_one_address(tmp_pa
     assert min(address.port for address in addresses) > 1023
 
 
+def test_plan_derives_public_addresses_cpu_shares_and_zones(tmp_path):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path, "--core", "127.0.0.9:5060", "--proxies", 2,
+        "--hosts", "a=127.0.0.2@127.0.1.2@::1,b=127.0.0.3/proxy",
+    )
+    command = ["add", "store", "--no-wait", "--dir", tmp_path, "--host"]
+    run_sigedge(*command, "c=127.0.0.4", "--zone", 2)
+    for flags in (["c=127.0.0.5"], ["c", "--zone", 1], ["d=127.0.0.5", "--zone", 3]):
+        run_sigedge(*command, *flags, expected_status=1)
+
+    configs = {path.stem: tomllib.loads(path.read_text()) for path in tmp_path.glob("config/*")}
+    port = Address.parse(configs["proxy-0"]["listen_address"]).port
+    assert configs["proxy-0"]["advertised_addresses"] == [f"127.0.1.2:{port}", f"[::1]:{port}"]
+    assert configs["proxy-0"]["cpu_share"] == pytest.approx(1 / 7, abs=0.001)
+    assert not {"advertised_addresses", "cpu_share", "workers"} & configs["proxy-1"].keys()
+    assert (configs["gateway-1"]["zone"], configs["store-3"]["zone"]) == ("zone-1", "zone-2")
+
+
 @pytest.mark.parametrize("spare_count", [0, 1])
 def test_added_node_inherits_the_edits_that_its_role_shares(tmp_path, spare_count):
     run_sigedge(
         "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1", "--proxies", 2,
-        "--spare-proxies", spare_count, "--core", "127.0.0.2:5060",
+        "--spare-proxies", spare_count, "--proxy-workers", 1, "--core", "127.0.0.2:5060",
     )
     for index in range(2):
         path = tmp_path / f"config/proxy-{index}.toml"
@@ -108,13 +126,17 @@ def test_added_node_inherits_the_edits_that_its_role_shares(tmp_path, spare_coun
             f"advertised_addresses = ['127.0.0.3:{7400 + index}']\nlog_level = 'debug'\n"
             f"{text}\n[handshake]\nthreads = 3  # A comment\n"
         )
-    result = run_sigedge("add", "proxy", "--no-wait", "--dir", tmp_path)
+    command = ["add", "proxy", "--no-wait", "--dir", tmp_path]
+    assert "--host a=127.0.0.1@PUBLIC_IP" in run_sigedge(*command, expected_status=1).stderr
+    result = run_sigedge(*command, "--host", "a@127.0.0.3")
     assert "workers differs" in result.stderr and "advertised" not in result.stderr
 
     path = tmp_path / "config/proxy-2.toml"
     settings = tomllib.loads(path.read_text())
     assert (settings["log_level"], settings["handshake"]) == ("debug", {"threads": 3})
-    assert settings["workers"] == 1 and "advertised_addresses" not in settings
+    assert settings["workers"] == 1
+    port = Address.parse(settings["listen_address"]).port
+    assert settings["advertised_addresses"] == [f"127.0.0.3:{port}"]
     run_sigedge("proxy", "--config", path, "--check")
 
 
@@ -124,6 +146,7 @@ def test_added_node_inherits_the_edits_that_its_role_shares(tmp_path, spare_coun
         (["--hosts", "a=127.0.0.2,b=127.0.0.2"], "repeats a name or address"),
         (["--hosts", "a=127.0.0.2/proxy+store+control"], "no host accepts role gateway"),
         (["--hosts", "a=127.0.0.2/proxies"], 'role is "proxies"'),
+        (["--hosts", "a=127.0.0.2@127.0.0.3:7400"], "without ports"),
         (["--hosts", "a=0.0.0.0"], "expected one that other hosts can reach"),
         (["--hosts", "a=127.0.0.2", "--base-port", 65530], "expected a base port lower"),
     ],

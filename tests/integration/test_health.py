@@ -51,6 +51,50 @@ def test_changed_store_address_is_reported_and_corrected_by_add(small_cluster, m
     cluster.start_agent()
 
 
+def test_status_reports_each_node_that_cannot_save_state(small_cluster):
+    directory = small_cluster.directory / "data/state"
+    moved_directory = directory.rename(directory.with_name("moved"))
+    for name in ("proxy:0", "store:0", "gateway:0"):
+        wait_for_problem(small_cluster, f"{name} cannot save files")
+    moved_directory.rename(directory)
+    small_cluster.wait_until_healthy()
+
+
+def test_status_verifies_advertised_addresses(start_cluster):
+    cluster = start_cluster(proxies=2, distinct_ips=True)
+    proxy, other_proxy = cluster.proxies
+    port = proxy.address.port
+    text = proxy.config_path.read_text().replace(f'"{proxy.address}"', f'"0.0.0.0:{port}"')
+
+    def advertise_address(address):
+        proxy.config_path.write_text(f'advertised_addresses = ["{address}"]\n{text}')
+        proxy.restart()
+
+    for address in (cluster.nodes["control:0"].address, other_proxy.address):
+        advertise_address(address)
+        wait_for_problem(cluster, f"proxy:0 advertises {address}, where another server answers")
+    advertise_address(f"[::1]:{port}")
+    cluster.wait_until_healthy()
+    assert "accepts no handshake from this machine" in str(cluster.list_warnings())
+    advertise_address(f"127.0.0.9:{port}")
+    wait_until(lambda: "advertises" not in str(cluster.list_warnings()), "the address is verified")
+    cluster.assert_healthy()
+
+
+def test_status_warns_of_capped_buffers_and_of_missing_capacity(start_cluster):
+    # Idle workers need more than this share.
+    overrides = {"proxy:1.cpu_share": 1e-9, "proxy:0.worker.socket_buffer_bytes": 1 << 29}
+    cluster = start_cluster(proxies=2, overrides=overrides)
+    proxy = cluster.proxies[0]
+    proxy.command[:0] = ["setpriv", "--bounding-set", "-net_admin"]
+    proxy.restart()
+    assert "socket buffers are capped" in proxy.read_log()
+    wait_until(lambda: "loss of zone-0, a proxy" in str(cluster.list_warnings()), "status warns")
+    warnings = str(cluster.list_warnings())
+    assert "proxy:0 has capped socket buffers" in warnings and "zone-1" not in warnings
+    cluster.wait_until_healthy()
+
+
 @run_in_network_namespace
 def test_status_reports_stores_whose_ports_are_blocked(start_cluster):
     cluster = start_cluster(proxies=1)

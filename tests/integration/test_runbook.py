@@ -19,28 +19,32 @@ def test_rolling_restart_loses_no_message(cluster):
     assert count_handshakes(cluster) == 1
 
 
-def test_etcd_member_with_a_lost_disk_is_replaced(start_cluster):
-    cluster = start_cluster(etcd_members=3)
-    first_member, lost_member, _ = cluster.get_nodes("control")
-
-    def change_members(*arguments):
-        # etcd refuses a change until its peers have been connected for 5 s.
-        wait_until(
-            lambda: not run_etcdctl(cluster, "member", *arguments, expected_status=None).returncode,
-            f"etcd accepts member {arguments[0]}",
-            interval_s=1,
-        )
-
-    rows = [line.split(", ") for line in run_etcdctl(cluster, "member", "list").stdout.splitlines()]
-    member_id, _, name, peer_url, *_ = next(row for row in rows if row[2] == "control-1")
-    lost_member.kill()
-    shutil.rmtree(lost_member.data_directory)
-    change_members("remove", member_id)
-    change_members("add", name, "--peer-urls", peer_url)
-    lost_member.command[:0] = ["env", "ETCD_INITIAL_CLUSTER_STATE=existing"]
-    lost_member.restart()
+def test_etcd_members_are_replaced_at_a_new_and_at_the_same_address(start_cluster):
+    cluster = start_cluster(etcd_members=3, proxies=1)
+    members, (proxy,) = cluster.get_nodes("control"), cluster.proxies
+    proxy.config_path.write_text(f"# Zürich\n{proxy.config_path.read_text()}")
+    result = cluster.run_admin_command("drain", "control:1", "--lost", expected_status=1)
+    assert "it is running" in result.stderr
+    members[1].kill()
+    cluster.run_admin_command("drain", "control:1", "--lost")
+    assert "etcd has 2 of 3 members; run `sigedge add control`" in cluster.list_problems()
+    cluster.run_admin_command("add", "control")
+    cluster.load_nodes()
     cluster.wait_until_healthy()
+    for text in (proxy.config_path.read_text(), run_etcdctl(cluster, "member", "list").stdout):
+        assert str(cluster.nodes["control:3"].address) in text
+        assert str(members[1].address) not in text
+    assert proxy.config_path.read_text().startswith("# Zürich")
 
-    # A proxy starts only with a new generation, which now needs the replaced member's vote.
-    first_member.kill()
-    cluster.proxies[0].restart()
+    # These changes need the vote of control:3.
+    members[0].kill()
+    shutil.rmtree(members[0].data_directory)
+    cluster.run_admin_command("drain", "control:0", "--lost")
+    cluster.run_admin_command("add", "control:0")
+    members[2].kill()
+    proxy.restart()
+    wait_until(
+        lambda: cluster.list_edge_problems() == ["control:2 is not ready"],
+        "the two replacements form a quorum",
+        interval_s=0.3,
+    )

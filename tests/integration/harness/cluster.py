@@ -19,6 +19,7 @@ class Cluster:
     etcd_members=1, zones=3, proxy_workers=1, gateway_workers=1, spare_proxies=0, spare_stores=0,
     spare_gateways=0, core=Address(...), core_transport="tcp", cold_takeover=True,
     keepalive_interval_s=1.5, flow_lifetime_s=10, ipv6=True, distinct_ips=True.
+    A worker count of False selects the product's default, which depends on the machine.
     With host="NAME", it runs that host's share of the plan that is already in `directory`.
     `overrides` sets configuration keys by role or node: {"proxy:1.log_level": "debug"}.
     """
@@ -44,6 +45,7 @@ class Cluster:
             core = json.loads((directory / "plan.json").read_text())["options"]["core_address"]
         else:
             core = flags.setdefault("core", ports.allocate_address(self._host))
+            flags = {"proxy_workers": 1, "store_workers": 2, "gateway_workers": 1, **flags}
             flags["base_port"] = ports.allocate_base_port(self._host)
         self.core_address = Address.parse(str(core))
         command: list[object] = [executable, "cluster", "up", "--dir", directory]
@@ -65,6 +67,10 @@ class Cluster:
         problems: list[str] = json.loads(result.stdout)["problems"]
         assert result.returncode == (1 if problems else 0)
         return problems
+
+    def list_warnings(self) -> list[str]:
+        result = self.run_admin_command("status", "--json", expected_status=None)
+        return list(json.loads(result.stdout)["warnings"])
 
     def list_edge_problems(self) -> list[str]:
         """As `list_problems`, for a test whose SIP core is absent or answers only when polled."""

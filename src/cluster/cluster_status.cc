@@ -1,0 +1,216 @@
+#include "cluster/cluster_status.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <atomic>
+#include <cmath>
+#include <thread>
+
+#include "cluster/address_check.h"
+#include "cluster/admin_connection.h"
+#include "cluster/supervisor.h"
+#include "service/admin_client.h"
+#include "service/worker_monitor.h"
+
+namespace sigedge::cluster {
+namespace {
+
+// An unreachable node occupies a thread for the request timeout.
+constexpr std::size_t kMaxQueryThreadCount = 256;
+
+// A node stays ready while it can do part of its job. Its metrics show which part it cannot do.
+struct HealthCheck {
+  std::string_view metric_name;
+  std::string_view state_label;  // Empty for a metric without one.
+  bool is_zero_expected = false;
+  std::string_view problem;
+  std::vector<std::string> NodeStatus::*findings = &NodeStatus::problems;
+
+  [[nodiscard]] bool is_violated_by(const service::MetricSample& sample) const {
+    const auto state = sample.labels.find("state");
+    return sample.name == metric_name && (sample.value == 0) != is_zero_expected &&
+           (state == sample.labels.end() || state->second == state_label);
+  }
+};
+
+constexpr auto kHealthChecks = std::to_array<HealthCheck>({
+    {"sigedge_control_connected", "", false, "cannot reach etcd"},
+    {"sigedge_last_reload_successful", "", false, "rejected a file at its last reload"},
+    {"sigedge_state_writable", "", false, "cannot save files in its state_directory"},
+    {"sigedge_address_hint_write_failing", "", true, "cannot save its phones' addresses"},
+    {"sigedge_socket_buffers_capped", "", true,
+     "has capped socket buffers; raise net.core.rmem_max and wmem_max, and restart it",
+     &NodeStatus::warnings},
+    {"sigedge_store_writable", "", false, "refuses writes"},
+    {"sigedge_store_write_quorum", "", false, "refuses handshakes: it reaches no quorum of stores"},
+    {"sigedge_gateway_core_reachable", "", false, "cannot reach the SIP core"},
+    {"sigedge_gateway_core_nodes", "unreachable", true, "cannot reach a node of the SIP core"},
+    {"sigedge_gateway_core_nodes", "silent", true, "gets no answer from a node of the SIP core"},
+    {"sigedge_gateway_core_nodes", "refusing", true, "gets 503 from a node of the SIP core"},
+});
+
+void query_node(NodeStatus& status) {
+  const Node& node = *status.node;
+  status.readiness = check_readiness(node);
+  if (!status.readiness || node.role == Role::kControl) return;
+  const Result<service::MetricSamples> metrics = service::fetch_metrics(node.admin_address);
+  if (!metrics) {
+    status.readiness = metrics.error();
+    return;
+  }
+  status.load = {&node, metrics->sum_values(service::kWorkerUsageMetric),
+                 metrics->sum_values(service::kWorkerCapacityMetric)};
+  for (const service::MetricSample& sample : metrics->samples) {
+    if (sample.name == "sigedge_workers") status.counts["workers"] = std::llround(sample.value);
+    if (sample.name == "sigedge_flows") status.counts["flows"] += std::llround(sample.value);
+    if (sample.name == "sigedge_store_records")
+      status.counts["records"] += std::llround(sample.value);
+    for (const HealthCheck& check : kHealthChecks) {
+      if (check.is_violated_by(sample)) (status.*check.findings).emplace_back(check.problem);
+    }
+  }
+}
+
+void query_nodes(std::vector<NodeStatus>& nodes, const std::function<void(NodeStatus&)>& query) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(nodes.size(), kMaxQueryThreadCount));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next_index++; index < nodes.size(); index = next_index++) {
+        query(nodes[index]);
+      }
+    });
+  }
+}
+
+// A NAT need not translate for this machine, so silence alone proves nothing.
+void check_advertised_addresses(const Plan& plan, const net::TlsContext& tls_context,
+                                NodeStatus& status) {
+  const Node& proxy = *status.node;
+  for (const SocketAddress& address : status.advertised_addresses) {
+    if (!status.readiness || address == proxy.address) continue;
+    const AddressOwner owner = identify_address_owner(tls_context, proxy, address);
+    if (owner == AddressOwner::kProxy) continue;
+    const SocketAddress local_address{proxy.address.ip, address.port};
+    const auto other = std::ranges::find(plan.nodes, local_address, &Node::address);
+    if (other != plan.nodes.end() && other->name != proxy.name) {
+      status.problems.push_back(
+          fmt::format("advertises {}, with the port of {}; it listens on port {}",
+                      to_string(address), other->name, proxy.address.port));
+    } else if (owner == AddressOwner::kOtherServer) {
+      status.problems.push_back(
+          fmt::format("advertises {}, where another server answers", to_string(address)));
+    } else {
+      status.warnings.push_back(fmt::format(
+          "advertises {}, which accepts no handshake from this machine", to_string(address)));
+    }
+  }
+}
+
+Result<> query_registrations(control::ControlAdmin& control, ClusterStatus& status) {
+  const auto records = control.read_nodes();
+  if (!records) return records.error();
+  for (NodeStatus& entry : status.nodes) {
+    const auto record =
+        std::ranges::find(*records, entry.node->name, &control::NodeRecord::get_name);
+    if (record != records->end()) {
+      entry.attributes["version"] = record->version;
+      if (const auto* proxy = std::get_if<ProxyMember>(&record->member)) {
+        entry.attributes["epoch"] = to_string(proxy->epoch);
+        entry.advertised_addresses = proxy->addresses;
+      }
+    } else if (entry.readiness && entry.node->role != Role::kControl) {
+      status.problems.push_back(entry.node->name + " is not registered in etcd");
+    }
+  }
+  return {};
+}
+
+Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
+                             ClusterStatus& status) {
+  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
+  if (!map) return map.error();
+  if (!*map) return Error{"etcd has no partition map; run `sigedge cluster init`"};
+  status.remaining_move_count = count_remaining_moves(**map);
+  status.zone_dependent_partition_count = count_zone_dependent_partitions(**map);
+  for (const StoreNode& store : (*map)->nodes) {
+    if (const auto node = plan.find_node(store.name); node && !(*node)->is_spare) continue;
+    status.problems.push_back(fmt::format(
+        "the replicas on {0} are missing; run `sigedge add store` and `sigedge drain {0} --lost`",
+        store.name));
+  }
+  NodeSet ready_stores;
+  for (const NodeStatus& entry : status.nodes) {
+    const Node& node = *entry.node;
+    const std::optional<NodeIndex> index = (*map)->find_node(node.name);
+    if (!index) continue;
+    if (const SocketAddress& address = (*map)->nodes[*index].address; address != node.address) {
+      status.problems.push_back(fmt::format(
+          "the partition map has {0} at {1}, and the plan at {2}; run `sigedge add {0}`", node.name,
+          to_string(address), to_string(node.address)));
+    } else if (entry.readiness) {
+      ready_stores.set(*index);
+    }
+  }
+  const auto unavailable_count = std::ranges::count_if(
+      (*map)->partitions,
+      [&](const Partition& partition) { return !partition.is_quorum(ready_stores); });
+  if (unavailable_count == 0) return {};
+  return make_error("{} of {} partitions have no write quorum", unavailable_count, kPartitionCount);
+}
+
+Result<> query_control_plane(const Plan& plan, ClusterStatus& status) {
+  Result<AdminConnection> admin = open_admin_connection(plan);
+  if (!admin) return admin.error();
+  if (Result<> result = query_registrations(admin->control, status); !result) return result;
+  query_nodes(status.nodes, [&](NodeStatus& entry) {
+    check_advertised_addresses(plan, *admin->tls_context, entry);
+  });
+  return query_partition_map(plan, admin->control, status);
+}
+
+void check_redundancy(const Plan& plan, ClusterStatus& status) {
+  const std::size_t member_count = plan.get_addresses(Role::kControl).size();
+  const std::size_t expected_count = std::min<std::size_t>(plan.options.control_count, 3);
+  if (member_count < expected_count) {
+    status.problems.push_back(fmt::format("etcd has {} of {} members; run `sigedge add control`",
+                                          member_count, expected_count));
+  }
+  if (status.zone_dependent_partition_count > 0) {
+    status.warnings.push_back(fmt::format("{} partitions have two replicas in one zone",
+                                          status.zone_dependent_partition_count));
+  }
+  if (!plan.options.hosts.empty()) {
+    std::ranges::move(find_single_points_of_failure(plan), std::back_inserter(status.warnings));
+  }
+  std::vector<WorkerLoad> loads;
+  for (const NodeStatus& entry : status.nodes) {
+    if (entry.load.node != nullptr) loads.push_back(entry.load);
+  }
+  for (const Role role : {Role::kProxy, Role::kGateway}) {
+    std::ranges::move(find_capacity_shortages(role, loads), std::back_inserter(status.warnings));
+  }
+}
+
+}  // namespace
+
+ClusterStatus query_cluster(const Plan& plan) {
+  ClusterStatus status;
+  for (const Node& node : plan.nodes) {
+    if (!node.is_spare) status.nodes.push_back({.node = &node});
+  }
+  query_nodes(status.nodes, query_node);
+  const Result<> control_result = query_control_plane(plan, status);
+  for (const NodeStatus& entry : status.nodes) {
+    const std::string prefix = entry.node->name + " ";
+    if (!entry.readiness) status.problems.push_back(prefix + "is not ready");
+    for (const std::string& text : entry.problems) status.problems.push_back(prefix + text);
+    for (const std::string& text : entry.warnings) status.warnings.push_back(prefix + text);
+  }
+  if (!control_result) status.problems.push_back(control_result.error().message);
+  check_redundancy(plan, status);
+  return status;
+}
+
+}  // namespace sigedge::cluster
