@@ -22,6 +22,10 @@ std::uint64_t make_core_node_id(const SocketAddress& address) {
   return ByteReader(digest).read_u64();
 }
 
+CoreNodeId shorten_node_id(std::uint64_t id) {
+  return CoreNodeId{std::max(static_cast<std::uint32_t>(id), 1U)};
+}
+
 bool is_answering(CoreNodeState state) {
   return state == CoreNodeState::kAvailable || state == CoreNodeState::kRefusing;
 }
@@ -90,17 +94,47 @@ SocketAddress CorePool::select_dialog_node(const EndpointId& endpoint,
                                            const sip::HostPort& next_hop) const {
   const Node& best = find_best_node(endpoint);
   if (nodes_.size() == 1) return best.member.address;
+  const std::optional<SocketAddress> address = find_named_node(next_hop);
+  for (const Node& node : nodes_) {
+    if (node.member.address == address && (is_answering(node.state) || get_state_rank(node.state) <= get_state_rank(best.state))) {
+      return node.member.address;
+    }
+  }
+  return best.member.address;
+}
+
+std::optional<SocketAddress> CorePool::find_named_node(const sip::HostPort& next_hop) const {
   const Result<IpAddress> ip = parse_ip_address(next_hop.host);
   const auto is_named = [&](const Node& node) {
     return ip ? node.member.address == SocketAddress{*ip, next_hop.port}
               : sip::parse_host_port(node.member.name) == next_hop;
   };
-  if (std::ranges::count_if(nodes_, is_named) != 1) return best.member.address;
-  const Node& named = *std::ranges::find_if(nodes_, is_named);
-  return (is_answering(named.state) || get_state_rank(named.state) <= get_state_rank(best.state)
-              ? named
-              : best)
-      .member.address;
+  if (std::ranges::count_if(nodes_, is_named) != 1) return std::nullopt;
+  return std::ranges::find_if(nodes_, is_named)->member.address;
+}
+
+std::vector<CoreNodeId> CorePool::list_answering_nodes() const {
+  std::vector<CoreNodeId> ids;
+  for (const Node& node : nodes_) {
+    if (is_answering(node.state)) ids.push_back(shorten_node_id(node.id));
+  }
+  return ids;
+}
+
+std::optional<CoreNodeId> CorePool::find_unreachable_node(const SocketAddress& address) const {
+  for (const Node& node : nodes_) {
+    if (node.state == CoreNodeState::kUnreachable && node.member.address == address) {
+      return shorten_node_id(node.id);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SocketAddress> CorePool::find_node_address(CoreNodeId id) const {
+  for (const Node& node : nodes_) {
+    if (shorten_node_id(node.id) == id) return node.member.address;
+  }
+  return std::nullopt;
 }
 
 bool CorePool::has_node(const SocketAddress& address) const {
@@ -146,9 +180,11 @@ CoreNodeState CorePool::evaluate_node(MonotonicTime now, const Node& node) const
 
 void CorePool::update_states(MonotonicTime now) {
   bool is_reachable = false;
+  has_unreachable_node_ = false;
   for (Node& node : nodes_) {
     const CoreNodeState state = evaluate_node(now, node);
     is_reachable |= state != CoreNodeState::kUnreachable;
+    has_unreachable_node_ |= state == CoreNodeState::kUnreachable;
     if (!is_answering(state)) {
       node.has_failed |= is_answering(node.state);
     } else if (std::exchange(node.has_failed, false)) {

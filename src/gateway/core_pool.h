@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "protocol/identifiers.h"
 #include "protocol/transport.h"
+#include "protocol/trunk_messages.h"
 #include "sip/syntax.h"
 
 namespace sigedge::gateway {
@@ -79,6 +80,15 @@ class CorePool {
   [[nodiscard]] SocketAddress select_dialog_node(const EndpointId& endpoint,
                                                  const sip::HostPort& next_hop) const;
 
+  // Returns the one node that `next_hop` names.
+  [[nodiscard]] std::optional<SocketAddress> find_named_node(const sip::HostPort& next_hop) const;
+
+  // These three translate between addresses and the IDs by which gateways name nodes to each other.
+  [[nodiscard]] std::vector<CoreNodeId> list_answering_nodes() const;
+  [[nodiscard]] std::optional<CoreNodeId> find_unreachable_node(const SocketAddress& address) const;
+  [[nodiscard]] std::optional<SocketAddress> find_node_address(CoreNodeId id) const;
+
+  [[nodiscard]] bool has_unreachable_node() const { return has_unreachable_node_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool has_node(const SocketAddress& address) const;
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
@@ -111,6 +121,7 @@ class CorePool {
   CorePoolOutput& output_;
   std::vector<Node> nodes_;
   bool is_reachable_ = true;
+  bool has_unreachable_node_ = false;
   MonotonicTime last_reachable_at_;
   MonotonicTime last_tick_at_;
   MonotonicTime next_probe_at_;

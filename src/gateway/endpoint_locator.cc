@@ -81,8 +81,8 @@ EndpointState& EndpointLocator::get_state(MonotonicTime now, const EndpointId& e
   return state;
 }
 
-RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
-  const EndpointState& state = get_state(now, endpoint);
+ProxyIdList EndpointLocator::list_candidates(const EndpointId& endpoint,
+                                             const EndpointState& state) {
   // The latest holders are the phone's active routes. Older ones come last: the next proxy by
   // placement is in another zone.
   const std::size_t active_count =
@@ -91,11 +91,16 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
   for (const ProxyId proxy_id : trunks_.rank_proxies(endpoint, kRouteCount))
     append_unique(candidates, proxy_id);
   for (const ProxyId proxy_id : state.holders) append_unique(candidates, proxy_id);
+  return candidates;
+}
 
+RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
+  const EndpointState& state = get_state(now, endpoint);
   RankedProxies ranked;
   ProxyIdList& proxies = ranked.proxies;
   std::size_t responsive_count = 0;
-  for (const ProxyId proxy_id : candidates) {
+  std::size_t congested_count = 0;
+  for (const ProxyId proxy_id : list_candidates(endpoint, state)) {
     if (is_absent(state, proxy_id)) continue;
     const bool is_latest_holder = !state.holders.empty() && state.holders.front() == proxy_id;
     if (!trunks_.is_flow_checked(proxy_id, endpoint,
@@ -105,17 +110,17 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
       case TrunkHealth::kResponsive:
         proxies.insert(proxies.begin() + responsive_count++, proxy_id);
         break;
-      case TrunkHealth::kUnresponsive:
-        proxies.insert(proxies.end() - ranked.congested_count, proxy_id);
-        break;
       case TrunkHealth::kCongested:
+        proxies.insert(proxies.begin() + responsive_count + congested_count++, proxy_id);
+        break;
+      case TrunkHealth::kUnresponsive:
         proxies.push_back(proxy_id);
-        ++ranked.congested_count;
         break;
       case TrunkHealth::kMissing:
         break;
     }
   }
+  if (congested_count != 0) ranked.last_resort_count = proxies.size() - responsive_count;
   return ranked;
 }
 

@@ -46,8 +46,8 @@ enum class SearchResult : std::uint8_t {
 };
 
 struct RankedProxies {
-  ProxyIdList proxies;              // Best first.
-  std::size_t congested_count = 0;  // Of those at the end.
+  ProxyIdList proxies;                // Best first.
+  std::size_t last_resort_count = 0;  // From the first congested proxy to the end.
 };
 
 // Finds the proxies through which an endpoint is reachable. Placement is almost always right. When
@@ -62,6 +62,9 @@ class EndpointLocator {
   void prefetch_state(const EndpointId& endpoint) const;
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const;
 
+  // Returns the proxies that may have the endpoint, the likeliest first.
+  ProxyIdList list_candidates(const EndpointId& endpoint, const EndpointState& state);
+  // Returns the usable candidates, ordered by the health of their trunks.
   RankedProxies rank_proxies(MonotonicTime now, const EndpointId& endpoint);
   void confirm_holder(MonotonicTime now, const EndpointId& endpoint, ProxyId proxy_id);
   void start_search(MonotonicTime now, const EndpointId& endpoint);

@@ -39,7 +39,8 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       now_(now),
       last_tick_at_(now),
       next_tick_at_(now),
-      trunks_expected_at_(now + timing::kJoinPropagationTime) {
+      trunks_expected_at_(now + timing::kJoinPropagationTime),
+ only_gateway_since_(now) {
   update_probe_status();
 }
 
@@ -111,7 +112,10 @@ void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, Delivery
   const auto entry = deliveries_.extract(id);
   SIGEDGE_CHECK(!entry.empty());
   const Delivery& delivery = entry.mapped();
-  if (outcome == DeliveryOutcome::kDelivered) pool_.record_tcp_acknowledgement(delivery.node);
+  // A response uses the node's own connection, which says nothing about the pool's connections.
+  if (outcome == DeliveryOutcome::kDelivered && (delivery.transaction || !delivery.key)) {
+    pool_.record_tcp_acknowledgement(delivery.node);
+  }
   if (!delivery.key) return;
   activity_.finish_uplink_message();
   uplink_bytes_.release(delivery.identity, delivery.size);
@@ -216,6 +220,10 @@ void GatewayWorker::handle_tick() {
   }
   rules_.advance_time(now_);
   pool_.handle_tick(now_);
+  relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes());
+  release_stalled_deliveries();
+  detours_.remove_expired(now_);
+  if (has_other_gateway_ || !relay_.is_only_gateway()) only_gateway_since_ = now_;
   transactions_.handle_timeout(now_);
   connection_selector_.handle_tick(now_);
   update_probe_status();

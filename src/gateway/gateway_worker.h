@@ -81,19 +81,25 @@ class GatewayWorker final : private RelayOutput,
     MonotonicTime deadline;
     SocketAddress node;
     std::optional<sip::TransactionKey> transaction;  // Set for a request.
+    ProxyId proxy_id{};
   };
 
   // gateway_worker_uplink.cc
   void deliver_message(const UplinkMessage& message) override;
-  void forward_response(sip::UplinkDecision decision, const Delivery& delivery);
-  void forward_request(const sip::Message& request, sip::UplinkDecision decision,
+  void forward_response(sip::UplinkDecision decision, Delivery delivery);
+  // Returns whether another gateway now delivers `message`.
+  bool try_detour(const UplinkMessage& message, const sip::UplinkDecision& decision);
+  std::optional<Detour> select_detour(const UplinkMessage& message, const sip::UplinkDecision& decision);
+  void release_stalled_deliveries();
+  void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
                        Delivery delivery);
-  [[nodiscard]] sip::NextHop select_next_hop(const EndpointId& endpoint,
+  [[nodiscard]] sip::NextHop select_next_hop(const UplinkMessage& message,
                                              const sip::Message& request,
                                              const sip::UplinkDecision& decision);
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
+  [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 
@@ -141,6 +147,8 @@ class GatewayWorker final : private RelayOutput,
   DeliveryId last_delivery_id_ = 0;
   FairPool uplink_bytes_{sip_transport::kQueuedByteLimits};  // Of `deliveries_`.
   absl::flat_hash_map<std::uint64_t, sip::TransactionKey> keys_by_message_number_;
+  // All copies of a message take one way, so that one gateway can suppress duplicates (I8).
+  ExpiringMap<PeerMessageId, Detour> detours_{timing::kSendTimeout};
   // For the Relay, which its own output must not call.
   std::vector<sip::FlowMessage> queued_messages_;
   std::vector<MessageKey> queued_confirmations_;
@@ -154,6 +162,7 @@ class GatewayWorker final : private RelayOutput,
   MonotonicTime last_tick_at_;
   MonotonicTime next_tick_at_;
   MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
+  MonotonicTime only_gateway_since_;
   MonotonicTime last_busy_time_;
 };
 

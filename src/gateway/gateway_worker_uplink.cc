@@ -17,6 +17,15 @@ sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
                                                   : sip::RequestProgress::kNotSent;
 }
 
+SocketAddress get_listening_address(const sip::ReturnPath& path) {
+  return {path.source.address.ip, path.listening_port};
+}
+
+sip::HostPort get_dialog_next_hop(const sip::Message& request, const sip::UplinkDecision& decision) {
+  if (const auto route = sip::parse_host_port(decision.next_hop)) return *route;
+  return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
+}
+
 }  // namespace
 
 void GatewayWorker::deliver_message(const UplinkMessage& message) {
@@ -35,6 +44,7 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
   }
   sip::UplinkDecision decision =
       rules_.route_uplink(endpoint, message.identity, text, message.phone_address);
+  if (decision.is_forwarded() && try_detour(message, decision)) return;
   metrics_.messages.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {
     if (decision.outcome != sip::Outcome::kLocal) {
@@ -48,20 +58,67 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
   }
 
   output_.trace_identity(endpoint, message.identity);
-  const Delivery delivery{message.key, hash_identity(message.identity), decision.message.size(),
-                          now_ + std::min(message.time_to_deadline, timing::kSendTimeout)};
+  const Delivery delivery{.key = message.key, .identity = hash_identity(message.identity), .size = decision.message.size(),
+                          .deadline = now_ + std::min(message.time_to_deadline, timing::kSendTimeout), .proxy_id = message.proxy_id};
   if (!decision.return_path) {
-    forward_request(sip::parse_message(text), std::move(decision), delivery);
+    forward_request(message, std::move(decision), delivery);
   } else {
     forward_response(std::move(decision), delivery);
   }
 }
 
-void GatewayWorker::forward_response(sip::UplinkDecision decision, const Delivery& delivery) {
+bool GatewayWorker::try_detour(const UplinkMessage& message, const sip::UplinkDecision& decision) {
+  if (message.detour) return false;
+  const PeerMessageId id{message.key.peer, message.key.id};
+  if (pool_.has_unreachable_node() && detours_.find_value(id) == nullptr) {
+    if (const auto detour = select_detour(message, decision)) detours_.set_value(id, *detour);
+  }
+  const Detour* detour = detours_.find_value(id);
+  if (detour == nullptr) return false;
+  relay_.send_on_detour(message, *detour);
+  queued_cancellations_.push_back(message.key);
+  return true;
+}
+
+// A request outside a dialog and a transaction needs no particular node.
+std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message, const sip::UplinkDecision& decision) {
+  const EndpointId& endpoint = message.key.peer;
+  std::optional<SocketAddress> address;
+  bool has_transaction = false;
+  if (decision.return_path) {
+    address = get_listening_address(*decision.return_path);
+  } else {
+    const sip::Message request = sip::parse_message(to_string_view(message.content));
+    if (const auto peer = transactions_.find_transaction_peer(endpoint, request)) {
+      address = peer->address;
+      has_transaction = true;
+    } else if (sip::is_in_dialog(request)) {
+      address = pool_.find_named_node(get_dialog_next_hop(request, decision));
+    }
+  }
+  const auto node = address ? pool_.find_unreachable_node(*address) : std::nullopt;
+  const auto gateway_id = node ? relay_.find_detour(message.proxy_id, endpoint, *node) : std::nullopt;
+  if (!gateway_id) return std::nullopt;
+  return Detour{*gateway_id, has_transaction ? *node : CoreNodeId{}};
+}
+
+// The kernel holds these messages for a node behind a cut link. Their retransmissions take a detour.
+void GatewayWorker::release_stalled_deliveries() {
+  if (!pool_.has_unreachable_node()) return;
+  for (const auto& [id, delivery] : deliveries_) {
+    const std::optional<CoreNodeId> node = pool_.find_unreachable_node(delivery.node);
+    if (node && delivery.key && relay_.find_detour(delivery.proxy_id, delivery.key->peer, *node)) {
+      queued_cancellations_.push_back(*delivery.key);
+    }
+  }
+}
+
+void GatewayWorker::forward_response(sip::UplinkDecision decision, Delivery delivery) {
+  const sip::ReturnPath& path = *decision.return_path;
+  delivery.node = get_listening_address(path);
   auto response = start_uplink(delivery, std::move(decision.message));
   if (!response) return;
-  const sip::ReturnPath& path = *decision.return_path;
-  const sip::Peer node{{path.source.address.ip, path.listening_port}, Transport::kTcp};
+  const sip::Peer node{delivery.node, Transport::kTcp};
   if (path.source.transport == Transport::kTcp &&
       uplink_bytes_.get_usage(delivery.identity) > kMaxResponseBacklogSize &&
       pool_.has_node(node.address)) {
@@ -72,10 +129,10 @@ void GatewayWorker::forward_response(sip::UplinkDecision decision, const Deliver
   }
 }
 
-void GatewayWorker::forward_request(const sip::Message& request, sip::UplinkDecision decision,
-                                    Delivery delivery) {
-  const EndpointId& endpoint = delivery.key->peer;
-  const sip::NextHop next_hop = select_next_hop(endpoint, request, decision);
+void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDecision decision, Delivery delivery) {
+  const EndpointId& endpoint = message.key.peer;
+  const sip::Message request = sip::parse_message(to_string_view(message.content));
+  const sip::NextHop next_hop = select_next_hop(message, request, decision);
   const sip::Reception reception =
       transactions_.receive_request(now_, endpoint, request, next_hop, delivery.identity);
   if (reception == sip::Reception::kAbsorb) return queued_confirmations_.push_back(*delivery.key);
@@ -98,18 +155,17 @@ void GatewayWorker::send_ready_requests() {
   });
 }
 
-sip::NextHop GatewayWorker::select_next_hop(const EndpointId& endpoint, const sip::Message& request,
-                                            const sip::UplinkDecision& decision) {
+sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message, const sip::Message& request, const sip::UplinkDecision& decision) {
+  const EndpointId& endpoint = message.key.peer;
   SocketAddress node;
-  if (const auto transaction_peer = transactions_.find_transaction_peer(endpoint, request)) {
+  if (const auto required_node = message.detour ? pool_.find_node_address(message.detour->core_node) : std::nullopt) {
+    node = *required_node;
+  } else if (const auto transaction_peer = transactions_.find_transaction_peer(endpoint, request)) {
     node = transaction_peer->address;
-  } else if (!sip::is_in_dialog(request)) {
-    node = pool_.select_node(endpoint);
-  } else if (const auto route = sip::parse_host_port(decision.next_hop)) {
-    node = pool_.select_dialog_node(endpoint, *route);
+  } else if (sip::is_in_dialog(request)) {
+    node = pool_.select_dialog_node(endpoint, get_dialog_next_hop(request, decision));
   } else {
-    node = pool_.select_dialog_node(
-        endpoint, sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port);
+    node = pool_.select_node(endpoint);
   }
   return {{node, sip::select_transport(options_.sip.core_transport, decision.message.size())},
           output_.count_lost_connections(node)};
@@ -149,10 +205,17 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
     queued_confirmations_.push_back(key);
   } else if (now_ < delivery.deadline) {
     queued_cancellations_.push_back(key);
-  } else if (!may_have_arrived) {
-    // Before the deadline, another gateway could still have delivered a retransmission.
-    answer_request({503, "Service Unavailable"}, "no-core");
+  } else if (delivery.transaction && !may_have_arrived && has_seen_every_copy(delivery) &&
+             transactions_.record_rejection(now_, *delivery.transaction, delivery.identity, &kNoCoreResponse)) {
+    answer_request(kNoCoreResponse.status, kNoCoreResponse.reason);
   }
+}
+
+// Any other gateway process, even this one's predecessor, may have delivered a copy. Every message
+// but a sender's first may also be a SIP retransmission of an earlier one.
+bool GatewayWorker::has_seen_every_copy(const Delivery& delivery) const {
+  const Duration max_age = delivery.key->id.number == 1 ? 0s : sip::kTransactionTimeout;
+  return only_gateway_since_ <= delivery.deadline - timing::kSendTimeout - max_age;
 }
 
 void GatewayWorker::report_response(const sip::FirstResponse& response) {

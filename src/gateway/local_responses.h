@@ -1,20 +1,18 @@
-// What a gateway itself tells the core about a request for a phone; docs/core.md has the table.
+// What a gateway itself says about a request; docs/core.md has the tables.
 #pragma once
 
 #include <optional>
 #include <string_view>
 
 #include "messaging/message_types.h"
-#include "sip/response.h"
+#include "sip/gateway_transactions.h"
 
 namespace sigedge::gateway {
 
-struct LocalResponse {
-  sip::Status status;
-  std::string_view reason;  // For sip::make_reason_header().
-};
+using sip::LocalResponse;
 
 inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
+inline constexpr LocalResponse kNoCoreResponse = {{503, "Service Unavailable"}, "no-core"};
 
 // `outcome` is empty if the Relay refused `request`.
 LocalResponse select_failure_response(const sip::Message& request,

@@ -88,8 +88,11 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
   min_live_trunk_count_ = UINT32_MAX;
   max_live_trunk_count_ = 0;
   for (auto next = trunks_.begin(); next != trunks_.end();) {
-    const auto& [trunk_id, trunk] = *next++;
-    if (now - trunk.last_heard_at > timing::kTrunkSilenceTimeout) {
+    auto& [trunk_id, trunk] = *next++;
+    const Duration silence = now - trunk.last_heard_at;
+    // A proxy of version 1 reports no trunk count, and sends half as many heartbeats.
+    trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap * (trunk.live_trunk_count ? 1 : 2);
+    if (silence > timing::kTrunkSilenceTimeout) {
       close_trunk(now, trunk_id);
     } else if (trunk.live_trunk_count) {
       min_live_trunk_count_ = std::min(min_live_trunk_count_, *trunk.live_trunk_count);
@@ -117,17 +120,11 @@ bool ProxyTrunks::is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
          trunk->revocation_version.value_or(UINT64_MAX) >= required_revocation_version_;
 }
 
-void ProxyTrunks::report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint) {
-  constexpr Duration kMinSilence = 100ms;
-  Trunk* trunk = find_trunk(proxy_id, endpoint);
-  if (trunk != nullptr && now - trunk->last_heard_at >= kMinSilence) trunk->is_unresponsive = true;
-}
-
 TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint) {
   Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return TrunkHealth::kMissing;
-  if (trunk->is_busy || trunk->writer.has_backlog()) return TrunkHealth::kCongested;
-  return trunk->is_unresponsive ? TrunkHealth::kUnresponsive : TrunkHealth::kResponsive;
+  if (trunk->is_unresponsive) return TrunkHealth::kUnresponsive;
+  return trunk->is_busy || trunk->writer.has_backlog() ? TrunkHealth::kCongested : TrunkHealth::kResponsive;
 }
 
 bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,

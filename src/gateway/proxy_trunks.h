@@ -16,8 +16,8 @@ namespace sigedge::gateway {
 // In order of preference.
 enum class TrunkHealth : std::uint8_t {
   kResponsive,
-  kUnresponsive,
   kCongested,  // Its queue has a backlog, or its proxy worker is busy.
+  kUnresponsive,  // It has missed a heartbeat.
   kMissing,
 };
 
@@ -47,9 +47,6 @@ class ProxyTrunks {
   // Closes silent trunks, and forgets the proxies that phones no longer use.
   void remove_expired(MonotonicTime now);
 
-  // A message for `endpoint` timed out. If the trunk that carried it has been silent as well, the
-  // probable cause is the proxy, and the trunk is unresponsive until its next message.
-  void report_timeout(MonotonicTime now, ProxyId proxy_id, const EndpointId& endpoint);
   [[nodiscard]] TrunkHealth get_health(ProxyId proxy_id, const EndpointId& endpoint);
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker

@@ -209,7 +209,7 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
           .is_redundant = has_standby && !congestion_.is_congested(now),
-          .silent_count = ranked.congested_count,
+          .silent_count = ranked.last_resort_count,
           .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
@@ -231,7 +231,6 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
   locator_.get_state(now, peer).erase_holder(proxy_id);
-  trunks_.report_timeout(now, proxy_id, peer);
 }
 
 bool Relay::admit_retransmission(MonotonicTime now, const EndpointId& peer,
@@ -346,7 +345,8 @@ bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
       receiver_.is_complete({endpoint, fragment.message_id, fragment.deadline})) {
     return false;
   }
-  const ProxyIdList proxies = locator_.rank_proxies(now_, endpoint).proxies;
+  const ProxyIdList proxies =
+      locator_.list_candidates(endpoint, locator_.get_state(now_, endpoint));
   for (const ProxyId proxy_id :
        std::span(proxies).first(std::min<std::size_t>(proxies.size(), 2))) {
     if (!trunks_.reaches_more_gateways(now_, proxy_id, endpoint, trunk_id)) continue;

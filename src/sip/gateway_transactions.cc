@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLostResponseTimeout = 7s;
 constexpr ShareLimits kGatewayTableLimits{std::size_t{256} << 20, std::size_t{16} << 20};
 constexpr std::size_t kGatewaySegmentCount = 256;
+// For an INVITE that its CANCEL overtook.
+constexpr LocalResponse kCancelled{kRequestTerminated, "cancelled"};
 
 // Executing one of these twice, even on two nodes, has the effect of executing it once.
 bool is_idempotent_method(std::string_view method) {
@@ -31,10 +33,16 @@ void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endp
 
 Reception GatewayTransactions::receive_request(MonotonicTime now, const EndpointId& endpoint,
                                                const Message& request, const NextHop& next_hop,
-                                               IdentityHash identity) {
-  const Reception reception = select_reception(now, endpoint, request, next_hop, identity);
+                                               IdentityHash identity, const LocalResponse* rejection) {
+  const Reception reception = select_reception(now, endpoint, request, next_hop, identity, rejection);
   if (reception == Reception::kAbsorb) ++statistics_.absorbed_count;
   return reception;
+}
+
+bool GatewayTransactions::record_rejection(MonotonicTime now, const TransactionKey& key, IdentityHash identity, const LocalResponse* rejection) {
+  Record* record = requests_.add_record(now, key, identity, get_record_lifetime(false));
+  if (record != nullptr) record->rejection = rejection;
+  return record != nullptr;
 }
 
 std::optional<Peer> GatewayTransactions::find_transaction_peer(const EndpointId& endpoint,
@@ -80,26 +88,26 @@ void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& e
 
 Reception GatewayTransactions::select_reception(MonotonicTime now, const EndpointId& endpoint,
                                                 const Message& request, const NextHop& next_hop,
-                                                IdentityHash identity) {
+                                                IdentityHash identity, const LocalResponse* rejection) {
   if (request.method == "ACK") {
     const Record* invite = find_request(endpoint, request, "INVITE");
-    return invite != nullptr && invite->is_cancelled ? Reception::kAbsorb : Reception::kForward;
+    return invite != nullptr && invite->rejection != nullptr ? Reception::kAbsorb : Reception::kForward;
   }
   const TransactionKey key = make_transaction_key(endpoint, request, Side::kFlow, request.method);
   if (Record* record = requests_.find_record(key)) {
-    return record->is_cancelled ? reject_cancelled_invite(now, key, request)
+    return record->rejection != nullptr ? reject_request(now, key, request, *record->rejection)
                                 : receive_copy(now, request.method, next_hop, *record);
   }
 
   const bool is_invite = request.method == "INVITE";
-  const bool is_cancelled = is_invite && find_request(endpoint, request, "CANCEL") != nullptr;
+  if (is_invite && find_request(endpoint, request, "CANCEL") != nullptr) rejection = &kCancelled;
   if (Record* record = requests_.add_record(now, key, identity, get_record_lifetime(is_invite))) {
     record->next_hop = next_hop;
-    record->is_cancelled = is_cancelled;
+    record->rejection = rejection;
   } else {
     ++statistics_.overflow_count;
   }
-  return is_cancelled ? reject_cancelled_invite(now, key, request) : Reception::kForward;
+  return rejection != nullptr ? reject_request(now, key, request, *rejection) : Reception::kForward;
 }
 
 // A core on UDP remembers a transaction after its response, and absorbs a copy itself. One on TCP
@@ -131,11 +139,8 @@ Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view 
   return Reception::kAbsorb;
 }
 
-Reception GatewayTransactions::reject_cancelled_invite(MonotonicTime now, const TransactionKey& key,
-                                                       const Message& invite) {
-  send_message(now, key.endpoint,
-               make_response(invite, kRequestTerminated, fmt::format("{:x}", key.hash),
-                             make_reason_header("cancelled")));
+Reception GatewayTransactions::reject_request(MonotonicTime now, const TransactionKey& key, const Message& request, const LocalResponse& rejection) {
+  send_message(now, key.endpoint, make_response(request, rejection.status, fmt::format("{:x}", key.hash), make_reason_header(rejection.reason)));
   return Reception::kAbsorb;
 }
 

@@ -28,6 +28,12 @@ enum class Reception : std::uint8_t {
   kDefer,   // Leave it unacknowledged, because an earlier copy is still queued (P5).
 };
 
+// A response of the gateway itself.
+struct LocalResponse {
+  Status status;
+  std::string_view reason;  // For make_reason_header().
+};
+
 // The first response to a forwarded request, which shows that the core has read it.
 struct FirstResponse {
   TransactionKey call;
@@ -66,8 +72,11 @@ class GatewayTransactions {
   }
 
   // Takes a well-formed request from a flow that the proxy rules would forward to `next_hop`.
+  // With `rejection`, which must be a constant, it answers a new request instead.
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
-                            const NextHop& next_hop, IdentityHash identity);
+                            const NextHop& next_hop, IdentityHash identity, const LocalResponse* rejection = nullptr);
+  // Answers all later copies of a request likewise. Returns false if there is no memory for that.
+  [[nodiscard]] bool record_rejection(MonotonicTime now, const TransactionKey& key, IdentityHash identity, const LocalResponse* rejection);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
@@ -85,18 +94,17 @@ class GatewayTransactions {
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
     bool may_have_arrived = false;                        // Of any copy.
-    bool is_cancelled = false;                            // An INVITE that its CANCEL overtook.
+    const LocalResponse* rejection = nullptr;
   };
   using Record = TransactionTable<PhoneRequest>::Record;
 
   Record* find_request(const EndpointId& endpoint, const Message& message, std::string_view method);
   void record_response(MonotonicTime now, const EndpointId& endpoint, const Message& response);
   Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
-                             const NextHop& next_hop, IdentityHash identity);
+                             const NextHop& next_hop, IdentityHash identity, const LocalResponse* rejection);
   static Reception receive_copy(MonotonicTime now, std::string_view method, const NextHop& next_hop,
                                 Record& record);
-  Reception reject_cancelled_invite(MonotonicTime now, const TransactionKey& key,
-                                    const Message& invite);
+  Reception reject_request(MonotonicTime now, const TransactionKey& key, const Message& request, const LocalResponse& rejection);
 
   GatewayTransactionOutput& output_;
   TransactionSender sender_;
