@@ -130,7 +130,9 @@ typedef enum sigedge_event_type {
   SIGEDGE_EVENT_CLOSE_STREAM = 11,
   /* Optional: resolve the proxies' names and "ipv4only.arpa" again, and pass the results to
      sigedge_session_set_proxies() and sigedge_session_set_nat64_address(). */
-  SIGEDGE_EVENT_RESOLVE_NAMES = 12
+  SIGEDGE_EVENT_RESOLVE_NAMES = 12,
+  /* Optional: replace the UDP sockets, because their source ports may be blocked. */
+  SIGEDGE_EVENT_REPLACE_UDP_SOCKETS = 13
 } sigedge_event_type;
 
 typedef struct sigedge_address {

@@ -15,12 +15,14 @@ constexpr ReceiverLimits kReceiverLimits{.max_message_count = 100'000,
                                          .max_reassembly_bytes_per_peer = std::size_t{16} << 20,
                                          .max_sender_count = 1024};
 
+constexpr int kTimeoutsBeforeMtuCheck = 2;
+
 constexpr Duration kPreviousFlowLifetime = 5s;
 constexpr Duration kMinHandshakeDelay = 100ms;
 constexpr Duration kMaxHandshakeBackoff = 20s;
 // The verdict is not authenticated, so a forged hint must not disable the phone for long.
 constexpr Duration kMaxRetryHint = 60s;
-// Allows three keepalives on each route of a silent flow, and a slow read of its record.
+// Allows several attempts of a silent flow, and a slow read of its record.
 constexpr Duration kSilentFlowRetryTime = 4s;
 
 }  // namespace
@@ -50,8 +52,10 @@ std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView da
     if (flow == nullptr || flow->get_id() != header->flow_id) continue;
     PlaintextBuffer buffer;
     const auto received = flow->receive_datagram(now, *header, datagram, path, buffer);
+    if (received) handle_frames(now, *flow, *received);
+    flow->send_due_datagrams(now, sender_.get_pending_count() != 0);
     if (!received) return received.error();
-    handle_frames(now, *flow, *received);
+    if (received->has_changed_paths) sender_.resend_overdue_messages(now, kGatewayPeer);
     if (flow == next_flow_.get() && flow->is_connected()) promote_next_flow(now);
     return std::nullopt;
   }
@@ -60,14 +64,12 @@ std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView da
 
 void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
                                       const SecretKey& secret) {
-  handshake_failure_count_ = 0;
+  handshake_address_number_ += std::exchange(handshake_failure_count_, 0) + 1;
   handshake_allowed_at_ = now + kMinHandshakeDelay;
-  const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
-  next_flow_ = std::make_unique<Flow>(
-      now, grant, secret, options_, random_, output_,
-      get_ip_version(addresses[(handshake_address_number_ - 1) % addresses.size()]));
-  if (current_flow_) next_flow_->inherit_state(*current_flow_);
-  if (!current_flow_) promote_next_flow(now);
+  next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_,
+                                      handshake_ip_version_, current_flow_.get());
+  next_flow_->send_due_datagrams(now, sender_.get_pending_count() != 0);
+  if (!current_flow_ || current_flow_->get_silence_deadline() <= now) promote_next_flow(now);
 }
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
@@ -80,24 +82,32 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
       retry_after ? std::clamp(*retry_after, kMinHandshakeDelay, kMaxRetryHint) : backoff;
   handshake_allowed_at_ = now + random_.generate_duration(delay, delay * 3 / 2);
 
-  if (!retry_after) admitted_at_ = {};
-  const Flow* flow = get_newest_flow();
-  if (flow != nullptr && flow->get_silence_deadline() <= admitted_at_) retry_silent_flow(now);
+  Flow* flow = get_newest_flow();
+  if (flow == nullptr || !flow->get_paths().is_admitted()) return;
+  retry_after ? retry_silent_flow(now) : flow->get_paths().forget_admission();
 }
 
 void Client::handle_admission(MonotonicTime now) {
-  admitted_at_ = now;
   handshake_allowed_at_ = now;
+  const Flow* flow = get_newest_flow();
+  if (flow == nullptr || flow->get_silence_deadline() > now) return;
+  // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
+  output_.replace_udp_sockets();
   retry_silent_flow(now);
-  --handshake_address_number_;  // The handshake goes to the proxy that would admit it.
 }
 
 void Client::handle_network_change(MonotonicTime now) {
   // Failures on the previous network do not delay the next handshake.
   reset_handshake_backoff(now);
   for (Flow* flow : {current_flow_.get(), next_flow_.get()}) {
-    if (flow != nullptr) flow->handle_network_change(now);
+    if (flow != nullptr) flow->get_paths().record_network_change(now, random_);
   }
+  send_due_datagrams(now);
+}
+
+void Client::handle_stream_loss(MonotonicTime now) {
+  if (current_flow_) current_flow_->get_paths().record_doubt();
+  send_due_datagrams(now);
 }
 
 void Client::renew_flow(MonotonicTime now) {
@@ -113,12 +123,15 @@ void Client::handle_timeout(MonotonicTime now) {
   }
   for (std::unique_ptr<Flow>* flow : {&current_flow_, &next_flow_}) {
     if (*flow && (*flow)->is_expired(now)) flow->reset();
-    if (*flow) (*flow)->handle_timeout(now);
   }
+  send_due_datagrams(now);
   if (!current_flow_ && next_flow_) promote_next_flow(now);
   if (get_handshake_deadline() <= now) start_handshake(now);
 
-  sender_.handle_timeout(now);
+  if (sender_.get_next_deadline() <= now) {
+    sender_.handle_timeout(now);
+    send_due_datagrams(now);
+  }
   if (current_flow_) receiver_.forget_expired(current_flow_->get_cluster_time(now));
 }
 
@@ -152,7 +165,9 @@ void Client::prefetch_routes() const {
 }
 
 ClientStatus Client::get_status() const {
-  return current_flow_ ? current_flow_->get_status() : ClientStatus{};
+  ClientStatus status = current_flow_ ? current_flow_->get_status() : ClientStatus{};
+  status.requested_renewal_count = requested_renewal_count_;
+  return status;
 }
 
 const RouteTable* Client::find_route_table() const {
@@ -164,20 +179,28 @@ PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
   return current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
 }
 
+// Every copy of a message names the gateway of its first transmission (I13).
+void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission& transmission) {
+  if (!current_flow_) return;
+  if (transmission.timeout_count == kTimeoutsBeforeMtuCheck &&
+      transmission.message.size() >= kMinSizeForMtuLoss) {
+    current_flow_->get_paths().record_large_message_loss();
+  }
+  gateway_name_.reset();
+  if (!transmission.gateway_id) return;
+  const bool is_retransmission = transmission.kind == TransmissionKind::kRetransmission;
+  const bool is_repair = transmission.kind == TransmissionKind::kRepair;
+  const bool may_divert =
+      !is_repair && (!is_retransmission ||
+                     may_divert_retransmission(current_flow_->get_route_table(),
+                                               transmission.proxy_id, *transmission.gateway_id));
+  gateway_name_ = {*transmission.gateway_id, may_divert ? transmission.copy_count : std::uint8_t{0},
+                   is_retransmission || is_repair};
+}
+
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {
-  if (!current_flow_) return;
-  current_flow_->send_frame(proxy_id, frame);
-  current_flow_->expect_ack(transmission_time_, proxy_id);
-}
-
-void Client::handle_route_timeout(MonotonicTime now, const EndpointId& /*peer*/, ProxyId proxy_id) {
-  if (current_flow_) current_flow_->suspect_route(now, proxy_id);
-}
-
-void Client::handle_routes_exhausted(MonotonicTime now, const EndpointId& /*peer*/) {
-  if (!current_flow_) return;
-  current_flow_->discover_route(now);
-  current_flow_->suspect_mtu(now);
+  if (current_flow_)
+    current_flow_->send_fragment(transmission_time_, proxy_id, frame, gateway_name_);
 }
 
 void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_number,
@@ -187,17 +210,12 @@ void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_num
 
 void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received) {
   const ProxyId proxy_id = received.proxy_id;
-  if (received.has_changed_epoch || received.has_recovered) {
-    sender_.retry_route(now, kGatewayPeer, proxy_id);
-  }
   for (const Frame& frame : received.frames) {
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);
     } else if (const auto* ack = std::get_if<AckFrame>(&frame)) {
       const std::optional<Duration> rtt = sender_.handle_ack(now, kGatewayPeer, proxy_id, *ack);
       if (rtt) flow.add_rtt_sample(proxy_id, *rtt);
-    } else if (std::holds_alternative<UnavailableFrame>(frame)) {
-      sender_.skip_route(now, kGatewayPeer, proxy_id);
     }
   }
 }
@@ -213,40 +231,64 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
     receiver_.confirm_delivery({kGatewayPeer, fragment.message_id, fragment.deadline});
     result.ack = AckFrame{fragment.message_id};
   }
-  if (result.ack) flow.send_frame(proxy_id, *result.ack);
+  if (result.ack) flow.send_ack(proxy_id, *result.ack);
+}
+
+void Client::send_due_datagrams(MonotonicTime now) {
+  for (Flow* flow : {current_flow_.get(), next_flow_.get()}) {
+    if (flow != nullptr) flow->send_due_datagrams(now, sender_.get_pending_count() != 0);
+  }
 }
 
 void Client::promote_next_flow(MonotonicTime now) {
-  const bool was_connected = current_flow_ && current_flow_->is_connected();
+  if (current_flow_ && current_flow_->is_retired()) ++requested_renewal_count_;
   if (previous_flow_) previous_flow_->close_routes();
   previous_flow_ = std::exchange(current_flow_, std::move(next_flow_));
   previous_flow_deadline_ = previous_flow_ ? now + kPreviousFlowLifetime : kNoDeadline;
-  if (!was_connected) sender_.restart_messages(now, kGatewayPeer);
+  sender_.resend_overdue_messages(now, kGatewayPeer);
 }
 
 void Client::start_handshake(MonotonicTime now) {
-  const std::vector<SocketAddress>& addresses = options_.proxy_addresses;
-  HandshakeRequest request{
-      .proxy_address = addresses[handshake_address_number_++ % addresses.size()],
-      .reason = HandshakeReason::kInitial};
-  if (const Flow* flow = get_newest_flow()) {
-    const MonotonicTime silence_deadline = flow->get_silence_deadline();
-    if (silence_deadline > now) {
+  HandshakeRequest request{.proxy_address = select_handshake_address(),
+                           .reason = HandshakeReason::kInitial};
+  if (Flow* flow = get_newest_flow()) {
+    if (flow->get_silence_deadline() > now) {
       // Priority is for flows that work. After a mass outage it would cover every phone.
       request.reason = HandshakeReason::kRenewal;
       request.preamble = flow->make_preamble(now);
     } else {
-      request.reason = silence_deadline <= admitted_at_ ? HandshakeReason::kSilence
-                                                        : HandshakeReason::kAdmissionCheck;
+      request.reason = flow->get_paths().is_admitted() ? HandshakeReason::kSilence
+                                                       : HandshakeReason::kAdmissionCheck;
     }
   }
+  handshake_ip_version_ = get_ip_version(request.proxy_address);
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);
 }
 
+// The configured proxies may have left the cluster, so the attempts after a failure alternate
+// between them and the flow's routes.
+SocketAddress Client::select_handshake_address() {
+  const std::uint32_t number = handshake_address_number_ + handshake_failure_count_;
+  Flow* flow = get_newest_flow();
+  if (flow == nullptr || flow->get_route_table().size() == 0) {
+    return options_.proxy_addresses[number % options_.proxy_addresses.size()];
+  }
+  if (handshake_failure_count_ % 2 == 0) return options_.proxy_addresses[get_configured_index()];
+  const RouteIndexes ranked = flow->get_paths().get_ranking().ranked;
+  return flow->get_address(
+      flow->get_route_table()[ranked[handshake_failure_count_ / 2 % ranked.size()]],
+      flow->get_paths().get_carrier().ip_version);
+}
+
+std::size_t Client::get_configured_index() const {
+  return (handshake_address_number_ + handshake_failure_count_ / 2) %
+         options_.proxy_addresses.size();
+}
+
 void Client::reset_handshake_backoff(MonotonicTime now) {
   if (handshake_allowed_at_ != kNoDeadline) handshake_allowed_at_ = now;
-  handshake_failure_count_ = 0;
+  handshake_address_number_ += std::exchange(handshake_failure_count_, 0);
 }
 
 // Silence usually means that the network was down, and the flow's record is then intact. If phones
@@ -254,7 +296,8 @@ void Client::reset_handshake_backoff(MonotonicTime now) {
 void Client::retry_silent_flow(MonotonicTime now) {
   Flow* flow = get_newest_flow();
   if (flow == nullptr || flow->get_silence_deadline() > now) return;
-  flow->retry_routes(now, handshake_address_number_ - 1);
+  flow->record_admission(get_configured_index());
+  send_due_datagrams(now);
   handshake_allowed_at_ = std::max(handshake_allowed_at_, now + kSilentFlowRetryTime);
 }
 

@@ -40,6 +40,8 @@ class Client final : private SenderLink {
 
   // Call after the local address changed or the device woke: contacts the routes at once.
   void handle_network_change(MonotonicTime now);
+  // A TCP connection that carried datagrams has closed, so its proxy cannot reach the phone.
+  void handle_stream_loss(MonotonicTime now);
   // Obtains a new flow at once, and keeps using the current one until the new one answers.
   void renew_flow(MonotonicTime now);
 
@@ -69,16 +71,18 @@ class Client final : private SenderLink {
  private:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
-  void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
-  void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) override;
+  void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
 
   void handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received);
   void handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
                        const FragmentFrame& fragment);
+  void send_due_datagrams(MonotonicTime now);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);
+  SocketAddress select_handshake_address();
+  [[nodiscard]] std::size_t get_configured_index() const;
   void reset_handshake_backoff(MonotonicTime now);
   void retry_silent_flow(MonotonicTime now);
   [[nodiscard]] Flow* get_newest_flow() const;
@@ -97,9 +101,12 @@ class Client final : private SenderLink {
   MonotonicTime handshake_allowed_at_{};
   std::uint32_t handshake_address_number_;
   std::uint32_t handshake_failure_count_ = 0;
-  // When an admission check last succeeded, unless a proxy has been unreachable since.
-  MonotonicTime admitted_at_{};
-  MonotonicTime transmission_time_;  // Of the frames that `sender_` is sending.
+  std::uint32_t requested_renewal_count_ = 0;
+  IpVersion handshake_ip_version_{};
+
+  // Of the fragments that `sender_` is sending.
+  std::optional<GatewayNameFrame> gateway_name_;
+  MonotonicTime transmission_time_;
 
   MessageSender sender_;
   MessageReceiver receiver_;

@@ -33,7 +33,7 @@ struct ClientOptions {
   // Whether to carry datagrams over TCP while no route answers on UDP, or while the path MTU is
   // too small.
   bool has_tcp_fallback = true;
-  // A new handshake starts after every route has been silent for 1 to 1.5 times this long.
+  // A new handshake needs unanswered attempts over at least 1 to 1.25 times this long.
   Duration silence_timeout = 60s;
   std::optional<Nat64Prefix> nat64_prefix;  // Of the current network, if it is known.
 };
@@ -62,6 +62,8 @@ class ClientOutput {
   // For Transport::kTcp, uses or opens one connection per destination and flow ID.
   virtual void send_datagram(const SocketAddress& destination, Transport transport,
                              ByteView datagram) = 0;
+  // Later UDP datagrams should come from another source port.
+  virtual void replace_udp_sockets() {}
   // Must lead to one call of handle_handshake_success(), handle_handshake_failure() or
   // handle_admission().
   virtual void start_handshake(const HandshakeRequest& request) = 0;
@@ -83,6 +85,8 @@ struct ClientStatus {
   SocketAddress serving_address;  // The proxy through which the next message goes first.
   std::size_t answering_route_count = 0;
   bool is_probing = false;  // A keepalive is unanswered, so the route count may still change.
+  // Of the flows that replaced one at a proxy's request. The phone should then register again.
+  std::uint32_t requested_renewal_count = 0;
 };
 
 }  // namespace sigedge::client

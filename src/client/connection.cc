@@ -124,6 +124,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const CloseStream& event) { tcp_streams_.close_stream(event.stream_id); }
 
+  void perform_event(const ReplaceUdpSockets& /*event*/) { udp_carrier_.close_sockets(); }
   void perform_event(const ResolveNames& /*event*/) {
     resolver_.start_refresh(net::read_monotonic_time(), udp_carrier_.lacks_ipv4_route());
   }

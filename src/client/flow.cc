@@ -9,42 +9,40 @@ namespace {
 
 // AES-GCM's confidentiality limit for one key (RFC 9001 section 6.6).
 constexpr std::uint64_t kRenewalSequenceNumber = 1 << 23;
-constexpr RateLimit kStaleEpochKeepaliveLimit{.rate_per_s = 1, .burst = kRouteCount};
 
-// Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
-bool is_reply(const Frame& frame) {
-  return std::holds_alternative<AckFrame>(frame) ||
-         std::holds_alternative<KeepaliveReplyFrame>(frame) ||
-         std::holds_alternative<PathChallengeFrame>(frame) ||
-         std::holds_alternative<UnavailableFrame>(frame);
+std::uint32_t make_timestamp(MonotonicTime now) {
+  return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
 }
 
 }  // namespace
 
 Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
            const ClientOptions& options, RandomSource& random, ClientOutput& output,
-           IpVersion ip_version)
+           IpVersion ip_version, const Flow* previous)
     : options_(options),
-      random_(random),
       output_(output),
       id_(grant.flow_id),
       secret_(secret),
       renewal_key_(grant.renewal_key),
-      interval_(grant.keepalive.interval),
       expires_at_(grant.expires_at),
+      silence_timeout_(
+          random.generate_duration(options.silence_timeout, options.silence_timeout * 5 / 4)),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
       offset_sampled_at_(now),
-      ip_version_(ip_version),
-      has_standby_(grant.keepalive.has_standby),
-      silence_timeout_(std::chrono::ceil<Milliseconds32>(
-          random.generate_duration(options.silence_timeout, options.silence_timeout * 3 / 2))) {
+      // Random, so that all phones do not contact the same address at once.
+      discovery_address_index_(random.generate_u64()),
+      paths_(grant.keepalive, ip_version, options, routes_) {
   // The minimum bounds the handshake rate as a certificate, which caps the lifetime, runs out.
   const Duration lifetime =
       std::clamp<Duration>(grant.expires_at - grant.issued_at, 1s, kMaxFlowLifetime);
   renew_at_ = grant.issued_at + random.generate_duration(lifetime / 2, lifetime * 3 / 4);
-  apply_route_list(now, grant.routes);
-  request_mtu_check();
-  restart_keepalives(now);
+  if (previous != nullptr) paths_.inherit_state(previous->paths_);
+  // The grant has one proxy's time, which may have frozen.
+  if (previous != nullptr && previous->is_connected()) {
+    cluster_time_offset_ = std::max(cluster_time_offset_, previous->cluster_time_offset_);
+  }
+  apply_route_list(grant.routes);
+  paths_.record_network_change(now, random);
 }
 
 Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
@@ -64,58 +62,78 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (!reader.is_valid()) return DropReason::kMalformed;
 
   if (const auto* resync = find_frame<ResyncFrame>(received.frames)) {
-    route = apply_resync(*resync, header.epoch, echo);
-    if (route == nullptr) return DropReason::kReplay;
+    if (!apply_resync(now, *resync, header.epoch, echo, path)) return DropReason::kReplay;
     // The datagram predates the window that it opened, so nothing else in it may take effect.
-    received = {.has_changed_epoch = true};
-    has_resynced_ = true;
-  } else if (route == nullptr || echo < route->min_echo) {
-    // A proxy has a message for this phone, but needs a fresh datagram to echo (I6).
-    if (stale_epoch_limiter_.try_acquire(now, kStaleEpochKeepaliveLimit)) {
-      route != nullptr ? start_probe(now, *route) : handle_unknown_epoch(now);
-    }
-    return DropReason::kStaleEpoch;
-  } else if (!route->window.try_accept(header.sequence_number)) {
-    return DropReason::kReplay;
+    return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
   }
+  if (route == nullptr || echo < route->min_echo) {
+    paths_.record_prompt(route, echo);
+    return DropReason::kStaleEpoch;
+  }
+  if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;
 
   received.proxy_id = route->entry.proxy_id;
+  route->latest_echo = std::max(route->latest_echo, echo);
   route->is_epoch_confirmed = true;
-  route->is_loaded = true;
-  route->is_unresponsive = false;
-  route->is_alerted = false;
-  is_latest_probe_unanswered_ = false;
-  if (received.has_changed_epoch || std::ranges::any_of(received.frames, is_reply)) {
-    silence_deadline_ = kNoDeadline;
-    route->ack_deadline = kNoDeadline;
-  }
-  const bool was_silent = route->health == RouteHealth::kSilent;
-  update_route_health(now, *route, path, received);
-  received.has_recovered = was_silent && route->health != RouteHealth::kSilent;
-  idle_since_ = now;
-  handle_route_frames(now, received.frames);
-  activate_routes(now);
-  advance_mtu_check(now);
+  const bool was_connected = is_connected();
+  const bool was_unavailable = route->path.is_unavailable;
+  const Carrier previous_carrier = paths_.get_carrier();
+  handle_frames(now, *route, get_carrier(*route, path), received.frames);
+  received.has_changed_paths =
+      (!was_connected && is_connected()) || paths_.get_carrier() != previous_carrier ||
+      (!was_unavailable && find_frame<UnavailableFrame>(received.frames) != nullptr);
   return received;
 }
 
-void Flow::send_frame(ProxyId proxy_id, const Frame& frame) {
-  if (const Route* route = routes_.find_route(proxy_id)) {
-    send_frames(*route, get_transport(*route), {frame});
-  }
+void Flow::send_fragment(MonotonicTime now, ProxyId proxy_id, const Frame& fragment,
+                         const std::optional<GatewayNameFrame>& gateway_name) {
+  Route* route = routes_.find_route(proxy_id);
+  if (route == nullptr) return;
+  FrameList frames{fragment};
+  if (gateway_name) frames.emplace_back(*gateway_name);
+  send_frames(*route, paths_.get_carrier(), frames);
+  paths_.record_fragment_sent(now, *route);
+}
+
+void Flow::send_ack(ProxyId proxy_id, const AckFrame& ack) {
+  if (const Route* route = routes_.find_route(proxy_id))
+    send_frames(*route, paths_.get_carrier(), {ack});
 }
 
 void Flow::add_rtt_sample(ProxyId proxy_id, Duration rtt) {
-  if (Route* route = routes_.find_route(proxy_id)) route->rtt.add_sample(rtt);
+  if (Route* route = routes_.find_route(proxy_id)) route->path.rtt.add_sample(rtt);
+}
+
+void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
+  paths_.send_due_datagrams(now, has_pending_messages, *this);
+}
+
+void Flow::record_admission(std::size_t address_index) {
+  discovery_sequence_number_ = 0;
+  discovery_address_index_ = address_index + options_.proxy_addresses.size() - 1;
+  paths_.record_admission();
+}
+
+void Flow::close_routes() {
+  for (const Route& route : routes_) {
+    if (route.path.is_open) send_close(route);
+  }
+}
+
+MonotonicTime Flow::get_next_deadline() const {
+  return std::min(paths_.get_next_deadline(), to_monotonic_time(expires_at_));
 }
 
 bool Flow::is_expired(MonotonicTime now) const { return get_cluster_time(now) >= expires_at_; }
 
-bool Flow::is_connected() const { return routes_.count_routes(RouteHealth::kAnswering) != 0; }
-
 MonotonicTime Flow::get_renewal_deadline() const {
   if (sealer_.get_next_sequence_number() >= kRenewalSequenceNumber) return {};
   return to_monotonic_time(renew_at_);
+}
+
+MonotonicTime Flow::get_silence_deadline() const {
+  const std::optional<MonotonicTime> start = paths_.find_silence_start();
+  return start ? *start + silence_timeout_ : kNoDeadline;
 }
 
 Preamble Flow::make_preamble(MonotonicTime now) const {
@@ -123,55 +141,98 @@ Preamble Flow::make_preamble(MonotonicTime now) const {
 }
 
 PeerRoutes Flow::get_routes(MonotonicTime now) const {
-  PeerRoutes routes = routes_.rank_routes(now);
+  PeerRoutes routes = select_message_routes(routes_, paths_.get_ranking());
   routes.cluster_time = get_cluster_time(now);
-  routes.is_redundant &= has_standby_;
   return routes;
 }
 
 ClientStatus Flow::get_status() const {
-  ClientStatus status{.flow_id = id_,
-                      .answering_route_count = routes_.count_routes(RouteHealth::kAnswering)};
-  if (has_connected_) {
+  const Carrier carrier = paths_.get_carrier();
+  ClientStatus status{.transport = carrier.transport,
+                      .flow_id = id_,
+                      .answering_route_count = paths_.count_answering_paths(),
+                      .is_probing = std::ranges::any_of(routes_, &Path::is_probing, &Route::path)};
+  if (paths_.has_connected()) {
     status.connectivity = is_connected() ? Connectivity::kConnected : Connectivity::kInterrupted;
   }
-  if (const Route* preferred = routes_.get_preferred_route()) {
-    status.transport = get_transport(*preferred);
-    status.serving_address = get_address(*preferred);
+  if (const RouteIndexes ranked = paths_.get_ranking().ranked; !ranked.empty()) {
+    status.serving_address = get_address(routes_[ranked.front()], carrier.ip_version);
   }
-  for (const Route& route : routes_) status.is_probing |= route.is_probing();
   return status;
 }
 
-// Handles the frames that do not describe their own route. Invalidates pointers to routes.
-void Flow::handle_route_frames(MonotonicTime now, const FrameList& frames) {
+void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) {
+  FrameList frames;
+  if (keepalive.challenge_token) frames.emplace_back(PathResponseFrame{*keepalive.challenge_token});
+  frames.emplace_back(
+      KeepaliveFrame{make_timestamp(now), keepalive.requests_routes ? membership_digest_ : 0});
+  frames.emplace_back(keepalive.status);
+  if (!route.path.has_policy) {
+    frames.emplace_back(KeepalivePolicyFrame{paths_.get_interval().get_interval()});
+  }
+  send_frames(route, keepalive.carrier, frames);
+}
+
+// No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
+void Flow::send_discovery(MonotonicTime now) {
+  discovery_address_index_ = (discovery_address_index_ + 1) % options_.proxy_addresses.size();
+  discovery_sequence_number_ = sealer_.get_next_sequence_number();
+  Route route{.entry = {.address = get_configured_address(discovery_address_index_)}};
+  open_epoch(route, Epoch{});
+  send_keepalive(now, route, {paths_.get_carrier()});
+}
+
+void Flow::send_mtu_probe(const Route& route) {
+  send_frames(route, {Transport::kUdp, paths_.get_carrier().ip_version},
+              {make_mtu_probe(Direction::kUplink)});
+}
+
+void Flow::send_close(const Route& route) {
+  send_frames(route, paths_.get_carrier(), {CloseFrame{}});
+}
+
+bool Flow::has_both_ip_versions(const Route& route) {
+  infer_nat64_prefix();  // The configured names may have been resolved on a new network.
+  return get_address(route, IpVersion::kIpv4) != get_address(route, IpVersion::kIpv6);
+}
+
+// Invalidates pointers to routes.
+void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
+                         const FrameList& frames) {
+  paths_.record_datagram(now, route, carrier, frames);
+  if (const auto* reply = find_frame<KeepaliveReplyFrame>(frames)) {
+    const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
+    route.path.rtt.add_sample(rtt);
+    sample_clock(now, route, reply->cluster_time, rtt);
+  }
+
+  const ProxyId sender_id = route.entry.proxy_id;
+  const bool is_trusted = paths_.is_trusted(route);
   // The other frames refer to the new list, whatever their order.
-  if (const auto* frame = find_frame<RoutesFrame>(frames)) apply_route_list(now, frame->routes);
+  const auto* list = find_frame<RoutesFrame>(frames);
+  if (list != nullptr && is_trusted) apply_route_list(list->routes);
   for (const Frame& frame : frames) {
     if (const auto* alert = std::get_if<RouteAlertFrame>(&frame)) {
-      handle_route_alert(now, alert->proxy_id);
+      const bool has_returned =
+          list != nullptr &&
+          std::ranges::count(list->routes.entries, alert->proxy_id, &RouteEntry::proxy_id) != 0;
+      paths_.record_alert(sender_id, alert->proxy_id, is_trusted && !has_returned);
     } else if (const auto* alternate = std::get_if<AlternateRoutesFrame>(&frame)) {
       routes_.apply_alternate_routes(alternate->routes);
-    } else if (std::holds_alternative<MtuProbeFrame>(frame)) {
-      handle_mtu_probe_reply(now);
-    } else if (std::holds_alternative<LossNoticeFrame>(frame)) {
-      suspect_mtu(now);
+    } else if (std::holds_alternative<RenewFrame>(frame)) {
+      is_retired_ = true;
+      request_renewal();
     }
   }
 }
 
-void Flow::apply_route_list(MonotonicTime now, const RouteList& routes) {
+void Flow::apply_route_list(const RouteList& routes) {
   membership_digest_ = routes.membership_digest;
   if (routes.entries.empty()) return;
-  const ProxyIdList promoted_proxies = routes_.find_promoted_silent_routes(routes);
-  routes_.apply_route_list(routes);
+  if (routes_.apply_route_list(routes)) paths_.record_route_change();
   infer_nat64_prefix();
   for (Route& route : routes_) {
     if (route.min_echo == 0) open_epoch(route, route.entry.epoch);
-  }
-  for (const ProxyId proxy_id : promoted_proxies) {
-    Route& route = *routes_.find_route(proxy_id);
-    if (route.health == RouteHealth::kSilent && !route.is_probing()) start_probe(now, route);
   }
 }
 
@@ -183,35 +244,41 @@ void Flow::open_epoch(Route& route, const Epoch& epoch) {
   route.min_echo = sealer_.get_next_sequence_number();
 }
 
-// Returns the route that now has `epoch`. Returns nullptr if `trigger` predates the route's current
-// epoch, because a replayed resync would then set the route back to a dead epoch (I3).
-Route* Flow::apply_resync(const ResyncFrame& resync, const Epoch& epoch, std::uint64_t trigger) {
-  const bool is_discovery = trigger - discovery_sequence_number_ < discovery_datagram_count_;
+// Returns false if `trigger` predates the route's current epoch, because a replayed resync would
+// then set the route back to a dead epoch (I3).
+bool Flow::apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoch& epoch,
+                        std::uint64_t trigger, ArrivalPath path) {
+  const bool is_discovery = trigger != 0 && trigger == discovery_sequence_number_;
   Route* route = routes_.find_route(resync.proxy_id);
   if (route == nullptr && is_discovery) {
     route = &routes_.add_unlisted_route(
-        {resync.proxy_id, get_configured_address(discovery_address_index_), epoch});
+        {resync.proxy_id, get_configured_address(discovery_address_index_)});
   }
-  if (route == nullptr || trigger < route->min_echo) return nullptr;
+  if (route == nullptr || trigger < route->min_echo) return false;
   // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
   // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.
-  if (!is_discovery && route->entry.epoch == epoch) return nullptr;
+  const bool is_new_epoch = route->entry.epoch != epoch;
+  if (!is_discovery && !is_new_epoch) return false;
 
-  if (is_discovery && route->health == RouteHealth::kSilent) {
+  if (is_discovery && !route->path.is_responsive()) {
     route->configured_address_number = discovery_address_index_ + 1;
   }
   // Otherwise a replay of this resync could add the route again after it was removed.
-  if (is_discovery) discovery_datagram_count_ = 0;
+  if (is_discovery) discovery_sequence_number_ = 0;
   open_epoch(*route, epoch);
-  return route;
+  route->latest_echo = trigger;
+  route->is_epoch_confirmed = true;
+  has_resynced_ = true;
+  paths_.record_resync(now, *route, get_carrier(*route, path), is_new_epoch);
+  return true;
 }
 
-void Flow::send_frames(const Route& route, Transport transport, const FrameList& frames) {
+void Flow::send_frames(const Route& route, Carrier carrier, const FrameList& frames) {
   PlaintextBuffer plaintext_buffer;
   ByteWriter plaintext(plaintext_buffer);
   for (const Frame& frame : frames) write_frame(plaintext, frame);
   DatagramBuffer buffer;
-  output_.send_datagram(get_address(route), transport,
+  output_.send_datagram(get_address(route, carrier.ip_version), carrier.transport,
                         sealer_.seal_datagram(route.uplink_key, id_, route.entry.epoch,
                                               plaintext.get_written(), buffer));
 }
@@ -227,13 +294,12 @@ void Flow::infer_nat64_prefix() {
   }
 }
 
-// Returns an address in `ip_version_` if the route has one.
-SocketAddress Flow::get_address(const Route& route) const {
+SocketAddress Flow::get_address(const Route& route, IpVersion ip_version) const {
   if (route.configured_address_number != 0) {
     return get_configured_address(route.configured_address_number - 1);
   }
   const SocketAddress& address = route.entry.address;
-  if (get_ip_version(address) == ip_version_) return address;
+  if (get_ip_version(address) == ip_version) return address;
   if (route.alternate_address.port != 0) return route.alternate_address;
   const auto& prefix = options_.nat64_prefix ? options_.nat64_prefix : inferred_nat64_prefix_;
   if (!prefix || !address.ip.is_ipv4()) return address;
@@ -245,9 +311,11 @@ const SocketAddress& Flow::get_configured_address(std::size_t index) const {
   return options_.proxy_addresses[index % options_.proxy_addresses.size()];
 }
 
-Transport Flow::get_transport(const Route& route) const {
-  if (udp_state_ == UdpState::kAvoided) return Transport::kTcp;
-  return route.health == RouteHealth::kAnswering ? route.transport : working_transport_;
+// A route with an address in only one IP version uses it under either carrier.
+Carrier Flow::get_carrier(const Route& route, ArrivalPath path) const {
+  const IpVersion current = paths_.get_carrier().ip_version;
+  const bool is_current = path.ip_version == get_ip_version(get_address(route, current));
+  return {path.transport, is_current ? current : path.ip_version.value_or(current)};
 }
 
 }  // namespace sigedge::client

@@ -22,14 +22,6 @@ MonotonicTime Flow::to_monotonic_time(ClusterTime time) const {
   return MonotonicTime(time.time_since_epoch() - cluster_time_offset_);
 }
 
-void Flow::inherit_state(const Flow& previous) {
-  interval_.inherit_state(previous.interval_);
-  // The grant has one proxy's time, which may have frozen.
-  if (previous.is_connected()) {
-    cluster_time_offset_ = std::max(cluster_time_offset_, previous.cluster_time_offset_);
-  }
-}
-
 void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt) {
   if (rtt > kMaxClockSampleRtt) return;
   Duration offset = cluster_time.time_since_epoch() + rtt / 2 - now.time_since_epoch();
@@ -39,7 +31,7 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
     // Proxies that are behind by different amounts confirm only the smaller step.
     offset = max_rejected_offset_ = std::max(max_rejected_offset_, offset);
     if (!is_step_back_confirmed(now)) {
-      if (!was_behind) probe_answering_routes(now);
+      if (!was_behind) paths_.record_doubt();
       return;
     }
     for (Route& other : routes_) other.is_clock_behind = false;
@@ -55,13 +47,14 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
 // intervals in which no reply has supported the current offset.
 bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
-    return route.is_clock_behind && route.is_loaded && !route.is_unresponsive;
+    return route.is_clock_behind && route.path.is_open && route.path.is_responsive();
   });
   const bool has_other_source = std::ranges::any_of(routes_, [](const Route& route) {
-    return !route.is_clock_behind && route.health == RouteHealth::kAnswering;
+    return !route.is_clock_behind && route.path.is_answering();
   });
   return behind_count >= 2 || (has_resynced_ && !has_other_source) ||
-         now - offset_sampled_at_ >= std::max(2 * interval_.get_max_interval(), kMinClockStepDelay);
+         now - offset_sampled_at_ >=
+             std::max(2 * paths_.get_interval().get_max_interval(), kMinClockStepDelay);
 }
 
 }  // namespace sigedge::client

@@ -17,7 +17,6 @@ constexpr Duration kUnusedStreamTimeout = 3s;
 // TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers
 // as soon as the network does.
 constexpr Duration kStreamStallTimeout = 3s;
-constexpr RateLimit kStreamRecoveryLimit{.rate_per_s = 1, .burst = 3};
 // Every path carries segments of this size, also one that drops larger ones without an ICMP error.
 constexpr int kSafeSegmentSize = 536;
 // A timer that is this late shows that the device or the process was suspended.
@@ -74,9 +73,8 @@ void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::st
   if (stream.empty()) return;
   driver_events_.emplace_back(CloseStream{stream_id});
   // Its proxy cannot reach the phone any more.
-  if (stream.mapped().has_received && get_status().transport == Transport::kTcp &&
-      stream_recovery_limiter_.try_acquire(now, kStreamRecoveryLimit)) {
-    client_->handle_network_change(now);
+  if (stream.mapped().has_received && get_status().transport == Transport::kTcp) {
+    client_->handle_stream_loss(now);
   }
 }
 

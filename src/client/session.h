@@ -6,7 +6,6 @@
 #include <memory>
 #include <set>
 
-#include "base/rate_limiter.h"
 #include "client/client.h"
 #include "client/session_events.h"
 #include "sip/request_filter.h"
@@ -95,6 +94,7 @@ class Session final : private ClientOutput {
 
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
+  void replace_udp_sockets() override { driver_events_.emplace_back(ReplaceUdpSockets{}); }
   void start_handshake(const HandshakeRequest& request) override;
   void deliver_message(ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
@@ -125,7 +125,6 @@ class Session final : private ClientOutput {
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;
   std::map<StreamId, DatagramStream> streams_;
-  RateLimiter stream_recovery_limiter_;
   Duration keepalive_interval_{};
   MonotonicTime expiry_report_deadline_ = kNoDeadline;
   bool has_reported_expiry_ = false;

@@ -56,8 +56,11 @@ struct CloseStream {
 // The configured names, and the NAT64 prefix, may have changed.
 struct ResolveNames {};
 
+// Their source ports may be blocked.
+struct ReplaceUdpSockets {};
+
 using SessionEvent = std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
                                   CertificateExpiring, SendDatagram, OpenStream, WriteStream,
-                                  CloseStream, ResolveNames>;
+                                  CloseStream, ResolveNames, ReplaceUdpSockets>;
 
 }  // namespace sigedge::client

@@ -166,8 +166,9 @@ void MessageSender::retry_route(MonotonicTime now, const EndpointId& peer, Proxy
   });
 }
 
-void MessageSender::restart_messages(MonotonicTime now, const EndpointId& peer) {
+void MessageSender::resend_overdue_messages(MonotonicTime now, const EndpointId& peer) {
   visit_messages(peer, [&](PendingMessage& message) {
+    if (message.first_sent_at && !message.has_timed_out) return;
     remove_current_proxies(message);
     message.tried_proxies.clear();
     try_next_routes(now, message, link_.get_routes(now, peer));
@@ -208,12 +209,18 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     ++message.forwarded_copy_count;
     set_timer(message,
               now + compute_timeout(link_.get_routes(now, message.peer), message.timeout_count));
+    link_.handle_transmission(message.peer, {.kind = TransmissionKind::kRepair,
+                                             .proxy_id = message.repair_proxy,
+                                             .message_number = message.number,
+                                             .message = message.content,
+                                             .gateway_id = message.gateway_id});
     return send_missing_fragments(message, message.repair_proxy);
   }
 
   if (!message.current_proxies.empty() && !std::exchange(message.has_timed_out, true)) {
     message.has_lost_both_copies = message.current_proxies.size() > 1;
-    ++peers_.at(message.peer).timed_out_count;
+    // Without a round-trip sample, the timeout may only have been too short.
+    if (message.has_rtt_estimate) ++peers_.at(message.peer).timed_out_count;
   }
   for (const ProxyId proxy_id : message.current_proxies) {
     link_.handle_route_timeout(now, message.peer, proxy_id);
@@ -247,34 +254,43 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
 bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
                                     const PeerRoutes& routes) {
   const bool is_first = !message.first_sent_at;
+  ProxyIdList tried_proxies = message.tried_proxies;
+  std::optional<ProxyId> first_proxy;
   if (message.current_proxies.empty()) {
-    const std::optional<ProxyId> proxy_id = find_untried_route(
-        routes, count_eligible_routes(routes, message.timeout_count), message.tried_proxies);
-    if (!proxy_id) return false;
-    if (is_first) {
-      message.first_sent_at = now;
-      message.deadline = routes.cluster_time + (message.expires_at - now);
-      message.has_rtt_estimate = routes.rtt.has_estimate();
+    first_proxy = find_untried_route(routes, count_eligible_routes(routes, message.timeout_count),
+                                     tried_proxies);
+    if (!first_proxy) return false;
+    tried_proxies.push_back(*first_proxy);
+  }
+  std::optional<ProxyId> second_proxy;
+  if (routes.is_redundant && message.current_proxies.size() < 2 && !message.has_timed_out) {
+    const PeerMessages& peer = peers_.at(message.peer);
+    if (!is_congested(peer.timed_out_count, peer.messages.size())) {
+      second_proxy =
+          find_untried_route(routes, routes.proxies.size() - routes.silent_count, tried_proxies);
     }
-    message.repair_state = RepairState::kNone;
-    set_timer(message, now + compute_timeout(routes, message.timeout_count));
-    send_copy(message, *proxy_id,
-              is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission);
   }
 
-  if (routes.is_redundant && message.current_proxies.size() == 1 && !message.has_timed_out) {
-    const PeerMessages& peer = peers_.at(message.peer);
-    const std::optional<ProxyId> proxy_id = find_untried_route(
-        routes, routes.proxies.size() - routes.silent_count, message.tried_proxies);
-    if (proxy_id && !is_congested(peer.timed_out_count, peer.messages.size())) {
-      send_copy(message, *proxy_id, TransmissionKind::kSecondCopy);
-    }
+  if (is_first) {
+    message.first_sent_at = now;
+    message.deadline = routes.cluster_time + (message.expires_at - now);
+    message.has_rtt_estimate = routes.rtt.has_estimate();
+    message.gateway_id = routes.gateway_id;
   }
+  if (first_proxy) {
+    message.repair_state = RepairState::kNone;
+    set_timer(message, now + compute_timeout(routes, message.timeout_count));
+    send_copy(message, *first_proxy,
+              is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission,
+              second_proxy ? 2 : 1);
+  }
+  if (second_proxy) send_copy(message, *second_proxy, TransmissionKind::kSecondCopy, 2);
   if (is_first) message.sampled_proxies = message.current_proxies;
   return true;
 }
 
-void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind) {
+void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,
+                              std::uint8_t copy_count) {
   if (kind == TransmissionKind::kRetransmission) ++retransmission_count_;
   if (kind == TransmissionKind::kSecondCopy) ++second_copy_count_;
   ++message.forwarded_copy_count;
@@ -282,8 +298,8 @@ void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, Transmi
   message.tried_proxies.push_back(proxy_id);
   message.current_proxies.push_back(proxy_id);
   if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
-  link_.handle_transmission(
-      message.peer, {kind, proxy_id, message.number, message.content, message.timeout_count});
+  link_.handle_transmission(message.peer, {kind, proxy_id, message.number, message.content,
+                                           message.timeout_count, copy_count, message.gateway_id});
   send_missing_fragments(message, proxy_id);
 }
 
@@ -329,7 +345,7 @@ void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome)
 
   const auto peer = peers_.find(message.peer);
   if (peer->second.copies) remove_current_proxies(message);
-  if (message.has_timed_out) --peer->second.timed_out_count;
+  if (message.has_timed_out && message.has_rtt_estimate) --peer->second.timed_out_count;
   peer->second.messages.erase(number);
   if (peer->second.messages.empty()) peers_.erase(peer);
   if (peers_.empty()) peers_ = {};  // An idle sender holds no memory.

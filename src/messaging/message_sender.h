@@ -24,12 +24,14 @@ struct PeerRoutes {
   // and only a message's first retransmissions.
   std::size_t silent_count = 0;
   Duration min_timeout{};
+  std::optional<GatewayId> gateway_id;  // That a phone's new message names.
 };
 
 enum class TransmissionKind : std::uint8_t {
   kFirst,
   kSecondCopy,  // While another copy is in flight.
   kRetransmission,
+  kRepair,  // Of the fragments that the receiver reported missing.
 };
 
 struct Transmission {
@@ -37,7 +39,9 @@ struct Transmission {
   ProxyId proxy_id{};
   std::uint64_t message_number = 0;
   ByteView message;
-  int timeout_count = 0;
+  int timeout_count = 0;        // 0 for a repair.
+  std::uint8_t copy_count = 1;  // Of the copies in flight, once this one and its twin are sent.
+  std::optional<GatewayId> gateway_id;  // Of the routes of the first transmission.
 };
 
 // What differs between a phone's and a gateway's MessageSender. No method may call back into it.
@@ -47,8 +51,8 @@ class SenderLink {
 
   virtual PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) = 0;
   virtual void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) = 0;
-  virtual void handle_route_timeout(MonotonicTime now, const EndpointId& peer,
-                                    ProxyId proxy_id) = 0;
+  virtual void handle_route_timeout(MonotonicTime /*now*/, const EndpointId& /*peer*/,
+                                    ProxyId /*proxy_id*/) {}
   // Returns false to postpone the retransmission of a message that has timed out.
   virtual bool admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*peer*/,
                                     int /*previous_timeout_count*/) {
@@ -65,7 +69,7 @@ class SenderLink {
     return SendOutcome::kTimedOut;
   }
   // A message has no route, or has timed out on all of them.
-  virtual void handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) = 0;
+  virtual void handle_routes_exhausted(MonotonicTime /*now*/, const EndpointId& /*peer*/) {}
   virtual void complete_send(const EndpointId& peer, std::uint64_t message_number,
                              SendOutcome outcome, Bytes message) = 0;
 };
@@ -97,8 +101,9 @@ class MessageSender {
   // `proxy_id` has become usable. Resends at once the messages that it discarded, and those that
   // have no route or have exhausted theirs.
   void retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
-  // Resends every message for `peer` at once, starting again from its best route.
-  void restart_messages(MonotonicTime now, const EndpointId& peer);
+  // Sends at once, through the best route, the messages for `peer` that are unsent or have timed
+  // out.
+  void resend_overdue_messages(MonotonicTime now, const EndpointId& peer);
   // Completes every message for `peer`, with SendOutcome::kUnreachable if no proxy forwarded it.
   void abandon_messages(const EndpointId& peer);
   // Completes with SendOutcome::kNoTrunk the messages for `peer` that have SendOptions::fails_fast,
@@ -130,6 +135,7 @@ class MessageSender {
     // Set by the first transmission.
     std::optional<MonotonicTime> first_sent_at;
     ClusterTime deadline;
+    std::optional<GatewayId> gateway_id;
     ProxyIdList sampled_proxies;  // Those that it used, and no later one did.
 
     ProxyIdList current_proxies;   // From which an acknowledgement is expected; at most two.
@@ -162,7 +168,8 @@ class MessageSender {
   // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
   // it has tried every route.
   bool try_next_routes(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
-  void send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind);
+  void send_copy(PendingMessage& message, ProxyId proxy_id, TransmissionKind kind,
+                 std::uint8_t copy_count);
   void send_missing_fragments(const PendingMessage& message, ProxyId proxy_id);
   // Returns whether `proxy_id` was one of the message's current proxies.
   bool remove_current_proxy(PendingMessage& message, ProxyId proxy_id);

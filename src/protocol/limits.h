@@ -31,6 +31,9 @@ inline constexpr std::size_t kMaxApplicationMessageSize = 65'536;
 inline constexpr std::size_t kMaxMessageSize = kFragmentSize * kMaxFragmentCount;
 using timing::kSendTimeout;
 
+// A smaller message fits the MTU of every path.
+inline constexpr std::size_t kMinSizeForMtuLoss = 400;
+
 inline constexpr std::size_t kRouteCount = 3;
 
 inline constexpr std::size_t kMaxIdentitySize = 112;

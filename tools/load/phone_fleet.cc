@@ -28,8 +28,8 @@ bool has_answered(const client::Client& client, const SocketAddress& proxy_addre
   const client::RouteTable* const routes = client.find_route_table();
   return routes != nullptr &&
          std::any_of(routes->begin(), routes->end(), [&](const client::Route& route) {
-           return route.entry.address == proxy_address &&
-                  route.health == client::RouteHealth::kAnswering && !route.is_probing();
+           return route.entry.address == proxy_address && route.path.is_answering() &&
+                  route.path.validation == client::Path::Validation::kComplete;
          });
 }
 
@@ -369,7 +369,7 @@ checker::PhoneRoutes PhoneFleet::get_routes(const client::Client& client) const 
   if (table == nullptr) return routes;
   for (const client::Route& route : *table) {
     if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
-      routes.add_route(*proxy_index, route.health == client::RouteHealth::kAnswering);
+      routes.add_route(*proxy_index, route.path.is_answering());
     }
   }
   return routes;

@@ -74,6 +74,9 @@ sigedge_event convert_session_event(const SessionEvent& session_event) {
           [](const MessageReceived& event) { return make_message_event(event.message); },
           [](const StatusChanged&) { return sigedge_event{.type = SIGEDGE_EVENT_STATUS_CHANGED}; },
           [](const ResolveNames&) { return sigedge_event{.type = SIGEDGE_EVENT_RESOLVE_NAMES}; },
+          [](const ReplaceUdpSockets&) {
+            return sigedge_event{.type = SIGEDGE_EVENT_REPLACE_UDP_SOCKETS};
+          },
           [](const SendDatagram& event) {
             return sigedge_event{.type = SIGEDGE_EVENT_SEND_DATAGRAM,
                                  .message = event.datagram.data(),

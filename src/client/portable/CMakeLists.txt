@@ -36,7 +36,8 @@ set(sources
   sip/message sip/request_filter sip/request_repeater sip/response sip/syntax
   net/certificate net/external_key net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
-  client/flow_keepalive client/flow_mtu client/handshake client/nat64 client/route_table
+  client/path_evidence client/path_ranking client/path_schedule
+  client/handshake client/nat64 client/route_table
   client/session
   client/library/conversions client/library/failure_guard client/library/session_api)
 if(WIN32)

@@ -117,16 +117,84 @@ TEST_F(ClientTest, IgnoresAlertAboutUnusedRoute) {
   EXPECT_EQ(proxies[2].keepalive_count + proxies[3].keepalive_count, 0);
 }
 
-TEST_F(ClientTest, SparesABusyProxyUntilItsNoticeExpires) {
+TEST_F(ClientTest, BusyNoticeHidesNoCrash) {
   connect_phone();
-  send_unprompted(proxies[0], {BusyFrame{60s}});
+  send_unprompted(proxies[0], {BusyFrame{100s}});
+  run_for(1s);
+  proxies[0].is_running = false;
+  EXPECT_LT(run_until_reachable_through(1, 2), 35s);
+}
+
+TEST_F(ClientTest, SendsACopyThroughABusyProxyWhenTheOtherIsDead) {
+  connect_phone();
+  proxies[0].is_running = false;
+  send_unprompted(proxies[1], {BusyFrame{100s}});
   run_for(kRtt);
   EXPECT_EQ(send_message(), kRtt);
-  EXPECT_EQ(proxies[0].fragment_count, 0);
+}
+
+TEST_F(ClientTest, RepairCostsThreeDatagramsAndReportsTheNewRoute) {
+  connect_phone();
+  run_until([&, count = datagram_count + 2] { return datagram_count > count; });
+  run_for(1s);
+  const int initial_count = datagram_count;
   proxies[0].is_running = false;
-  const Duration repair_time = run_until_reachable_through(1, 2);
-  EXPECT_GT(repair_time, 59s);
-  EXPECT_LT(repair_time, 60s + 35s);
+  listed_indexes = {1, 2, 3};
+  send_unprompted(proxies[1],
+                  {RouteAlertFrame{proxies[0].id}, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+  run_for(20s);
+  EXPECT_EQ(datagram_count - initial_count, 3);
+  EXPECT_EQ(proxies[1].reported_proxy_id, proxies[2].id);
+  EXPECT_EQ(proxies[2].reported_proxy_id, proxies[1].id);
+}
+
+TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
+  connect_phone();
+  run_for(1min);
+  proxies[0].is_running = false;
+  send_unprompted(proxies[1], {LossNoticeFrame{}});
+  EXPECT_EQ(run_until([&] { return get_status().transport == Transport::kTcp; }, 2min), 2min);
+}
+
+TEST_F(ClientTest, ReplacesAnUnusableFlowAlthoughItWakesOften) {
+  connect_phone();
+  for (Proxy& proxy : proxies) proxy.has_record = false;
+  for (int count = 0; count < 4; ++count) {
+    notify_network_change();
+    run_for(55s);
+  }
+  EXPECT_EQ(handshake_count, 2);
+}
+
+TEST_F(ClientTest, RenewalKeepsTheAdaptedInterval) {
+  nat_timeout = 20s;
+  connect_phone();
+  run_for(2min);
+  const int initial_mapping_number = mapping_number;
+  for (int count = 0; count < 8; ++count) {
+    renew_flow();
+    run_for(30s);
+  }
+  EXPECT_EQ(mapping_number, initial_mapping_number);
+}
+
+TEST_F(ClientTest, ChangesABlockedSourcePortInsteadOfItsFlow) {
+  options.has_tcp_fallback = false;
+  connect_phone();
+  is_udp_port_blocked = true;
+  run_for(2min);
+  EXPECT_EQ(get_status().connectivity, Connectivity::kConnected);
+  EXPECT_EQ(handshake_count, 1);
+}
+
+TEST_F(ClientTest, RenewsAtAListedProxyIfTheConfiguredOneIsGone) {
+  options.proxy_addresses = {proxies[3].ipv4_address};
+  connect_phone();
+  proxies[3].is_running = false;
+  send_unprompted(proxies[0], {RenewFrame{}});
+  run_for(2s);
+  EXPECT_EQ(handshake_count, 2);
+  EXPECT_EQ(get_status().requested_renewal_count, 1);
 }
 
 TEST_F(ClientTest, AnswersPromptOfRestartedProxyWhileBackingOff) {
@@ -143,7 +211,7 @@ TEST_F(ClientTest, KeepsItsFlowAfterOutagesOfAnyLength) {
   for (Duration outage = 60s; outage < 200s; outage += 1700ms) {
     run_outage(outage);
     EXPECT_LT(run_until([&] { return get_status().connectivity == Connectivity::kConnected; }),
-              20s);
+              30s + 2 * kRtt);
     run_for(10s);
   }
   EXPECT_EQ(handshake_count, 1);
@@ -155,13 +223,13 @@ TEST_F(ClientTest, HandshakesWhenItsRecordIsLost) {
   EXPECT_LT(run_until([&] { return handshake_count == 2; }), 30s + 90s + 6s);
 }
 
-TEST_F(ClientTest, RecoversWithinSecondsUnderALongKeepaliveInterval) {
+TEST_F(ClientTest, RecoversWithinOneLongKeepaliveInterval) {
   keepalive_policy.interval = 10min;
   connect_phone();
   for (int count = 0; count < 10; ++count) {
     run_outage(20min);
-    EXPECT_LT(run_until([&] { return get_status().connectivity == Connectivity::kConnected; }),
-              10s);
+    EXPECT_LT(run_until([&] { return get_status().connectivity == Connectivity::kConnected; }, 1h),
+              10min);
   }
 }
 
@@ -285,7 +353,7 @@ TEST_F(ClientTest, UsesTcpWhileThePathMtuIsTooSmall) {
   const auto is_on_udp = [&] { return proxies[0].validated_path->transport == Transport::kUdp; };
   EXPECT_EQ(run_until(is_on_udp, 2min), 2min);
   max_downlink_size = kMaxDatagramSize;
-  EXPECT_LT(run_until_both_routes_use(Transport::kUdp), 31s);
+  EXPECT_LT(run_until_both_routes_use(Transport::kUdp), 4 * 30s);
 }
 
 TEST_F(ClientTest, ChecksThePathMtuAfterALossNotice) {

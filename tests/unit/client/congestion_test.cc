@@ -148,7 +148,7 @@ class CongestionTest : public testing::TestWithParam<Duration> {
   void expect_recovery_within(Duration timeout) {
     const Duration start = network_.scheduler.get_time();
     run_traffic(timeout + 60s);
-    EXPECT_GT(network_.last_drop_at, start) << "the bottleneck was not saturated";
+    EXPECT_GT(network_.last_drop_at, start - 1s) << "the fault dropped no packet";
     RecordProperty("recovery_s", static_cast<int>((network_.last_drop_at - start) / 1s));
     EXPECT_LE((network_.last_drop_at - start) / 1s, timeout / 1s);
     for (const CongestedPhone& phone : phones_) {

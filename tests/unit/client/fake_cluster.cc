@@ -39,6 +39,16 @@ void FakeCluster::notify_network_change() {
   run_timers();
 }
 
+void FakeCluster::renew_flow() {
+  client_.renew_flow(get_time());
+  run_timers();
+}
+
+void FakeCluster::deliver_datagram(ByteView datagram, ArrivalPath path) {
+  client_.handle_datagram(get_time(), datagram, path);
+  run_timers();
+}
+
 void FakeCluster::restart_proxy(Proxy& proxy) {
   ++proxy.epoch.bytes.back();
   proxy.is_running = true;
@@ -66,6 +76,8 @@ RouteList FakeCluster::make_route_list(IpVersion ip_version) const {
 void FakeCluster::send_datagram(const SocketAddress& destination, Transport transport,
                                 ByteView datagram) {
   if (get_time() - std::exchange(last_sent_at_, get_time()) > nat_timeout) ++mapping_number;
+  ++datagram_count;
+  if (is_lost() || (transport == Transport::kUdp && is_udp_port_blocked)) return;
   if (datagram.size() == kMaxDatagramSize) ++mtu_probe_count;
   if (transport == Transport::kTcp ? !has_tcp : datagram.size() > max_uplink_size) return;
   const SourcePath source{mapping_number, transport, get_ip_version(destination)};
@@ -137,9 +149,13 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     ++proxy.keepalive_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
                                            get_cluster_time() + proxy.clock_error, is_validated});
+    proxy.reported_proxy_id = find_frame<PhoneStatusFrame>(frames)->other_proxy_id;
+    if (proxy.offer) reply.emplace_back(*proxy.offer);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
     ++proxy.fragment_count;
+    const auto* name = find_frame<GatewayNameFrame>(frames);
+    proxy.gateway_name = name != nullptr ? std::optional(*name) : std::nullopt;
     latest_message_deadline = fragment->deadline;
     if (proxy.has_gateway && is_gateway_acknowledging)
       reply.emplace_back(AckFrame{fragment->message_id});
@@ -166,9 +182,10 @@ void FakeCluster::send_downlink(const Proxy& proxy, const SourcePath& path, std:
   const AeadKey key = derive_traffic_key({}, Direction::kDownlink, flow_id_, proxy.epoch);
   const ByteView datagram = sealer_.seal_datagram(key, flow_id_, proxy.epoch, plaintext, buffer);
   if (path.transport == Transport::kUdp && datagram.size() > max_downlink_size) return;
-  scheduler_.schedule_task(kRtt / 2, [this, path, bytes = copy_bytes(datagram)] {
-    client_.handle_datagram(get_time(), bytes, {path.transport, path.ip_version});
-    run_timers();
+  latest_downlink_datagram = copy_bytes(datagram);
+  if (is_lost()) return;
+  scheduler_.schedule_task(kRtt / 2, [this, path, bytes = latest_downlink_datagram] {
+    deliver_datagram(bytes, {path.transport, path.ip_version});
   });
 }
 

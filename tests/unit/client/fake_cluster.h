@@ -33,11 +33,15 @@ class FakeCluster : private ClientOutput {
     bool has_record = true;
     bool has_gateway = true;
     bool is_version_1 = false;  // Skips KeepalivePolicyFrame and MtuProbeFrame.
+    // Empty for a proxy without the path extension.
+    std::optional<GatewayOfferFrame> offer = GatewayOfferFrame{false, {GatewayId{1}, GatewayId{2}}};
     Duration clock_error{};
     std::optional<SourcePath> validated_path;
     std::uint64_t highest_sequence_number = 0;
     int keepalive_count = 0;
     int fragment_count = 0;
+    ProxyId reported_proxy_id{};
+    std::optional<GatewayNameFrame> gateway_name;  // Beside the latest fragment.
   };
 
   FakeCluster();
@@ -51,6 +55,8 @@ class FakeCluster : private ClientOutput {
   Duration send_message(std::size_t size = 500);
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
   void notify_network_change();
+  void renew_flow();
+  void deliver_datagram(ByteView datagram, ArrivalPath path = {});
   static void restart_proxy(Proxy& proxy);
 
   // Returns whether a datagram from `proxy` would reach the phone.
@@ -68,12 +74,16 @@ class FakeCluster : private ClientOutput {
   bool has_ipv4 = true;
   bool has_ipv6 = true;
   bool has_tcp = true;
+  bool is_udp_port_blocked = false;                // Until the phone replaces its sockets.
+  int loss_percent = 0;                            // Each way.
   std::size_t max_uplink_size = kMaxDatagramSize;  // On UDP.
   std::size_t max_downlink_size = kMaxDatagramSize;
   Duration nat_timeout = 1h;
   int mapping_number = 0;  // Counts the changes of the phone's public address.
 
   int handshake_count = 0;
+  int datagram_count = 0;
+  Bytes latest_downlink_datagram;
   int mtu_probe_count = 0;
   ClusterTime latest_message_deadline;
   [[nodiscard]] ClusterTime get_cluster_time() const {
@@ -83,11 +93,13 @@ class FakeCluster : private ClientOutput {
  private:
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
+  void replace_udp_sockets() override { is_udp_port_blocked = false; }
   void start_handshake(const HandshakeRequest& request) override;
   void deliver_message(ByteView /*message*/) override {}
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
   void run_timers();
+  bool is_lost() { return static_cast<int>(random_.generate_u64() % 100) < loss_percent; }
   void answer_datagram(Proxy& proxy, const SourcePath& source, ByteView datagram);
   FrameList answer_frames(Proxy& proxy, const SourcePath& source, const FrameList& frames);
   void send_downlink(const Proxy& proxy, const SourcePath& path, std::uint64_t echo,

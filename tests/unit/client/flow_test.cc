@@ -40,7 +40,7 @@ TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
     const ByteView datagram = sealer.seal_datagram(key, {}, epoch, plaintext, datagram_buffer);
     ASSERT_TRUE(
         flow.receive_datagram(now, decode_datagram_header(datagram).value(), datagram, {}, buffer));
-    flow.handle_timeout(now);
+    flow.send_due_datagrams(now, false);
   }
   EXPECT_TRUE(output.has_used_tcp);
 }

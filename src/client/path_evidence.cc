@@ -1,0 +1,299 @@
+// The part of PathModel that records evidence. It sends nothing.
+
+#include <algorithm>
+#include <utility>
+
+#include "client/path_model.h"
+
+namespace sigedge::client {
+namespace {
+
+constexpr int kTimeoutsBeforeFailure = 3;
+constexpr int kAttemptsAfterAdmission = 4;
+constexpr Duration kAckGracePeriod = 2s;
+
+// Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
+bool is_reply(const Frame& frame) {
+  return std::holds_alternative<AckFrame>(frame) ||
+         std::holds_alternative<KeepaliveReplyFrame>(frame) ||
+         std::holds_alternative<PathChallengeFrame>(frame) ||
+         std::holds_alternative<UnavailableFrame>(frame);
+}
+
+}  // namespace
+
+void PathModel::inherit_state(const PathModel& previous) {
+  interval_.inherit_state(previous.interval_);
+  if (previous.count_answering_paths() == 0) return;
+  carrier_ = previous.carrier_;
+  is_udp_too_small_ = previous.is_udp_too_small_;
+}
+
+void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier,
+                                const FrameList& frames) {
+  Path& path = route.path;
+  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
+  const auto* challenge = find_frame<PathChallengeFrame>(frames);
+  const auto* offer = find_frame<GatewayOfferFrame>(frames);
+  path.is_open = true;
+  if (offer != nullptr || reply != nullptr) {
+    const bool was_minority = path.is_minority();
+    path.offer = offer != nullptr ? std::optional(*offer) : std::nullopt;
+    path.lacks_extension = offer == nullptr;
+    if (path.has_answered && path.is_minority() != was_minority) record_route_change();
+  }
+  if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
+    path.has_policy = true;
+    interval_.set_min_interval(policy->min_interval);
+  }
+  if (find_frame<LossNoticeFrame>(frames) != nullptr) record_large_message_loss();
+  if (find_frame<MtuProbeFrame>(frames) != nullptr) {
+    size_check_ = {};
+    is_udp_too_small_ = false;
+    change_carrier({Transport::kUdp, carrier_.ip_version});
+  }
+
+  if (std::ranges::any_of(frames, is_reply)) {
+    if (carrier != carrier_) record_other_carrier(route, carrier, challenge);
+    // An answer to a challenge on another carrier would move the proxy's downlink there.
+    if (carrier != carrier_) return;
+    if (challenge != nullptr) record_challenge(now, route, *challenge);
+    record_reply(now, route);
+
+    const bool is_acknowledgement = find_frame<AckFrame>(frames) != nullptr;
+    const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
+    if (is_unavailable || is_acknowledgement || reply != nullptr)
+      path.is_unavailable = is_unavailable;
+    const bool is_validated = reply != nullptr ? reply->is_path_validated : is_acknowledgement;
+    if (is_validated && challenge == nullptr) record_answer(path);
+  }
+  idle_since_ = now;
+}
+
+void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
+  if (count_answering_paths() == 0) change_carrier(carrier);
+  if (is_new_epoch) budget_.add_datagrams(ControlBudget::kEpochChange);
+  record_reply(now, route);
+  route.path.is_open = true;
+  route.path.is_unavailable = false;
+  route.path.validation = Path::Validation::kPending;
+  route.path.request_keepalive(Priority::kRepair);
+}
+
+void PathModel::record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed) {
+  if (Route* sender = routes_.find_route(sender_id)) sender->path.reported_proxy_id = lost_id;
+  Route* lost = routes_.find_route(lost_id);
+  if (lost == nullptr || (!lost->path.is_open && lost->path.probe_count == 0)) return;
+  lost->path.has_failed |= has_failed;
+  if (lost->is_listed) lost->path.request_keepalive(Priority::kRoutine);
+}
+
+void PathModel::record_prompt(const Route* sender, std::uint64_t echo) {
+  // Replays can spend what this priority allows, which matters only while there is a path to lose.
+  const Priority priority = count_answering_paths() == 0 ? Priority::kAnswer : Priority::kRoutine;
+  for (Route& route : routes_) {
+    const bool was_contacted = route.path.is_open || route.path.probe_count != 0;
+    if ((sender == nullptr ? was_contacted : sender == &route) &&
+        (echo == 0 || echo >= route.latest_echo)) {
+      route.path.request_keepalive(priority);
+    }
+  }
+}
+
+// The other copy may complete the message, so its timeout would not reveal that this path failed.
+void PathModel::record_fragment_sent(MonotonicTime now, Route& route) {
+  Path& path = route.path;
+  if (path.reply_deadline != kNoDeadline) return;
+  path.reply_deadline = std::max({now + 2 * path.rtt.get_timeout(0),
+                                  now + compute_probe_timeout(path), path.min_ack_deadline});
+  next_deadline_ = std::min(next_deadline_, path.reply_deadline);
+}
+
+void PathModel::record_large_message_loss() {
+  if (carrier_.transport == Transport::kTcp) return;
+  size_check_.request = std::min(size_check_.request, Priority::kSuspicion);
+}
+
+// The count of unanswered attempts continues, or a phone that often sleeps would never replace an
+// unusable flow.
+void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
+  record_timeouts(now);
+  for (Route& route : routes_) {
+    Path& path = route.path;
+    if (!path.is_answering()) path = {.is_open = path.is_open};
+    path.is_probing = false;
+    path.reply_deadline = kNoDeadline;
+  }
+  request_validations();
+  budget_.add_new_network();
+  surplus_deadline_ = now + interval_.get_interval();
+  size_check_ = {.request = Priority::kRoutine};
+  is_udp_too_small_ &= carrier_.transport == Transport::kTcp;
+  is_carrier_confirmed_ = false;
+  search_count_ = 0;
+  search_at_ = {};
+  idle_since_ = kNoDeadline;
+  // The random phase spreads the keepalives of phones that connect or wake together.
+  round_deadline_ = now + random.generate_duration(1us, get_round_period());
+}
+
+void PathModel::record_admission() {
+  is_admitted_ = true;
+  is_discovery_due_ = true;
+  max_unanswered_count_ = unanswered_count_ + kAttemptsAfterAdmission;
+  search_count_ = 0;
+  search_at_ = {};
+}
+
+void PathModel::record_doubt() {
+  for (Route& route : routes_) {
+    if (route.path.is_answering()) route.path.request_keepalive(Priority::kSuspicion);
+  }
+}
+
+std::size_t PathModel::count_answering_paths() const {
+  return std::ranges::count_if(routes_, &Path::is_answering, &Route::path);
+}
+
+bool PathModel::is_trusted(const Route& route) const {
+  if (!route.path.is_minority()) return true;
+  const RouteIndexes active = get_ranking().active;
+  return active.empty() || &routes_[active.front()] == &route;
+}
+
+std::optional<MonotonicTime> PathModel::find_silence_start() const {
+  if (unanswered_count_ < max_unanswered_count_) return std::nullopt;
+  return first_timeout_at_;
+}
+
+void PathModel::record_reply(MonotonicTime now, Route& route) {
+  if (unanswered_count_ != 0) {
+    const bool was_silent = get_ranking().is_silent;
+    for (Route& other : routes_) {
+      if (other.path.unanswered_count == 0 || std::exchange(other.path.is_suspect, true) ||
+          !was_silent)
+        continue;
+      // Its timeouts during the silence are no evidence against it.
+      other.path.unanswered_count = other.path.probe_count = 1;
+      other.path.retry_at = now;
+    }
+    unanswered_count_ = search_count_ = 0;
+    max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
+    is_admitted_ = is_discovery_due_ = false;
+    search_at_ = {};
+    deferred_challenge_.reset();
+  }
+  Path& path = route.path;
+  path.has_answered &= !std::exchange(path.has_failed, false);
+  // The timeout was not this path's fault, and the next ones probably have the same cause.
+  if (std::exchange(path.unanswered_count, 0) != 0) path.min_ack_deadline = now + kAckGracePeriod;
+  path.is_suspect = false;
+  path.is_probing = false;
+  path.reply_deadline = kNoDeadline;
+  path.retry_at = now + compute_probe_timeout(path) + compute_retry_pause(path.probe_count + 1);
+}
+
+void PathModel::record_other_carrier(Route& route, Carrier carrier,
+                                     const PathChallengeFrame* challenge) {
+  const Transport best_transport = is_udp_too_small_ ? Transport::kTcp : Transport::kUdp;
+  const bool is_better =
+      carrier.transport == best_transport && carrier_.transport != best_transport;
+  if (is_better && challenge != nullptr) return change_carrier(carrier);
+  if (count_answering_paths() != 0) return;
+  if (!is_carrier_confirmed_ || challenge == nullptr) return change_carrier(carrier);
+  // An outage may just have ended, so a carrier that has worked gets one more attempt.
+  deferred_challenge_ = {route.entry.proxy_id, challenge->token, carrier};
+  route.path.is_probing = false;
+  route.path.request_keepalive(Priority::kRepair);
+}
+
+// The proxy has confirmed the phone's address.
+void PathModel::record_answer(Path& path) {
+  if (std::exchange(path.validation, Path::Validation::kComplete) ==
+      Path::Validation::kNewAddress) {
+    budget_.add_datagrams(ControlBudget::kAddressChange);
+  }
+  path.request = Priority::kNone;
+  if (path.is_unavailable) return;
+  path.has_answered = true;
+  path.probe_count = 0;
+  has_connected_ = true;
+  is_carrier_confirmed_ = true;
+}
+
+void PathModel::record_challenge(MonotonicTime now, Route& route,
+                                 const PathChallengeFrame& challenge) {
+  challenge_ = {route.entry.proxy_id, challenge.token, carrier_};
+  route.path.require_validation(Path::Validation::kPending);
+  if (!challenge.is_address_change) return;
+
+  request_validations();
+  route.path.require_validation(Path::Validation::kNewAddress);
+  if (carrier_.transport == Transport::kTcp) return;
+  size_check_.request = std::min(size_check_.request, Priority::kRoutine);
+  if (route.path.is_answering() && idle_since_ != kNoDeadline) {
+    interval_.handle_address_change(now - idle_since_);
+    round_deadline_ = std::min(round_deadline_, now + get_round_period());
+  }
+}
+
+void PathModel::record_timeouts(MonotonicTime now) {
+  RouteIndexes timed_out;
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    Path& path = routes_[index].path;
+    if (path.reply_deadline > now) continue;
+    timed_out.push_back(index);
+    if (unanswered_count_++ == 0) first_timeout_at_ = now;
+    if (!path.has_failed) idle_since_ = kNoDeadline;
+    path.unanswered_count = std::min(path.unanswered_count + 1, kTimeoutsBeforeFailure);
+    path.reply_deadline = kNoDeadline;
+    path.is_probing = false;
+    // This also slows a path that replaces a failed one while the phone's link is down.
+    const Duration flow_pause =
+        std::min<Duration>(compute_retry_pause(unanswered_count_), now - first_timeout_at_ - 1s);
+    path.retry_at = now + std::max(compute_retry_pause(path.probe_count), flow_pause);
+  }
+  if (!timed_out.empty() && !get_ranking().is_silent) {
+    for (const std::uint8_t index : timed_out) {
+      if (routes_[index].path.unanswered_count < kTimeoutsBeforeFailure) continue;
+      routes_[index].path.has_failed = true;
+      routes_[index].configured_address_number = 0;
+    }
+  }
+  if (deferred_challenge_ && !timed_out.empty() &&
+      std::ranges::none_of(routes_, &Path::is_probing, &Route::path)) {
+    challenge_ = std::exchange(deferred_challenge_, {});
+    change_carrier(challenge_->carrier);
+  }
+  if (size_check_.deadline <= now) record_size_timeout();
+}
+
+void PathModel::record_size_timeout() {
+  const SizeCheck check = std::exchange(size_check_, {});
+  if (carrier_.transport == Transport::kTcp || is_udp_too_small_) return;
+  size_check_ = {.request = Priority::kRepair, .has_lost_probe = true};
+  is_udp_too_small_ = check.has_lost_probe;
+}
+
+void PathModel::change_carrier(Carrier carrier) {
+  if (std::exchange(carrier_, carrier) == carrier) return;
+  for (Route& route : routes_) {
+    route.path.is_probing = false;
+    route.path.require_validation(Path::Validation::kNewCarrier);
+  }
+  request_validations();
+}
+
+void PathModel::request_validations() {
+  for (const std::uint8_t index : get_ranking().in_use) {
+    routes_[index].path.request_keepalive(Priority::kRepair);
+  }
+  for (Route& route : routes_) {
+    route.path.require_validation(Path::Validation::kPending);
+  }
+}
+
+// A NAT's timeout often equals the interval, and timers and packets can be late.
+Duration PathModel::get_round_period() const { return interval_.get_interval() * 49 / 50; }
+
+}  // namespace sigedge::client

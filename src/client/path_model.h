@@ -1,0 +1,165 @@
+#pragma once
+
+#include "base/random_source.h"
+#include "client/adaptive_interval.h"
+#include "client/path_ranking.h"
+
+namespace sigedge::client {
+
+// The control datagrams that a PathModel can decide on. No method may change its routes.
+class PathOutput {
+ public:
+  struct Keepalive {
+    Carrier carrier;
+    PhoneStatusFrame status;
+    bool requests_routes = false;
+    std::optional<std::uint64_t> challenge_token;
+  };
+
+  virtual ~PathOutput() = default;
+
+  virtual void send_keepalive(MonotonicTime now, const Route& route,
+                              const Keepalive& keepalive) = 0;
+  // Asks the next configured address which proxy it belongs to.
+  virtual void send_discovery(MonotonicTime now) = 0;
+  virtual void send_mtu_probe(const Route& route) = 0;
+  virtual void send_close(const Route& route) = 0;
+  virtual bool has_both_ip_versions(const Route& route) = 0;
+};
+
+// What one flow knows about its paths, and the control datagrams that follow from it. The record_*
+// methods only record evidence; send_due_datagrams() makes every decision
+// (journal/0301-one-path-model.md).
+class PathModel {
+ public:
+  // The reference arguments must outlive the PathModel.
+  PathModel(const KeepalivePolicy& policy, IpVersion ip_version, const ClientOptions& options,
+            RouteTable& routes)
+      : options_(options),
+        routes_(routes),
+        interval_(policy.interval),
+        carrier_{.ip_version = ip_version},
+        path_count_(policy.has_standby ? 2 : 1) {}
+
+  // Continues with what `previous` has learned about the phone's network.
+  void inherit_state(const PathModel& previous);
+
+  // `frames` are those of an accepted datagram from `route`.
+  void record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
+  void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
+  void record_route_change() { budget_.add_datagrams(ControlBudget::kRouteChange); }
+  void record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed);
+  // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
+  // no route has its epoch.
+  void record_prompt(const Route* sender, std::uint64_t echo);
+  void record_fragment_sent(MonotonicTime now, Route& route);
+  // A message was lost, possibly because of its size.
+  void record_large_message_loss();
+  void record_network_change(MonotonicTime now, RandomSource& random);
+  // A proxy at a configured address would admit a handshake, so the network works.
+  void record_admission();
+  void forget_admission() { is_admitted_ = false; }
+  // Something suggests that the answering paths no longer work.
+  void record_doubt();
+
+  void send_due_datagrams(MonotonicTime now, bool has_pending_messages, PathOutput& output);
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
+
+  [[nodiscard]] PathRanking get_ranking() const { return rank_paths(routes_, path_count_); }
+  [[nodiscard]] const AdaptiveInterval& get_interval() const { return interval_; }
+  [[nodiscard]] Carrier get_carrier() const { return carrier_; }
+  [[nodiscard]] std::size_t count_answering_paths() const;
+  [[nodiscard]] bool has_connected() const { return has_connected_; }
+  // Returns whether route lists and alerts from `route` are more than a minority's view.
+  [[nodiscard]] bool is_trusted(const Route& route) const;
+  // Returns when the silence began, once enough attempts are unanswered to doubt the flow itself.
+  [[nodiscard]] std::optional<MonotonicTime> find_silence_start() const;
+  [[nodiscard]] bool is_admitted() const { return is_admitted_; }
+
+ private:
+  static constexpr std::uint16_t kAttemptsBeforeAdmissionCheck = 9;
+
+  struct Challenge {
+    ProxyId proxy_id{};
+    std::uint64_t token = 0;
+    Carrier carrier;
+  };
+  // Tests whether UDP carries full-size datagrams (journal/0164-small-path-mtu.md).
+  struct SizeCheck {
+    MonotonicTime deadline = kNoDeadline;  // Of the probe in flight.
+    Priority request = Priority::kNone;
+    bool has_lost_probe = false;
+  };
+  // The arguments of one send_due_datagrams() call.
+  struct Pass {
+    MonotonicTime now;
+    PathOutput& output;
+    PathRanking ranking;
+  };
+
+  // path_evidence.cc
+  void record_reply(MonotonicTime now, Route& route);
+  void record_other_carrier(Route& route, Carrier carrier, const PathChallengeFrame* challenge);
+  void record_answer(Path& path);
+  void record_challenge(MonotonicTime now, Route& route, const PathChallengeFrame& challenge);
+  void record_timeouts(MonotonicTime now);
+  void record_size_timeout();
+  void change_carrier(Carrier carrier);
+  void request_validations();
+  [[nodiscard]] Duration get_round_period() const;
+
+  // path_schedule.cc
+  void start_round(MonotonicTime now);
+  void serve_path(const Pass& pass, std::uint8_t index);
+  void report_other_route(const Pass& pass, Route& route);
+  void search_for_path(const Pass& pass, Priority priority);
+  void check_size(const Pass& pass, Route& route);
+  void send_probe(const Pass& pass, Route& route, Carrier carrier,
+                  std::optional<std::uint64_t> challenge_token = {});
+  // Pays for a datagram that is due at `time`. If that is after `now`, arms the timer instead.
+  bool try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority);
+  PathOutput::Keepalive make_keepalive(const Pass& pass, Route& route, Carrier carrier);
+  [[nodiscard]] Priority get_retry_priority(const Path& path, bool is_best) const;
+
+  const ClientOptions& options_;
+  RouteTable& routes_;
+  AdaptiveInterval interval_;
+  Carrier carrier_;
+  ControlBudget budget_;
+  std::uint8_t path_count_;
+  bool has_connected_ = false;
+  bool is_carrier_confirmed_ = false;  // A path has answered on the current network.
+  bool is_udp_too_small_ = false;      // The latest two MTU probes were lost.
+
+  // These describe the time since the latest reply on any path.
+  bool is_admitted_ = false;
+  bool is_discovery_due_ = false;
+  bool is_search_prepaid_ = false;
+  std::uint16_t search_count_ = 0;
+  std::uint32_t unanswered_count_ = 0;
+  std::uint32_t max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
+  MonotonicTime first_timeout_at_;
+  MonotonicTime search_at_;
+
+  std::optional<Challenge> challenge_;           // Until the next send_due_datagrams().
+  std::optional<Challenge> deferred_challenge_;  // From another carrier, until the next timeout.
+  SizeCheck size_check_;
+  // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
+  MonotonicTime idle_since_ = kNoDeadline;
+  MonotonicTime surplus_deadline_;
+  MonotonicTime round_deadline_ = kNoDeadline;
+  MonotonicTime next_deadline_ = kNoDeadline;
+};
+
+// A queue must not multiply keepalives, so their timeout exceeds the latest round trip
+// (journal/0015-congestion.md).
+inline Duration compute_probe_timeout(const Path& path) {
+  return std::max<Duration>(750ms, path.rtt.get_latest_sample() * 5 / 4);
+}
+
+// Returns the pause between the timeout of the latest of `attempt_count` attempts and the next one.
+inline Duration compute_retry_pause(std::uint32_t attempt_count) {
+  return attempt_count < 3 ? 0s : 2s * (1 << std::min(attempt_count - 3, 4U));
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,137 @@
+#include "client/path_ranking.h"
+
+#include <absl/algorithm/container.h>
+
+#include <numeric>
+#include <tuple>
+
+namespace sigedge::client {
+namespace {
+
+// In order of preference.
+enum class Standing : std::uint8_t {
+  kAnswering,
+  kUnanswered,  // It answered until a recent timeout.
+  kSuspect,
+  kMinority,
+  kUntried,
+  kUnavailable,
+  kFailed,
+  kLost,  // It has failed, and the cluster no longer lists it.
+};
+
+Standing get_standing(const Route& route) {
+  const Path& path = route.path;
+  if (path.has_failed) return route.is_listed ? Standing::kFailed : Standing::kLost;
+  if (path.is_unavailable) return Standing::kUnavailable;
+  if (path.is_minority()) return Standing::kMinority;
+  if (!path.has_answered) return Standing::kUntried;
+  if (path.is_suspect) return Standing::kSuspect;
+  return path.unanswered_count == 0 ? Standing::kAnswering : Standing::kUnanswered;
+}
+
+// Returns the standing that the path can be expected to have after its next reply.
+Standing get_prospect(const Route& route) {
+  const Standing standing = get_standing(route);
+  const bool is_unknown = standing <= Standing::kUntried && standing != Standing::kMinority;
+  return is_unknown ? Standing::kAnswering : standing;
+}
+
+// Equal paths keep the order of the route list, except that failed ones take turns.
+RouteIndexes sort_routes(const RouteTable& routes, Standing (*get_key)(const Route&)) {
+  RouteIndexes indexes(routes.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&](std::uint8_t index) {
+    const Path& path = routes[index].path;
+    return std::tuple(get_key(routes[index]), path.has_failed ? path.retry_at : MonotonicTime{},
+                      index);
+  });
+  return indexes;
+}
+
+RouteIndexes take_first_routes(const RouteTable& routes, RouteIndexes indexes, std::size_t count) {
+  while (indexes.size() > count ||
+         (!indexes.empty() && get_standing(routes[indexes.back()]) == Standing::kLost)) {
+    indexes.pop_back();
+  }
+  return indexes;
+}
+
+// Prefers a gateway that both paths offer, so that either copy suffices.
+std::optional<GatewayId> select_gateway(const Path& first, const Path& second) {
+  if (first.lacks_extension || second.lacks_extension) return std::nullopt;
+  if (!first.offer) return GatewayId{};
+  for (const GatewayId gateway_id : first.offer->gateway_ids) {
+    if (second.offers_gateway(gateway_id)) return gateway_id;
+  }
+  return first.offer->gateway_ids.front();
+}
+
+// Two copies could reach two gateways if only one of their proxies honoured the gateway name.
+bool can_carry_one_of_two_copies(const Route& route) {
+  return (route.path.offer || route.path.lacks_extension) &&
+         get_standing(route) < Standing::kUnavailable;
+}
+
+}  // namespace
+
+PathRanking rank_paths(const RouteTable& routes, std::size_t path_count) {
+  PathRanking ranking{
+      .active = take_first_routes(routes, sort_routes(routes, get_prospect), path_count),
+      .ranked = sort_routes(routes, get_standing)};
+  ranking.in_use = take_first_routes(routes, ranking.ranked, path_count);
+  ranking.is_silent = std::ranges::none_of(ranking.ranked, [&](std::uint8_t index) {
+    const Path& path = routes[index].path;
+    return path.is_responsive() && (path.is_open || absl::c_linear_search(ranking.active, index));
+  });
+  return ranking;
+}
+
+PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ranking) {
+  if (ranking.ranked.empty()) return {};
+  RouteIndexes indexes = ranking.ranked;
+  const Route& first = routes[indexes[0]];
+  const bool is_redundant = ranking.in_use.size() == 2 && !ranking.is_silent &&
+                            can_carry_one_of_two_copies(first) &&
+                            can_carry_one_of_two_copies(routes[indexes[1]]);
+  const std::size_t copy_count = is_redundant ? 2 : 1;
+  const std::optional<GatewayId> gateway_id =
+      select_gateway(first.path, routes[indexes[copy_count - 1]].path);
+
+  // A third route costs a store read and a validation, so it needs evidence against the first two.
+  if (is_redundant && get_standing(first) == Standing::kAnswering) indexes.resize(2);
+  if (ranking.is_silent && ranking.in_use.size() == 2 && indexes.size() > 2) {
+    std::swap(indexes[1], indexes[2]);
+  }
+  ProxyIdList proxies(indexes.size());
+  std::size_t silent_count = 0;
+  for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+    const Route& route = routes[indexes[rank]];
+    const Path& path = route.path;
+    proxies[rank] = route.entry.proxy_id;
+    const bool may_work = ranking.is_silent ? !path.is_suspect && !path.has_failed
+                                            : path.is_open && path.is_responsive();
+    silent_count = rank < copy_count || may_work ? 0 : silent_count + 1;
+  }
+  return {.proxies = std::move(proxies),
+          .rtt = first.path.rtt,
+          .is_redundant = is_redundant,
+          .silent_count = silent_count,
+          .gateway_id = gateway_id};
+}
+
+// A proxy that may be on the smaller side of a partition lacks gateways that are still running.
+bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id) {
+  bool has_better_route = false;
+  for (const Route& route : routes) {
+    const Path& path = route.path;
+    if (route.entry.proxy_id != proxy_id) {
+      has_better_route |= !path.has_failed && path.offers_gateway(gateway_id);
+    } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
+      return true;
+    }
+  }
+  return !has_better_route;
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,242 @@
+// The part of PathModel that decides which control datagrams to send.
+
+#include <absl/algorithm/container.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/path_model.h"
+
+namespace sigedge::client {
+namespace {
+
+// One attempt of a silent flow. Without a route, it is a discovery.
+struct SearchStep {
+  Route* route = nullptr;
+  Carrier carrier;
+};
+
+// Returns whether a reply that may change the ranking is likely to arrive soon.
+bool is_ranking_provisional(const RouteTable& routes) {
+  return std::ranges::any_of(routes, [](const Route& route) {
+    return route.path.is_probing && (!route.path.has_failed || route.path.probe_count == 1);
+  });
+}
+
+ProxyId find_other_proxy(const RouteTable& routes, const PathRanking& ranking, const Route& route) {
+  for (const std::uint8_t index : ranking.in_use) {
+    const Route& other = routes[index];
+    if (&other != &route && !other.path.has_failed) return other.entry.proxy_id;
+  }
+  return {};
+}
+
+}  // namespace
+
+void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
+                                   PathOutput& output) {
+  record_timeouts(now);
+  if (surplus_deadline_ <= now) budget_.drop_surplus();
+  if (round_deadline_ <= now) start_round(now);
+  next_deadline_ = round_deadline_;
+
+  const Pass pass{now, output, get_ranking()};
+  if (const std::optional<Challenge> challenge = std::exchange(challenge_, {})) {
+    Route* route = routes_.find_route(challenge->proxy_id);
+    if (route != nullptr && budget_.try_spend(Priority::kAnswer)) {
+      send_probe(pass, *route, challenge->carrier, challenge->token);
+    }
+  }
+  for (const std::uint8_t index : pass.ranking.ranked) serve_path(pass, index);
+
+  if (pass.ranking.is_silent) {
+    const bool is_urgent = has_pending_messages || !is_carrier_confirmed_ || is_admitted_;
+    search_for_path(pass, is_urgent ? Priority::kSuspicion : Priority::kRoutine);
+  } else {
+    for (const std::uint8_t index : pass.ranking.in_use) report_other_route(pass, routes_[index]);
+    check_size(pass, routes_[pass.ranking.ranked.front()]);
+  }
+
+  next_deadline_ = std::min(next_deadline_, size_check_.deadline);
+  for (const Route& route : routes_)
+    next_deadline_ = std::min(next_deadline_, route.path.reply_deadline);
+}
+
+void PathModel::start_round(MonotonicTime now) {
+  interval_.handle_periodic_round();
+  round_deadline_ = now + get_round_period();
+  budget_.add_round();
+  if (carrier_.transport == Transport::kTcp || is_udp_too_small_) {
+    size_check_.request = std::min(size_check_.request, Priority::kOptional);
+  }
+
+  routes_.remove_unused_routes();
+  const PathRanking ranking = get_ranking();
+  const bool is_complete = std::ranges::all_of(
+      ranking.in_use, [&](std::uint8_t index) { return routes_[index].path.is_answering(); });
+  for (const std::uint8_t index : ranking.ranked) {
+    Path& path = routes_[index].path;
+    if (absl::c_linear_search(ranking.in_use, index)) {
+      path.is_round_due = true;
+    } else if (std::ranges::any_of(ranking.active,
+                                   [&](std::uint8_t other) { return index <= other; })) {
+      path.request_keepalive(Priority::kOptional);
+    } else {
+      path.is_close_due = is_complete;
+    }
+  }
+  // Without a budget, the search continues in place of one periodic keepalive.
+  is_search_prepaid_ =
+      ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kSuspicion);
+  if (is_search_prepaid_) routes_[ranking.in_use.back()].path.is_round_due = false;
+}
+
+void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
+  Route& route = routes_[index];
+  Path& path = route.path;
+  if (path.is_close_due) {
+    if (path.is_open && !path.has_failed && budget_.try_spend(Priority::kSuspicion)) {
+      pass.output.send_close(route);
+    }
+    // Beside a minority's path, an untried one would be opened again at once.
+    const bool keeps_evidence = std::ranges::any_of(
+        pass.ranking.in_use, [&](std::uint8_t other) { return routes_[other].path.is_minority(); });
+    path = {.has_failed = !route.is_listed || (keeps_evidence && !path.is_minority()),
+            .offer = keeps_evidence ? path.offer : std::nullopt};
+    return;
+  }
+  const bool is_round_due = std::exchange(path.is_round_due, false);
+  if (path.is_probing) return;
+  const bool may_retry =
+      !pass.ranking.is_silent && absl::c_linear_search(pass.ranking.active, index);
+  if (is_round_due || budget_.try_spend(path.request) ||
+      (may_retry && try_spend_at(pass.now, path.retry_at,
+                                 get_retry_priority(path, index == pass.ranking.active.front())))) {
+    send_probe(pass, route, carrier_);
+  }
+}
+
+Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
+  if (path.has_failed) return Priority::kSuspicion;
+  // In a gateway outage every proxy is unavailable, and messages notice its end by themselves.
+  if (path.is_unavailable) {
+    if (!is_best) return Priority::kNone;
+    return has_connected_ ? Priority::kRoutine : Priority::kRepair;
+  }
+  if (path.validation != Path::Validation::kComplete) return Priority::kRepair;
+  if (path.unanswered_count == 0) return Priority::kNone;
+  return path.unanswered_count == 1 ? Priority::kRoutine : Priority::kSuspicion;
+}
+
+// A proxy alerts the phones whose other route is lost, until they report a different one.
+void PathModel::report_other_route(const Pass& pass, Route& route) {
+  if (!route.path.offer || !route.path.is_responsive() || is_ranking_provisional(routes_) ||
+      route.path.reported_proxy_id == find_other_proxy(routes_, pass.ranking, route) ||
+      !budget_.try_spend(Priority::kSuspicion)) {
+    return;
+  }
+  // After a timeout, the reply shows whether the phone's own network still works.
+  if (unanswered_count_ != 0) return send_probe(pass, route, carrier_);
+  PathOutput::Keepalive keepalive = make_keepalive(pass, route, carrier_);
+  keepalive.status.is_quiet = true;
+  pass.output.send_keepalive(pass.now, route, keepalive);
+}
+
+// Makes one attempt at a time, in the order of the likely causes of silence.
+void PathModel::search_for_path(const Pass& pass, Priority priority) {
+  const auto send_discovery = [&] {
+    if (unanswered_count_++ == 0) first_timeout_at_ = pass.now;
+    pass.output.send_discovery(pass.now);
+  };
+  if (is_discovery_due_ && budget_.try_spend(Priority::kRepair)) {
+    is_discovery_due_ = false;
+    send_discovery();
+  }
+  if (!std::exchange(is_search_prepaid_, false) &&
+      (std::ranges::any_of(routes_, &Path::is_probing, &Route::path) ||
+       !try_spend_at(pass.now, search_at_, priority))) {
+    return;
+  }
+
+  const RouteIndexes& ranked = pass.ranking.ranked;
+  absl::InlinedVector<SearchStep, 16> steps;
+  const auto add_steps = [&](std::size_t begin, std::size_t end, Carrier carrier) {
+    if (carrier.transport == Transport::kTcp && !options_.has_tcp_fallback) return;
+    for (std::size_t rank = begin; rank < std::min(end, ranked.size()); ++rank) {
+      Route& route = routes_[ranked[rank]];
+      if (carrier.ip_version == carrier_.ip_version || pass.output.has_both_ip_versions(route)) {
+        steps.push_back({&route, carrier});
+      }
+    }
+  };
+  const auto [transport, ip_version] = carrier_;
+  const Transport other_transport =
+      transport == Transport::kUdp ? Transport::kTcp : Transport::kUdp;
+  const IpVersion other_version =
+      ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4;
+  if (!is_carrier_confirmed_) add_steps(0, 1, {transport, other_version});
+  add_steps(0, 1, carrier_);
+  if (!is_carrier_confirmed_ || transport == Transport::kTcp)
+    add_steps(0, 1, {other_transport, ip_version});
+  add_steps(path_count_, ranked.size(), carrier_);
+  for (const std::size_t rank : {is_carrier_confirmed_ ? 0 : 1, is_carrier_confirmed_ ? 1 : 2}) {
+    add_steps(rank, rank + 1, {transport, other_version});
+    add_steps(rank, rank + 1, {other_transport, ip_version});
+    add_steps(rank, rank + 1, {other_transport, other_version});
+    steps.emplace_back();
+    add_steps(1, 2, carrier_);
+  }
+
+  const SearchStep step = steps[search_count_++ % steps.size()];
+  search_at_ = pass.now + compute_probe_timeout({}) + compute_retry_pause(search_count_ - 1);
+  step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery();
+}
+
+// Works towards UDP if that carries full-size datagrams, and towards TCP if not.
+void PathModel::check_size(const Pass& pass, Route& route) {
+  const Path& path = route.path;
+  const bool is_on_udp = carrier_.transport == Transport::kUdp;
+  if (!options_.has_tcp_fallback || size_check_.deadline != kNoDeadline || !path.is_answering() ||
+      path.is_probing || (is_on_udp && !path.has_policy)) {
+    return;
+  }
+  // If the proxy answers on TCP but not this probe, then the size was the cause of the losses.
+  const bool tries_tcp = is_on_udp && is_udp_too_small_;
+  if (!budget_.try_spend(size_check_.request, tries_tcp ? 2 : 1)) return;
+  pass.output.send_mtu_probe(route);
+  if (tries_tcp) {
+    pass.output.send_keepalive(pass.now, route,
+                               make_keepalive(pass, route, {Transport::kTcp, carrier_.ip_version}));
+  }
+  size_check_.deadline = pass.now + std::max<Duration>({200ms, path.rtt.get_timeout(0),
+                                                        path.rtt.get_latest_sample() * 5 / 4});
+}
+
+void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier,
+                           std::optional<std::uint64_t> challenge_token) {
+  PathOutput::Keepalive keepalive = make_keepalive(pass, route, carrier);
+  keepalive.challenge_token = challenge_token;
+  pass.output.send_keepalive(pass.now, route, keepalive);
+  Path& path = route.path;
+  path.request = Priority::kNone;
+  path.is_probing = true;
+  path.probe_count = std::min(path.probe_count + 1, UINT8_MAX);
+  path.reply_deadline = pass.now + compute_probe_timeout(path);
+}
+
+bool PathModel::try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority) {
+  if (time <= now) return budget_.try_spend(priority);
+  if (budget_.can_spend(priority)) next_deadline_ = std::min(next_deadline_, time);
+  return false;
+}
+
+// Only one proxy is asked for routes, so that proxies whose views differ do not alternate lists.
+PathOutput::Keepalive PathModel::make_keepalive(const Pass& pass, Route& route, Carrier carrier) {
+  route.path.reported_proxy_id = find_other_proxy(routes_, pass.ranking, route);
+  const Route& best = routes_[pass.ranking.ranked.front()];
+  return {.carrier = carrier,
+          .status = {route.path.reported_proxy_id},
+          .requests_routes = &route == &best || (has_connected_ && !best.path.is_answering())};
+}
+
+}  // namespace sigedge::client

@@ -1,0 +1,77 @@
+// P8: whatever is lost or replayed, a phone's control datagrams stay within their bound.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+constexpr int kDatagramsPerHandshake = 16;
+
+class ControlBudgetTest : public testing::Test, public FakeCluster {
+ protected:
+  ControlBudgetTest() {
+    options.proxy_addresses.pop_back();  // Discovering an unlisted proxy adds a route.
+    connect_phone();
+    run_for(5min);
+  }
+
+  // Calls `step` once a second for 20 minutes, and checks every window of whole intervals.
+  void expect_bounded_rate(const std::function<void()>& step = [] {}) {
+    std::vector<int> totals;
+    for (int second = 0; second < 1200; ++second) {
+      totals.push_back(datagram_count - kDatagramsPerHandshake * handshake_count);
+      step();
+      run_for(1s);
+    }
+    for (std::size_t start = 0; start < totals.size(); ++start) {
+      for (std::size_t count = 1; start + 30 * count < totals.size(); ++count) {
+        ASSERT_LE(totals[start + 30 * count] - totals[start], 2.5 * count + 10)
+            << count << " intervals from " << start << " s";
+      }
+    }
+  }
+};
+
+TEST_F(ControlBudgetTest, HoldsUnderHeavyLoss) {
+  options.has_tcp_fallback = false;  // A change of transport would add to the bound.
+  for (const int percent : {10, 30, 50}) {
+    loss_percent = percent;
+    expect_bounded_rate();
+  }
+}
+
+TEST_F(ControlBudgetTest, HoldsDuringAnOutage) {
+  has_ipv4 = false;
+  expect_bounded_rate();
+}
+
+TEST_F(ControlBudgetTest, HoldsWhileAListedProxyIsDead) {
+  proxies[0].is_running = false;
+  expect_bounded_rate();
+}
+
+TEST_F(ControlBudgetTest, HoldsWithoutGateways) {
+  for (Proxy& proxy : proxies) proxy.has_gateway = false;
+  expect_bounded_rate();
+}
+
+TEST_F(ControlBudgetTest, HoldsUnderRepeatedNotices) {
+  expect_bounded_rate([&] {
+    send_unprompted(proxies[1], {RouteAlertFrame{proxies[0].id}, LossNoticeFrame{}});
+  });
+}
+
+TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
+  const Bytes captured = latest_downlink_datagram;
+  for (Proxy& proxy : proxies) restart_proxy(proxy);
+  run_for(1min);
+  expect_bounded_rate([&] { deliver_datagram(captured); });
+  ++mapping_number;
+  run_for(31s);
+  EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
+}
+
+}  // namespace
+}  // namespace sigedge::client

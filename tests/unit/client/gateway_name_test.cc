@@ -1,0 +1,81 @@
+// Which gateway a phone names, and which side of a partition it chooses.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+class GatewayNameTest : public testing::Test, public FakeCluster {
+ protected:
+  // Proxy 0 loses the other zones, and tells the phone that its standby is lost.
+  void isolate_first_proxy() {
+    proxies[0].offer = {true, {GatewayId{9}}};
+    listed_indexes = {0};
+    send_unprompted(proxies[0], {RouteAlertFrame{proxies[1].id}, *proxies[0].offer,
+                                 RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+  }
+};
+
+TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
+  proxies[1].offer = {false, {GatewayId{3}, GatewayId{2}}};
+  connect_phone();
+  send_message();
+  for (const int index : {0, 1}) {
+    const GatewayNameFrame name = proxies[index].gateway_name.value();
+    EXPECT_EQ(name.gateway_id, GatewayId{2});
+    EXPECT_EQ(name.diversion_quorum, 2);
+    EXPECT_FALSE(name.is_retransmission);
+  }
+}
+
+TEST_F(GatewayNameTest, NamesNoGatewayIfOneProxyWouldIgnoreIt) {
+  proxies[1].offer.reset();
+  connect_phone();
+  send_message();
+  EXPECT_EQ(proxies[1].fragment_count, 1);
+  EXPECT_FALSE(proxies[0].gateway_name);
+}
+
+TEST_F(GatewayNameTest, DoesNotResendBeforeTheTimeoutAfterAResync) {
+  connect_phone();
+  for (Proxy& proxy : proxies) restart_proxy(proxy);
+  EXPECT_EQ(send_message(), kRtt * 3 / 2 + 80ms + kRtt);
+}
+
+TEST_F(GatewayNameTest, LeavesTheMinorityOfAPartition) {
+  connect_phone();
+  isolate_first_proxy();
+  run_for(1s);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(send_message(), kRtt);
+    run_for(20s);
+  }
+  EXPECT_EQ(proxies[0].fragment_count, 0);
+  EXPECT_EQ(proxies[2].fragment_count, 10);
+}
+
+TEST_F(GatewayNameTest, UsesTheMinorityIfTheOtherZonesAreDead) {
+  connect_phone();
+  proxies[1].is_running = proxies[2].is_running = false;
+  isolate_first_proxy();
+  run_for(3s);
+  EXPECT_EQ(send_message(), kRtt);
+  EXPECT_EQ(proxies[0].gateway_name.value().gateway_id, GatewayId{9});
+}
+
+TEST_F(GatewayNameTest, MinorityMayNotDivertARetransmissionWhileTheGatewayIsReachable) {
+  listed_indexes = {0, 1};
+  connect_phone();
+  isolate_first_proxy();
+  run_for(1s);
+  is_gateway_acknowledging = false;
+  send_message();
+  EXPECT_TRUE(proxies[0].gateway_name.value().is_retransmission);
+  EXPECT_EQ(proxies[0].gateway_name.value().diversion_quorum, 0);
+  EXPECT_EQ(proxies[1].gateway_name.value().diversion_quorum, 1);
+}
+
+}  // namespace
+}  // namespace sigedge::client
