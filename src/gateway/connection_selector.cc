@@ -11,6 +11,10 @@ constexpr RateLimit kWindowLimit{.rate_per_s = 20, .burst = 24};
 constexpr RateLimit kAckLimit{.rate_per_s = kWindowLimit.rate_per_s, .burst = 8};
 // A call that is on a common connection may exceed the window, so that it rarely has to wait.
 constexpr RateLimit kContinuedCallLimit{.rate_per_s = kWindowLimit.rate_per_s, .burst = 96};
+// Many identities would together exceed a slow core. Those with a backlog therefore also share one
+// window, which any identity's prompt response refills.
+constexpr std::size_t kMaxRequestBacklogSize = std::size_t{16} << 10;
+constexpr RateLimit kBacklogWindowLimit = kContinuedCallLimit;
 // A later response returns no token. The rate would otherwise grow the window without bound.
 constexpr Duration kMaxRefundedResponseTime = 100ms;
 // A core can also be limited by bytes. A response returns only one token of a larger request.
@@ -45,7 +49,9 @@ void ConnectionSelector::submit_request(MonotonicTime now, CoreRequest request) 
   const auto try_acquire_tokens = [&](RateLimit limit) {
     const auto count =
         static_cast<std::int64_t>(1 + request.message.content.size() / kBytesPerToken);
-    return get_window(request.message.identity).try_acquire(now, limit, count);
+    return get_window(request.message.identity).try_acquire(now, limit, count) &&
+           (request.backlog_size <= kMaxRequestBacklogSize ||
+            backlog_window_.try_acquire(now, kBacklogWindowLimit, count));
   };
   const auto* call = calls_.find_record(request.call);
   if (call == nullptr || call->expires_at <= now) {
@@ -65,6 +71,7 @@ void ConnectionSelector::record_response(MonotonicTime now, const sip::FirstResp
   if (call == nullptr) return;
   if (!call->is_on_overflow && response.response_time <= kMaxRefundedResponseTime) {
     std::ignore = get_window(response.identity).try_acquire(now, kContinuedCallLimit, -1);
+    std::ignore = backlog_window_.try_acquire(now, kBacklogWindowLimit, -1);
   }
   if (call->transaction_hash != response.transaction.hash) return;
   calls_.remove_record(response.call);

@@ -15,6 +15,7 @@ struct CoreRequest {
   bool is_ack = false;
   sip::Peer destination;
   CoreMessage message;
+  std::size_t backlog_size = 0;  // Of its identity's unacknowledged messages, including this one.
   std::size_t connection_index = 0;  // Set by the ConnectionSelector.
 };
 
@@ -58,6 +59,7 @@ class ConnectionSelector {
   std::size_t common_count_;
   std::size_t overflow_count_;
   std::vector<RateLimiter> windows_;
+  RateLimiter backlog_window_;
   sip::TransactionTable<Call> calls_;
   std::map<sip::TransactionKey, WaitingCall> waiting_calls_;
   std::vector<CoreRequest> ready_requests_;

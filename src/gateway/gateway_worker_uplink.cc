@@ -143,8 +143,9 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
     connection_selector_.submit_request(
-        now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
-               request.method == "ACK", next_hop.peer, *std::move(message)});
+        now_,
+        {sip::make_call_key(endpoint, request), *delivery.transaction, request.method == "ACK",
+         next_hop.peer, *std::move(message), uplink_bytes_.get_usage(delivery.identity)});
     send_ready_requests();
   }
 }

@@ -23,6 +23,8 @@ class Peer(NamedTuple):
 class SipSocket:
     """Listens on `address`, and sends to `default_peer` unless a call names another peer."""
 
+    read_size = 1 << 18
+
     def __init__(self, address: Address, default_peer: Peer, accepts_tcp: bool = True) -> None:
         self.address = address
         self.default_peer = default_peer
@@ -137,7 +139,7 @@ class SipSocket:
 
     def _read_stream(self, address: Address) -> None:
         try:
-            data = self._connections[address].recv(1 << 18)
+            data = self._connections[address].recv(self.read_size)
         except ConnectionResetError:
             data = b""
         if not data:

@@ -1,0 +1,62 @@
+"""Many identities that together exceed a slow core do not delay an ordinary phone (P6)."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.library_phone import LibraryPhone
+from harness.sip_socket import Peer, SipSocket
+
+FLOODING_PHONE_COUNT = 100
+CORE_BYTES_PER_S = 800_000
+
+
+class SlowCore(SipSocket):
+    read_size = 8192
+
+    def _read_stream(self, address):
+        def count_bytes():
+            queued_size = sum(len(message.data) for message, _ in self._messages)
+            return queued_size + len(self._stream_buffers[address])
+
+        previous_count = count_bytes()
+        super()._read_stream(address)
+        time.sleep(max(count_bytes() - previous_count, 0) / CORE_BYTES_PER_S)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("size, batch_size", [(64_000, 10), (3_000, 200)])
+def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, size, batch_size):
+    cluster = start_cluster(core_transport="tcp")
+    with contextlib.ExitStack() as cleanup:
+        core = SlowCore(cluster.core_address, Peer(cluster.gateways[0].address, "tcp"))
+        cleanup.enter_context(core)
+        phones = []
+        for index in range(1 + FLOODING_PHONE_COUNT):
+            certificate, key = cluster.issue_phone_credential(f"sip:user{index}@sigedge.test")
+            phone = cleanup.enter_context(LibraryPhone(cluster, certificate=certificate, key=key))
+            phone.find_serving_proxy()
+            phones.append(phone)
+        ordinary_phone = phones.pop()
+
+        send_times, delays_s = {}, []
+        for step in range(125):
+            for index in range(step * batch_size, (step + 1) * batch_size):
+                phone = phones[index % FLOODING_PHONE_COUNT]
+                phone.send_message(core.make_request(body=bytes(size)))
+            if step < 100:
+                request = ordinary_phone.make_request()
+                send_times[request.get_value("Call-ID")] = time.monotonic()
+                ordinary_phone.send_message(request)
+            step_end_time = time.monotonic() + 0.2
+            with contextlib.suppress(TimeoutError, ConnectionError):
+                while (timeout_s := step_end_time - time.monotonic()) > 0:
+                    request = core.receive_message(timeout_s=timeout_s)
+                    if send_time := send_times.pop(request.get_value("Call-ID"), None):
+                        delays_s.append(time.monotonic() - send_time)
+                    core.send_message(request.make_response(), core.last_source)
+
+        print(f"missing_count={len(send_times)}, max_delay_s={max(delays_s):.2f}")
+        assert not send_times
+        assert max(delays_s) < 5
