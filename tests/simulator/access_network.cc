@@ -58,12 +58,15 @@ void AccessNetwork::send_uplink(const Host& phone, const SocketAddress& destinat
   Packet packet{datagram, Direction::kUplink, &proxy, {phone.address, transport}};
   world_.budget_checker.check_uplink(*packet.datagram);
   AccessLink& link = get_link(phone);
-  if (transport == Transport::kTcp) world_.delay_checker.check_tcp_fallback(phone);
+  if (transport == Transport::kTcp && std::ranges::any_of(datagram->frames, is_relayed_frame)) {
+    world_.delay_checker.check_tcp_fallback(phone);
+  }
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
   const std::size_t expiry_count = link.nat.get_expiry_count();
   packet.path.address = link.nat.translate_outbound(now, destination, transport);
-  if (link.nat.get_expiry_count() != expiry_count) world_.budget_checker.record_change(phone);
+  if (link.nat.get_expiry_count() != expiry_count)
+    world_.budget_checker.record_change(phone, BudgetChecker::Change::kNewAddress);
   if (transport == Transport::kUdp) {
     observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
   } else if (tcp_sources_.insert(packet.path.address).second) {
@@ -73,9 +76,9 @@ void AccessNetwork::send_uplink(const Host& phone, const SocketAddress& destinat
   transmit_packet(packet);
 }
 
-void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path, ByteView datagram) {
-  Packet packet{world_.datagram_checker.record_datagram(datagram), Direction::kDownlink, &proxy,
-                path};
+void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
+                                  const std::shared_ptr<Datagram>& datagram) {
+  Packet packet{datagram, Direction::kDownlink, &proxy, path};
   world_.datagram_checker.check_proxy_output(packet);
   if (path.address == kAttackerAddress) {
     // The attacker relays a challenge to the phone, in order to race the response too.

@@ -51,7 +51,8 @@ class AccessNetwork {
 
   void send_uplink(const Host& phone, const SocketAddress& destination, Transport transport,
                    const std::shared_ptr<Datagram>& datagram);
-  void send_downlink(Host& proxy, const proxy::PhonePath& path, ByteView datagram);
+  void send_downlink(Host& proxy, const proxy::PhonePath& path,
+                     const std::shared_ptr<Datagram>& datagram);
 
  private:
   // `retransmission_timeout` applies to a TCP segment that the proxy's link drops.

@@ -6,42 +6,41 @@ namespace sigedge::simulator {
 
 struct World;
 
-// Checks the bound of P8 on the control datagrams of each phone: those with neither a fragment nor
-// an acknowledgement.
+// Checks the bounds of P8 on control datagrams: those with neither a fragment nor an
+// acknowledgement. The check_* methods may throw a Violation.
 class BudgetChecker {
  public:
-  explicit BudgetChecker(World& world);
+  // The value is the number of datagrams that it allows a phone to add.
+  enum class Change : std::uint8_t { kNewFlow = 16, kNewNetwork = 16, kNewAddress = 8, kProxy = 7 };
 
-  // `phone` has a new flow or address.
-  void record_change(const Host& phone);
-  // Call for every datagram that a phone sends. May throw a Violation.
+  explicit BudgetChecker(World& world) : world_(world) {}
+
+  void record_change(const Host& phone, Change change);
+  // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
+  // Call for every datagram that a proxy sends without any input.
+  void check_unprompted(const Host& proxy, const Datagram& datagram);
   // Returns how many control datagrams all phones have sent.
   [[nodiscard]] std::size_t get_uplink_count() const { return uplink_count_; }
 
  private:
-  using Times = std::vector<Duration>;  // In ascending order.
+  // In ascending order, with one element for each datagram.
+  using Times = std::vector<Duration>;
 
   struct PhoneHistory {
-    Times changes;
+    Times allowances;
     Times uplink_datagrams;
   };
 
-  // What a phone may have to react to if it changes.
-  struct ProxyState {
-    Epoch epoch;
-    bool is_ready = false;
-    std::size_t blocked_link_count = 0;
-
-    friend bool operator==(const ProxyState&, const ProxyState&) = default;
-  };
-
-  void poll_proxies();
+  // Records the changes of proxies and gateways. For a phone, simultaneous ones count as one.
+  void poll_nodes();
 
   World& world_;
-  std::map<std::size_t, PhoneHistory> phones_;  // By index, as is the next.
-  std::map<std::size_t, ProxyState> proxies_;
-  Times proxy_changes_;
+  std::map<std::size_t, PhoneHistory> phones_;  // By index.
+  Duration latest_change_time_{};
+  std::size_t node_change_count_ = 0;
+  Times common_allowances_;
+  std::map<std::pair<const Host*, FlowId>, std::size_t> unprompted_counts_;
   std::size_t uplink_count_ = 0;
 };
 

@@ -19,9 +19,10 @@ void ControlPlane::register_gateway(Host& gateway) {
   grant_lease(gateway);
 }
 
-void ControlPlane::remove_registration(const Host& host) {
+void ControlPlane::remove_registration(Host& host) {
   world_.scheduler.write_trace("{} leaves the membership", host.name);
   ++lease_numbers_[&host];
+  host.record_change();
   host.role == Role::kProxy ? proxies_.erase(host.index) : gateways_.erase(host.index);
   notify_watchers();
 }
@@ -42,13 +43,14 @@ void ControlPlane::stall_watch(const Host& host, Duration duration) {
   end = std::max(end, world_.scheduler.get_time() + duration);
 }
 
-void ControlPlane::disconnect_host(const Host& host, Duration duration) {
+void ControlPlane::disconnect_host(Host& host, Duration duration) {
   stall_watch(host, duration);
   const Duration lease_time = generate_lease_time(world_.random);
   if (duration <= lease_time || !lease_numbers_.contains(&host)) return;
   world_.scheduler.schedule_task(lease_time, [this, &host] {
     world_.scheduler.write_trace("lease of {} expires", host.name);
     disconnected_hosts_.insert(&host);
+    host.record_change();
     notify_watchers();
   });
   world_.scheduler.schedule_task(duration, [this, &host] {

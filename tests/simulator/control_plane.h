@@ -16,14 +16,14 @@ class ControlPlane {
   // A registration lasts until it is removed, or until its lease expires after the process exits.
   void register_proxy(Host& proxy, const ProxyMember& member);
   void register_gateway(Host& gateway);
-  void remove_registration(const Host& host);
+  void remove_registration(Host& host);
   // Ignores `map` unless it is the next version.
   void write_partition_map(const PartitionMap& map);
   std::uint32_t allocate_generation() { return ++last_generation_; }
   // `host` sees no change for `duration`.
   void stall_watch(const Host& host, Duration duration);
   // As stall_watch(). The lease of `host` may also expire, and it registers again afterwards.
-  void disconnect_host(const Host& host, Duration duration);
+  void disconnect_host(Host& host, Duration duration);
 
   [[nodiscard]] std::vector<ProxyMember> list_proxies() const;
   [[nodiscard]] std::vector<GatewayMember> list_gateways() const;

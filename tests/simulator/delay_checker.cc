@@ -45,8 +45,7 @@ void DelayChecker::update_exemptions() {
 
 void DelayChecker::check_tcp_fallback(const Host& phone) const {
   const AccessLink& link = world_.access_network.get_link(phone);
-  if (is_hitless_ && link.impairments.empty() && link.outages.empty() &&
-      world_.parameters.profile >= Profile::kAccess) {
+  if (is_hitless_ && link.impairments.empty() && link.outages.empty()) {
     throw Violation("hitless takeover", "{} uses TCP, although UDP works", phone.name);
   }
 }

@@ -30,7 +30,8 @@ class DelayChecker {
   void suspend_bound(Duration duration, const Host* core_node = nullptr);
   // Call when phones may have lost their last route.
   void update_exemptions();
-  // `phone` sends on TCP, which the failure of one of its two proxies must not cause.
+  // `phone` has moved its messages to TCP, which the failure of one of its two proxies must not
+  // cause.
   void check_tcp_fallback(const Host& phone) const;
   // Of the messages sent since the bound resumed, 99% must have taken under 500 ms.
   void check_tail_delay() const;

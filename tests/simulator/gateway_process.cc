@@ -7,11 +7,12 @@ namespace sigedge::simulator {
 GatewayProcess::GatewayProcess(World& world, Host& host) : world_(world), host_(host) {
   gateway::GatewayWorkerOptions options{
       .gateway_name = host.name,
-      .id = {.process_id = world.random.generate_u64(),
+      .id = {.process_id = world.random.generate_u64() * 16 + host.index,
              .worker_count = static_cast<std::uint16_t>(world.parameters.gateway_worker_count)},
       .probe_secret = world.random.generate_u64(),
       .sip = {.advertised_address = std::string(kGatewayDomain),
               .identity_domain = std::string(kGatewayDomain)}};
+  options.zone = host.zone;
   for (; options.id.worker_index < options.id.worker_count; ++options.id.worker_index) {
     workers_.emplace_back(world, host, options, metrics_);
   }

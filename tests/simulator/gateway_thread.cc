@@ -9,6 +9,10 @@ constexpr Duration kMaxCoreFailoverTime = 3s;
 
 bool is_application_request(ByteView text) { return to_string_view(text).starts_with("MESSAGE "); }
 
+std::size_t parse_request_index(ByteView text) {
+  return get_request_index(sip::parse_message(to_string_view(text)));
+}
+
 }  // namespace
 
 GatewayThread::GatewayThread(World& world, Host& host, const gateway::GatewayWorkerOptions& options,
@@ -64,8 +68,7 @@ void GatewayThread::maintain_connections(const SocketAddress& node, std::size_t 
   Host& node_host = world_.get_hosts(Role::kCore)[get_host_index(node)];
   callbacks.on_write = [this, &node_host](ByteView text) {
     if (!is_application_request(text)) return;
-    world_.delay_checker.record_core_node(
-        get_request_index(sip::parse_message(to_string_view(text))), node_host);
+    world_.delay_checker.record_core_node(parse_request_index(text), node_host);
   };
   connections_.try_emplace(node_host.index, world_, host_, index_, node_host, std::move(callbacks));
 }
@@ -77,7 +80,8 @@ std::uint32_t GatewayThread::count_lost_connections(const SocketAddress& node) c
 void GatewayThread::send_to_core(const sip::Peer& destination, std::size_t /*connection_index*/,
                                  gateway::CoreMessage message) {
   const std::size_t node_index = get_host_index(destination.address);
-  if (is_application_request(message.content)) {
+  if (is_application_request(message.content) &&
+      sent_requests_.insert(parse_request_index(message.content)).second) {
     check_selection(world_.get_hosts(Role::kCore)[node_index]);
   }
   connections_.at(node_index).send_message(std::move(message));

@@ -51,7 +51,8 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   gateway::GatewayWorker worker_;
   DeadlineTimer timer_{host_, [this] { handle_timeout(); }};
   bool is_batch_open_ = false;
-  std::vector<Stream*> trunks_;                        // By TrunkId.
+  std::set<std::size_t> sent_requests_;  // A repeated request must go to the same node.
+  std::vector<Stream*> trunks_;          // By TrunkId.
   std::map<std::size_t, CoreConnection> connections_;  // By host index.
 };
 

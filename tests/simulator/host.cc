@@ -41,6 +41,7 @@ void Host::kill_process() {
 
 void Host::pause_process(Duration duration, bool freezes_clock) {
   if (!is_running() || std::exchange(is_paused_, true)) return;
+  record_change();
   scheduler_.write_trace("{} pauses: duration_ms={} freezes_clock={}", name, duration / 1ms,
                          freezes_clock);
   scheduler_.schedule_task(duration, [=, this, process_number = process_number_] {

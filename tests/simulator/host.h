@@ -50,7 +50,7 @@ class Host {
   void pause_process(Duration duration, bool freezes_clock);
   // Nothing that it sends reaches `destination` for `duration`.
   void block_traffic(const Host& destination, Duration duration);
-  // A fault of this host has started or ended.
+  // A fault of this host has started or ended, or its epoch or registration has changed.
   void record_change() { changed_at_ = scheduler_.get_time(); }
 
   // Runs `task` in the current process after `delay`, or when the process resumes after that.
@@ -67,6 +67,7 @@ class Host {
   }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  [[nodiscard]] Duration get_change_time() const { return changed_at_; }
   [[nodiscard]] Duration get_stable_time() const { return scheduler_.get_time() - changed_at_; }
   [[nodiscard]] ProcessId get_process_id() const { return {this, process_number_}; }
   [[nodiscard]] MonotonicTime read_clock() const {

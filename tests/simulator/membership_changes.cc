@@ -48,6 +48,7 @@ void FaultInjector::drain_node(Role role) {
   Host& host = *random_.choose_element(hosts);
   world_.scheduler.write_trace("{} drains", host.name);
   host.is_retired = true;
+  host.record_change();
   host.get_process().start_drain();
 }
 

@@ -3,6 +3,20 @@
 namespace sigedge::simulator {
 namespace {
 
+std::string describe_proxy(ProxyId proxy_id) {
+  constexpr int kMaxProxyCount = 16;
+  for (int index = 0; index < kMaxProxyCount; ++index) {
+    if (make_proxy_id(fmt::format("proxy:{}", index)) == proxy_id) return std::to_string(index);
+  }
+  return "none";
+}
+
+// The lowest digit of a gateway's ID is its host index.
+std::string describe_gateway(GatewayId gateway_id) {
+  return gateway_id == GatewayId{} ? "-"
+                                   : std::to_string(static_cast<std::uint32_t>(gateway_id) % 16);
+}
+
 struct FrameDescriber {
   std::string operator()(const FragmentFrame& frame) const {
     return fmt::format("fragment(#{} {}/{})", frame.message_id.number, frame.index + 1,
@@ -27,22 +41,25 @@ struct FrameDescriber {
   std::string operator()(const PathChallengeFrame& /*frame*/) const { return "path_challenge"; }
   std::string operator()(const PathResponseFrame& /*frame*/) const { return "path_response"; }
   std::string operator()(const CloseFrame& /*frame*/) const { return "close"; }
-  std::string operator()(const RouteAlertFrame& /*frame*/) const { return "route_alert"; }
+  std::string operator()(const RouteAlertFrame& frame) const {
+    return fmt::format("route_alert({})", describe_proxy(frame.proxy_id));
+  }
   std::string operator()(const KeepalivePolicyFrame& /*frame*/) const { return "keepalive_policy"; }
   std::string operator()(const MtuProbeFrame& /*frame*/) const { return "mtu_probe"; }
   std::string operator()(const AlternateRoutesFrame& /*frame*/) const { return "alternate_routes"; }
   std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
   std::string operator()(const BusyFrame& /*frame*/) const { return "busy"; }
   std::string operator()(const PhoneStatusFrame& frame) const {
-    return fmt::format("status(other={} quiet={})",
-                       static_cast<std::uint64_t>(frame.other_proxy_id), frame.is_quiet);
+    return fmt::format("other({}){}", describe_proxy(frame.other_proxy_id),
+                       frame.is_quiet ? " quiet" : "");
   }
   std::string operator()(const GatewayOfferFrame& frame) const {
-    return fmt::format("offer({:x} minority={})", static_cast<std::uint32_t>(frame.gateway_ids[0]),
-                       frame.is_minority);
+    std::string text = "offer";
+    for (const GatewayId gateway_id : frame.gateway_ids) text += ':' + describe_gateway(gateway_id);
+    return frame.is_minority ? text + " minority" : text;
   }
   std::string operator()(const GatewayNameFrame& frame) const {
-    return fmt::format("gateway({:x} quorum={})", static_cast<std::uint32_t>(frame.gateway_id),
+    return fmt::format("gateway({} quorum={})", describe_gateway(frame.gateway_id),
                        frame.diversion_quorum);
   }
   std::string operator()(const RenewFrame& /*frame*/) const { return "renew"; }

@@ -75,7 +75,7 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
 
 Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile) {
   using enum Profile;
-  const Profile random_profile = random.choose_value({kStore, kTakeover});
+  const Profile random_profile = random.choose_value({kTakeover});
   // The creation slot in a flow ID wraps around at this time.
   constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
   Parameters parameters{

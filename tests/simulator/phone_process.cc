@@ -49,6 +49,7 @@ void PhoneProcess::receive_packet(const Packet& packet) {
 }
 
 void PhoneProcess::handle_network_change() {
+  world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewNetwork);
   client_.handle_network_change(host_.read_clock());
   finish_client_call();
 }
@@ -111,14 +112,18 @@ void PhoneProcess::deliver_message(ByteView message) {
   MessageChecker& checker = world_.message_checker;
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   checker.check_message_at_phone(host_, parsed);
-  if (!parsed.is_request()) return;
-  if (!received_requests_.insert(get_request_index(parsed)).second) {
-    queued_messages_.push_back({sip::make_response(parsed, kOkStatus, "2")});
-    return;
-  }
+  const MonotonicTime now = host_.read_clock();
+  auto [is_delivered, repeated_response] = filter_.receive_message(now, parsed);
+  if (!repeated_response.empty()) queued_messages_.push_back({std::move(repeated_response)});
+  if (!is_delivered || !parsed.is_request()) return;
+
   checker.check_request_at_application(host_, parsed);
-  const std::size_t index = checker.record_response(get_request_index(parsed));
-  queued_messages_.push_back({sip::make_response(parsed, kOkStatus, "2"), index});
+  const Bytes response = sip::make_response(parsed, kOkStatus, "2");
+  queued_messages_.push_back({response, checker.record_response(get_request_index(parsed))});
+  for (Bytes& copy :
+       filter_.record_sent_message(now, sip::parse_message(to_string_view(response)))) {
+    queued_messages_.push_back({std::move(copy)});
+  }
 }
 
 void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outcome) {
@@ -163,7 +168,7 @@ void PhoneProcess::finish_handshake(std::uint64_t handshake_number, const Handsh
                                result.grant.has_value());
   if (result.grant) {
     has_received_grant_ = true;
-    world_.budget_checker.record_change(host_);
+    world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewFlow);
     client_.handle_handshake_success(host_.read_clock(), *result.grant, result.secret);
   } else {
     options_ = make_client_options(world_);  // The service name is resolved again.

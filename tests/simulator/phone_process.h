@@ -3,11 +3,12 @@
 #include "client/client.h"
 #include "simulator/proxy_process.h"
 #include "simulator/world.h"
+#include "sip/request_filter.h"
 
 namespace sigedge::simulator {
 
-// Runs a client::Client, under an application that answers every request with 200. A handshake is a
-// delayed call of the proxy's FlowIssuer, without TLS.
+// Runs a client::Client and a sip::RequestFilter, under an application that answers every request
+// with 200. A handshake is a delayed call of the proxy's FlowIssuer, without TLS.
 class PhoneProcess final : public Process, private client::ClientOutput {
  public:
   PhoneProcess(World& world, Host& host);
@@ -49,11 +50,11 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   Host& host_;
   client::ClientOptions options_;
   client::Client client_;
+  sip::RequestFilter filter_;
   DeadlineTimer timer_;
   std::uint64_t handshake_number_ = 0;  // Of the running or the next handshake.
   bool has_received_grant_ = false;
   bool is_handling_timeout_ = false;
-  std::set<std::size_t> received_requests_;
   std::uint64_t last_message_number_ = 0;
   std::deque<QueuedMessage> queued_messages_;
   std::map<std::uint64_t, PendingMessage> pending_messages_;  // By message number.

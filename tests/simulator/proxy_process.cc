@@ -121,6 +121,7 @@ void ProxyProcess::drain_threads() {
 
 void ProxyProcess::register_member(const ProxyMember& self) {
   has_registered_ = true;
+  host_.record_change();
   world_.control_plane.register_proxy(host_, self);
 }
 
@@ -176,6 +177,7 @@ void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
 Epoch ProxyProcess::replace_epoch() {
   epoch_ = generate_epoch(generation_, epoch_random_);
   world_.scheduler.write_trace("{} has epoch {}", host_.name, to_string(epoch_));
+  host_.record_change();
   return epoch_;
 }
 

@@ -1,14 +1,7 @@
 #include "simulator/worker_thread.h"
 
-#include "proxy/input_queue.h"
-
 namespace sigedge::simulator {
 namespace {
-
-// The capacity of a socket, as the time in which a worker could read it without replying.
-constexpr Duration kSocketBufferTime = 750ms;
-// While both sockets have a backlog, as in proxy::PhoneSocket.
-constexpr std::size_t kReadsPerKeepalive = 3;
 
 bool is_absent(const store::ReadResult& result) {
   return !result && result.error() == store::ReadError::kAbsent;
@@ -39,22 +32,15 @@ void WorkerThread::set_view(const proxy::ClusterView& view) {
 
 void WorkerThread::receive_packet(const Packet& packet) {
   if (lifecycle_.get_worker() == nullptr) return;
-  std::deque<Packet>& socket =
-      proxy::select_input_queue(packet.datagram->bytes.size()) != proxy::InputQueue::kMessages
-          ? keepalive_socket_
-          : message_socket_;
-  if (packet.path.transport == Transport::kUdp &&
-      socket.size() * capacity_.get_service_time() > kSocketBufferTime) {
-    world_.count_event("datagram dropped by a full socket");
-    return world_.trace_packet("socket is full", packet);
-  }
-  socket.push_back(packet);
-  read_sockets();
+  sockets_.receive_packet(get_worker(), packet);
 }
 
 void WorkerThread::handle_tick(Epoch process_epoch) {
+  is_sending_unprompted_ = true;
   lifecycle_.handle_tick(host_.read_clock(), process_epoch);
+  is_sending_unprompted_ = false;
   if (lifecycle_.get_worker() == nullptr) return;
+  send_notices();
 
   for (const auto& [address, gateway_name] : trunk_addresses_) {
     if (!trunks_.contains(address)) add_trunk(address);
@@ -101,8 +87,10 @@ const proxy::Flow* WorkerThread::find_endpoint_flow(const EndpointId& endpoint) 
 }
 
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
-  capacity_.add_packet(world_.scheduler.get_time());
-  world_.access_network.send_downlink(host_, path, datagram);
+  get_capacity().add_packet(world_.scheduler.get_time());
+  const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);
+  world_.access_network.send_downlink(host_, path, decrypted);
+  if (is_sending_unprompted_) world_.budget_checker.check_unprompted(host_, *decrypted);
 }
 
 void WorkerThread::read_record(const FlowId& flow_id) {
@@ -148,20 +136,14 @@ void WorkerThread::write_hint(proxy::HintIndex index,
   slots[index] = hint;
 }
 
-void WorkerThread::read_sockets() {
-  const Duration now = world_.scheduler.get_time();
-  const auto has_backlog = [&] { return !message_socket_.empty() || !keepalive_socket_.empty(); };
-  while (has_backlog() && capacity_.try_add_packet(now)) {
-    const bool is_keepalive_turn =
-        ++read_count_ % kReadsPerKeepalive == 0 && !keepalive_socket_.empty();
-    auto& socket =
-        is_keepalive_turn || message_socket_.empty() ? keepalive_socket_ : message_socket_;
-    const Packet packet = std::move(socket.front());
-    socket.pop_front();
-    get_worker().handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
-  }
-  get_worker().set_backlog(host_.read_clock(), proxy::InputQueue::kKeepalives, has_backlog());
-  if (has_backlog()) socket_timer_.set_deadline(host_.read_clock() + capacity_.get_wait_time(now));
+void WorkerThread::send_notices() {
+  constexpr Duration kNoticeBatchInterval = 2ms;
+  const MonotonicTime now = host_.read_clock();
+  is_sending_unprompted_ = true;
+  get_worker().send_notices(now);
+  is_sending_unprompted_ = false;
+  notice_timer_.set_deadline(
+      std::max(get_worker().get_notice_deadline(), now + kNoticeBatchInterval));
 }
 
 void WorkerThread::add_trunk(const SocketAddress& address) {

@@ -2,6 +2,7 @@
 
 #include "proxy/worker_lifecycle.h"
 #include "simulator/store_connections.h"
+#include "simulator/worker_sockets.h"
 #include "store/quorum_client.h"
 
 namespace sigedge::simulator {
@@ -25,8 +26,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   }
   [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const;
   const proxy::Flow* find_endpoint_flow(const EndpointId& endpoint);
-  // Each datagram that the worker receives or sends counts as one packet.
-  Capacity& get_capacity() { return capacity_; }
+  Capacity& get_capacity() { return sockets_.get_capacity(); }
 
  private:
   void send_datagram(const proxy::PhonePath& path, ByteView datagram) override;
@@ -46,8 +46,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   };
 
   proxy::Worker& get_worker() { return *lifecycle_.get_worker(); }
-  // Handles queued datagrams until none is left, or until the capacity is used up.
-  void read_sockets();
+  void send_notices();
   void add_trunk(const SocketAddress& address);
   void update_store_timer() { store_timer_.set_deadline(store_.get_next_deadline()); }
 
@@ -57,12 +56,9 @@ class WorkerThread final : private proxy::WorkerOutput {
   std::function<Epoch()> replace_epoch_;
   proxy::TrunkAddresses trunk_addresses_;
 
-  Capacity capacity_;
-  std::deque<Packet> message_socket_;
-  std::deque<Packet> keepalive_socket_;
-  std::size_t read_count_ = 0;
-  DeadlineTimer socket_timer_{host_, [this] { read_sockets(); }};
-
+  WorkerSockets sockets_{world_, host_};
+  DeadlineTimer notice_timer_{host_, [this] { send_notices(); }};
+  bool is_sending_unprompted_ = false;
   StoreConnections store_connections_;
   store::QuorumClient store_{store_connections_};
   DeadlineTimer store_timer_;

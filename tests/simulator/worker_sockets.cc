@@ -1,0 +1,53 @@
+#include "simulator/worker_sockets.h"
+
+#include "simulator/world.h"
+
+namespace sigedge::simulator {
+namespace {
+
+using proxy::InputQueue;
+
+// The size of each buffer, as the time in which a worker could read it without replying.
+constexpr Duration kMessageBufferTime = 750ms;
+constexpr Duration kControlBufferTime = 50ms;
+// While all queues have a backlog.
+constexpr std::array kReadOrder = {InputQueue::kMessages, InputQueue::kPathChecks,
+                                   InputQueue::kMessages, InputQueue::kKeepalives};
+
+}  // namespace
+
+void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) {
+  worker_ = &worker;
+  const bool is_udp = packet.path.transport == Transport::kUdp;
+  const InputQueue queue =
+      is_udp ? proxy::select_input_queue(packet.datagram->bytes.size()) : InputQueue::kMessages;
+  const Duration buffer_time =
+      queue == InputQueue::kMessages ? kMessageBufferTime : kControlBufferTime;
+  if (is_udp && queues_[queue].size() * capacity_.get_service_time() > buffer_time) {
+    worker.record_drop(queue);
+    world_.count_event("datagram dropped by a full socket");
+    return world_.trace_packet("socket is full", packet);
+  }
+  queues_[queue].push_back(packet);
+  ++queued_count_;
+  read_queues();
+}
+
+void WorkerSockets::read_queues() {
+  const Duration now = world_.scheduler.get_time();
+  while (queued_count_ > 0 && capacity_.get_wait_time(now) == 0s) {
+    std::deque<Packet>& packets = queues_[kReadOrder[turn_number_++ % kReadOrder.size()]];
+    if (packets.empty()) continue;
+    const Packet packet = std::move(packets.front());
+    packets.pop_front();
+    --queued_count_;
+    capacity_.add_packet(now);
+    worker_->handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
+  }
+  for (const auto& [queue, packets] : queues_) {
+    worker_->set_backlog(host_.read_clock(), queue, !packets.empty());
+  }
+  if (queued_count_ > 0) timer_.set_deadline(host_.read_clock() + capacity_.get_wait_time(now));
+}
+
+}  // namespace sigedge::simulator

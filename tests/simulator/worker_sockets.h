@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "proxy/worker.h"
+#include "simulator/packet.h"
+
+namespace sigedge::simulator {
+
+struct World;
+
+// The receive queues of one proxy worker, which it reads at a limited rate as proxy::PhoneSocket
+// does.
+class WorkerSockets {
+ public:
+  WorkerSockets(World& world, Host& host) : world_(world), host_(host) {}
+
+  // `worker` must be the same in every call.
+  void receive_packet(proxy::Worker& worker, const Packet& packet);
+  // Each datagram that the worker receives or sends counts as one packet.
+  Capacity& get_capacity() { return capacity_; }
+
+ private:
+  void read_queues();
+
+  World& world_;
+  Host& host_;
+  proxy::Worker* worker_ = nullptr;
+  Capacity capacity_;
+  std::map<proxy::InputQueue, std::deque<Packet>> queues_;
+  std::size_t queued_count_ = 0;
+  std::size_t turn_number_ = 0;
+  DeadlineTimer timer_{host_, [this] { read_queues(); }};
+};
+
+}  // namespace sigedge::simulator
