@@ -35,7 +35,10 @@ class ControlBudget {
     return true;
   }
   void add_datagrams(int datagram_count) { add_fifths(5 * datagram_count); }
-  void add_round() { add_fifths(2); }
+  // A round may have 2.4 datagrams, and adds what its periodic ones leave.
+  void add_round(std::ptrdiff_t periodic_count) {
+    add_fifths(12 - 5 * static_cast<int>(periodic_count));
+  }
   // A new network allows twice the capacity for finding a carrier, until drop_surplus().
   void add_new_network() { fifths_ = 2 * 5 * kCapacity; }
   void drop_surplus() { fifths_ = std::min<int>(fifths_, 5 * kCapacity); }

@@ -67,7 +67,13 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     return ReceivedFrames{.proxy_id = resync->proxy_id, .has_changed_paths = true};
   }
   if (route == nullptr || echo < route->min_echo) {
-    paths_.record_prompt(route, echo);
+    // A prompt names its sender in an alert. Under a validated epoch, it can only be old.
+    const auto* alert = echo == 0 ? find_frame<RouteAlertFrame>(received.frames) : nullptr;
+    if (route == nullptr) {
+      paths_.record_prompt(alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr, echo);
+    } else if (route->path.validation != Path::Validation::kComplete) {
+      paths_.record_prompt(route, echo);
+    }
     return DropReason::kStaleEpoch;
   }
   if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;

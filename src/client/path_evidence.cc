@@ -85,17 +85,19 @@ void PathModel::record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed
   Route* lost = routes_.find_route(lost_id);
   if (lost == nullptr || (!lost->path.is_open && lost->path.probe_count == 0)) return;
   lost->path.has_failed |= has_failed;
-  if (lost->is_listed) lost->path.request_keepalive(Priority::kRoutine);
+  lost->path.require_validation(Path::Validation::kPending);
+  if (lost->is_listed)
+    lost->path.request_keepalive(has_failed ? Priority::kRoutine : Priority::kRepair);
 }
 
 void PathModel::record_prompt(const Route* sender, std::uint64_t echo) {
-  // Replays can spend what this priority allows, which matters only while there is a path to lose.
-  const Priority priority = count_answering_paths() == 0 ? Priority::kAnswer : Priority::kRoutine;
+  // Replays can spend what this priority allows.
+  const bool is_urgent = sender != nullptr || count_answering_paths() == 0;
   for (Route& route : routes_) {
     const bool was_contacted = route.path.is_open || route.path.probe_count != 0;
     if ((sender == nullptr ? was_contacted : sender == &route) &&
         (echo == 0 || echo >= route.latest_echo)) {
-      route.path.request_keepalive(priority);
+      route.path.request_keepalive(is_urgent ? Priority::kRepair : Priority::kSuspicion);
     }
   }
 }
@@ -162,7 +164,11 @@ bool PathModel::is_trusted(const Route& route) const {
 }
 
 std::optional<MonotonicTime> PathModel::find_silence_start() const {
-  if (unanswered_count_ < max_unanswered_count_) return std::nullopt;
+  // The margin lets two rounds, of 98% of the interval each, span the default timeout.
+  if (unanswered_count_ < max_unanswered_count_ ||
+      latest_timeout_at_ - first_timeout_at_ < options_.silence_timeout * 7 / 8) {
+    return std::nullopt;
+  }
   return first_timeout_at_;
 }
 
@@ -174,7 +180,8 @@ void PathModel::record_reply(MonotonicTime now, Route& route) {
           !was_silent)
         continue;
       // Its timeouts during the silence are no evidence against it.
-      other.path.unanswered_count = other.path.probe_count = 1;
+      other.path.unanswered_count = 1;
+      other.path.probe_count = other.path.is_probing ? 2 : 1;
       other.path.retry_at = now;
     }
     unanswered_count_ = search_count_ = 0;
@@ -225,7 +232,8 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
                                  const PathChallengeFrame& challenge) {
   challenge_ = {route.entry.proxy_id, challenge.token, carrier_};
   route.path.require_validation(Path::Validation::kPending);
-  if (!challenge.is_address_change) return;
+  if (!challenge.is_address_change || route.path.validation == Path::Validation::kNewCarrier)
+    return;
 
   request_validations();
   route.path.require_validation(Path::Validation::kNewAddress);
@@ -243,7 +251,13 @@ void PathModel::record_timeouts(MonotonicTime now) {
     Path& path = routes_[index].path;
     if (path.reply_deadline > now) continue;
     timed_out.push_back(index);
-    if (unanswered_count_++ == 0) first_timeout_at_ = now;
+    count_unanswered_attempt(now);
+    // If keepalives are lost too, then lost MTU probes say nothing about their size.
+    if (path.is_probing && !path.has_failed && carrier_.transport == Transport::kUdp &&
+        size_check_.request != Priority::kNone) {
+      size_check_ = {.request = Priority::kOptional};
+      is_udp_too_small_ = false;
+    }
     if (!path.has_failed) idle_since_ = kNoDeadline;
     path.unanswered_count = std::min(path.unanswered_count + 1, kTimeoutsBeforeFailure);
     path.reply_deadline = kNoDeadline;
@@ -266,6 +280,11 @@ void PathModel::record_timeouts(MonotonicTime now) {
     change_carrier(challenge_->carrier);
   }
   if (size_check_.deadline <= now) record_size_timeout();
+}
+
+void PathModel::count_unanswered_attempt(MonotonicTime now) {
+  if (unanswered_count_++ == 0) first_timeout_at_ = now;
+  latest_timeout_at_ = now;
 }
 
 void PathModel::record_size_timeout() {

@@ -50,7 +50,7 @@ class PathModel {
   void record_route_change() { budget_.add_datagrams(ControlBudget::kRouteChange); }
   void record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
-  // no route has its epoch.
+  // it is unknown.
   void record_prompt(const Route* sender, std::uint64_t echo);
   void record_fragment_sent(MonotonicTime now, Route& route);
   // A message was lost, possibly because of its size.
@@ -103,6 +103,7 @@ class PathModel {
   void record_answer(Path& path);
   void record_challenge(MonotonicTime now, Route& route, const PathChallengeFrame& challenge);
   void record_timeouts(MonotonicTime now);
+  void count_unanswered_attempt(MonotonicTime now);
   void record_size_timeout();
   void change_carrier(Carrier carrier);
   void request_validations();
@@ -110,6 +111,7 @@ class PathModel {
 
   // path_schedule.cc
   void start_round(MonotonicTime now);
+  void reassign_round(MonotonicTime now, const PathRanking& ranking);
   void serve_path(const Pass& pass, std::uint8_t index);
   void report_other_route(const Pass& pass, Route& route);
   void search_for_path(const Pass& pass, Priority priority);
@@ -139,6 +141,7 @@ class PathModel {
   std::uint32_t unanswered_count_ = 0;
   std::uint32_t max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
   MonotonicTime first_timeout_at_;
+  MonotonicTime latest_timeout_at_;
   MonotonicTime search_at_;
 
   std::optional<Challenge> challenge_;           // Until the next send_due_datagrams().

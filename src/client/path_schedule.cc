@@ -65,7 +65,6 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
 void PathModel::start_round(MonotonicTime now) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
-  budget_.add_round();
   if (carrier_.transport == Transport::kTcp || is_udp_too_small_) {
     size_check_.request = std::min(size_check_.request, Priority::kOptional);
   }
@@ -85,10 +84,31 @@ void PathModel::start_round(MonotonicTime now) {
       path.is_close_due = is_complete;
     }
   }
-  // Without a budget, the search continues in place of one periodic keepalive.
-  is_search_prepaid_ =
-      ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kSuspicion);
-  if (is_search_prepaid_) routes_[ranking.in_use.back()].path.is_round_due = false;
+  reassign_round(now, ranking);
+  budget_.add_round(std::ranges::count_if(routes_, &Path::is_round_due, &Route::path) +
+                    (is_search_prepaid_ ? 1 : 0));
+  if (ranking.is_silent) search_at_ = std::max(search_at_, now + compute_probe_timeout({}));
+}
+
+// With an empty budget, one periodic keepalive gives way to a datagram that can end the trouble.
+void PathModel::reassign_round(MonotonicTime now, const PathRanking& ranking) {
+  if (ranking.in_use.empty()) return;
+  Path& first = routes_[ranking.in_use.front()].path;
+  Path& last = routes_[ranking.in_use.back()].path;
+  if (&first != &last && !budget_.can_spend(Priority::kAnswer)) {
+    // A keepalive that is challenged achieves nothing unless the answer can be paid for.
+    if (ranking.is_silent || first.validation != Path::Validation::kComplete) {
+      last.is_round_due = false;
+      last.request_keepalive(Priority::kRepair);
+    } else if (last.validation != Path::Validation::kComplete) {
+      first.is_round_due = false;
+      first.request_keepalive(Priority::kRepair);
+    }
+  } else if (ranking.is_silent && !budget_.can_spend(Priority::kRoutine) &&
+             (&first == &last || now - first_timeout_at_ > get_round_period() * 3 / 2)) {
+    last.is_round_due = false;
+    is_search_prepaid_ = true;
+  }
 }
 
 void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
@@ -124,8 +144,8 @@ Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
     return has_connected_ ? Priority::kRoutine : Priority::kRepair;
   }
   if (path.validation != Path::Validation::kComplete) return Priority::kRepair;
-  if (path.unanswered_count == 0) return Priority::kNone;
-  return path.unanswered_count == 1 ? Priority::kRoutine : Priority::kSuspicion;
+  // One retry keeps the NAT mapping. The next round shows whether the path has failed.
+  return path.unanswered_count == 0 || path.probe_count >= 2 ? Priority::kNone : Priority::kRoutine;
 }
 
 // A proxy alerts the phones whose other route is lost, until they report a different one.
@@ -145,19 +165,14 @@ void PathModel::report_other_route(const Pass& pass, Route& route) {
 // Makes one attempt at a time, in the order of the likely causes of silence.
 void PathModel::search_for_path(const Pass& pass, Priority priority) {
   const auto send_discovery = [&] {
-    if (unanswered_count_++ == 0) first_timeout_at_ = pass.now;
+    count_unanswered_attempt(pass.now);
     pass.output.send_discovery(pass.now);
   };
   if (is_discovery_due_ && budget_.try_spend(Priority::kRepair)) {
     is_discovery_due_ = false;
     send_discovery();
   }
-  if (!std::exchange(is_search_prepaid_, false) &&
-      (std::ranges::any_of(routes_, &Path::is_probing, &Route::path) ||
-       !try_spend_at(pass.now, search_at_, priority))) {
-    return;
-  }
-
+  const bool is_prepaid = std::exchange(is_search_prepaid_, false);
   const RouteIndexes& ranked = pass.ranking.ranked;
   absl::InlinedVector<SearchStep, 16> steps;
   const auto add_steps = [&](std::size_t begin, std::size_t end, Carrier carrier) {
@@ -178,17 +193,23 @@ void PathModel::search_for_path(const Pass& pass, Priority priority) {
   add_steps(0, 1, carrier_);
   if (!is_carrier_confirmed_ || transport == Transport::kTcp)
     add_steps(0, 1, {other_transport, ip_version});
-  add_steps(path_count_, ranked.size(), carrier_);
-  for (const std::size_t rank : {is_carrier_confirmed_ ? 0 : 1, is_carrier_confirmed_ ? 1 : 2}) {
+  add_steps(1, ranked.size(), carrier_);
+  // Under congestion, many idle phones get this far. They wait for their next round.
+  if (priority == Priority::kRoutine && search_count_ >= steps.size() &&
+      pass.now - first_timeout_at_ < get_round_period() && !ranked.empty()) {
+    return;
+  }
+  for (const std::size_t rank : {0, 1}) {
     add_steps(rank, rank + 1, {transport, other_version});
     add_steps(rank, rank + 1, {other_transport, ip_version});
     add_steps(rank, rank + 1, {other_transport, other_version});
     steps.emplace_back();
-    add_steps(1, 2, carrier_);
   }
+  if (!is_prepaid && !try_spend_at(pass.now, search_at_, priority)) return;
 
   const SearchStep step = steps[search_count_++ % steps.size()];
-  search_at_ = pass.now + compute_probe_timeout({}) + compute_retry_pause(search_count_ - 1);
+  search_at_ = pass.now + compute_probe_timeout(step.route != nullptr ? step.route->path : Path{}) +
+               compute_retry_pause(search_count_ - 1);
   step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery();
 }
 

@@ -20,14 +20,20 @@ class ControlBudgetTest : public testing::Test, public FakeCluster {
   // Calls `step` once a second for 20 minutes, and checks every window of whole intervals.
   void expect_bounded_rate(const std::function<void()>& step = [] {}) {
     std::vector<int> totals;
+    // One interval behind `totals`, because a handshake's allowance lasts that long.
+    std::vector<int> handshakes(30, handshake_count);
     for (int second = 0; second < 1200; ++second) {
-      totals.push_back(datagram_count - kDatagramsPerHandshake * handshake_count);
+      totals.push_back(datagram_count);
+      handshakes.push_back(handshake_count);
       step();
       run_for(1s);
     }
     for (std::size_t start = 0; start < totals.size(); ++start) {
       for (std::size_t count = 1; start + 30 * count < totals.size(); ++count) {
-        ASSERT_LE(totals[start + 30 * count] - totals[start], 2.5 * count + 10)
+        ASSERT_LE(
+            totals[start + 30 * count] - totals[start],
+            2.5 * count + 10 +
+                kDatagramsPerHandshake * (handshakes[start + 30 * count + 30] - handshakes[start]))
             << count << " intervals from " << start << " s";
       }
     }
