@@ -188,14 +188,14 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
   }
   gateway_name_.reset();
   if (!transmission.gateway_id) return;
-  const bool is_retransmission = transmission.kind == TransmissionKind::kRetransmission;
-  const bool is_repair = transmission.kind == TransmissionKind::kRepair;
+  const bool is_first =
+      !transmission.has_timed_out && transmission.kind != TransmissionKind::kRepair;
   const bool may_divert =
-      !is_repair && (!is_retransmission ||
-                     may_divert_retransmission(current_flow_->get_route_table(),
-                                               transmission.proxy_id, *transmission.gateway_id));
+      is_first || (transmission.has_timed_out &&
+                   may_divert_retransmission(current_flow_->get_route_table(),
+                                             transmission.proxy_id, *transmission.gateway_id));
   gateway_name_ = {*transmission.gateway_id, may_divert ? transmission.copy_count : std::uint8_t{0},
-                   is_retransmission || is_repair};
+                   !is_first};
 }
 
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace sigedge::client {
 
 // Why a control datagram is needed. The value is the balance that the budget must have to pay for
@@ -16,39 +18,52 @@ enum class Priority : std::uint8_t {
   kNone = 255,
 };
 
+// A real change. The value is the number of datagrams that it adds.
+enum class Change : std::uint8_t {
+  kAddress = 2,  // For each proxy that has validated the new address.
+  kEpoch = 3,
+  kRoute = 4,
+  kNetwork = 16,  // Or a new flow.
+};
+
 // Pays for every datagram except fragments, acknowledgements and periodic keepalives (P8). Only
 // time and real changes refill it, so neither loss nor replayed datagrams can raise a phone's rate.
 class ControlBudget {
  public:
-  static constexpr int kCapacity = 8;
-  // What each kind of change adds.
-  static constexpr int kRouteChange = 4;
-  static constexpr int kEpochChange = 3;
-  static constexpr int kAddressChange = 2;  // For each proxy that has validated the new address.
-
   [[nodiscard]] bool can_spend(Priority priority, int datagram_count = 1) const {
-    return fifths_ >= 5 * (static_cast<int>(priority) + datagram_count - 1);
+    return balance_ >= kUnit * (static_cast<int>(priority) + datagram_count - 1);
   }
   [[nodiscard]] bool try_spend(Priority priority, int datagram_count = 1) {
     if (!can_spend(priority, datagram_count)) return false;
-    fifths_ -= 5 * datagram_count;
+    balance_ -= kUnit * datagram_count;
     return true;
   }
-  void add_datagrams(int datagram_count) { add_fifths(5 * datagram_count); }
+
   // A round may have 2.4 datagrams, and adds what its periodic ones leave.
-  void add_round(std::ptrdiff_t periodic_count) {
-    add_fifths(12 - 5 * static_cast<int>(periodic_count));
+  void add_round(int periodic_count) {
+    const int refilled = balance_ + kUnit * 12 / 5 - kUnit * periodic_count;
+    balance_ = std::max<int>(balance_, std::min(refilled, kCapacity));
+    route_change_count_ = 0;
   }
-  // A new network allows twice the capacity for finding a carrier, until drop_surplus().
-  void add_new_network() { fifths_ = 2 * 5 * kCapacity; }
-  void drop_surplus() { fifths_ = std::min<int>(fifths_, 5 * kCapacity); }
+  // A change may fill the budget beyond its capacity, until `expires_at`.
+  void add_change(Change change, MonotonicTime expires_at) {
+    // Proxies whose views differ could otherwise pass a phone around without end.
+    if (change == Change::kRoute && route_change_count_++ >= kMaxRouteChangesPerRound) return;
+    balance_ = std::min(balance_ + kUnit * static_cast<int>(change), 2 * kCapacity);
+    surplus_expires_at_ = expires_at;
+  }
+  void expire_surplus(MonotonicTime now) {
+    if (surplus_expires_at_ <= now) balance_ = std::min<int>(balance_, kCapacity);
+  }
 
  private:
-  void add_fifths(int count) {
-    fifths_ = std::max<int>(fifths_, std::min(fifths_ + count, 5 * kCapacity));
-  }
+  static constexpr int kUnit = 5;  // The balance of one datagram.
+  static constexpr int kCapacity = 8 * kUnit;
+  static constexpr int kMaxRouteChangesPerRound = 4;
 
-  std::uint8_t fifths_ = 5 * kCapacity;  // Of a datagram.
+  int balance_ = kCapacity;
+  std::uint32_t route_change_count_ = 0;
+  MonotonicTime surplus_expires_at_;
 };
 
 }  // namespace sigedge::client

@@ -41,7 +41,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
   if (previous != nullptr && previous->is_connected()) {
     cluster_time_offset_ = std::max(cluster_time_offset_, previous->cluster_time_offset_);
   }
-  apply_route_list(grant.routes);
+  apply_route_list(now, grant.routes);
   paths_.record_network_change(now, random);
 }
 
@@ -79,6 +79,9 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;
 
   received.proxy_id = route->entry.proxy_id;
+  // The proxy has since received a later datagram, and challenged that too if necessary.
+  if (echo < route->latest_echo && find_frame<PathChallengeFrame>(received.frames) != nullptr)
+    return ReceivedFrames{received.proxy_id};
   route->latest_echo = std::max(route->latest_echo, echo);
   route->is_epoch_confirmed = true;
   const bool was_connected = is_connected();
@@ -216,7 +219,7 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   const bool is_trusted = paths_.is_trusted(route);
   // The other frames refer to the new list, whatever their order.
   const auto* list = find_frame<RoutesFrame>(frames);
-  if (list != nullptr && is_trusted) apply_route_list(list->routes);
+  if (list != nullptr && is_trusted) apply_route_list(now, list->routes);
   for (const Frame& frame : frames) {
     if (const auto* alert = std::get_if<RouteAlertFrame>(&frame)) {
       const bool has_returned =
@@ -232,10 +235,10 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   }
 }
 
-void Flow::apply_route_list(const RouteList& routes) {
+void Flow::apply_route_list(MonotonicTime now, const RouteList& routes) {
   membership_digest_ = routes.membership_digest;
   if (routes.entries.empty()) return;
-  if (routes_.apply_route_list(routes)) paths_.record_route_change();
+  if (routes_.apply_route_list(routes)) paths_.record_change(now, Change::kRoute);
   infer_nat64_prefix();
   for (Route& route : routes_) {
     if (route.min_echo == 0) open_epoch(route, route.entry.epoch);

@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kTimeoutsBeforeFailure = 3;
 constexpr int kAttemptsAfterAdmission = 4;
+constexpr Duration kMaxSurplusLifetime = 10s;
 constexpr Duration kAckGracePeriod = 2s;
 
 // Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
@@ -40,7 +41,7 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     const bool was_minority = path.is_minority();
     path.offer = offer != nullptr ? std::optional(*offer) : std::nullopt;
     path.lacks_extension = offer == nullptr;
-    if (path.has_answered && path.is_minority() != was_minority) record_route_change();
+    if (path.has_answered && path.is_minority() != was_minority) record_change(now, Change::kRoute);
   }
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
     path.has_policy = true;
@@ -57,6 +58,10 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     if (carrier != carrier_) record_other_carrier(route, carrier, challenge);
     // An answer to a challenge on another carrier would move the proxy's downlink there.
     if (carrier != carrier_) return;
+    // Each datagram in flight gets the same challenge.
+    if (challenge != nullptr && path.is_probing &&
+        path.answered_token == static_cast<std::uint32_t>(challenge->token))
+      return;
     if (challenge != nullptr) record_challenge(now, route, *challenge);
     record_reply(now, route);
 
@@ -65,19 +70,25 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     if (is_unavailable || is_acknowledgement || reply != nullptr)
       path.is_unavailable = is_unavailable;
     const bool is_validated = reply != nullptr ? reply->is_path_validated : is_acknowledgement;
-    if (is_validated && challenge == nullptr) record_answer(path);
+    if (is_validated && challenge == nullptr) record_answer(now, path);
   }
   idle_since_ = now;
 }
 
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
   if (count_answering_paths() == 0) change_carrier(carrier);
-  if (is_new_epoch) budget_.add_datagrams(ControlBudget::kEpochChange);
+  if (is_new_epoch) record_change(now, Change::kEpoch);
+  if (size_check_.deadline != kNoDeadline) size_check_ = {.request = size_check_.request};
   record_reply(now, route);
   route.path.is_open = true;
   route.path.is_unavailable = false;
   route.path.validation = Path::Validation::kPending;
   route.path.request_keepalive(Priority::kRepair);
+}
+
+void PathModel::record_change(MonotonicTime now, Change change) {
+  budget_.expire_surplus(now);
+  budget_.add_change(change, now + std::min(interval_.get_interval(), kMaxSurplusLifetime));
 }
 
 void PathModel::record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed) {
@@ -127,8 +138,7 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
     path.reply_deadline = kNoDeadline;
   }
   request_validations();
-  budget_.add_new_network();
-  surplus_deadline_ = now + interval_.get_interval();
+  record_change(now, Change::kNetwork);
   size_check_ = {.request = Priority::kRoutine};
   is_udp_too_small_ &= carrier_.transport == Transport::kTcp;
   is_carrier_confirmed_ = false;
@@ -158,9 +168,11 @@ std::size_t PathModel::count_answering_paths() const {
 }
 
 bool PathModel::is_trusted(const Route& route) const {
-  if (!route.path.is_minority()) return true;
-  const RouteIndexes active = get_ranking().active;
-  return active.empty() || &routes_[active.front()] == &route;
+  const Path& path = route.path;
+  if (route.is_listed && !path.has_failed && !path.is_minority()) return true;
+  const PathRanking ranking = get_ranking();
+  const RouteIndexes& best = path.is_minority() ? ranking.active : ranking.ranked;
+  return best.empty() || &routes_[best.front()] == &route;
 }
 
 std::optional<MonotonicTime> PathModel::find_silence_start() const {
@@ -215,10 +227,10 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
 }
 
 // The proxy has confirmed the phone's address.
-void PathModel::record_answer(Path& path) {
+void PathModel::record_answer(MonotonicTime now, Path& path) {
   if (std::exchange(path.validation, Path::Validation::kComplete) ==
       Path::Validation::kNewAddress) {
-    budget_.add_datagrams(ControlBudget::kAddressChange);
+    record_change(now, Change::kAddress);
   }
   path.request = Priority::kNone;
   if (path.is_unavailable) return;
@@ -231,12 +243,12 @@ void PathModel::record_answer(Path& path) {
 void PathModel::record_challenge(MonotonicTime now, Route& route,
                                  const PathChallengeFrame& challenge) {
   challenge_ = {route.entry.proxy_id, challenge.token, carrier_};
-  route.path.require_validation(Path::Validation::kPending);
+  route.path.require_validation(challenge.is_address_change ? Path::Validation::kNewAddress
+                                                            : Path::Validation::kSameAddress);
   if (!challenge.is_address_change || route.path.validation == Path::Validation::kNewCarrier)
     return;
 
   request_validations();
-  route.path.require_validation(Path::Validation::kNewAddress);
   if (carrier_.transport == Transport::kTcp) return;
   size_check_.request = std::min(size_check_.request, Priority::kRoutine);
   if (route.path.is_answering() && idle_since_ != kNoDeadline) {

@@ -47,7 +47,7 @@ class PathModel {
   // `frames` are those of an accepted datagram from `route`.
   void record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
-  void record_route_change() { budget_.add_datagrams(ControlBudget::kRouteChange); }
+  void record_change(MonotonicTime now, Change change);
   void record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
@@ -70,7 +70,7 @@ class PathModel {
   [[nodiscard]] Carrier get_carrier() const { return carrier_; }
   [[nodiscard]] std::size_t count_answering_paths() const;
   [[nodiscard]] bool has_connected() const { return has_connected_; }
-  // Returns whether route lists and alerts from `route` are more than a minority's view.
+  // Returns whether route lists and alerts from `route` prevail over the other proxies' view.
   [[nodiscard]] bool is_trusted(const Route& route) const;
   // Returns when the silence began, once enough attempts are unanswered to doubt the flow itself.
   [[nodiscard]] std::optional<MonotonicTime> find_silence_start() const;
@@ -100,7 +100,7 @@ class PathModel {
   // path_evidence.cc
   void record_reply(MonotonicTime now, Route& route);
   void record_other_carrier(Route& route, Carrier carrier, const PathChallengeFrame* challenge);
-  void record_answer(Path& path);
+  void record_answer(MonotonicTime now, Path& path);
   void record_challenge(MonotonicTime now, Route& route, const PathChallengeFrame& challenge);
   void record_timeouts(MonotonicTime now);
   void count_unanswered_attempt(MonotonicTime now);
@@ -149,7 +149,6 @@ class PathModel {
   SizeCheck size_check_;
   // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
   MonotonicTime idle_since_ = kNoDeadline;
-  MonotonicTime surplus_deadline_;
   MonotonicTime round_deadline_ = kNoDeadline;
   MonotonicTime next_deadline_ = kNoDeadline;
 };

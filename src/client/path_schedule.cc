@@ -36,7 +36,7 @@ ProxyId find_other_proxy(const RouteTable& routes, const PathRanking& ranking, c
 void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                                    PathOutput& output) {
   record_timeouts(now);
-  if (surplus_deadline_ <= now) budget_.drop_surplus();
+  budget_.expire_surplus(now);
   if (round_deadline_ <= now) start_round(now);
   next_deadline_ = round_deadline_;
 
@@ -85,9 +85,9 @@ void PathModel::start_round(MonotonicTime now) {
     }
   }
   reassign_round(now, ranking);
-  budget_.add_round(std::ranges::count_if(routes_, &Path::is_round_due, &Route::path) +
-                    (is_search_prepaid_ ? 1 : 0));
-  if (ranking.is_silent) search_at_ = std::max(search_at_, now + compute_probe_timeout({}));
+  const auto keepalive_count = std::ranges::count_if(routes_, &Path::is_round_due, &Route::path);
+  budget_.add_round(static_cast<int>(keepalive_count) + (is_search_prepaid_ ? 1 : 0));
+  if (ranking.is_silent) search_at_ = now + compute_probe_timeout({});
 }
 
 // With an empty budget, one periodic keepalive gives way to a datagram that can end the trouble.
@@ -193,7 +193,7 @@ void PathModel::search_for_path(const Pass& pass, Priority priority) {
   add_steps(0, 1, carrier_);
   if (!is_carrier_confirmed_ || transport == Transport::kTcp)
     add_steps(0, 1, {other_transport, ip_version});
-  add_steps(1, ranked.size(), carrier_);
+  add_steps(1, path_count_ + 1, carrier_);
   // Under congestion, many idle phones get this far. They wait for their next round.
   if (priority == Priority::kRoutine && search_count_ >= steps.size() &&
       pass.now - first_timeout_at_ < get_round_period() && !ranked.empty()) {
@@ -204,6 +204,7 @@ void PathModel::search_for_path(const Pass& pass, Priority priority) {
     add_steps(rank, rank + 1, {other_transport, ip_version});
     add_steps(rank, rank + 1, {other_transport, other_version});
     steps.emplace_back();
+    if (rank == 0) add_steps(path_count_ + 1, ranked.size(), carrier_);
   }
   if (!is_prepaid && !try_spend_at(pass.now, search_at_, priority)) return;
 
@@ -241,6 +242,7 @@ void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier,
   Path& path = route.path;
   path.request = Priority::kNone;
   path.is_probing = true;
+  path.answered_token = challenge_token.value_or(0);
   path.probe_count = std::min(path.probe_count + 1, UINT8_MAX);
   path.reply_deadline = pass.now + compute_probe_timeout(path);
 }

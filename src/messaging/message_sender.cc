@@ -213,6 +213,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
                                              .proxy_id = message.repair_proxy,
                                              .message_number = message.number,
                                              .message = message.content,
+                                             .has_timed_out = message.has_timed_out,
                                              .gateway_id = message.gateway_id});
     return send_missing_fragments(message, message.repair_proxy);
   }
@@ -298,8 +299,9 @@ void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, Transmi
   message.tried_proxies.push_back(proxy_id);
   message.current_proxies.push_back(proxy_id);
   if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
-  link_.handle_transmission(message.peer, {kind, proxy_id, message.number, message.content,
-                                           message.timeout_count, copy_count, message.gateway_id});
+  link_.handle_transmission(message.peer,
+                            {kind, proxy_id, message.number, message.content, message.timeout_count,
+                             message.has_timed_out, copy_count, message.gateway_id});
   send_missing_fragments(message, proxy_id);
 }
 

@@ -39,7 +39,8 @@ struct Transmission {
   ProxyId proxy_id{};
   std::uint64_t message_number = 0;
   ByteView message;
-  int timeout_count = 0;        // 0 for a repair.
+  int timeout_count = 0;  // 0 for a repair.
+  bool has_timed_out = false;
   std::uint8_t copy_count = 1;  // Of the copies in flight, once this one and its twin are sent.
   std::optional<GatewayId> gateway_id;  // Of the routes of the first transmission.
 };
