@@ -3,10 +3,8 @@
 #include <fmt/compile.h>
 
 #include "base/prefetch.h"
-#include "checker/datagram_decryption.h"
 #include "client/route_table.h"
 #include "load/test_message.h"
-#include "proxy/input_queue.h"
 
 namespace sigedge::load {
 namespace {
@@ -17,8 +15,6 @@ using checker::Counter;
 constexpr std::size_t kMaxWorkItemCount = 2048;
 // Phones that wait for a retry hint or for their first keepalive replies, per running handshake.
 constexpr std::size_t kConnectingPhonesPerHandshake = 64;
-// A test message's headers are larger, and keepalives and acknowledgements are smaller.
-constexpr std::size_t kMinFirstFragmentSize = 250;
 
 std::uint32_t get_phone_index(std::uint32_t timer_index) { return timer_index; }
 std::uint32_t get_phone_index(const Transit& transit) { return transit.phone_index; }
@@ -42,15 +38,6 @@ bool traces_during_faults(const Scenario& scenario) {
          phones.nat_timeout.minimum <= scenario.topology.keepalive_interval ||
          scenario.has_action(Action::kRebind) || scenario.has_action(Action::kAccessOutage) ||
          scenario.has_action(Action::kRadioGaps);
-}
-
-// Only an MTU probe is a large datagram without a fragment.
-bool is_control_datagram(const SecretKey& flow_secret, ByteView datagram) {
-  if (proxy::is_keepalive_size(datagram.size())) return true;
-  if (datagram.size() >= kMinFirstFragmentSize && datagram.size() < kMaxDatagramSize) return false;
-  PlaintextBuffer buffer;
-  const FrameList frames = checker::decrypt_frames(flow_secret, datagram, buffer);
-  return find_frame<FragmentFrame>(frames) == nullptr && find_frame<AckFrame>(frames) == nullptr;
 }
 
 }  // namespace
@@ -265,35 +252,6 @@ void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
   reconnect_phone(phone_index);
 }
 
-void PhoneFleet::send_datagram(const SocketAddress& destination, Transport transport,
-                               ByteView datagram) {
-  const DatagramHeader header = *decode_datagram_header(datagram);
-  const std::optional<std::uint16_t> proxy_index = state_.context.find_proxy_index(destination);
-  FlowState* const flow = find_flow(current_index_, header.flow_id);
-  if (!proxy_index || flow == nullptr) return;
-
-  if (header.sequence_number < flow->next_sequence_number) {
-    state_.record.add_violation("P3: a phone reused a sequence number (I2)",
-                                fmt::format("flow {}, sequence number {}",
-                                            to_string(header.flow_id), header.sequence_number));
-  }
-  flow->next_sequence_number = header.sequence_number + 1;
-  if (is_control_datagram(flow->secret, datagram)) {
-    state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
-  }
-  if (is_offline(now_, current_index_)) {
-    return record_loss(now_, {.phone_index = current_index_, .datagram = datagram});
-  }
-
-  const std::uint8_t socket_index = select_socket(*proxy_index, transport);
-  if (transport == Transport::kUdp) {
-    state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
-    if (keeps_latest_uplink_) latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
-  }
-  enter_network(now_, get_one_way_delay(current_index_),
-                {Direction::kUplink, socket_index, *proxy_index, current_index_, datagram});
-}
-
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   Phone& phone = phones_[current_index_];
   const bool is_admission_check = request.reason == client::HandshakeReason::kAdmissionCheck;
@@ -404,70 +362,6 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   });
 }
 
-// Unless it is inlined, GCC deletes the call of prefetch(), which has no side effect.
-[[gnu::flatten]] void PhoneFleet::prefetch_batch(
-    std::span<const net::ReceivedDatagram> batch) const {
-  absl::InlinedVector<std::uint64_t, 64> traced_flow_keys;
-  for (const net::ReceivedDatagram& datagram : batch) {
-    const std::optional<DatagramHeader> header = decode_datagram_header(datagram.payload);
-    if (!header) continue;
-    const std::uint64_t flow_key = get_random_bits(header->flow_id);
-    owners_by_flow_.prefetch(flow_key);
-    state_.inspector.prefetch_downlink(*header);
-    if (is_tracing_ && datagram.payload.size() >= kMinFirstFragmentSize) {
-      traced_flow_keys.push_back(flow_key);
-    }
-  }
-  for (const std::uint64_t flow_key : traced_flow_keys) {
-    if (const auto entry = owners_by_flow_.find(flow_key); entry != owners_by_flow_.end()) {
-      prefetch_memory(&phones_[entry->second.phone_index].flow, sizeof(FlowState));
-    }
-  }
-}
-
-void PhoneFleet::receive_batch(std::size_t socket_index,
-                               std::span<const net::ReceivedDatagram> batch) {
-  const MonotonicTime now = net::read_monotonic_time();
-  prefetch_batch(batch);
-  for (const net::ReceivedDatagram& datagram : batch) {
-    if (const auto proxy_index = state_.context.find_proxy_index(datagram.source)) {
-      receive_datagram(now, socket_index, *proxy_index, datagram.payload);
-    }
-  }
-}
-
-void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
-                                  std::uint16_t proxy_index, ByteView datagram) {
-  ++state_.record.counters[Counter::kDatagramsReceived];
-  const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
-  if (!header) return;
-  state_.inspector.inspect_downlink(*header, datagram, proxy_index);
-
-  const auto entry = owners_by_flow_.find(get_random_bits(header->flow_id));
-  if (entry == owners_by_flow_.end() || socket_index == AccessNetwork::kFloodSocketIndex) {
-    return;
-  }
-  enter_network(now, entry->second.one_way_delay,
-                {Direction::kDownlink, static_cast<std::uint8_t>(socket_index), proxy_index,
-                 entry->second.phone_index, datagram});
-}
-
-void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit& transit) {
-  if (checker::TimeBin* const bin = state_.record.find_bin(now - state_.origin))
-    ++bin->datagram_counts[transit.direction];
-  if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
-    const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
-    state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
-                                        transit.datagram, now - state_.origin, transit.proxy_index);
-  }
-  if (transit.socket_index != AccessNetwork::kStreamSocketIndex &&
-      network_.generate_loss(now, transit.phone_index)) {
-    record_loss(now, transit);
-    return;
-  }
-  network_.delay_datagram(now, delay, transit);
-}
-
 void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   Phone& phone = phones_[transit.phone_index];
   if (is_offline(now, transit.phone_index)) return record_loss(now, transit);
@@ -495,35 +389,6 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   }
 }
 
-void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
-  state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
-  const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
-  if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
-    state_.inspector.trace_loss(flow->secret, transit.datagram);
-  }
-}
-
-std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport transport) {
-  if (transport == Transport::kTcp) return AccessNetwork::kStreamSocketIndex;
-  const NatTranslation translation =
-      phones_[current_index_].nat.translate_outbound(to_nat_time(now_), proxy_index);
-  if (translation.is_new_mapping) state_.control_rates.record_new_path(current_index_);
-  if (translation.has_lost_mapping) state_.control_rates.record_lost_mapping(current_index_);
-  return translation.socket_index;
-}
-
-bool PhoneFleet::is_offline(MonotonicTime now, std::uint32_t phone_index) const {
-  return phones_[phone_index].has_link_outage &&
-         now - state_.origin < state_.routes.get_link_outages(phone_index).back().end;
-}
-
-bool PhoneFleet::has_fragment(const Transit& transit) {
-  PlaintextBuffer buffer;
-  const FrameList frames =
-      checker::decrypt_frames(phones_[transit.phone_index].flow.secret, transit.datagram, buffer);
-  return find_frame<FragmentFrame>(frames) != nullptr;
-}
-
 Nat PhoneFleet::generate_nat() {
   const PhoneSettings& settings = state_.scenario.phones;
   SeededRandom& random = state_.random;
@@ -533,24 +398,12 @@ Nat PhoneFleet::generate_nat() {
           random.generate_index(state_.scenario.generator.phone_socket_count)};
 }
 
-PhoneFleet::FlowState* PhoneFleet::find_flow(std::uint32_t phone_index, const FlowId& flow_id) {
-  const std::uint64_t key = get_random_bits(flow_id);
-  Phone& phone = phones_[phone_index];
-  if (phone.flow.key == key) return &phone.flow;
-  return phone.previous_flow && phone.previous_flow->key == key ? phone.previous_flow.get()
-                                                                : nullptr;
-}
-
 InstanceId PhoneFleet::get_instance(std::uint32_t phone_index) const {
   InstanceId instance;
   ByteWriter writer(instance.bytes);
   writer.write_u64(state_.lane.get_phone_number(phone_index));
   writer.write_u64(phones_[phone_index].endpoint_generation);
   return instance;
-}
-
-Nat::Time PhoneFleet::to_nat_time(MonotonicTime time) const {
-  return std::chrono::floor<Nat::Time>(time - created_at_);
 }
 
 }  // namespace sigedge::load
