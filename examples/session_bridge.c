@@ -55,6 +55,13 @@ static void send_datagram(const sigedge_event* event) {
          address.size);
 }
 
+static void close_udp_sockets(void) {
+  for (int is_ipv6 = 0; is_ipv6 < 2; ++is_ipv6) {
+    if (udp_sockets[is_ipv6] != INVALID_SOCKET) close_socket(udp_sockets[is_ipv6]);
+    udp_sockets[is_ipv6] = INVALID_SOCKET;
+  }
+}
+
 static void open_stream(const sigedge_event* event) {
   const struct system_address address = convert_address(&event->destination);
   struct stream* stream = find_stream(0);
@@ -103,6 +110,9 @@ static void perform_event(const sigedge_event* event) {
       break;
     case SIGEDGE_EVENT_SEND_DATAGRAM:
       send_datagram(event);
+      break;
+    case SIGEDGE_EVENT_REPLACE_UDP_SOCKETS:
+      close_udp_sockets();
       break;
     case SIGEDGE_EVENT_OPEN_STREAM:
       open_stream(event);

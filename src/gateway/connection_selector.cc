@@ -11,10 +11,12 @@ constexpr RateLimit kWindowLimit{.rate_per_s = 20, .burst = 24};
 constexpr RateLimit kAckLimit{.rate_per_s = kWindowLimit.rate_per_s, .burst = 8};
 // A call that is on a common connection may exceed the window, so that it rarely has to wait.
 constexpr RateLimit kContinuedCallLimit{.rate_per_s = kWindowLimit.rate_per_s, .burst = 96};
-// Many identities would together exceed a slow core. Those with a backlog therefore also share one
-// window, which any identity's prompt response refills.
-constexpr std::size_t kMaxRequestBacklogSize = std::size_t{16} << 10;
-constexpr RateLimit kBacklogWindowLimit = kContinuedCallLimit;
+// The windows of many identities would together exceed a slow core. Those that send more than an
+// ordinary phone therefore also share one window, which any identity's prompt response refills.
+constexpr RateLimit kSharedWindowLimit{.rate_per_s = 20, .burst = 96};
+// These two count KiB. The second also counts the excess, so that a flood stays beyond the first.
+constexpr RateLimit kOrdinaryPhoneLimit{.rate_per_s = 10, .burst = 12};
+constexpr RateLimit kBusyPhoneLimit{kOrdinaryPhoneLimit.rate_per_s, 3 * kOrdinaryPhoneLimit.burst};
 // A later response returns no token. The rate would otherwise grow the window without bound.
 constexpr Duration kMaxRefundedResponseTime = 100ms;
 // A core can also be limited by bytes. A response returns only one token of a larger request.
@@ -46,18 +48,13 @@ void ConnectionSelector::submit_request(MonotonicTime now, CoreRequest request) 
     return entry->second.requests.push_back(std::move(request));
   }
 
-  const auto try_acquire_tokens = [&](RateLimit limit) {
-    const auto count =
-        static_cast<std::int64_t>(1 + request.message.content.size() / kBytesPerToken);
-    return get_window(request.message.identity).try_acquire(now, limit, count) &&
-           (request.backlog_size <= kMaxRequestBacklogSize ||
-            backlog_window_.try_acquire(now, kBacklogWindowLimit, count));
-  };
   const auto* call = calls_.find_record(request.call);
   if (call == nullptr || call->expires_at <= now) {
-    const bool is_on_overflow = !try_acquire_tokens(request.is_ack ? kAckLimit : kWindowLimit);
+    const bool is_on_overflow =
+        !try_acquire_tokens(now, request.message, request.is_ack ? kAckLimit : kWindowLimit);
     assign_connection(now, std::move(request), is_on_overflow);
-  } else if (call->is_on_overflow || try_acquire_tokens(kContinuedCallLimit)) {
+  } else if (call->is_on_overflow ||
+             try_acquire_tokens(now, request.message, kContinuedCallLimit)) {
     assign_connection(now, std::move(request), call->is_on_overflow);
   } else {
     WaitingCall& waiting_call = waiting_calls_[request.call];
@@ -70,8 +67,9 @@ void ConnectionSelector::record_response(MonotonicTime now, const sip::FirstResp
   const auto* call = calls_.find_record(response.call);
   if (call == nullptr) return;
   if (!call->is_on_overflow && response.response_time <= kMaxRefundedResponseTime) {
-    std::ignore = get_window(response.identity).try_acquire(now, kContinuedCallLimit, -1);
-    std::ignore = backlog_window_.try_acquire(now, kBacklogWindowLimit, -1);
+    IdentityWindows& windows = get_windows(response.identity);
+    std::ignore = windows.common_requests.try_acquire(now, kContinuedCallLimit, -1);
+    std::ignore = shared_window_.try_acquire(now, kSharedWindowLimit, -1);
   }
   if (call->transaction_hash != response.transaction.hash) return;
   calls_.remove_record(response.call);
@@ -87,8 +85,19 @@ void ConnectionSelector::handle_tick(MonotonicTime now) {
   }
 }
 
-RateLimiter& ConnectionSelector::get_window(IdentityHash identity) {
+ConnectionSelector::IdentityWindows& ConnectionSelector::get_windows(IdentityHash identity) {
   return windows_[static_cast<std::uint64_t>(identity) % kWindowCount];
+}
+
+bool ConnectionSelector::try_acquire_tokens(MonotonicTime now, const CoreMessage& message,
+                                            RateLimit limit) {
+  const auto count = static_cast<std::int64_t>(1 + message.content.size() / kBytesPerToken);
+  const auto kib_count = static_cast<std::int64_t>(1 + message.content.size() / 1024);
+  IdentityWindows& windows = get_windows(message.identity);
+  const bool is_ordinary = windows.all_requests.try_acquire(now, kOrdinaryPhoneLimit, kib_count);
+  if (!is_ordinary) std::ignore = windows.all_requests.try_acquire(now, kBusyPhoneLimit, kib_count);
+  return windows.common_requests.try_acquire(now, limit, count) &&
+         (is_ordinary || shared_window_.try_acquire(now, kSharedWindowLimit, count));
 }
 
 void ConnectionSelector::assign_connection(MonotonicTime now, CoreRequest request,

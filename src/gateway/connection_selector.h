@@ -15,7 +15,6 @@ struct CoreRequest {
   bool is_ack = false;
   sip::Peer destination;
   CoreMessage message;
-  std::size_t backlog_size = 0;  // Of its identity's unacknowledged messages, including this one.
   std::size_t connection_index = 0;  // Set by the ConnectionSelector.
 };
 
@@ -41,6 +40,10 @@ class ConnectionSelector {
   }
 
  private:
+  struct IdentityWindows {
+    RateLimiter common_requests;
+    RateLimiter all_requests;
+  };
   // A call whose latest request the core may not have read.
   struct Call {
     std::uint64_t transaction_hash = 0;
@@ -52,14 +55,15 @@ class ConnectionSelector {
     std::vector<CoreRequest> requests;
   };
 
-  RateLimiter& get_window(IdentityHash identity);
+  IdentityWindows& get_windows(IdentityHash identity);
+  bool try_acquire_tokens(MonotonicTime now, const CoreMessage& message, RateLimit limit);
   void assign_connection(MonotonicTime now, CoreRequest request, bool is_on_overflow);
   void release_requests(MonotonicTime now, WaitingCall& call);
 
   std::size_t common_count_;
   std::size_t overflow_count_;
-  std::vector<RateLimiter> windows_;
-  RateLimiter backlog_window_;
+  std::vector<IdentityWindows> windows_;
+  RateLimiter shared_window_;
   sip::TransactionTable<Call> calls_;
   std::map<sip::TransactionKey, WaitingCall> waiting_calls_;
   std::vector<CoreRequest> ready_requests_;

@@ -21,7 +21,8 @@ SocketAddress get_listening_address(const sip::ReturnPath& path) {
   return {path.source.address.ip, path.listening_port};
 }
 
-sip::HostPort get_dialog_next_hop(const sip::Message& request, const sip::UplinkDecision& decision) {
+sip::HostPort get_dialog_next_hop(const sip::Message& request,
+                                  const sip::UplinkDecision& decision) {
   if (const auto route = sip::parse_host_port(decision.next_hop)) return *route;
   return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
 }
@@ -58,8 +59,12 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
   }
 
   output_.trace_identity(endpoint, message.identity);
-  const Delivery delivery{.key = message.key, .identity = hash_identity(message.identity), .size = decision.message.size(),
-                          .deadline = now_ + std::min(message.time_to_deadline, timing::kSendTimeout), .proxy_id = message.proxy_id};
+  const Delivery delivery{
+      .key = message.key,
+      .identity = hash_identity(message.identity),
+      .size = decision.message.size(),
+      .deadline = now_ + std::min(message.time_to_deadline, timing::kSendTimeout),
+      .proxy_id = message.proxy_id};
   if (!decision.return_path) {
     forward_request(message, std::move(decision), delivery);
   } else {
@@ -81,7 +86,8 @@ bool GatewayWorker::try_detour(const UplinkMessage& message, const sip::UplinkDe
 }
 
 // A request outside a dialog and a transaction needs no particular node.
-std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message, const sip::UplinkDecision& decision) {
+std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
+                                                   const sip::UplinkDecision& decision) {
   const EndpointId& endpoint = message.key.peer;
   std::optional<SocketAddress> address;
   bool has_transaction = false;
@@ -97,12 +103,14 @@ std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
     }
   }
   const auto node = address ? pool_.find_unreachable_node(*address) : std::nullopt;
-  const auto gateway_id = node ? relay_.find_detour(message.proxy_id, endpoint, *node) : std::nullopt;
+  const auto gateway_id =
+      node ? relay_.find_detour(message.proxy_id, endpoint, *node) : std::nullopt;
   if (!gateway_id) return std::nullopt;
   return Detour{*gateway_id, has_transaction ? *node : CoreNodeId{}};
 }
 
-// The kernel holds these messages for a node behind a cut link. Their retransmissions take a detour.
+// The kernel holds these messages for a node behind a cut link. Their retransmissions take a
+// detour.
 void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
   for (const auto& [id, delivery] : deliveries_) {
@@ -129,7 +137,8 @@ void GatewayWorker::forward_response(sip::UplinkDecision decision, Delivery deli
   }
 }
 
-void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDecision decision, Delivery delivery) {
+void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
+                                    Delivery delivery) {
   const EndpointId& endpoint = message.key.peer;
   const sip::Message request = sip::parse_message(to_string_view(message.content));
   const sip::NextHop next_hop = select_next_hop(message, request, decision);
@@ -143,9 +152,8 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
     connection_selector_.submit_request(
-        now_,
-        {sip::make_call_key(endpoint, request), *delivery.transaction, request.method == "ACK",
-         next_hop.peer, *std::move(message), uplink_bytes_.get_usage(delivery.identity)});
+        now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
+               request.method == "ACK", next_hop.peer, *std::move(message)});
     send_ready_requests();
   }
 }
@@ -156,10 +164,13 @@ void GatewayWorker::send_ready_requests() {
   });
 }
 
-sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message, const sip::Message& request, const sip::UplinkDecision& decision) {
+sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,
+                                            const sip::Message& request,
+                                            const sip::UplinkDecision& decision) {
   const EndpointId& endpoint = message.key.peer;
   SocketAddress node;
-  if (const auto required_node = message.detour ? pool_.find_node_address(message.detour->core_node) : std::nullopt) {
+  if (const auto required_node =
+          message.detour ? pool_.find_node_address(message.detour->core_node) : std::nullopt) {
     node = *required_node;
   } else if (const auto transaction_peer = transactions_.find_transaction_peer(endpoint, request)) {
     node = transaction_peer->address;
@@ -207,7 +218,8 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
   } else if (now_ < delivery.deadline) {
     queued_cancellations_.push_back(key);
   } else if (delivery.transaction && !may_have_arrived && has_seen_every_copy(delivery) &&
-             transactions_.record_rejection(now_, *delivery.transaction, delivery.identity, &kNoCoreResponse)) {
+             transactions_.record_rejection(now_, *delivery.transaction, delivery.identity,
+                                            &kNoCoreResponse)) {
     answer_request(kNoCoreResponse.status, kNoCoreResponse.reason);
   }
 }

@@ -14,12 +14,12 @@ class ConnectionSelectorTest : public testing::Test {
 
   // Returns the connection, unless the request waits.
   std::optional<std::size_t> submit_request(std::uint64_t call_number, bool is_ack = false) {
-    selector.submit_request(now, {.call = {{}, call_number},
-                                  .transaction = {{}, ++request_number},
-                                  .is_ack = is_ack,
-                                  .destination = {.transport = Transport::kTcp},
-                                  .message = {.content = Bytes(request_size), .identity = identity},
-                                  .backlog_size = backlog_size + request_size});
+    selector.submit_request(now,
+                            {.call = {{}, call_number},
+                             .transaction = {{}, ++request_number},
+                             .is_ack = is_ack,
+                             .destination = {.transport = Transport::kTcp},
+                             .message = {.content = Bytes(request_size), .identity = identity}});
     const std::vector<CoreRequest> requests = take_ready_requests();
     return requests.empty() ? std::nullopt : std::optional(requests.back().connection_index);
   }
@@ -37,7 +37,6 @@ class ConnectionSelectorTest : public testing::Test {
   IdentityHash identity{1};
   std::uint64_t request_number = 0;
   std::size_t request_size = 500;
-  std::size_t backlog_size = 0;
   ConnectionSelector selector{kCommonCount};
 };
 
@@ -88,23 +87,18 @@ TEST_F(ConnectionSelectorTest, MovesOnlyAnIdentitysUnansweredBacklogToOneOverflo
 }
 
 TEST_F(ConnectionSelectorTest, BoundsTheBytesThatManyFloodingIdentitiesSendOnCommonConnections) {
-  request_size = 64'000;
-  std::size_t common_byte_count = 0;
-  for (std::uint64_t number = 0; number < 1000; ++number, now += 10ms) {
-    identity = IdentityHash{number % 100};
-    if (submit_request(number).value() < kCommonCount) common_byte_count += request_size;
-  }
-  EXPECT_LT(common_byte_count, 1'300'000);
-  request_size = 500;
-  identity = IdentityHash{100};
-  EXPECT_LT(submit_request(1000).value(), kCommonCount);
-}
-
-TEST_F(ConnectionSelectorTest, LetsAnIdentityWithABacklogCatchUpWhileTheCoreAnswersPromptly) {
-  backlog_size = 1'000'000;
-  for (std::size_t call_number = 0; call_number < 1000; ++call_number, now += 2ms) {
-    ASSERT_EQ(submit_request(call_number), call_number % kCommonCount);
-    record_response(call_number, request_number);
+  for (const std::size_t size : {3000, 64'000}) {
+    selector = ConnectionSelector(kCommonCount);
+    request_size = size;
+    std::size_t common_byte_count = 0;
+    for (std::uint64_t number = 0; number < 60'000; ++number, now += 1ms) {
+      identity = IdentityHash{number % 100};
+      if (submit_request(number).value() < kCommonCount) common_byte_count += size;
+    }
+    EXPECT_LT(common_byte_count / 60, 200'000);
+    request_size = 500;
+    identity = IdentityHash{100};
+    EXPECT_LT(submit_request(60'000).value(), kCommonCount);
   }
 }
 

@@ -68,8 +68,7 @@ public final class Client {
 
   public synchronized void notifyNetworkChange() throws IOException {
     Session.notifyNetworkChange(startUpdate(), readTime());
-    if (udpChannel != null) udpChannel.close();
-    udpChannel = null;
+    closeUdpChannel();
   }
 
   public synchronized void notifyWake() {
@@ -153,10 +152,13 @@ public final class Client {
     }
   }
 
-  private void performEvent(Event event, Consumer<Event> listener) {
+  private void performEvent(Event event, Consumer<Event> listener) throws IOException {
     switch (event.type) {
       case SEND_DATAGRAM:
         sendDatagram(event);
+        break;
+      case REPLACE_UDP_SOCKETS:
+        closeUdpChannel();
         break;
       case OPEN_STREAM:
       case WRITE_STREAM:
@@ -179,6 +181,11 @@ public final class Client {
     } catch (IOException | UnsupportedAddressTypeException error) {
       // The session treats it as a lost datagram.
     }
+  }
+
+  private void closeUdpChannel() throws IOException {
+    if (udpChannel != null) udpChannel.close();
+    udpChannel = null;
   }
 
   private void performStreamEvent(Event event) {
