@@ -84,7 +84,12 @@ void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
       {}, key.endpoint,
       fmt::format("{} not delivered: {}", parsed.is_request() ? parsed.method : "response",
                   response.reason));
-  if (message->outcome != SendOutcome::kTimedOut || !sip::is_initial_invite(parsed)) {
+  if (message->outcome != SendOutcome::kTimedOut) {
+    // A core knows that its request was not sent only when every copy has been refused (P5).
+    for (std::uint32_t count = 0; count < message->copy_count; ++count) {
+      answer_core_request(message->content, response);
+    }
+  } else if (!sip::is_initial_invite(parsed)) {
     answer_core_request(message->content, response);
   } else if (has_other_gateway_) {
     answer_core_request(add_timeout_tag(parsed), response);

@@ -31,6 +31,7 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
                                  ? make_transaction_key(endpoint, message, Side::kPeer, method)
                                  : TransactionKey{endpoint, absl::HashOf(message.text)};
   const auto [send, is_new] = sends_.try_emplace(key);
+  ++send->second.copy_count;
   if (!is_new) return;
   // A receiver that has one of these already is not harmed by a second copy.
   if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
@@ -66,7 +67,7 @@ std::optional<UndeliveredMessage> TransactionSender::complete_send(
   }
   if (outcome == SendOutcome::kAcknowledged) return std::nullopt;
   return UndeliveredMessage{std::move(content),
-                            send.has_timed_out ? SendOutcome::kTimedOut : outcome};
+                            send.has_timed_out ? SendOutcome::kTimedOut : outcome, send.copy_count};
 }
 
 }  // namespace sigedge::sip

@@ -34,6 +34,7 @@ class FlowOutput {
 struct UndeliveredMessage {
   Bytes content;
   std::optional<SendOutcome> outcome;  // Empty if the flow refused the message.
+  std::uint32_t copy_count = 1;  // Includes the copies that were absorbed while it was pending.
 };
 
 // Keeps at most one copy of a message on its flow, because the flow retransmits by itself. It
@@ -57,6 +58,7 @@ class TransactionSender {
   struct Send {
     MonotonicTime resubmit_until;
     bool has_timed_out = false;
+    std::uint32_t copy_count = 0;
     Bytes waiting_cancel;  // Of an INVITE.
   };
 

@@ -73,6 +73,14 @@ TEST_F(GatewayTransactionTest, HoldsACancelWhileItsInviteIsOnTheFlow) {
   EXPECT_THAT(take_flow_messages(), ElementsAre(cancel));
 }
 
+TEST_F(GatewayTransactionTest, CountsTheAbsorbedCopiesOfAnUndeliveredRequest) {
+  for (int count = 0; count < 3; ++count) send_message(text_message);
+  ASSERT_THAT(pending_messages, SizeIs(1));
+  const auto undelivered =
+      layer.complete_send(now, pending_messages[0].key, SendOutcome::kNoTrunk, {});
+  EXPECT_EQ(undelivered.value().copy_count, 3);
+}
+
 TEST_F(GatewayTransactionTest, KeepsLittleMemoryBesideWhatTheFlowAccountsFor) {
   const std::string body(60'000, 'x');
   const std::size_t initial_heap_size = mallinfo2().uordblks;
