@@ -39,8 +39,9 @@ struct Path {
 
   // What the proxy has said.
   bool is_unavailable = false;
-  bool has_policy = false;       // It answers MTU probes.
-  bool lacks_extension = false;  // It ignores gateway names.
+  std::uint8_t unavailable_count = 0;  // Of consecutive keepalive replies, up to 2.
+  bool has_policy = false;             // It answers MTU probes.
+  bool lacks_extension = false;        // It ignores gateway names.
   std::optional<GatewayOfferFrame> offer;
 
   // What the phone has sent, or is about to send.
@@ -60,6 +61,9 @@ struct Path {
   // Returns whether it carries messages in both directions, as far as the phone knows.
   [[nodiscard]] bool is_answering() const {
     return has_answered && is_responsive() && !is_unavailable;
+  }
+  [[nodiscard]] bool is_failing() const {
+    return has_failed || (is_suspect && unanswered_count > 1);
   }
   [[nodiscard]] bool is_minority() const { return offer && offer->is_minority; }
   [[nodiscard]] bool offers_gateway(GatewayId gateway_id) const {

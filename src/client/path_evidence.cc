@@ -69,6 +69,8 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     const bool is_unavailable = find_frame<UnavailableFrame>(frames) != nullptr;
     if (is_unavailable || is_acknowledgement || reply != nullptr)
       path.is_unavailable = is_unavailable;
+    if (is_unavailable && reply != nullptr)
+      path.unavailable_count = std::min(path.unavailable_count + 1, 2);
     const bool is_validated = reply != nullptr ? reply->is_path_validated : is_acknowledgement;
     if (is_validated && challenge == nullptr) record_answer(now, path);
   }
@@ -234,6 +236,7 @@ void PathModel::record_answer(MonotonicTime now, Path& path) {
   }
   path.request = Priority::kNone;
   if (path.is_unavailable) return;
+  path.unavailable_count = 0;
   path.has_answered = true;
   path.probe_count = 0;
   has_connected_ = true;

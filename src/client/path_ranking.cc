@@ -14,6 +14,7 @@ enum class Standing : std::uint8_t {
   kUnanswered,  // It answered until a recent timeout.
   kSuspect,
   kMinority,
+  kFailing,
   kUntried,
   kUnavailable,
   kFailed,
@@ -23,18 +24,23 @@ enum class Standing : std::uint8_t {
 Standing get_standing(const Route& route) {
   const Path& path = route.path;
   if (path.has_failed) return route.is_listed ? Standing::kFailed : Standing::kLost;
-  if (path.is_unavailable) return Standing::kUnavailable;
+  if (path.is_unavailable) {
+    // Congestion also closes trunks, and must not send every phone to another proxy.
+    const bool may_be_transient =
+        route.is_listed && path.has_answered && !path.is_minority() && path.unavailable_count < 2;
+    return may_be_transient ? Standing::kFailing : Standing::kUnavailable;
+  }
   if (path.is_minority()) return Standing::kMinority;
   if (!path.has_answered) return Standing::kUntried;
-  if (path.is_suspect) return Standing::kSuspect;
+  if (path.is_suspect) return path.is_failing() ? Standing::kFailing : Standing::kSuspect;
   return path.unanswered_count == 0 ? Standing::kAnswering : Standing::kUnanswered;
 }
 
 // Returns the standing that the path can be expected to have after its next reply.
 Standing get_prospect(const Route& route) {
   const Standing standing = get_standing(route);
-  const bool is_unknown = standing <= Standing::kUntried && standing != Standing::kMinority;
-  return is_unknown ? Standing::kAnswering : standing;
+  return standing <= Standing::kUntried && standing != Standing::kMinority ? Standing::kAnswering
+                                                                           : standing;
 }
 
 // Equal paths keep the order of the route list, except that failed ones take turns.
@@ -109,8 +115,9 @@ PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ra
     const Route& route = routes[indexes[rank]];
     const Path& path = route.path;
     proxies[rank] = route.entry.proxy_id;
-    const bool may_work = ranking.is_silent ? !path.is_suspect && !path.has_failed
-                                            : path.is_open && path.is_responsive();
+    const bool may_work = ranking.is_silent
+                              ? !path.is_suspect && !path.has_failed
+                              : path.is_open && path.is_responsive() && !path.is_unavailable;
     silent_count = rank < copy_count || may_work ? 0 : silent_count + 1;
   }
   return {.proxies = std::move(proxies),
@@ -126,7 +133,8 @@ bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, Gatew
   for (const Route& route : routes) {
     const Path& path = route.path;
     if (route.entry.proxy_id != proxy_id) {
-      has_better_route |= !path.has_failed && path.offers_gateway(gateway_id);
+      has_better_route |=
+          !path.is_failing() && !path.is_unavailable && path.offers_gateway(gateway_id);
     } else if (path.offers_gateway(gateway_id) || (path.offer && !path.is_minority())) {
       return true;
     }

@@ -23,10 +23,14 @@ bool is_ranking_provisional(const RouteTable& routes) {
   });
 }
 
+// Skips routes that have not been contacted, and are not about to be.
 ProxyId find_other_proxy(const RouteTable& routes, const PathRanking& ranking, const Route& route) {
-  for (const std::uint8_t index : ranking.in_use) {
+  std::size_t count = 0;
+  for (const std::uint8_t index : ranking.ranked) {
     const Route& other = routes[index];
-    if (&other != &route && !other.path.has_failed) return other.entry.proxy_id;
+    if (!other.path.is_open && !absl::c_linear_search(ranking.active, index)) continue;
+    if (other.path.has_failed || count++ == ranking.in_use.size()) break;
+    if (&other != &route) return other.entry.proxy_id;
   }
   return {};
 }
@@ -141,7 +145,7 @@ Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
   // In a gateway outage every proxy is unavailable, and messages notice its end by themselves.
   if (path.is_unavailable) {
     if (!is_best) return Priority::kNone;
-    return has_connected_ ? Priority::kRoutine : Priority::kRepair;
+    return has_connected_ ? Priority::kNone : Priority::kRepair;
   }
   if (path.validation != Path::Validation::kComplete) return Priority::kRepair;
   // One retry keeps the NAT mapping. The next round shows whether the path has failed.

@@ -12,6 +12,7 @@ namespace {
 // A gateway that closes all of its trunks reports each loss on those that are still open. A report
 // therefore counts only if its own trunk outlives it by this long.
 constexpr Duration kLossConfirmationDelay = 250ms;
+constexpr Duration kTrunkProbationTime = 8s;
 // A proxy that fails this often, each time within the settling time of the last, is flapping. It
 // stays unlisted and causes no more alerts.
 constexpr int kFlappingLossCount = 3;
@@ -34,7 +35,10 @@ void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership)
 void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                                 std::span<const ProxyId> proxy_ids) {
   Reporter& reporter =
-      reporters_.try_emplace(trunk_id, Reporter{now + timing::kJoinPropagationTime}).first->second;
+      reporters_
+          .try_emplace(trunk_id, Reporter{now + timing::kJoinPropagationTime,
+                                          is_link_unreliable_ ? now + kTrunkProbationTime : now})
+          .first->second;
   for (const ProxyId proxy_id : proxy_ids) {
     if (is_live) {
       if (reporter.live_proxies.insert(proxy_id).second) ++peers_[proxy_id].live_report_count;
@@ -47,6 +51,11 @@ void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_liv
   }
 }
 
+void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id) {
+  const auto entry = reporters_.find(trunk_id);
+  if (entry != reporters_.end()) entry->second.heartbeat_deadline = now + timing::kMaxHeartbeatGap;
+}
+
 void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed) {
   std::erase_if(reporters_, [&](const auto& entry) {
     if (!is_closed(entry.first)) return false;
@@ -57,8 +66,14 @@ void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed
 }
 
 std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool has_flows) {
-  const bool has_complete_report = std::ranges::any_of(
-      reporters_, [&](const auto& entry) { return entry.second.complete_at <= now; });
+  bool has_complete_report = false;
+  is_link_unreliable_ |= !reporters_.empty();
+  for (auto& [trunk_id, reporter] : reporters_) {
+    if (now > reporter.heartbeat_deadline) reporter.reliable_at = now + kTrunkProbationTime;
+    if (reporter.reliable_at > now) continue;
+    is_link_unreliable_ = false;
+    has_complete_report |= reporter.complete_at <= now;
+  }
   const bool lacks_standby = membership_->get_proxy_count() <= unlisted_.size() + 1;
   std::vector<Placement::Node> alerted_proxies;
   for (auto& [proxy_id, peer] : peers_) {
@@ -95,7 +110,8 @@ bool PeerMonitor::update_liveness(MonotonicTime now, Peer& peer, bool has_comple
   if (!peer.suspicion) {
     has_failed = has_complete_report && !is_reported_live && !peer.is_lost;
   } else if (now >= peer.suspicion->confirm_at) {
-    has_failed = reporters_.contains(peer.suspicion->trunk_id);
+    const auto reporter = reporters_.find(peer.suspicion->trunk_id);
+    has_failed = reporter != reporters_.end() && reporter->second.reliable_at <= now;
     peer.suspicion.reset();
   }
   // Gateways of the first trunk version would never report its return.

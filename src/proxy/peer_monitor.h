@@ -24,10 +24,11 @@ class PeerMonitor {
   PeerMonitor(ProxyId own_id, Duration settling_time)
       : own_id_(own_id), settling_time_(settling_time) {}
 
-  // These three take effect at the next update_peers().
+  // These four take effect at the next update_peers().
   void set_membership(std::shared_ptr<const RoutePlanner> membership);
   void handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                      std::span<const ProxyId> proxy_ids);
+  void handle_heartbeat(MonotonicTime now, TrunkId trunk_id);
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
   // Returns the proxies about which to alert phones: those newly lost that phones may be using, and
@@ -49,6 +50,10 @@ class PeerMonitor {
  private:
   struct Reporter {
     MonotonicTime complete_at;  // By then, every running proxy has connected to its gateway.
+    // A trunk that misses heartbeats shows congestion, which also closes the trunks of proxies that
+    // are running. Moving their phones would prolong it (journal/0302-saturated-links.md).
+    MonotonicTime reliable_at;
+    MonotonicTime heartbeat_deadline = kNoDeadline;
     absl::flat_hash_set<ProxyId> live_proxies;
   };
   struct Suspicion {
@@ -76,6 +81,7 @@ class PeerMonitor {
   const Duration settling_time_;
   std::shared_ptr<const RoutePlanner> membership_;
   std::map<TrunkId, Reporter> reporters_;
+  bool is_link_unreliable_ = false;  // Every trunk has missed a heartbeat, and none has recovered.
   std::map<ProxyId, Peer> peers_;
 
   std::set<ProxyId> unlisted_;                         // The lost or flapping members.

@@ -81,7 +81,10 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
   if (!decoded) return trunks_.close_trunk(trunk_id);
   std::visit(
       Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
-                 [&](const GatewayStatus& status) { trunks_.update_status(now, trunk_id, status); },
+                 [&](const GatewayStatus& status) {
+                   trunks_.update_status(now, trunk_id, status);
+                   peers_.handle_heartbeat(now, trunk_id);
+                 },
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
                  [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
                  [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
