@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
+#include "cluster/exclusion.h"
 #include "protocol/flow_record.h"
-#include "service/key_ring_file.h"
 
 namespace sigedge::cli {
 namespace {
@@ -34,6 +35,21 @@ Result<> update_key_ring(const std::string& path,
   return result ? list_keys(path) : result;
 }
 
+Result<> check_key_is_inactive(const service::KeyRingFile& ring, KeyId key_id,
+                               const std::string& path) {
+  if (key_id != ring.active_key_id && std::ranges::count(ring.keys, key_id, &ClusterKey::id) != 0)
+    return {};
+  return make_error("key ID is {}, expected that of an inactive key in {}", key_id, path);
+}
+
+// A retired key may have been stolen, so it never returns to the proxies.
+Result<> change_key_phase(service::KeyRingFile& ring, KeyId key_id, service::KeyPhase phase) {
+  if (std::exchange(ring.phases[key_id], phase) == service::KeyPhase::kRetired && phase != service::KeyPhase::kRetired) {
+    return make_error("key ID is {}, expected that of a key that is not retired", key_id);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> create_authority(const CertificateArguments& arguments) {
@@ -55,7 +71,11 @@ Result<> issue_node_certificate(const CertificateArguments& arguments) {
       (role == net::NodeRole::kProxy || role == net::NodeRole::kControl)) {
     return Error{"--host is missing, expected a proxy's service name or an etcd member's address"};
   }
-  return issue_certificate(arguments, cluster::make_node_profile(*role, name, arguments.hosts));
+  const Result<> issued =
+      issue_certificate(arguments, cluster::make_node_profile(*role, name, arguments.hosts));
+  if (!issued) return issued.error();
+  return cluster::record_issued_certificates(arguments.authority_prefix,
+                                             {arguments.output_prefix + ".crt"});
 }
 
 Result<> issue_phone_certificate(const CertificateArguments& arguments) {
@@ -67,7 +87,8 @@ Result<> list_keys(const std::string& path) {
   const Result<service::KeyRingFile> ring = service::read_key_ring_file(path);
   if (!ring) return ring.error();
   for (const ClusterKey& key : ring->keys) {
-    fmt::print("key {}: {}\n", key.id, key.id == ring->active_key_id ? "active" : "accepted");
+    const std::string_view state = service::get_phase_name(ring->get_phase(key.id));
+    fmt::print("key {}: {}\n", key.id, key.id == ring->active_key_id ? "active" : state);
   }
   return {};
 }
@@ -83,17 +104,23 @@ Result<> add_key(const std::string& path) {
 Result<> activate_key(const std::string& path, KeyId key_id) {
   return update_key_ring(path, [&](service::KeyRingFile& ring) -> Result<> {
     ring.active_key_id = key_id;
-    return {};
+    return change_key_phase(ring, key_id, service::KeyPhase::kAccepted);
+  });
+}
+
+Result<> set_key_phase(const std::string& path, KeyId key_id, service::KeyPhase phase) {
+  return update_key_ring(path, [&](service::KeyRingFile& ring) {
+    Result<> result = check_key_is_inactive(ring, key_id, path);
+    if (result) result = change_key_phase(ring, key_id, phase);
+    return result;
   });
 }
 
 Result<> remove_key(const std::string& path, KeyId key_id) {
-  return update_key_ring(path, [&](service::KeyRingFile& ring) -> Result<> {
-    if (key_id == ring.active_key_id ||
-        std::erase_if(ring.keys, [&](const ClusterKey& key) { return key.id == key_id; }) == 0) {
-      return make_error("key ID is {}, expected that of an inactive key in {}", key_id, path);
-    }
-    return {};
+  return update_key_ring(path, [&](service::KeyRingFile& ring) {
+    Result<> result = check_key_is_inactive(ring, key_id, path);
+    if (result) std::erase_if(ring.keys, [&](const ClusterKey& key) { return key.id == key_id; });
+    return result;
   });
 }
 

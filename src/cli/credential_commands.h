@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/certificates.h"
-#include "crypto/key_ring.h"
+#include "service/key_ring_file.h"
 
 namespace sigedge::cli {
 
@@ -22,6 +22,7 @@ Result<> issue_phone_certificate(const CertificateArguments& arguments);
 Result<> list_keys(const std::string& path);
 Result<> add_key(const std::string& path);
 Result<> activate_key(const std::string& path, KeyId key_id);
+Result<> set_key_phase(const std::string& path, KeyId key_id, service::KeyPhase phase);
 Result<> remove_key(const std::string& path, KeyId key_id);
 
 }  // namespace sigedge::cli

@@ -9,21 +9,24 @@
 #include "cluster/exclusion.h"
 #include "protocol/flow_record.h"
 #include "sip/gateway_rules.h"
+#include "store/rebalance.h"
 
 namespace sigedge::cli {
 namespace {
 
-Result<> confirm_records(const cluster::Plan& plan, control::ControlAdmin& control,
-                         Duration timeout,
-                         const std::vector<cluster::Role>& roles = {cluster::Role::kProxy,
-                                                                    cluster::Role::kGateway}) {
-  const auto stopped_names = cluster::wait_for_confirmation(plan, control, roles, timeout);
-  if (!stopped_names) return stopped_names.error();
-  if (!stopped_names->empty()) {
-    fmt::print("Not running, and applying this when they start: {}\n",
-               fmt::join(*stopped_names, ", "));
+Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
+                                              cluster::AdminConnection& admin, Duration timeout) {
+  Result<cluster::Confirmation> confirmation = cluster::wait_for_confirmation(plan, admin, timeout);
+  if (!confirmation) return confirmation;
+  if (!confirmation->etcd_result) {
+    fmt::print(stderr, "Warning: the nodes were updated without etcd: {}\n",
+               confirmation->etcd_result.error().message);
   }
-  return {};
+  if (!confirmation->stopped_names.empty()) {
+    fmt::print("Not running, and applying this when they start: {}\n",
+               fmt::join(confirmation->stopped_names, ", "));
+  }
+  return confirmation;
 }
 
 // Applies `change` to the record of each of `aliases`, and waits until the nodes confirm it.
@@ -36,7 +39,8 @@ Result<> update_revocations(const cluster::Plan& plan, const std::set<std::strin
     if (Result<> written = admin->control.update_revocation(alias, change); !written)
       return written;
   }
-  return confirm_records(plan, admin->control, timeout);
+  const auto confirmation = confirm_records(plan, *admin, timeout);
+  return confirmation ? Result<>() : confirmation.error();
 }
 
 Result<> update_certificate_revocation(const cluster::Plan& plan,
@@ -56,19 +60,22 @@ Result<> update_certificate_revocation(const cluster::Plan& plan,
   return result;
 }
 
-void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node) {
+void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node,
+                                 bool is_etcd_usable) {
   const std::filesystem::path list_path =
       plan.get_credential_path(cluster::kNodeRevocationListFileName);
-  fmt::print("{} is excluded. Next (see credentials.md):\n", node.name);
+  fmt::print("{} is excluded. Next (see security.md):\n", node.name);
   if (!std::filesystem::exists(plan.get_credential_path("node-ca.key"))) {
     fmt::print("- Have your authority revoke its certificate, and save the DER list as {}.\n",
                list_path.string());
   }
-  fmt::print("- Export the files of the etcd hosts, and restart their members one at a time.\n");
+  fmt::print("- Export the files of the etcd hosts, {}.\n",
+             is_etcd_usable ? "and restart their members one at a time"
+                            : "rebuild etcd, and repeat this command");
   if (node.role == cluster::Role::kStore) {
-    fmt::print("- Add a store, and run `sigedge drain {} --lost`.\n", node.name);
+    fmt::print("- Replace it with `sigedge add store`.\n");
   } else if (node.role == cluster::Role::kControl) {
-    fmt::print("- Remove it with `etcdctl member remove`.\n");
+    fmt::print("- Replace it with `sigedge add control`.\n");
   } else {
     fmt::print("- Rotate the cluster keys.\n");
   }
@@ -138,18 +145,25 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
 }
 
 Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& arguments) {
+  if (Result<> result = cluster::exclude_planned_node(plan, arguments.target); !result)
+    return result;
+  const cluster::Node& node = **plan.find_node(arguments.target);
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
-  if (Result<> excluded = cluster::exclude_node(plan, admin->control, arguments.target); !excluded)
-    return excluded;
-  // This connection ignores the excluded node's registration.
-  Result<cluster::AdminConnection> observer = cluster::open_admin_connection(plan);
-  if (!observer) return observer.error();
-  Result<> confirmed =
-      confirm_records(plan, observer->control, arguments.timeout,
-                      {cluster::Role::kProxy, cluster::Role::kGateway, cluster::Role::kStore});
-  if (confirmed) print_steps_after_exclusion(plan, **plan.find_node(arguments.target));
-  return confirmed;
+  if (Result<> written = admin->control.write_exclusion(node.name); !written) return written;
+  const auto confirmation = confirm_records(plan, *admin, arguments.timeout);
+  if (!confirmation) return confirmation.error();
+  const bool is_etcd_usable = static_cast<bool>(confirmation->etcd_result);
+  if (node.role == cluster::Role::kStore && is_etcd_usable) {
+    Result<> result = store::supersede_store_maps(admin->control);
+    if (result) result = cluster::remove_excluded_stores(plan, admin->control);
+    if (!result) {
+      return make_error("{} is excluded, but the partition map is not updated: {}", node.name,
+                        result.error().message);
+    }
+  }
+  print_steps_after_exclusion(plan, node, is_etcd_usable);
+  return {};
 }
 
 }  // namespace sigedge::cli

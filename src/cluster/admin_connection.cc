@@ -27,22 +27,19 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
   }
   const service::ControlConfig config{.endpoints = plan.get_addresses(Role::kControl),
                                       .admin_public_key = plan.admin_public_key};
-  return AdminConnection{*context, control::ControlAdmin(config, *context, std::move(files))};
+  return AdminConnection{*context, control::ControlAdmin(config, *context, std::move(files),
+                                                         list_active_stores(plan))};
 }
 
 Result<> publish_initial_partition_map(const Plan& plan, const std::string& credential_name) {
   Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
   if (!admin) return admin.error();
-  if (const auto digest = admin->control.synchronize_records(); !digest) return digest.error();
+  if (Result<> result = admin->control.synchronize_records(); !result) return result;
   const Result<bool> has_map = admin->control.has_partition_map();
   if (!has_map) return has_map.error();
   if (*has_map) return {};
 
-  std::vector<StoreNode> stores;
-  for (const Node& node : plan.nodes) {
-    if (node.role == Role::kStore && !node.is_spare) stores.push_back(make_store_node(node));
-  }
-  const Result<PartitionMap> map = make_initial_partition_map(stores);
+  const Result<PartitionMap> map = make_initial_partition_map(list_active_stores(plan));
   return map ? admin->control.write_partition_map(*map) : map.error();
 }
 
@@ -62,6 +59,14 @@ Result<ClusterTime> read_cluster_time(AdminConnection& admin) {
 
 StoreNode make_store_node(const Node& node) {
   return {.name = node.name, .zone = node.get_zone_name(), .address = node.address};
+}
+
+std::vector<StoreNode> list_active_stores(const Plan& plan) {
+  std::vector<StoreNode> stores;
+  for (const Node& node : plan.nodes) {
+    if (node.role == Role::kStore && !node.is_spare) stores.push_back(make_store_node(node));
+  }
+  return stores;
 }
 
 }  // namespace sigedge::cluster

@@ -25,5 +25,6 @@ Result<> publish_initial_partition_map(const Plan& plan,
 Result<ClusterTime> read_cluster_time(AdminConnection& admin);
 
 StoreNode make_store_node(const Node& node);
+std::vector<StoreNode> list_active_stores(const Plan& plan);
 
 }  // namespace sigedge::cluster

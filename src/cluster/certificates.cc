@@ -254,15 +254,15 @@ Result<std::string> Authority::sign_request(std::string_view request_pem,
   return state_->certify_key(key, profile);
 }
 
-Result<std::string> Authority::sign_revocation_list(
-    const std::vector<std::string>& certificate_pems) const {
+Result<std::string> Authority::sign_revocation_list(const std::vector<std::string>& serials) const {
   const OpensslPointer<X509_CRL, X509_CRL_free> list(X509_CRL_new());
   const OpensslPointer<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
-  for (const std::string& pem : certificate_pems) {
-    const CertificatePointer certificate(decode_pem(pem, PEM_read_bio_X509));
-    if (!certificate) return make_openssl_error("parse the certificate to revoke");
+  for (const std::string& serial : serials) {
+    const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> number(
+        s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()));
+    if (!number) return make_openssl_error(fmt::format("parse serial number {:?}", serial));
     X509_REVOKED* const entry = X509_REVOKED_new();
-    SIGEDGE_CHECK(X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate.get())) &&
+    SIGEDGE_CHECK(X509_REVOKED_set_serialNumber(entry, number.get()) &&
                   X509_REVOKED_set_revocationDate(entry, now.get()) &&
                   X509_CRL_add0_revoked(list.get(), entry));
   }
@@ -274,6 +274,14 @@ Result<std::string> Authority::sign_revocation_list(
                          X509_CRL_sign(list.get(), state_->key.get(), EVP_sha256()) > 0;
   if (!is_signed) return make_openssl_error("sign the certificate revocation list");
   return encode_object(i2d_X509_CRL_bio, list.get());
+}
+
+Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& path) {
+  const Result<std::string> pem = net::read_text_file(path);
+  if (!pem) return pem.error();
+  const CertificatePointer certificate(decode_pem(*pem, PEM_read_bio_X509));
+  if (!certificate) return make_openssl_error("parse " + path.string());
+  return net::read_certificate_info(*certificate);
 }
 
 Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,

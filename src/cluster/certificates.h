@@ -56,9 +56,9 @@ class Authority {
   // Certifies the key of a PKCS #10 request. Names and extensions come only from `profile`.
   [[nodiscard]] Result<std::string> sign_request(std::string_view request_pem,
                                                  const CertificateProfile& profile) const;
-  // Returns a certificate revocation list in DER.
+  // Returns a certificate revocation list in DER. `serials` are as in net::CertificateInfo.
   [[nodiscard]] Result<std::string> sign_revocation_list(
-      const std::vector<std::string>& certificate_pems) const;
+      const std::vector<std::string>& serials) const;
 
  private:
   struct State;
@@ -66,6 +66,9 @@ class Authority {
 
   std::shared_ptr<const State> state_;
 };
+
+// Describes the first certificate of a PEM file.
+Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& path);
 
 // Writes `path_prefix`.crt and `path_prefix`.key with mode 0600. With kFail, writes both or
 // neither.

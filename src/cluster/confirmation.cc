@@ -8,7 +8,7 @@
 #include <set>
 
 #include "cluster/polling.h"
-#include "control/admin_records.h"
+#include "control/record_exchange.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
 
@@ -16,14 +16,8 @@ namespace sigedge::cluster {
 namespace {
 
 constexpr std::size_t kMaxConcurrentScrapes = 32;
-
-struct PendingNode {
-  SocketAddress admin_address;
-  bool is_registered = false;
-  Result<std::uint64_t> digest = Error{};
-};
-
-using PendingNodes = std::map<std::string, PendingNode>;
+// A node that etcd has not updated within this time is sent the records.
+constexpr Duration kWatchDeliveryTimeout = 500ms;
 
 Result<std::uint64_t> fetch_record_digest(const SocketAddress& admin_address) {
   const Result<service::MetricSamples> metrics = service::fetch_metrics(admin_address);
@@ -34,71 +28,110 @@ Result<std::uint64_t> fetch_record_digest(const SocketAddress& admin_address) {
   return static_cast<std::uint64_t>(sample->value);
 }
 
-void fetch_record_digests(PendingNodes& nodes) {
-  std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
-  for (auto& entry : nodes) {
-    if (scrapes.size() == kMaxConcurrentScrapes) scrapes.clear();
-    scrapes.push_back(std::async(std::launch::async, [&node = entry.second] {
-      node.digest = fetch_record_digest(node.admin_address);
-    }));
+class ConfirmationPoller {
+ public:
+  ConfirmationPoller(const Plan& plan, AdminConnection& admin)
+      : admin_(admin), stores_(list_active_stores(plan)) {
+    for (const Node& node : plan.nodes) {
+      if (node.is_spare || node.role == Role::kControl) continue;
+      nodes_[node.name].target = {node.name, node.role, node.admin_address};
+    }
   }
-}
 
-Result<PendingNodes> list_pending_nodes(const Plan& plan, control::ControlAdmin& control,
-                                        const std::vector<Role>& roles) {
-  PendingNodes nodes;
-  for (const Node& node : plan.nodes) {
-    if (!node.is_spare && std::ranges::count(roles, node.role) != 0)
-      nodes[node.name] = {node.admin_address};
+  Result<> poll_nodes() {
+    if (confirmation_.etcd_result) confirmation_.etcd_result = read_etcd();
+    expected_digests_.insert(admin_.control.get_records().get_digest());
+    const bool may_push = !confirmation_.etcd_result || net::read_monotonic_time() >= push_time_;
+    std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
+    for (auto& [name, node] : nodes_) {
+      if (node.result) continue;
+      if (scrapes.size() == kMaxConcurrentScrapes) scrapes.clear();
+      scrapes.push_back(std::async(std::launch::async, &ConfirmationPoller::poll_node, this,
+                                   std::ref(node), may_push));
+    }
+    scrapes.clear();
+    return check_results();
   }
-  const Result<std::vector<control::NodeRecord>> records = control.read_nodes();
-  if (!records) return records.error();
-  for (const control::NodeRecord& record : *records) {
-    if (std::ranges::count(roles, record.get_role()) == 0) continue;
-    PendingNode& node = nodes[record.get_name()];
-    node.is_registered = true;
-    if (!record.admin_address.ip.is_wildcard()) node.admin_address = record.admin_address;
+
+  [[nodiscard]] const Confirmation& get_confirmation() const { return confirmation_; }
+
+ private:
+  struct NodeState {
+    control::PushTarget target;
+    bool is_registered = false;
+    bool has_received_push = false;
+    Result<> result = Error{};
+  };
+
+  Result<> read_etcd() {
+    for (auto& [name, node] : nodes_) node.is_registered = false;
+    if (Result<> result = admin_.control.synchronize_records(); !result) return result;
+    const Result<std::vector<control::NodeRecord>> records = admin_.control.read_nodes();
+    if (!records) return records.error();
+    for (const control::NodeRecord& record : *records) {
+      NodeState& node = nodes_[record.get_name()];
+      node.is_registered = true;
+      if (record.admin_address.ip.is_wildcard()) continue;
+      node.target = {record.get_name(), record.get_role(), record.admin_address};
+    }
+    return {};
   }
-  return nodes;
-}
 
-}  // namespace
+  void poll_node(NodeState& node, bool may_push) const {
+    const Result<std::uint64_t> digest = fetch_record_digest(node.target.admin_address);
+    node.result = digest ? Result<>() : digest.error();
+    if (!digest || expected_digests_.contains(*digest)) return;
+    node.result = Error{"it has other records"};
+    if (!may_push || node.has_received_push) return;
+    const Result<> pushed =
+        control::push_records(admin_.tls_context, node.target, admin_.control.get_written_values(),
+                              admin_.control.get_records());
+    node.has_received_push = static_cast<bool>(pushed);
+    if (!pushed) node.result = make_error("it has other records; {}", pushed.error().message);
+  }
 
-Result<std::vector<std::string>> wait_for_confirmation(const Plan& plan,
-                                                       control::ControlAdmin& control,
-                                                       const std::vector<Role>& roles,
-                                                       Duration timeout) {
-  std::set<std::uint64_t> expected_digests;  // Other commands can add records meanwhile.
-  std::set<std::string> confirmed_names;
-  std::vector<std::string> stopped_names;
-  const auto check_nodes = [&]() -> Result<> {
-    const Result<std::uint64_t> digest = control.synchronize_records();
-    if (!digest) return digest.error();
-    expected_digests.insert(*digest);
-    Result<PendingNodes> nodes = list_pending_nodes(plan, control, roles);
-    if (!nodes) return nodes.error();
-    for (const std::string& name : confirmed_names) nodes->erase(name);
-    fetch_record_digests(*nodes);
-
+  Result<> check_results() {
+    std::vector<std::string>& stopped_names = confirmation_.stopped_names;
     stopped_names.clear();
     std::vector<std::string> failures;
-    for (const auto& [name, node] : *nodes) {
-      const std::string cause = node.digest ? "it has other records" : node.digest.error().message;
-      if (node.digest && expected_digests.contains(*node.digest)) {
-        confirmed_names.insert(name);
-      } else if (!node.is_registered && cause.ends_with(net::describe_errno(ECONNREFUSED))) {
+    for (const auto& [name, node] : nodes_) {
+      if (node.result) continue;
+      const std::string& cause = node.result.error().message;
+      if (!node.is_registered && cause.ends_with(net::describe_errno(ECONNREFUSED))) {
         stopped_names.push_back(name);
       } else {
         failures.push_back(fmt::format("{} ({})", name, cause));
       }
     }
+    std::set<std::string_view> stopped_domains;
+    for (const StoreNode& store : stores_) {
+      if (std::ranges::count(stopped_names, store.name) == 0) continue;
+      stopped_domains.insert(control::get_failure_domain(store, stores_));
+    }
+    if (stopped_domains.size() > 1) {
+      failures.push_back(
+          fmt::format("enough stores (stopped: {})", fmt::join(stopped_domains, ", ")));
+    }
     if (failures.empty()) return {};
     return make_error("not confirmed by {}", fmt::join(failures, ", "));
-  };
-  if (const Result<> result = poll_until_success(check_nodes, timeout); !result) {
-    return make_error("the change is stored, but the {}", result.error().message);
   }
-  return stopped_names;
+
+  AdminConnection& admin_;
+  std::vector<StoreNode> stores_;
+  std::map<std::string, NodeState> nodes_;
+  std::set<std::uint64_t> expected_digests_;  // Other commands can add records meanwhile.
+  MonotonicTime push_time_ = net::read_monotonic_time() + kWatchDeliveryTimeout;
+  Confirmation confirmation_;
+};
+
+}  // namespace
+
+Result<Confirmation> wait_for_confirmation(const Plan& plan, AdminConnection& admin,
+                                           Duration timeout) {
+  ConfirmationPoller poller(plan, admin);
+  const Result<> result = poll_until_success([&] { return poller.poll_nodes(); }, timeout);
+  if (!result) return make_error("the change is stored, but the {}", result.error().message);
+  return poller.get_confirmation();
 }
 
 }  // namespace sigedge::cluster

@@ -1,23 +1,62 @@
 #include "cluster/exclusion.h"
 
+#include <algorithm>
+#include <set>
+
 #include "cluster/certificates.h"
+#include "control/value_file.h"
+#include "service/directory_lock.h"
+#include "store/rebalance.h"
 
 namespace sigedge::cluster {
 namespace {
+
+// Returns the whole list: the node's name for each serial number.
+Result<control::NamedValues> update_issued_list(
+    const std::filesystem::path& authority_prefix,
+    const std::vector<std::filesystem::path>& certificate_paths) {
+  const std::filesystem::path path =
+      std::filesystem::absolute(authority_prefix.string() + ".issued");
+  const Result<net::FileDescriptor> lock = service::lock_directory(path.parent_path());
+  if (!lock) return lock.error();
+  const auto saved_list = control::read_value_file(path);
+  if (!saved_list) return saved_list.error();
+  control::NamedValues names_by_serial = saved_list->value_or(control::NamedValues());
+  for (const std::filesystem::path& certificate_path : certificate_paths) {
+    if (!std::filesystem::exists(certificate_path)) continue;
+    const Result<net::CertificateInfo> certificate = read_certificate_file(certificate_path);
+    if (!certificate) return certificate.error();
+    names_by_serial[certificate->serial] = certificate->identity;
+  }
+  if (Result<> written = control::write_value_file(path, names_by_serial); !written)
+    return written.error();
+  return names_by_serial;
+}
 
 Result<> write_excluded_certificates(const Plan& plan) {
   if (!std::filesystem::exists(plan.get_credential_path("node-ca.key"))) return {};
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
-  std::vector<std::string> certificates;
+  std::set<std::string> excluded_names;
+  std::vector<std::filesystem::path> paths;
   for (const Node& node : plan.nodes) {
     if (!node.is_excluded) continue;
-    Result<std::string> pem =
-        net::read_text_file(plan.get_credential_path(node.get_file_stem() + ".crt"));
-    if (!pem) return pem.error();
-    certificates.push_back(*std::move(pem));
+    excluded_names.insert(node.name);
+    paths.push_back(plan.get_credential_path(node.get_file_stem() + ".crt"));
   }
-  const Result<std::string> list = authority->sign_revocation_list(certificates);
+  const auto names_by_serial = update_issued_list(plan.get_credential_path("node-ca"), paths);
+  if (!names_by_serial) return names_by_serial.error();
+  std::vector<std::string> serials;
+  std::set<std::string> unlisted_names = excluded_names;
+  for (const auto& [serial, name] : *names_by_serial) {
+    if (excluded_names.contains(name)) serials.push_back(serial);
+    unlisted_names.erase(name);
+  }
+  if (!unlisted_names.empty()) {
+    return make_error("{} has no certificate of {}", plan.get_credential_path("").string(),
+                      *unlisted_names.begin());
+  }
+  const Result<std::string> list = authority->sign_revocation_list(serials);
   if (!list) return list.error();
   return net::write_file_atomically(plan.get_credential_path(kNodeRevocationListFileName), *list,
                                     0644, net::IfExists::kReplace);
@@ -25,7 +64,13 @@ Result<> write_excluded_certificates(const Plan& plan) {
 
 }  // namespace
 
-Result<> exclude_node(Plan& plan, control::ControlAdmin& control, const std::string& name) {
+Result<> record_issued_certificates(const std::filesystem::path& authority_prefix,
+                                    const std::vector<std::filesystem::path>& certificate_paths) {
+  const auto list = update_issued_list(authority_prefix, certificate_paths);
+  return list ? Result<>() : list.error();
+}
+
+Result<> exclude_planned_node(Plan& plan, const std::string& name) {
   return update_plan(plan, [&]() -> Result<> {
     const Result<const Node*> target = plan.find_node(name);
     if (!target) return target.error();
@@ -34,12 +79,32 @@ Result<> exclude_node(Plan& plan, control::ControlAdmin& control, const std::str
       return make_error("cannot exclude {0}: it is the only {1}, expected another {1} in the plan",
                         name, to_string(role));
     }
-    if (Result<> written = control.write_exclusion(name); !written) return written;
+    if (!plan.admin_public_key) {
+      return Error{"the plan has no admin_public_key; run `sigedge cluster upgrade` first"};
+    }
     for (Node& node : plan.nodes) {
       if (node.name == name) node.is_spare = node.is_excluded = true;
     }
     return write_excluded_certificates(plan);
   });
+}
+
+Result<> remove_excluded_stores(const Plan& plan, control::ControlAdmin& control) {
+  const Result<std::optional<PartitionMap>> stored_map = control.read_partition_map();
+  if (!stored_map) return stored_map.error();
+  const PartitionMap map = stored_map->value_or(PartitionMap());
+  std::size_t active_count = std::ranges::count(map.nodes, StoreState::kActive, &StoreNode::state);
+  for (const StoreNode& store : map.nodes) {
+    const Result<const Node*> node = plan.find_node(store.name);
+    if (!node || !(*node)->is_excluded || store.state == StoreState::kLost) continue;
+    if (store.state == StoreState::kActive) {
+      if (active_count == kReplicaCount) continue;
+      --active_count;
+    }
+    if (Result<> result = store::remove_store(control, store.name, StoreState::kLost); !result)
+      return result;
+  }
+  return {};
 }
 
 }  // namespace sigedge::cluster

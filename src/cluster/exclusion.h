@@ -4,9 +4,17 @@
 
 namespace sigedge::cluster {
 
-// Makes every node reject the certificates of the node `name` for ever, and marks it in the plan.
-// If the plan has the node authority's key, it also lists the certificate in the file that etcd
-// checks.
-Result<> exclude_node(Plan& plan, control::ControlAdmin& control, const std::string& name);
+// Adds the node certificates in the existing files of `certificate_paths` to the authority's list,
+// `authority_prefix`.issued. etcd can reject a node only by each of its serial numbers.
+Result<> record_issued_certificates(const std::filesystem::path& authority_prefix,
+                                    const std::vector<std::filesystem::path>& certificate_paths);
+
+// Marks the node `name` as excluded in the plan. If the plan has the node authority's key, it also
+// lists every known certificate of the node in the file that etcd checks. It contacts no node.
+Result<> exclude_planned_node(Plan& plan, const std::string& name);
+
+// Declares each excluded store of the partition map lost, as long as 3 active stores remain. Moves
+// would otherwise wait for it for ever.
+Result<> remove_excluded_stores(const Plan& plan, control::ControlAdmin& control);
 
 }  // namespace sigedge::cluster

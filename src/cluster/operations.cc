@@ -1,5 +1,6 @@
 #include "cluster/operations.h"
 
+#include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "store/rebalance.h"
@@ -69,6 +70,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
     if (!admin) return admin.error();
     result = wait_for_registration(admin->control, node, /*is_expected=*/true, options);
     if (result) result = store::add_store(admin->control, make_store_node(node));
+    if (result) result = remove_excluded_stores(plan, admin->control);
     if (result) result = wait_for_moves(admin->control, options);
   }
   if (result)

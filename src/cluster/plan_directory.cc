@@ -6,6 +6,7 @@
 #include "cluster/certificates.h"
 #include "cluster/config_edits.h"
 #include "cluster/core_files.h"
+#include "cluster/exclusion.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
 #include "net/socket.h"
@@ -187,9 +188,14 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
 Result<> renew_node_credentials(const Plan& plan) {
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
-  Result<> result =
-      authority->issue_files(make_node_profile(Role::kAdmin, "admin", {}),
-                             plan.get_credential_path("admin"), net::IfExists::kReplace);
+  std::vector<fs::path> replaced_paths(plan.nodes.size());
+  std::ranges::transform(plan.nodes, replaced_paths.begin(), [&](const Node& node) {
+    return plan.get_credential_path(node.get_file_stem() + ".crt");
+  });
+  Result<> result = record_issued_certificates(plan.get_credential_path("node-ca"), replaced_paths);
+  if (!result) return result;
+  result = authority->issue_files(make_node_profile(Role::kAdmin, "admin", {}),
+                                  plan.get_credential_path("admin"), net::IfExists::kReplace);
   for (const Node& node : plan.nodes) {
     if (!result) break;
     if (node.is_excluded) continue;

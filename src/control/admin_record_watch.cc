@@ -10,18 +10,20 @@ namespace sigedge::control {
 namespace {
 
 constexpr const char* kRecordFileName = "admin-records";
-// Other stores are asked, on new connections, if none has answered for this long.
-constexpr Duration kFetchTimeout = 5s;
 
-std::vector<StoreNode> select_record_sources(const PartitionMap& map, std::string_view own_name) {
-  std::vector<StoreNode> stores;
-  const std::size_t first_index = get_system_random().generate_u64() % map.nodes.size();
-  for (std::size_t offset = 0; offset < map.nodes.size() && stores.size() < kReplicaCount;
-       ++offset) {
-    const StoreNode& store = map.nodes[(first_index + offset) % map.nodes.size()];
-    if (store.name != own_name && store.state != StoreState::kLost) stores.push_back(store);
+std::vector<StoreNode> select_record_sources(const std::vector<StoreNode>& stores,
+                                             const service::NodeConfig& config) {
+  const StoreNode self{config.name, config.zone};
+  std::vector<StoreNode> sources;
+  const std::size_t first_index = get_system_random().generate_u64() % stores.size();
+  for (std::size_t offset = 0; offset < stores.size() && sources.size() < kReplicaCount; ++offset) {
+    const StoreNode& store = stores[(first_index + offset) % stores.size()];
+    const bool is_in_own_domain =
+        config.role == net::NodeRole::kStore &&
+        get_failure_domain(store, stores) == get_failure_domain(self, stores);
+    if (!is_in_own_domain && store.state != StoreState::kLost) sources.push_back(store);
   }
-  return stores;
+  return sources;
 }
 
 }  // namespace
@@ -45,6 +47,7 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
       mirror_(mirror),
       files_(files),
       config_(config),
+      prefix_(KeyLayout{config.control.prefix}.get_shared_prefix()),
       tls_context_(std::move(tls_context)),
       records_(config.control.admin_public_key),
       repairer_(client, mirror) {
@@ -53,29 +56,39 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
     apply_records();
     *saved_digest_ = records_.get_digest();
   }
-  mirror.subscribe([this, prefix = KeyLayout{config.control.prefix}.get_shared_prefix()] {
-    merge_values(mirror_.get_values(prefix));
-    publish_records();
-    repairer_.set_expected_values(prefix, records_.get_values());
+  mirror.subscribe([this] {
+    merge_values(mirror_.get_values(prefix_));
+    mark_current();
+    publish_changes();
   });
 }
 
-void AdminRecordWatch::poll_stores(const PartitionMap& map) {
-  if (client_.is_connected() && mirror_.is_watching()) return fetcher_.reset();
-  if (fetcher_ && net::read_monotonic_time() - fetcher_->get_last_progress_time() < kFetchTimeout) {
-    return fetcher_->request_records();
-  }
-  fetcher_.emplace(client_.get_loop(), tls_context_, select_record_sources(map, config_.name),
+void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
+  if (has_fetched_ && client_.is_connected() && mirror_.is_watching()) return fetcher_.reset();
+  if (fetcher_ && !fetcher_->has_timed_out()) return fetcher_->request_records();
+  fetcher_.emplace(client_.get_loop(), tls_context_, select_record_sources(stores, config_),
                    records_.get_digest(), [this](const NamedValues& values, bool is_last) {
                      if (!merge_values(values)) return false;
-                     if (is_last) publish_records();
+                     if (!is_last) return true;
+                     has_fetched_ = true;
+                     mark_current();
+                     publish_changes();
                      return true;
                    });
 }
 
-void AdminRecordWatch::publish_records() {
-  const bool was_current = std::exchange(is_current_, true);
-  if (!std::exchange(has_unpublished_change_, false) && was_current) return;
+void AdminRecordWatch::add_pushed_values(const NamedValues& values) {
+  merge_values(values);
+  publish_changes();
+}
+
+void AdminRecordWatch::mark_current() {
+  has_unpublished_change_ |= !std::exchange(is_current_, true);
+}
+
+void AdminRecordWatch::publish_changes() {
+  if (mirror_.is_watching()) repairer_.set_expected_values(prefix_, records_.get_values());
+  if (!std::exchange(has_unpublished_change_, false)) return;
   apply_records();
   for (const net::Task& subscriber : subscribers_) subscriber();
   files_.write_values(
@@ -85,7 +98,7 @@ void AdminRecordWatch::publish_records() {
 
 void AdminRecordWatch::apply_records() {
   tls_context_->exclude_nodes(records_.get_excluded_names());
-  if (config_.role == net::NodeRole::kStore) server_->set_records(records_);
+  if (config_.role == net::NodeRole::kStore) server_->set_records(records_, is_current_);
 }
 
 }  // namespace sigedge::control

@@ -8,8 +8,8 @@
 
 namespace sigedge::control {
 
-// Keeps a node's copy of the administrator's records current, from its disk, etcd and the stores.
-// It applies exclusions to `tls_context`, and writes back what etcd has lost.
+// Keeps a node's copy of the administrator's records current, from its disk, etcd, the stores and
+// commands. It applies exclusions to `tls_context`, and writes back what etcd has lost.
 class AdminRecordWatch {
  public:
   // `mirror` covers the shared prefix.
@@ -18,8 +18,10 @@ class AdminRecordWatch {
 
   // `subscriber` runs after each change of get_records() or is_current().
   void subscribe(net::Task subscriber) { subscribers_.push_back(std::move(subscriber)); }
-  // Call it periodically. While etcd is unavailable, it asks some of the stores of `map`.
-  void poll_stores(const PartitionMap& map);
+  // Call it periodically, with at least one store. It asks some of them while etcd is unavailable,
+  // and until one has answered, because an excluded etcd member would withhold its exclusion.
+  void poll_stores(const std::vector<StoreNode>& stores);
+  void add_pushed_values(const NamedValues& values);
 
   [[nodiscard]] const AdminRecords& get_records() const { return records_; }
   // Whether etcd or a store has answered since the process started.
@@ -30,18 +32,21 @@ class AdminRecordWatch {
  private:
   // Returns whether every value was valid.
   bool merge_values(const auto& values);
-  void publish_records();
+  void mark_current();
+  void publish_changes();
   void apply_records();
 
   EtcdClient& client_;
   PrefixMirror& mirror_;
   StateFiles& files_;
   const service::NodeConfig& config_;
+  std::string prefix_;
   std::shared_ptr<net::TlsContext> tls_context_;
   std::vector<net::Task> subscribers_;
 
   AdminRecords records_;
   bool is_current_ = false;
+  bool has_fetched_ = false;
   bool has_unpublished_change_ = false;
   std::shared_ptr<std::atomic<std::uint64_t>> saved_digest_ =
       std::make_shared<std::atomic<std::uint64_t>>(0);

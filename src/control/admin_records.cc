@@ -30,9 +30,10 @@ Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view v
     return replace_value(name, value, 0, 0);
   }
   if (name == kStoreListName) {
-    Result<StoreListRecord> record = decode_store_list_record(*object);
+    Result<StoreList> record = decode_store_list_record(*object);
     if (!record) return record.error();
-    if (!replace_value(name, value, record->version, store_list_.version)) return false;
+    if (!replace_value(name, value, record->version, store_list_ ? store_list_->version : 0))
+      return false;
     store_list_ = *std::move(record);
     return true;
   }
@@ -74,34 +75,6 @@ Revocations AdminRecords::make_revocations() const {
       revocations.revoked_serials[identity].insert(serial);
   }
   return revocations;
-}
-
-Result<> AdminRecords::check_store_changes(const PartitionMap& current,
-                                           const PartitionMap& next) const {
-  if (!verifier_.requires_signatures()) return {};
-  // No map could follow one with the highest version.
-  constexpr std::uint64_t kMaxVersionStep = 1'000'000;
-  if (next.version - std::min(next.version, current.version) > kMaxVersionStep) {
-    return make_error("map version is {}, expected at most {} more than {}", next.version,
-                      kMaxVersionStep, current.version);
-  }
-  const auto is_listed = [&](const StoreNode& store) {
-    return std::ranges::count(store_list_.stores, store) != 0;
-  };
-  for (const StoreNode& store : next.nodes) {
-    if (std::ranges::count(current.nodes, store) == 0 && !is_listed(store)) {
-      return make_error("map {} changes {} without the administrator's signature", next.version,
-                        store.name);
-    }
-  }
-  for (const StoreNode& store : current.nodes) {
-    const bool is_delisted = store_list_.version > current.version && !is_listed(store);
-    if (store.state == StoreState::kActive && !next.find_node(store.name) && !is_delisted) {
-      return make_error("map {} removes {} without the administrator's signature", next.version,
-                        store.name);
-    }
-  }
-  return {};
 }
 
 }  // namespace sigedge::control

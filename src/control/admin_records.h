@@ -36,10 +36,7 @@ class AdminRecords {
   }
   [[nodiscard]] Revocations make_revocations() const;
   [[nodiscard]] const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
-
-  // Stores may move partitions, and remove a store that is no longer active. Any other difference
-  // between the stores of the two maps must be in the administrator's list.
-  Result<> check_store_changes(const PartitionMap& current, const PartitionMap& next) const;
+  [[nodiscard]] const std::optional<StoreList>& get_store_list() const { return store_list_; }
 
  private:
   // Stores `value` if it supersedes the known one, whose version is `known_version`.
@@ -51,7 +48,7 @@ class AdminRecords {
   std::uint64_t hash_sum_ = 0;
   std::map<std::string, RevocationRecord> revocation_records_;
   std::set<std::string> excluded_names_;
-  StoreListRecord store_list_;
+  std::optional<StoreList> store_list_;
 };
 
 }  // namespace sigedge::control

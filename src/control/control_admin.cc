@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "control/admin_records.h"
 #include "control/key_layout.h"
 #include "control/partition_map_storage.h"
+#include "control/record_exchange.h"
 #include "service/directory_lock.h"
 #include "service/key_ring_file.h"
 
@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::array kRegisteredRoles = {net::NodeRole::kProxy, net::NodeRole::kGateway,
                                          net::NodeRole::kStore};
+// Any node's key can make every write conflict.
+constexpr int kMaxRecordWriteAttempts = 10;
 
 // The time also orders a write after any that both etcd and the durable copy have lost.
 std::uint64_t make_next_version(std::uint64_t version) {
@@ -95,17 +97,47 @@ struct ControlAdmin::State {
     return sign_admin_value(*key, name, object);
   }
 
-  // Merges the durable copy and etcd into `target`, and returns the entries that etcd lacks.
-  Result<std::vector<KeyValue>> read_records(AdminRecords& target) {
-    if (!files.record_path.empty()) {
-      const auto file_values = read_value_file(files.record_path);
-      if (!file_values) return file_values.error();
-      saved_values = file_values->value_or(NamedValues());
+  // Merges the records of the durable copy whose names start with `prefix` into `target`.
+  Result<> load_records(AdminRecords& target, std::string_view prefix = {}) {
+    if (files.record_path.empty()) return {};
+    const auto file_values = read_value_file(files.record_path);
+    if (!file_values) return file_values.error();
+    saved_values = file_values->value_or(NamedValues());
+    for (const auto& [name, value] : saved_values) {
+      // Nodes ignore invalid values too.
+      if (name.starts_with(prefix)) std::ignore = target.merge_value(name, value);
     }
+    return {};
+  }
+
+  // Returns whether a store has supplied all of its records.
+  bool fetch_records() {
+    bool is_complete = false;
+    RecordFetcher fetcher(loop, verifier.tls_context, stores, records.get_digest(),
+                          [&](const NamedValues& values, bool is_last) {
+                            for (const auto& [name, value] : values)
+                              std::ignore = records.merge_value(name, value);
+                            is_complete |= is_last;
+                            return true;
+                          });
+    while (!stores.empty() && !fetcher.has_timed_out() &&
+           !loop.run_until([&] { return is_complete; }, 500ms)) {
+      fetcher.request_records();
+    }
+    return is_complete;
+  }
+
+  Result<> read_store_list() {
+    const Result<KeyValue> entry = read_entry(keys.get_shared_prefix().append(kStoreListName));
+    if (!entry) return entry.error();
+    std::ignore = records.merge_value(kStoreListName, entry->value);
+    return load_records(records, kStoreListName);
+  }
+
+  // Merges etcd into `target`, and returns the entries that etcd lacks.
+  Result<std::vector<KeyValue>> read_records(AdminRecords& target) {
     auto entries = list_entries(keys.get_shared_prefix());
     if (!entries) return entries.error();
-    // Nodes ignore invalid values too.
-    for (const auto& [name, value] : saved_values) std::ignore = target.merge_value(name, value);
     for (const auto& [name, entry] : *entries) std::ignore = target.merge_value(name, entry.value);
 
     std::vector<KeyValue> missing_entries;
@@ -120,17 +152,19 @@ struct ControlAdmin::State {
   }
 
   Result<> write_missing_records() {
-    for (bool has_conflict = true; std::exchange(has_conflict, false);) {
+    for (int attempt = 0; attempt < kMaxRecordWriteAttempts; ++attempt) {
       const Result<std::vector<KeyValue>> missing_entries = read_records(records);
       if (!missing_entries) return missing_entries.error();
+      bool has_conflict = false;
       for (const KeyValue& entry : *missing_entries) {
         const Result<EtcdResponse> response = send_request(make_compare_and_swap_request(entry));
         if (!response) return response.error();
         has_conflict |= !response->has_succeeded;
       }
+      if (!has_conflict) return {};
     }
-    if (files.record_path.empty() || records.get_values() == saved_values) return {};
-    return write_value_file(files.record_path, records.get_values());
+    return make_error("another etcd client changed the records during {} attempts",
+                      kMaxRecordWriteAttempts);
   }
 
   Result<> add_record(const std::string& name, const std::string& object) {
@@ -138,39 +172,56 @@ struct ControlAdmin::State {
     if (!value) return value.error();
     if (const Result<bool> merged = records.merge_value(name, *value); !merged)
       return merged.error();
+    written_values[name] = *value;
     if (records.get_values().at(name) == *value) return {};
     return make_error("cannot supersede the stored {}; run `sigedge cluster upgrade`", name);
   }
 
-  // Signs and publishes the objects that the optional `make_objects` derives from the current
-  // `records`. Other commands that use the same durable copy wait.
-  Result<> update_records(const std::function<NamedValues()>& make_objects) {
-    const Result<net::FileDescriptor> lock =
-        files.record_path.empty()
-            ? net::FileDescriptor()
-            : service::lock_directory(std::filesystem::path(files.record_path).parent_path());
+  // Runs `update` between loading and saving the durable copy. Other commands that use it wait.
+  Result<> update_durable_copy(const std::function<Result<>()>& update) {
+    if (files.record_path.empty()) return update();
+    const auto lock =
+        service::lock_directory(std::filesystem::path(files.record_path).parent_path());
     if (!lock) return lock.error();
-    if (make_objects) {
-      if (const auto result = read_records(records); !result) return result.error();
+    Result<> result = load_records(records);
+    if (result) result = update();
+    if (!result || records.get_values() == saved_values) return result;
+    return write_value_file(files.record_path, records.get_values());
+  }
+
+  // Signs and publishes the objects that `make_objects` derives from the current `records`.
+  Result<> update_records(const std::function<NamedValues()>& make_objects) {
+    return update_durable_copy([&]() -> Result<> {
+      const auto etcd_entries = read_records(records);
+      if (!etcd_entries && !fetch_records()) {
+        return make_error("cannot read the records from etcd or a store: {}",
+                          etcd_entries.error().message);
+      }
       for (const auto& [name, object] : make_objects()) {
         if (Result<> result = add_record(name, object); !result) return result;
       }
-    }
-    return write_missing_records();
+      const Result<> written = etcd_entries ? write_missing_records() : etcd_entries.error();
+      return files.record_path.empty() ? written : Result<>();
+    });
   }
 
   KeyLayout keys;
   AdminFiles files;
   ValueVerifier verifier;
   AdminRecords records;
-  NamedValues saved_values;  // Of the durable copy, as of read_records().
+  NamedValues saved_values;  // Of the durable copy, as of load_records().
+  NamedValues written_values;
+  std::vector<StoreNode> stores;
   net::EventLoop loop;
   EtcdClient etcd;
 };
 
 ControlAdmin::ControlAdmin(const service::ControlConfig& config,
-                           std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files)
-    : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {}
+                           std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files,
+                           std::vector<StoreNode> stores)
+    : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {
+  state_->stores = std::move(stores);
+}
 
 ControlAdmin::ControlAdmin(ControlAdmin&&) noexcept = default;
 ControlAdmin::~ControlAdmin() = default;
@@ -238,24 +289,47 @@ Result<std::optional<PartitionMap>> ControlAdmin::read_partition_map() {
   if (!entry) return entry.error();
   if (entry->mod_revision == 0) return std::optional<PartitionMap>();
   Result<PartitionMap> map = decode_stored_partition_map(state_->verifier, entry->value);
-  if (!map) return make_error("etcd key {}: {}", entry->key, map.error().message);
+  // A list that is read after the map is at least as new.
+  Result<> result = map ? state_->read_store_list() : map.error();
+  if (const auto list = get_store_list(); result && list) result = list->check_map(*map);
+  if (!result) return make_error("etcd key {}: {}", entry->key, result.error().message);
   return std::optional(*std::move(map));
 }
 
-Result<> ControlAdmin::write_partition_map(const PartitionMap& map) {
-  PartitionMapWrite write{state_->keys.get_partition_map_key(), map};
-  if (state_->verifier.requires_signatures() && !state_->files.signing_key_path.empty()) {
+Result<> ControlAdmin::write_partition_map(const PartitionMap& map,
+                                           std::optional<std::uint64_t> base_version) {
+  PartitionMapWrite write{
+      .key = state_->keys.get_partition_map_key(), .map = map, .base_version = base_version};
+  const auto swap_map = [&] {
+    return state_->run_operation<void>([&](auto callback) {
+      swap_partition_map(state_->etcd, state_->verifier, write, callback);
+    });
+  };
+  if (!state_->verifier.requires_signatures() || state_->files.signing_key_path.empty())
+    return swap_map();
+  return state_->update_durable_copy([&]() -> Result<> {
+    // The first map of an emptied etcd is only a way to the stores, which have a later one.
+    if (map.version < get_store_list()->version) return swap_map();
     const Result<std::string> store_list =
         state_->sign_value(kStoreListName, encode_store_list_record({map.version, map.nodes}));
     if (!store_list) return store_list.error();
-    write.other_entries.push_back(
-        {state_->keys.get_shared_prefix().append(kStoreListName), *store_list});
-  }
-  return state_->run_operation<void>(
-      [&](auto callback) { swap_partition_map(state_->etcd, state_->verifier, write, callback); });
+    write.other_entries = {{state_->keys.get_shared_prefix().append(kStoreListName), *store_list}};
+    const Result<> swapped = swap_map();
+    return swapped ? state_->read_store_list() : swapped;
+  });
+}
+
+std::shared_ptr<const StoreList> ControlAdmin::get_store_list() const {
+  if (!state_->verifier.requires_signatures()) return nullptr;
+  return std::make_shared<const StoreList>(state_->records.get_store_list().value_or(StoreList()));
+}
+
+std::shared_ptr<const net::TlsContext> ControlAdmin::get_tls_context() const {
+  return state_->verifier.tls_context;
 }
 
 Result<Revocations> ControlAdmin::read_revocations() {
+  if (const Result<> result = state_->load_records(state_->records); !result) return result.error();
   if (const auto result = state_->read_records(state_->records); !result) return result.error();
   return state_->records.make_revocations();
 }
@@ -285,18 +359,19 @@ Result<> ControlAdmin::write_revocation(const std::string& identity, ClusterTime
 }
 
 Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
-  if (!state_->verifier.requires_signatures()) {
-    return Error{"the plan has no admin_public_key; run `sigedge cluster upgrade` first"};
-  }
+  SIGEDGE_CHECK(state_->verifier.requires_signatures());
   return state_->update_records([&] {
     return NamedValues{{std::string(kExclusionPrefix).append(node_name), R"({"excluded":true})"}};
   });
 }
 
-Result<std::uint64_t> ControlAdmin::synchronize_records() {
-  if (const Result<> result = state_->update_records(nullptr); !result) return result.error();
-  return state_->records.get_digest();
+Result<> ControlAdmin::synchronize_records() {
+  return state_->update_durable_copy([&] { return state_->write_missing_records(); });
 }
+
+const AdminRecords& ControlAdmin::get_records() const { return state_->records; }
+
+const NamedValues& ControlAdmin::get_written_values() const { return state_->written_values; }
 
 Result<> ControlAdmin::sign_existing_records() {
   for (const net::NodeRole role : kRegisteredRoles) {
@@ -316,6 +391,7 @@ Result<> ControlAdmin::sign_existing_records() {
   }
 
   AdminRecords unverified_records(std::nullopt);
+  if (Result<> result = state_->load_records(unverified_records); !result) return result;
   if (const auto result = state_->read_records(unverified_records); !result) return result.error();
   return state_->update_records([&] {
     NamedValues objects;

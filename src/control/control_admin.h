@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "control/records.h"
+#include "control/admin_records.h"
 #include "protocol/partition_map.h"
 #include "service/node_config.h"
 
@@ -21,8 +21,10 @@ struct AdminFiles {
 // Blocking access to the control plane, for commands. Each call tries every etcd member once.
 class ControlAdmin {
  public:
+  // `stores` supply the administrator's records if etcd does not.
   ControlAdmin(const service::ControlConfig& config,
-               std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files = {});
+               std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files = {},
+               std::vector<StoreNode> stores = {});
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 
@@ -37,19 +39,31 @@ class ControlAdmin {
 
   // Also true for a map whose signature is invalid, which the stores then replace.
   Result<bool> has_partition_map();
+  // Fails if nodes would reject the map.
   Result<std::optional<PartitionMap>> read_partition_map();
-  // As in ControlClient. With a signing key, it also authorizes the stores of `map`.
-  Result<> write_partition_map(const PartitionMap& map);
+  // As in ControlClient, or replaces a version up to `base_version`. With a signing key, it also
+  // authorizes the stores of `map`.
+  Result<> write_partition_map(const PartitionMap& map,
+                               std::optional<std::uint64_t> base_version = {});
+  // As of read_partition_map(). Null without `admin_public_key`.
+  [[nodiscard]] std::shared_ptr<const StoreList> get_store_list() const;
+  [[nodiscard]] std::shared_ptr<const net::TlsContext> get_tls_context() const;
 
   Result<Revocations> read_revocations();
+  // The next three succeed without etcd if a store answers and there is a durable copy. The caller
+  // must then push the records to the nodes.
+  //
   // Applies `change` to the record of `identity`, and to those of its other spellings.
   Result<> update_revocation(const std::string& identity,
                              const std::function<void(RevocationRecord&)>& change);
   // Pass ClusterTime::max() to revoke `identity`, and the cluster time to restore it.
   Result<> write_revocation(const std::string& identity, ClusterTime revoked_until);
   Result<> write_exclusion(std::string_view node_name);
-  // Completes etcd and the durable copy from each other. Returns the digest of the records.
-  Result<std::uint64_t> synchronize_records();
+  // Completes etcd and the durable copy from each other.
+  Result<> synchronize_records();
+  // Return all that this object has read or written, and the latter alone.
+  [[nodiscard]] const AdminRecords& get_records() const;
+  [[nodiscard]] const NamedValues& get_written_values() const;
 
   // Signs the revocations and the partition map of a cluster that has run without
   // `admin_public_key`. Fails if a registered node is too old to sign its registration.

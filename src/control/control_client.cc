@@ -2,12 +2,14 @@
 
 #include <list>
 
+#include "base/byte_io.h"
 #include "control/key_layout.h"
 #include "control/member_watch.h"
 #include "control/partition_map_storage.h"
 #include "control/partition_map_watch.h"
 #include "control/registration.h"
 #include "service/log.h"
+#include "service/node.h"
 #include "service/version.h"
 
 namespace sigedge::control {
@@ -25,6 +27,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
         verifier{config.control.admin_public_key, tls_context},
         etcd(loop, config.control.endpoints, tls_context),
         record_watch(etcd, shared_mirror, files, config, tls_context) {
+    poll_stores();
     maintenance_timer.start_periodic(kMaintenanceInterval);
     write_check_timer.start_periodic(kWriteCheckInterval);
   }
@@ -77,14 +80,19 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   void run_maintenance() {
     if (config.role == net::NodeRole::kProxy && !std::exchange(has_restored_views, true)) {
       for (MemberWatch& watch : member_watches) watch.restore_saved_members();
-      if (map_watch) map_watch->restore_saved_map();
+      map_watch.restore_saved_map();
     }
     if (own_record && signing_serial != verifier.tls_context->get_certificate_info().serial) {
       registration.set_value(sign_own_record());
     }
-    if (!map_watch) return;
-    if (config.role == net::NodeRole::kStore) map_watch->renew_signature();
-    if (const PartitionMap* map = map_watch->find_latest_map()) record_watch.poll_stores(*map);
+    if (config.role == net::NodeRole::kStore) map_watch.renew_signature();
+    poll_stores();
+  }
+
+  void poll_stores() {
+    const PartitionMap* const map = map_watch.find_latest_map();
+    const std::vector<StoreNode>& stores = map != nullptr ? map->nodes : offered_stores;
+    if (!stores.empty()) record_watch.poll_stores(stores);
   }
 
   service::NodeConfig config;
@@ -101,7 +109,10 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
 
   AdminRecordWatch record_watch;
   std::list<MemberWatch> member_watches;
-  std::optional<PartitionMapWatch> map_watch;
+  PartitionMapWatch map_watch{etcd,         shared_mirror, files,
+                              record_watch, verifier,      keys.get_partition_map_key()};
+  // Of a peer's map. A store with an empty disk and no etcd gets the store list from them.
+  std::vector<StoreNode> offered_stores;
   bool has_restored_views = false;
   net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
   // Reveals an unwritable state directory before a revocation depends on it.
@@ -167,6 +178,22 @@ bool ControlClient::has_registered() const { return state_->registration.has_wri
 
 bool ControlClient::is_connected() const { return state_->etcd.is_connected(); }
 
+void ControlClient::serve_admin_port(service::Node& node) {
+  add_metrics(node.get_metrics());
+  node.set_admin_service(
+      kRecordPushAlpn, [weak_state = std::weak_ptr(state_)](ByteView request,
+                                                            const service::AdminReply& send_reply) {
+        const auto state = weak_state.lock();
+        const Result<NamedValues> values = decode_named_values(to_string_view(request));
+        if (!state || !values) return false;
+        state->record_watch.add_pushed_values(*values);
+        Bytes reply;
+        ByteWriter(reply).write_u64(state->record_watch.get_records().get_digest());
+        send_reply(reply);
+        return true;
+      });
+}
+
 void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
   service::Gauge& connected =
       metrics.add_gauge("sigedge_control_connected", "Whether etcd answered the latest request.");
@@ -197,19 +224,16 @@ void ControlClient::watch_gateways(ViewCallback<std::vector<GatewayMember>> call
 
 void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
   const auto publish_view = [&state = *state_, callback = std::move(callback)] {
+    if (!state.record_watch.is_current() && state.config.role == net::NodeRole::kProxy) return;
     state.post_callback(callback, std::make_shared<const Revocations>(
                                       state.record_watch.get_records().make_revocations()));
   };
   state_->record_watch.subscribe(publish_view);
-  if (state_->record_watch.is_current() || state_->config.role != net::NodeRole::kProxy)
-    publish_view();
+  publish_view();
 }
 
 void ControlClient::watch_partition_map(ViewCallback<PartitionMap> callback) {
-  SIGEDGE_CHECK(!state_->map_watch);
-  state_->map_watch.emplace(
-      state_->etcd, state_->shared_mirror, state_->files, state_->record_watch.get_records(),
-      state_->verifier, state_->keys.get_partition_map_key(),
+  state_->map_watch.subscribe(
       [this, callback = std::move(callback)](std::shared_ptr<const PartitionMap> map) {
         state_->post_callback(callback, std::move(map));
       });
@@ -217,15 +241,22 @@ void ControlClient::watch_partition_map(ViewCallback<PartitionMap> callback) {
 
 void ControlClient::write_partition_map(const PartitionMap& map,
                                         std::function<void(Result<>)> callback) {
-  swap_partition_map(state_->etcd, state_->verifier, {state_->keys.get_partition_map_key(), map},
+  swap_partition_map(state_->etcd, state_->verifier,
+                     {.key = state_->keys.get_partition_map_key(),
+                      .map = map,
+                      .rejected_value = state_->map_watch.get_rejected_value()},
                      [this, callback = std::move(callback)](Result<> result) {
                        state_->post_callback(callback, std::move(result));
                      });
 }
 
-Result<> ControlClient::check_store_changes(const PartitionMap& current,
-                                            const PartitionMap& next) const {
-  return state_->record_watch.get_records().check_store_changes(current, next);
+std::shared_ptr<const StoreList> ControlClient::get_store_list() const {
+  return state_->map_watch.get_store_list();
+}
+
+Result<> ControlClient::check_offered_map(const PartitionMap& map) {
+  state_->offered_stores = map.nodes;
+  return state_->map_watch.check_map(map);
 }
 
 std::shared_ptr<const RecordServer> ControlClient::get_record_server() const {

@@ -10,6 +10,10 @@
 #include "service/metrics.h"
 #include "service/node_config.h"
 
+namespace sigedge::service {
+class Node;
+}  // namespace sigedge::service
+
 namespace sigedge::control {
 
 class RecordServer;
@@ -46,8 +50,8 @@ class ControlClient {
   [[nodiscard]] bool has_registered() const;
   // Whether the latest request to etcd was answered.
   [[nodiscard]] bool is_connected() const;
-  // `metrics` must be scraped on the same loop.
-  void add_metrics(service::MetricsRegistry& metrics);
+  // Adds metrics, and accepts the records that a command pushes. `node` must have the same loop.
+  void serve_admin_port(service::Node& node);
 
   // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it
   // can register again, or for six times `lease_ttl` if most leases expired. Expiry alone never
@@ -56,8 +60,8 @@ class ControlClient {
   void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
 
   // These two views never go back to an older state. If an etcd restore loses a change, the
-  // watchers write it again. While etcd is unavailable, a node that also watches the partition map
-  // gets revocations from the stores. A proxy's first view waits for etcd or a store.
+  // watchers write it again. While etcd is unavailable, a node gets revocations from the stores. A
+  // proxy's first view waits for etcd or a store.
   void watch_revocations(ViewCallback<Revocations> callback);
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);
@@ -65,9 +69,11 @@ class ControlClient {
   // Compare-and-swap: writes `map` if there is no map or the stored version is less than
   // `map.version`. Makes one attempt; after an error, the watch shows the outcome.
   void write_partition_map(const PartitionMap& map, std::function<void(Result<>)> callback);
-  // Fails if `next` adds, changes or removes a store of `current` without the administrator's
-  // signature.
-  Result<> check_store_changes(const PartitionMap& current, const PartitionMap& next) const;
+  // Returns the bounds of the maps that stores send, or null without `admin_public_key`. The
+  // callback of watch_partition_map() also runs when they change.
+  [[nodiscard]] std::shared_ptr<const StoreList> get_store_list() const;
+  // For stores: checks `map` against get_store_list().
+  Result<> check_offered_map(const PartitionMap& map);
   // For a store's channels with kRecordAlpn.
   [[nodiscard]] std::shared_ptr<const RecordServer> get_record_server() const;
 
@@ -76,6 +82,9 @@ class ControlClient {
 
  private:
   struct State;
+
+  void add_metrics(service::MetricsRegistry& metrics);
+
   std::shared_ptr<State> state_;
 };
 

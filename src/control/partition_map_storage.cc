@@ -8,14 +8,16 @@ namespace {
 constexpr std::string_view kSignedMapName = "partition-map";
 constexpr std::string_view kSignedMapPrefix = R"({"map":")";
 
-// Returns the entry that replaces `stored`, or nothing if `stored` already has `map`.
+// Returns the entry that replaces `stored`, or nothing if `stored` already has the map.
 Result<std::optional<KeyValue>> make_map_replacement(const ValueVerifier& verifier, KeyValue stored,
-                                                     const PartitionMap& map) {
+                                                     const PartitionMapWrite& write) {
+  const PartitionMap& map = write.map;
+  const std::uint64_t base_version = write.base_version.value_or(map.version - 1);
   if (const Result<PartitionMap> stored_map = decode_stored_partition_map(verifier, stored.value)) {
     if (*stored_map == map) return std::optional<KeyValue>();
-    if (stored_map->version >= map.version) {
-      return make_error("cannot write partition map: stored version is {}, expected less than {}",
-                        stored_map->version, map.version);
+    if (stored_map->version > base_version && stored.value != write.rejected_value) {
+      return make_error("cannot write partition map: stored version is {}, expected at most {}",
+                        stored_map->version, base_version);
     }
   }
   // After `sigedge cluster upgrade`, some nodes require a signature before all do.
@@ -61,7 +63,7 @@ void swap_partition_map(EtcdClient& client, const ValueVerifier& verifier,
         if (!response) return callback(response.error());
         const auto replacement = make_map_replacement(
             verifier, response->entries.empty() ? KeyValue{write.key} : response->entries.front(),
-            write.map);
+            write);
         if (!replacement) return callback(replacement.error());
         if (!*replacement) return callback({});
         client.send_request(make_compare_and_swap_request(**replacement, write.other_entries),

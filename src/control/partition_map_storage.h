@@ -17,9 +17,12 @@ struct PartitionMapWrite {
   std::string key;
   PartitionMap map;
   std::vector<KeyValue> other_entries;  // Written in the same transaction.
+  // The highest version that `map` replaces, if that is not the preceding one.
+  std::optional<std::uint64_t> base_version;
+  std::string rejected_value;  // It is replaced whatever its version.
 };
 
-// Writes the map unless another valid one with the same or a later version is stored. `verifier`
+// Writes the map unless another valid one with a version above the base is stored. `verifier`
 // must outlive `client`'s requests.
 void swap_partition_map(EtcdClient& client, const ValueVerifier& verifier,
                         const PartitionMapWrite& write,

@@ -11,26 +11,28 @@ constexpr const char* kMapFileName = "partition-map";
 }  // namespace
 
 PartitionMapWatch::PartitionMapWatch(EtcdClient& client, PrefixMirror& mirror, StateFiles& files,
-                                     const AdminRecords& records, const ValueVerifier& verifier,
-                                     std::string key, Callback on_change)
+                                     AdminRecordWatch& record_watch, const ValueVerifier& verifier,
+                                     std::string key)
     : mirror_(mirror),
       files_(files),
-      records_(records),
+      records_(record_watch.get_records()),
       verifier_(verifier),
       key_(std::move(key)),
-      on_change_(std::move(on_change)),
+      store_list_(verifier.requires_signatures() ? std::make_shared<StoreList>() : nullptr),
       repairer_(client, mirror) {
-  NamedValues saved_values = files.read_values(kMapFileName).value_or(NamedValues());
-  if (Result<PartitionMap> map = decode_stored_partition_map(ValueVerifier(), saved_values[key_])) {
+  update_store_list();
+  const std::string saved_value = files.read_values(kMapFileName).value_or(NamedValues())[key_];
+  if (auto map = decode_stored_partition_map(ValueVerifier(), saved_value);
+      map && check_map(*map)) {
     saved_map_ = std::make_shared<const PartitionMap>(*std::move(map));
+    if (decode_stored_partition_map(verifier, saved_value)) approve_first_stores(*saved_map_);
   }
+  record_watch.subscribe([this] { update_store_list(); });
   mirror.subscribe([this] { update_map(); });
 }
 
 void PartitionMapWatch::restore_saved_map() {
-  if (map_ || !saved_map_) return;
-  has_published_ = true;
-  on_change_(saved_map_);
+  if (!map_ && saved_map_) publish_map(saved_map_);
 }
 
 void PartitionMapWatch::renew_signature() {
@@ -39,29 +41,57 @@ void PartitionMapWatch::renew_signature() {
   repairer_.set_expected_values("", {{key_, value_}});
 }
 
+Result<> PartitionMapWatch::check_map(const PartitionMap& map) const {
+  return store_list_ ? store_list_->check_map(map) : Result<>();
+}
+
+void PartitionMapWatch::update_store_list() {
+  const std::optional<StoreList>& signed_list = records_.get_store_list();
+  if (!store_list_ || !signed_list || *store_list_ == *signed_list) return;
+  store_list_ = std::make_shared<const StoreList>(*signed_list);
+  // A node without saved state can have accepted a forged map while etcd lacked the list.
+  if (map_ && !check_map(*map_)) {
+    map_.reset();
+    value_.clear();
+    repairer_.set_expected_values("", {});
+  }
+  if (published_map_) publish_map(*published_map_);
+}
+
 void PartitionMapWatch::update_map() {
-  const std::shared_ptr<const PartitionMap> previous_map = map_;
   const KeyValue* const stored = mirror_.find_entry(key_);
+  rejected_value_.clear();
   if (stored != nullptr && stored->value != value_) {
     if (const Result<> result = adopt_value(stored->value); !result) {
+      rejected_value_ = stored->value;
       service::log_warning("partition map ignored", {{"error", result.error()}});
     }
   }
-  if (!std::exchange(has_published_, true) || map_ != previous_map) on_change_(map_);
+  if (!published_map_ || (map_ && map_ != *published_map_)) publish_map(map_);
   if (map_) repairer_.set_expected_values("", {{key_, value_}});
 }
 
 Result<> PartitionMapWatch::adopt_value(const std::string& value) {
   Result<PartitionMap> map = decode_stored_partition_map(verifier_, value);
   if (!map) return map.error();
-  if (map_) {
-    if (map->version < map_->version) return {};
-    if (Result<> result = records_.check_store_changes(*map_, *map); !result) return result;
-  }
+  if (Result<> result = check_map(*map); !result) return result;
+  if (map_ && map->version < map_->version) return {};
+  approve_first_stores(*map);
   value_ = value;
   map_ = std::make_shared<const PartitionMap>(*std::move(map));
   files_.write_values(kMapFileName, {{key_, value_}});
   return {};
+}
+
+// A cluster whose first map a store has signed has no list until the administrator changes the map.
+void PartitionMapWatch::approve_first_stores(const PartitionMap& map) {
+  if (store_list_ && store_list_->stores.empty()) {
+    store_list_ = std::make_shared<const StoreList>(StoreList{.stores = map.nodes});
+  }
+}
+
+void PartitionMapWatch::publish_map(std::shared_ptr<const PartitionMap> map) {
+  on_change_(published_map_.emplace(std::move(map)));
 }
 
 }  // namespace sigedge::control

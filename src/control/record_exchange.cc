@@ -6,29 +6,43 @@ namespace sigedge::control {
 namespace {
 
 constexpr std::size_t kRecordPageSize = std::size_t{64} << 10;
+constexpr Duration kPushReplyTimeout = 3s;
+
+// Returns the next page, and advances `entry` past it.
+NamedValues take_record_page(NamedValues::const_iterator& entry, NamedValues::const_iterator end) {
+  NamedValues page;
+  for (std::size_t size = 0; entry != end && size < kRecordPageSize; ++entry) {
+    size += entry->first.size() + entry->second.size();
+    page.insert(*entry);
+  }
+  return page;
+}
 
 }  // namespace
 
-void RecordServer::set_records(const AdminRecords& records) {
+std::string_view get_failure_domain(const StoreNode& store, const std::vector<StoreNode>& stores) {
+  std::set<std::string_view> zones;
+  for (const StoreNode& other : stores) zones.insert(other.zone);
+  return zones.size() >= kReplicaCount ? store.zone : store.name;
+}
+
+void RecordServer::set_records(const AdminRecords& records, bool is_current) {
   NamedValues values = records.get_values();
   const std::lock_guard lock(mutex_);
   digest_ = records.get_digest();
+  is_current_ = is_current;
   values_.swap(values);
 }
 
-Bytes RecordServer::answer_request(ByteView request) const {
+Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) const {
   ByteReader reader(request);
   const std::uint64_t known_digest = reader.read_u64();
   const std::string_view last_name = to_string_view(reader.read_remaining());
   const std::lock_guard lock(mutex_);
-  if (!digest_) return {};
+  if (!digest_ || (!is_current_ && requester != net::NodeRole::kStore)) return {};
 
   auto entry = known_digest == digest_ ? values_.end() : values_.upper_bound(last_name);
-  NamedValues page;
-  for (std::size_t size = 0; entry != values_.end() && size < kRecordPageSize; ++entry) {
-    size += entry->first.size() + entry->second.size();
-    page.insert(*entry);
-  }
+  const NamedValues page = take_record_page(entry, values_.end());
   Bytes reply;
   ByteWriter writer(reply);
   writer.write_u64(*digest_);
@@ -86,6 +100,35 @@ void RecordFetcher::handle_reply(Source& source, ByteView reply) {
   } else if (!page->empty() && page->rbegin()->first > *last_name) {
     request_page(source, page->rbegin()->first);
   }
+}
+
+Result<> push_records(const std::shared_ptr<const net::TlsContext>& tls_context,
+                      const PushTarget& target, const NamedValues& first_values,
+                      const AdminRecords& records) {
+  net::EventLoop loop;
+  std::optional<Error> error;
+  std::optional<std::uint64_t> digest;
+  net::MessageChannel channel(
+      loop, target.admin_address,
+      {.tls_context = tls_context,
+       .peer_roles = {target.role},
+       .peer_name = target.name,
+       .alpn = kRecordPushAlpn},
+      {.on_message = [&](ByteView reply) { digest = ByteReader(reply).read_u64(); },
+       .on_close = [&](const Error& reason) { error = reason; }});
+  loop.run_until([&] { return error || channel.is_open(); }, kPushReplyTimeout);
+
+  auto entry = records.get_values().begin();
+  NamedValues page = first_values;
+  do {
+    digest.reset();
+    if (channel.send_message(to_byte_view(encode_named_values(page)))) {
+      loop.run_until([&] { return error || digest; }, kPushReplyTimeout);
+    }
+    if (!digest) return make_error("cannot push records: {}", error ? error->message : "timed out");
+    page = take_record_page(entry, records.get_values().end());
+  } while (digest != records.get_digest() && !page.empty());
+  return {};
 }
 
 }  // namespace sigedge::control

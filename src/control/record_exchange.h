@@ -1,11 +1,17 @@
-// Stores pass the administrator's records to proxies and stores that cannot reach etcd. A proxy
-// that reaches no store can neither grant nor load a flow.
+// Two ways in which the administrator's records reach a node without etcd. Values are in the form
+// of encode_named_values().
+//
+// A node fetches them from stores. A proxy that reaches no store can neither grant nor load a flow.
 //
 //   request   u64 digest of the records that the client has, name of the last record received
-//   reply     u64 digest of the store's records, u8 1 if more follow, encode_named_values()
+//   reply     u64 digest of the store's records, u8 1 if more follow, values
 //
-// The reply has no records if the digests are equal, and is empty if the store has yet to learn
-// any.
+// The reply has no values if the digests are equal. It is empty if the store has none to offer yet.
+//
+// A command pushes them to the node's admin port.
+//
+//   request   values
+//   reply     u64 digest of the node's records
 #pragma once
 
 #include <list>
@@ -17,16 +23,23 @@
 namespace sigedge::control {
 
 inline constexpr const char* kRecordAlpn = "sigedge-records/1";
+inline constexpr const char* kRecordPushAlpn = "sigedge-record-push/1";
+
+// Returns the unit in which `stores` may miss a confirmed record: the zone of `store` if they span
+// at least 3 zones, and otherwise its name. A store that starts asks one outside its own unit.
+std::string_view get_failure_domain(const StoreNode& store, const std::vector<StoreNode>& stores);
 
 // Thread-safe.
 class RecordServer {
  public:
-  void set_records(const AdminRecords& records);
-  [[nodiscard]] Bytes answer_request(ByteView request) const;
+  // Until `is_current`, the records may lack a confirmed one, and only other stores receive them.
+  void set_records(const AdminRecords& records, bool is_current);
+  [[nodiscard]] Bytes answer_request(ByteView request, net::NodeRole requester) const;
 
  private:
   mutable std::mutex mutex_;
   std::optional<std::uint64_t> digest_;
+  bool is_current_ = false;
   NamedValues values_;
 };
 
@@ -35,13 +48,18 @@ class RecordFetcher {
   // Returns whether the values are valid. With `is_last`, the store has no other records.
   using PageCallback = std::function<bool(const NamedValues& values, bool is_last)>;
 
+  // A store that has not answered for this long is unavailable.
+  static constexpr Duration kTimeout = 5s;
+
   // `digest` is that of the records that the caller has. No callback may destroy the fetcher.
   RecordFetcher(net::EventLoop& loop, const std::shared_ptr<const net::TlsContext>& tls_context,
                 const std::vector<StoreNode>& stores, std::uint64_t digest, PageCallback on_page);
 
   // Asks each store that is connected and has answered. A store is also asked when it connects.
   void request_records();
-  [[nodiscard]] MonotonicTime get_last_progress_time() const { return last_progress_time_; }
+  [[nodiscard]] bool has_timed_out() const {
+    return net::read_monotonic_time() - last_progress_time_ >= kTimeout;
+  }
 
  private:
   struct Source {
@@ -58,5 +76,16 @@ class RecordFetcher {
   MonotonicTime last_progress_time_ = net::read_monotonic_time();
   std::list<Source> sources_;
 };
+
+struct PushTarget {
+  std::string name;
+  net::NodeRole role{};
+  SocketAddress admin_address;
+};
+
+// Sends `first_values`, and then pages of `records` until the node has their digest. It blocks.
+Result<> push_records(const std::shared_ptr<const net::TlsContext>& tls_context,
+                      const PushTarget& target, const NamedValues& first_values,
+                      const AdminRecords& records);
 
 }  // namespace sigedge::control

@@ -168,7 +168,7 @@ Result<RevocationRecord> decode_revocation_record(std::string_view text) {
   }
 }
 
-std::string encode_store_list_record(const StoreListRecord& record) {
+std::string encode_store_list_record(const StoreList& record) {
   json stores = json::array();
   for (const StoreNode& store : record.stores) {
     stores.push_back({{"name", store.name},
@@ -179,10 +179,10 @@ std::string encode_store_list_record(const StoreListRecord& record) {
   return json{{"version", record.version}, {"stores", stores}}.dump();
 }
 
-Result<StoreListRecord> decode_store_list_record(std::string_view text) {
+Result<StoreList> decode_store_list_record(std::string_view text) {
   try {
     const json object = json::parse(text);
-    StoreListRecord record{decode_integer<std::uint64_t>(object, "version")};
+    StoreList record{decode_integer<std::uint64_t>(object, "version")};
     for (const json& store : object.at("stores")) {
       record.stores.push_back(
           {store.at("name"), store.at("zone"), decode_address(store.at("address")),

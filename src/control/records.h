@@ -9,7 +9,7 @@
 #include "control/signed_values.h"
 #include "net/certificate.h"
 #include "protocol/membership.h"
-#include "protocol/partition_map.h"
+#include "protocol/store_list.h"
 
 namespace sigedge::control {
 
@@ -52,14 +52,8 @@ struct RevocationRecord {
 std::string encode_revocation_record(const RevocationRecord& record);
 Result<RevocationRecord> decode_revocation_record(std::string_view text);
 
-// The stores of the latest partition map that an administrator wrote.
-struct StoreListRecord {
-  std::uint64_t version = 0;  // Of that map.
-  std::vector<StoreNode> stores;
-};
-
-std::string encode_store_list_record(const StoreListRecord& record);
-Result<StoreListRecord> decode_store_list_record(std::string_view text);
+std::string encode_store_list_record(const StoreList& record);
+Result<StoreList> decode_store_list_record(std::string_view text);
 
 // `lease` is that of the process to drain, so that a signed request cannot be used again.
 std::string encode_drain_request(std::int64_t lease);

@@ -45,8 +45,9 @@ std::vector<KeyId> KeyRing::get_key_ids() const {
 }
 
 KeyState KeyRing::get_key_state(KeyId key_id) const {
-  if (std::ranges::count(entries_, key_id, &PurposeKeys::id) == 0) return KeyState::kRemoved;
-  return key_id < get_active_key_id() ? KeyState::kSuperseded : KeyState::kCurrent;
+  const auto entry = std::ranges::find(entries_, key_id, &PurposeKeys::id);
+  if (entry == entries_.end()) return KeyState::kRemoved;
+  return entry->is_deprecated ? KeyState::kSuperseded : KeyState::kCurrent;
 }
 
 const SecretKey* KeyRing::find_key(KeyId key_id, KeyPurpose purpose) const {

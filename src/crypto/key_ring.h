@@ -23,13 +23,14 @@ inline constexpr std::size_t kKeyPurposeCount = 4;
 struct PurposeKeys {
   KeyId id = 0;
   std::array<std::optional<SecretKey>, kKeyPurposeCount> keys_by_purpose;
+  bool is_deprecated = false;
 };
 
 PurposeKeys derive_purpose_keys(const ClusterKey& key);
 
 enum class KeyState : std::uint8_t {
-  kCurrent,     // The active key, or a later one that another node has already activated.
-  kSuperseded,  // Still accepted. What it protects should be renewed.
+  kCurrent,
+  kSuperseded,  // Deprecated: it is accepted, but its flows should be renewed.
   kRemoved,
 };
 

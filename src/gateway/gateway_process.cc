@@ -57,7 +57,7 @@ class GatewayProcess {
         [this](const std::shared_ptr<const std::vector<GatewayMember>>& gateways) {
           post_to_workers(&WorkerRuntime::set_gateways, gateways);
         });
-    control_.add_metrics(node_.get_metrics());
+    control_.serve_admin_port(node_);
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });

@@ -58,7 +58,8 @@ struct MessageChannel::State : std::enable_shared_from_this<State> {
                     TlsSessionOptions{.peer_roles = options.peer_roles,
                                       .peer_name = options.peer_name,
                                       .alpn = options.alpn,
-                                      .fallback_alpns = options.fallback_alpns});
+                                      .fallback_alpns = options.fallback_alpns,
+                                      .extra_roles_by_alpn = options.extra_roles_by_alpn});
     write_session_output();
   }
 

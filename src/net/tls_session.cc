@@ -125,7 +125,7 @@ std::string_view get_selected_alpn(const SSL* ssl) {
 
 int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
                 const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  const TlsSessionOptions& options = get_session_data(SSL_get_rbio(ssl)).options;
+  TlsSessionOptions& options = get_session_data(SSL_get_rbio(ssl)).options;
   if (options.alpn.empty()) return SSL_TLSEXT_ERR_NOACK;
   const auto select_if_offered = [&](std::string_view alpn) {
     for (ByteReader reader({offered, offered_size}); reader.has_remaining();) {
@@ -133,6 +133,8 @@ int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selecte
       if (to_string_view(protocol) == alpn) {
         *selected = protocol.data();
         *selected_size = protocol.size();
+        const auto role = options.extra_roles_by_alpn.find(alpn);
+        if (role != options.extra_roles_by_alpn.end()) options.peer_roles.push_back(role->second);
         return true;
       }
     }

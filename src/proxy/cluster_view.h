@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/partition_map.h"
+#include "protocol/store_list.h"
 #include "proxy/worker_types.h"
 
 namespace sigedge::proxy {
@@ -17,6 +17,7 @@ using TrunkAddresses = std::map<SocketAddress, std::string>;
 struct ClusterView {
   WorkerView worker;
   std::shared_ptr<const PartitionMap> partition_map;
+  std::shared_ptr<const StoreList> store_list;
   TrunkAddresses trunk_addresses;
 };
 

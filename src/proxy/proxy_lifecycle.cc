@@ -73,7 +73,7 @@ void ProxyLifecycle::publish_view() {
   std::erase_if(proxies, [&](const ProxyMember& proxy) { return proxy.name == self_.name; });
   proxies.push_back(self_);
 
-  ClusterView view{.partition_map = inputs_.partition_map};
+  ClusterView view{.partition_map = inputs_.partition_map, .store_list = inputs_.store_list};
   for (const GatewayMember& gateway : *inputs_.gateways) {
     for (const SocketAddress& address : gateway.trunk_addresses) {
       view.trunk_addresses[address] = gateway.name;

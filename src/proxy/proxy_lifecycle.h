@@ -16,6 +16,7 @@ struct ControlInputs {
   std::shared_ptr<const Revocations> revocations;
   std::shared_ptr<const PartitionMap> partition_map;
   std::optional<std::uint32_t> generation;
+  std::shared_ptr<const StoreList> store_list;
 };
 
 struct ControlStatus {

@@ -36,7 +36,7 @@ class ProxyProcess final : private ProxyEnvironment {
     notify_startup_ = node.defer_startup_notification();
     tick_timer_.start_periodic(Worker::kTickInterval);
 
-    control_.add_metrics(node.get_metrics());
+    control_.serve_admin_port(node);
     control_.allocate_generation([this](std::uint32_t generation) {
       inputs_.generation = generation;
       notify_startup();
@@ -60,6 +60,7 @@ class ProxyProcess final : private ProxyEnvironment {
 
   void update_inputs() {
     inputs_.key_ring = node_.get_key_ring();
+    inputs_.store_list = control_.get_store_list();
     lifecycle_.set_inputs(net::read_monotonic_time(), inputs_);
   }
 

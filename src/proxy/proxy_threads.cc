@@ -60,12 +60,13 @@ void ProxyThreads::set_view(const ClusterView& view) {
   for (WorkerThread& worker : workers_) {
     worker.thread.get_loop().post([&worker, view] { worker.runtime->set_view(view); });
   }
-  handshake_thread_.get_loop().post(
-      [this, issuer_view = make_issuer_view(view), partition_map = view.partition_map] {
-        handshake_store_->set_map(partition_map);
-        issuer_view_ = issuer_view;
-        apply_issuer_view();
-      });
+  handshake_thread_.get_loop().post([this, issuer_view = make_issuer_view(view),
+                                     partition_map = view.partition_map,
+                                     store_list = view.store_list] {
+    handshake_store_->set_map(partition_map, store_list);
+    issuer_view_ = issuer_view;
+    apply_issuer_view();
+  });
 }
 
 void ProxyThreads::start_drain() {

@@ -54,7 +54,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
 }
 
 void WorkerRuntime::set_view(const ClusterView& view) {
-  store_.set_map(view.partition_map);
+  store_.set_map(view.partition_map, view.store_list);
   lifecycle_.set_view(view.worker);
   trunk_addresses_ = view.trunk_addresses;
   if (lifecycle_.get_worker() == nullptr) return;

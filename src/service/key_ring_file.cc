@@ -25,6 +25,16 @@ KeyId read_key_id(const ConfigValue& value) {
   return value.read_integer<KeyId>(0, std::numeric_limits<KeyId>::max());
 }
 
+KeyPhase read_key_phase(const ConfigValue& table) {
+  const ConfigValue value = table["phase"];
+  if (!value.is_present()) return KeyPhase::kAccepted;
+  for (const KeyPhase phase : {KeyPhase::kDeprecated, KeyPhase::kRetired}) {
+    if (value.read_string() == get_phase_name(phase)) return phase;
+  }
+  value.reject(R"("deprecated" or "retired")");
+  return {};
+}
+
 SecretKey read_secret(const ConfigValue& value) {
   const std::optional<Bytes> bytes = decode_hex(value.read_string());
   if (bytes && bytes->size() == sizeof(SecretKey)) return SecretKey(*bytes);
@@ -59,7 +69,12 @@ std::string format_secret(const SecretKey& secret) {
 std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, net::NodeRole role) {
   std::string text = fmt::format("active_key_id = {}\n", contents.active_key_id);
   for (const ClusterKey& key : contents.keys) {
+    const KeyPhase phase = contents.get_phase(key.id);
+    if (phase == KeyPhase::kRetired && role == net::NodeRole::kProxy) continue;
     text += fmt::format("\n[[key]]\nid = {}\n", key.id);
+    if (phase != KeyPhase::kAccepted && role != net::NodeRole::kGateway) {
+text += fmt::format("phase = \"{}\"\n", get_phase_name(phase));
+}
     if (role == net::NodeRole::kAdmin) text += format_secret(key.secret);
     for (const PurposeDescription& description : kPurposeDescriptions) {
       if (description.role != role) continue;
@@ -71,6 +86,10 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
 }
 
 }  // namespace
+
+std::string_view get_phase_name(KeyPhase phase) {
+  return std::array{"accepted", "deprecated", "retired"}[static_cast<std::size_t>(phase)];
+}
 
 ClusterKey generate_cluster_key(KeyId key_id) {
   ClusterKey key{.id = key_id};
@@ -84,6 +103,7 @@ Result<KeyRingFile> read_key_ring_file(const std::string& path) {
     contents.active_key_id = read_key_id(root["active_key_id"]);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       contents.keys.push_back({read_key_id(key["id"]), read_secret(key["secret"])});
+      contents.phases[contents.keys.back().id] = read_key_phase(key);
     }
   });
   if (!result) return result.error();
@@ -119,6 +139,9 @@ Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path, ne
     active_key_id = read_key_id(root["active_key_id"]);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       keys.push_back(read_purpose_keys(key, role));
+      const KeyPhase phase = read_key_phase(key);
+      keys.back().is_deprecated = phase == KeyPhase::kDeprecated;
+      if (phase == KeyPhase::kRetired && role != net::NodeRole::kGateway) keys.pop_back();
     }
   });
   if (!result) return result.error();

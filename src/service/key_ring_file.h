@@ -10,6 +10,7 @@
 // which have only the role's derived keys, such as `sip_token.secret`, in place of `secret`.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,9 +21,23 @@
 
 namespace sigedge::service {
 
+// The optional `phase` of a key, in the order of a rotation.
+enum class KeyPhase : std::uint8_t {
+  kAccepted,
+  kDeprecated,  // Proxies ask its flows' phones to renew them.
+  kRetired,     // Only gateways accept it, for the tokens in registrations and calls.
+};
+
+std::string_view get_phase_name(KeyPhase phase);
+
 struct KeyRingFile {
+  [[nodiscard]] KeyPhase get_phase(KeyId key_id) const {
+    return phases.contains(key_id) ? phases.at(key_id) : KeyPhase::kAccepted;
+  }
+
   std::vector<ClusterKey> keys;
   KeyId active_key_id = 0;
+  std::map<KeyId, KeyPhase> phases;  // A key without an entry is accepted.
 };
 
 ClusterKey generate_cluster_key(KeyId key_id);

@@ -42,6 +42,8 @@ struct Node::State {
       : config(std::move(node_config)),
         credentials(std::move(node_credentials)),
         admin_server(loop, std::move(admin_socket), metrics, [this] { return check_readiness(); }) {
+    admin_server.set_tls_handler(
+        std::bind_front(&AdminChannels::accept_connection, &admin_channels));
     reload_hooks.emplace_back([this] { return reload_tls_context(); });
     if (credentials.key_ring) reload_hooks.emplace_back([this] { return reload_key_ring(); });
     add_process_metrics(metrics, {{"role", std::string(to_string(config.role))},
@@ -140,6 +142,7 @@ struct Node::State {
 
   net::EventLoop loop;
   AdminServer admin_server;
+  AdminChannels admin_channels{loop, credentials.tls_context};
   DescriptorMonitor descriptor_monitor{loop};
   std::optional<WorkerMonitor> worker_monitor;
   net::SignalWatcher hangup_watcher{loop, SIGHUP, [this] { reload_files(); }};
@@ -195,8 +198,8 @@ net::Task Node::defer_startup_notification() {
 
 void Node::set_readiness_check(ReadinessCheck check) { state_->readiness_check = std::move(check); }
 
-void Node::set_admin_tls_handler(TlsConnectionHandler handler) {
-  state_->admin_server.set_tls_handler(std::move(handler));
+void Node::set_admin_service(const std::string& alpn, AdminService service) {
+  state_->admin_channels.set_service(alpn, std::move(service));
 }
 
 void Node::add_reload_hook(std::function<Result<>()> hook) {

@@ -5,6 +5,7 @@
 
 #include "crypto/key_ring.h"
 #include "net/event_loop.h"
+#include "service/admin_channels.h"
 #include "service/admin_server.h"
 #include "service/metrics.h"
 #include "service/node_config.h"
@@ -41,7 +42,8 @@ class Node {
   [[nodiscard]] net::Task defer_startup_notification();
   // A node is not ready before this call, or while it drains.
   void set_readiness_check(ReadinessCheck check);
-  void set_admin_tls_handler(TlsConnectionHandler handler);
+  // As AdminChannels::set_service().
+  void set_admin_service(const std::string& alpn, AdminService service);
   // `hook` runs on SIGHUP, after the TLS context and key ring were reloaded. Its error is logged
   // and counted.
   void add_reload_hook(std::function<Result<>()> hook);

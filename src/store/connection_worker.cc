@@ -22,7 +22,8 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn,
-               .fallback_alpns = {kStoreAlpnWithoutExtensions, control::kRecordAlpn}},
+               .fallback_alpns = {kStoreAlpnWithoutExtensions, control::kRecordAlpn},
+               .extra_roles_by_alpn = {{control::kRecordAlpn, net::NodeRole::kGateway}}},
       admin_records_(std::move(admin_records)),
       storage_(storage),
       snapshot_(snapshot),
@@ -50,18 +51,18 @@ void ConnectionWorker::post_reply(ConnectionId connection_id, Bytes message) {
 void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescriptor socket) {
   Connection& connection = connections_[connection_id];
   const auto on_open = [&connection](const net::CertificateInfo& peer) {
-    connection.requester =
-        peer.role == net::NodeRole::kProxy ? Requester::kClient : Requester::kStore;
+    connection.role = peer.role;
     connection.is_for_admin_records = connection.channel->get_alpn() == control::kRecordAlpn;
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
     if (connection.is_for_admin_records) {
-      return send_reply(connection_id, admin_records_->answer_request(message));
+      return send_reply(connection_id, admin_records_->answer_request(message, *connection.role));
     }
-    handle_message(connection_id, *connection.requester, message);
+    const bool is_proxy = connection.role == net::NodeRole::kProxy;
+    handle_message(connection_id, is_proxy ? Requester::kClient : Requester::kStore, message);
   };
   const auto on_close = [this, connection_id, &connection](const Error& reason) {
-    if (!connection.requester) service::log_warning("connection rejected", {{"error", reason}});
+    if (!connection.role) service::log_warning("connection rejected", {{"error", reason}});
     metrics_.connections.add_value(-1);
     connections_.erase(connection_id);
   };

@@ -39,7 +39,7 @@ class ConnectionWorker {
  private:
   struct Connection {
     std::optional<net::MessageChannel> channel;
-    std::optional<Requester> requester;  // Set once the channel is open.
+    std::optional<net::NodeRole> role;  // Set once the channel is open.
     bool is_for_admin_records = false;
   };
 

@@ -24,6 +24,7 @@ constexpr Duration kRefusalTimeout = 700ms;
 QuorumClient::QuorumClient(LinkOutput& output) : links_("", kClientStatusInterval, output, *this) {}
 
 void QuorumClient::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
+  if (map && store_list_ && !store_list_->check_map(*map)) return;
   if (!links_.set_map(now, map)) return;
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
     holders_[index] = map->get_holders(index);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/cluster_clock.h"
+#include "protocol/store_list.h"
 #include "store/store_links.h"
 
 namespace sigedge::store {
@@ -32,6 +33,10 @@ class QuorumClient final : private LinkObserver {
 
   // Ignores a null or older `map`. After the first, newer maps also arrive from the stores.
   void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
+  // Later maps that `store_list` rejects are ignored. Null accepts all.
+  void set_store_list(std::shared_ptr<const StoreList> store_list) {
+    store_list_ = std::move(store_list);
+  }
 
   // Requires record.get_size() <= kMaxRecordSize.
   void write_record(MonotonicTime now, SealedRecord record, WriteCallback callback);
@@ -86,6 +91,7 @@ class QuorumClient final : private LinkObserver {
   static void invoke_callback(Operation& operation, Outcome outcome);
 
   StoreLinks links_;
+  std::shared_ptr<const StoreList> store_list_;
   ClusterClock clock_;
   std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
   std::vector<Batch> batches_;  // By NodeIndex.

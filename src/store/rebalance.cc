@@ -6,12 +6,13 @@
 #include <thread>
 
 #include "net/clock.h"
+#include "store/store_client.h"
 
 namespace sigedge::store {
 namespace {
 
 constexpr Duration kMapPollInterval = 100ms;
-constexpr int kMaxMapWriteAttempts = 10;
+constexpr Duration kMapUpdateTimeout = 10s;
 
 Result<PartitionMap> read_existing_map(control::ControlAdmin& control) {
   const Result<std::optional<PartitionMap>> map = control.read_partition_map();
@@ -20,18 +21,53 @@ Result<PartitionMap> read_existing_map(control::ControlAdmin& control) {
   return **map;
 }
 
-// `edit` returns the next version of the map, or the same one if the change is already in it.
-Result<> update_map(control::ControlAdmin& control,
-                    const std::function<Result<PartitionMap>(const PartitionMap&)>& edit) {
-  for (int attempt = 1;; ++attempt) {
-    const Result<PartitionMap> map = read_existing_map(control);
-    if (!map) return map.error();
-    const Result<PartitionMap> next_map = edit(*map);
-    if (!next_map) return next_map.error();
-    if (next_map->version == map->version) return {};
-    // The write fails if a store finished a move since the read.
-    Result<> written = control.write_partition_map(*next_map);
-    if (written || attempt == kMaxMapWriteAttempts) return written;
+// Returns the newest map that a write quorum of the stores of `map` has.
+Result<PartitionMap> fetch_newest_map(const control::ControlAdmin& control,
+                                      const PartitionMap& map) {
+  net::EventLoop loop;
+  StoreClient client(loop, control.get_tls_context());
+  client.set_map(std::make_shared<const PartitionMap>(map), control.get_store_list());
+  if (loop.run_until([&] { return client.has_write_quorum(); }, kMapUpdateTimeout))
+    return client.get_map();
+  return make_error("cannot verify partition map {}: its stores have no write quorum", map.version);
+}
+
+using MapEdit = std::function<Result<PartitionMap>(const PartitionMap&)>;
+
+// The result has a version above `StoreList::get_max_map_version()` if `supersedes_all`.
+Result<> try_update_map(control::ControlAdmin& control, const MapEdit& edit, bool supersedes_all) {
+  Result<PartitionMap> map = read_existing_map(control);
+  if (!map) return map.error();
+  std::uint64_t min_version = 0;
+  if (const std::shared_ptr<const StoreList> list = control.get_store_list()) {
+    min_version = supersedes_all ? list->get_max_map_version() : list->version;
+  }
+  // A restored etcd can be behind the stores, whose finished moves a skipped version would undo.
+  if (map->version < min_version) map = fetch_newest_map(control, *map);
+  if (!map) return map.error();
+  const std::uint64_t base_version =
+      std::exchange(map->version, std::max(map->version, min_version));
+  const Result<PartitionMap> next_map = edit(*map);
+  if (!next_map) return next_map.error();
+  if (next_map->version == map->version) return {};
+  return control.write_partition_map(*next_map, base_version);
+}
+
+// `edit` returns the next version of the map, or the same one if the change is already in it. An
+// attempt fails if a store finishes a move meanwhile, or has yet to replace an invalid map.
+Result<> update_map(control::ControlAdmin& control, const MapEdit& edit,
+                    bool supersedes_all = false) {
+  const MonotonicTime deadline = net::read_monotonic_time() + kMapUpdateTimeout;
+  bool has_edit_failed = false;
+  const MapEdit observed_edit = [&](const PartitionMap& map) {
+    Result<PartitionMap> next_map = edit(map);
+    has_edit_failed = !next_map;
+    return next_map;
+  };
+  while (true) {
+    Result<> result = try_update_map(control, observed_edit, supersedes_all);
+    if (result || has_edit_failed || net::read_monotonic_time() >= deadline) return result;
+    std::this_thread::sleep_for(kMapPollInterval);
   }
 }
 
@@ -63,6 +99,12 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
 Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state) {
   return update_map(control,
                     [&](const PartitionMap& map) { return remove_store_node(map, name, state); });
+}
+
+Result<> supersede_store_maps(control::ControlAdmin& control) {
+  return update_map(
+      control, [](const PartitionMap& map) { return finish_partition_moves(map, {}); },
+      /*supersedes_all=*/true);
 }
 
 Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,

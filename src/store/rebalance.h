@@ -17,6 +17,10 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store);
 // wait_for_rebalance() returns.
 Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state);
 
+// Writes the map again, with a higher version than any that nodes have accepted from a store, and
+// starts the moves that balance it.
+Result<> supersede_store_maps(control::ControlAdmin& control);
+
 // Waits until no move is left, and reports the remaining move count whenever it changes. Fails if
 // it does not change for `stall_timeout`, or once `is_cancelled` returns true.
 Result<> wait_for_rebalance(

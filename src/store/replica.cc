@@ -20,14 +20,17 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       clock_(now, wall_time, queue_.get_index().find_latest_creation_time()),
       synchronizer_(now, options_, storage, queue_, links_),
       saved_map_version_(state.map ? state.map->version : 0) {
-  set_map(now, state.map);
+  adopt_map(now, state.map);
   advance_state(now);
 }
 
 void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
-  const PartitionMap* const current = links_.get_map().get();
-  const bool is_change = map && current != nullptr && map->version > current->version;
-  if (is_change && !output_.is_change_approved(*current, *map)) return;
+  if (map && map->version > snapshot_.get_map_version() && output_.is_map_approved(*map)) {
+    adopt_map(now, std::move(map));
+  }
+}
+
+void Replica::adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
   if (!links_.set_map(now, std::move(map))) return;
   synchronizer_.handle_map_change();
   // Writes under the old map are rejected from here on, and those accepted so far reach the disk
@@ -40,7 +43,7 @@ void Replica::handle_control_map(MonotonicTime now,
                                  const std::shared_ptr<const PartitionMap>& map) {
   if (!map) return;
   set_map(now, map);
-  if (has_control_map_ || links_.get_map()->version < map->version) return;
+  if (has_control_map_ || snapshot_.get_map_version() < map->version) return;
   has_control_map_ = true;
   advance_state(now);
 }

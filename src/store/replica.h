@@ -18,10 +18,8 @@ class ReplicaOutput {
   // Asks the control plane to store `map` unless it already has that version or a later one. The
   // request may be lost.
   virtual void propose_map(const PartitionMap& map) = 0;
-  // Whether the administrator has approved the stores that `next` adds, changes or removes.
-  virtual bool is_change_approved(const PartitionMap& /*current*/, const PartitionMap& /*next*/) {
-    return true;
-  }
+  // Whether the administrator has approved the stores and the version of `map`.
+  virtual bool is_map_approved(const PartitionMap& /*map*/) { return true; }
 };
 
 struct ReplicaCounters {
@@ -70,6 +68,7 @@ class Replica final : private LinkObserver {
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
 
+  void adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
   void handle_write(ConnectionId connection_id, const Request& request, WriteRequest& write);
   Outcome count_write(CommitQueue::Insertion insertion, bool is_durable);
   // A disk that was rolled back has forgotten the maps under which the replica rejects older

@@ -10,7 +10,9 @@ StoreClient::StoreClient(net::EventLoop& loop, std::shared_ptr<const net::TlsCon
   channels_.set_links(client_.get_links());
 }
 
-void StoreClient::set_map(std::shared_ptr<const PartitionMap> map) {
+void StoreClient::set_map(std::shared_ptr<const PartitionMap> map,
+                          std::shared_ptr<const StoreList> store_list) {
+  client_.set_store_list(std::move(store_list));
   client_.set_map(net::read_monotonic_time(), std::move(map));
   flush_task_.schedule();
 }

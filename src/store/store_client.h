@@ -13,13 +13,17 @@ class StoreClient {
   // The certificate of `tls_context` must have the role of a proxy or an administrator.
   StoreClient(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context);
 
-  // Pass each view of ControlClient::watch_partition_map(). All methods are as in QuorumClient.
-  void set_map(std::shared_ptr<const PartitionMap> map);
+  // Pass each view of ControlClient::watch_partition_map(), with its get_store_list(). All methods
+  // are as in QuorumClient.
+  void set_map(std::shared_ptr<const PartitionMap> map,
+               std::shared_ptr<const StoreList> store_list = {});
 
   void write_record(SealedRecord record, WriteCallback callback);
   void read_record(const FlowId& flow_id, ReadCallback callback);
 
   [[nodiscard]] bool has_write_quorum() const;
+  // Requires set_map().
+  [[nodiscard]] const PartitionMap& get_map() { return *client_.get_links().get_map(); }
   // The reference is valid for the client's lifetime. Wait for is_set() before using it.
   [[nodiscard]] const ClusterClock& get_clock() const { return client_.get_clock(); }
 

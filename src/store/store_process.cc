@@ -33,7 +33,7 @@ class StoreProcess {
       if (server_) server_->update_metrics();
     });
     node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
-    control_.add_metrics(node.get_metrics());
+    control_.serve_admin_port(node);
     control_.register_member(
         control::StoreRegistration{config.node.name, config.node.zone, config.listen_address});
     control_.watch_drain_request([this] { node_.start_drain(); });
@@ -48,7 +48,7 @@ class StoreProcess {
   void supervise_server() {
     supervision_timer_.start_after(kSupervisionInterval);
     if (const auto fault = server_ ? server_->get_fault() : std::nullopt) close_server(*fault);
-    if (!server_) {
+    if (!server_ && verify_disk()) {
       if (const DatabaseResult<> opened = open_server(); !opened) handle_open_error(opened.error());
     }
     if (server_ && control_map_ && control_.is_connected())
@@ -62,8 +62,10 @@ class StoreProcess {
     if (!written) service::log_error("cannot label data_directory", {{"error", written.error()}});
   }
 
-  // Returns whether the map of a disk without a label is known to be this cluster's.
-  bool verify_unlabelled_disk(const PartitionMap& disk_map) {
+  // Returns false while the map of a disk without a label is not known to be this cluster's.
+  bool verify_disk() {
+    if (is_disk_labelled_ || !disk_map_) return true;
+    const PartitionMap& disk_map = *disk_map_;
     if (has_store(disk_map, config_.node.name, config_.listen_address)) return true;
     const std::shared_ptr<const PartitionMap> control_map = control_map_.value_or(nullptr);
     if (control_map && have_common_store(disk_map, *control_map)) return true;
@@ -83,7 +85,8 @@ class StoreProcess {
     if (!database) return database.error();
     DatabaseResult<StoredState> state = (*database)->load_state();
     if (!state) return state.error();
-    if (!is_disk_labelled_ && state->map && !verify_unlabelled_disk(*state->map)) return {};
+    disk_map_ = state->map;
+    if (!verify_disk()) return {};
     server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
     server_->set_map(previous_server_map_);
     return {};
@@ -129,6 +132,7 @@ class StoreProcess {
   const StoreConfig& config_;
   service::Node& node_;
   bool is_disk_labelled_;
+  std::shared_ptr<const PartitionMap> disk_map_;  // As of the latest open_server().
   StoreMetrics metrics_;
   control::ControlClient control_;
   std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.

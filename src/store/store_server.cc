@@ -91,8 +91,8 @@ void StoreServer::propose_map(const PartitionMap& map) {
   });
 }
 
-bool StoreServer::is_change_approved(const PartitionMap& current, const PartitionMap& next) {
-  const Result<> approval = control_.check_store_changes(current, next);
+bool StoreServer::is_map_approved(const PartitionMap& map) {
+  const Result<> approval = control_.check_offered_map(map);
   if (!approval) service::log_warning("partition map ignored", {{"error", approval.error()}});
   return static_cast<bool>(approval);
 }

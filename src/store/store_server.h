@@ -38,7 +38,7 @@ class StoreServer final : private ReplicaOutput {
  private:
   void send_reply(ConnectionId connection_id, Bytes message) override;
   void propose_map(const PartitionMap& map) override;
-  bool is_change_approved(const PartitionMap& current, const PartitionMap& next) override;
+  bool is_map_approved(const PartitionMap& map) override;
 
   // These two are thread-safe.
   void forward_requests(std::vector<ReceivedRequest> requests, std::size_t size);

@@ -225,17 +225,33 @@ def test_cluster_key_rotates_under_traffic(cluster):
         assert phone.core.receive_message(like=request).status_code == 403
 
 
+def test_removing_a_key_ends_its_resident_flows(start_cluster):
+    cluster = start_cluster(proxies=1)
+    agent = cluster.start_agent()
+    for arguments in (["add"], ["activate", 2], ["remove", 1]):
+        run_sigedge("key", *arguments, "--file", cluster.credential_directory / "cluster-keys.toml")
+    reload_nodes(cluster.gateways + cluster.proxies)
+    wait_until(lambda: count_handshakes(cluster) >= 2, "the agent has handshaken again", 15)
+    with RegisteredPhone(cluster, agent) as phone:
+        phone.exchange_messages()
+
+
 def test_key_commands_keep_the_ring_valid(tmp_path):
     path = tmp_path / "keys.toml"
     for command in ("create", "add", "add", "add"):
         run_sigedge("key", command, "--file", path)
+    run_sigedge("key", "deprecate", 3, "--file", path)
+    run_sigedge("key", "retire", 4, "--file", path)
     expected_contents = path.read_bytes()
-    for arguments in (["create"], ["add"], ["activate", 9], ["remove", 9], ["remove", 1]):
+    for arguments in (
+        ["create"], ["add"], ["activate", 9], ["remove", 9], ["remove", 1],
+        ["deprecate", 1], ["retire", 1], ["retire", 9], ["activate", 4], ["deprecate", 4],
+    ):
         run_sigedge("key", *arguments, "--file", path, expected_status=1)
     assert path.read_bytes() == expected_contents
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
     assert run_sigedge("key", "list", "--file", path).stdout.splitlines() == [
-        "key 1: active", "key 2: accepted", "key 3: accepted", "key 4: accepted",
+        "key 1: active", "key 2: accepted", "key 3: deprecated", "key 4: retired",
     ]
 
 

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import shutil
+import time
 
 import pytest
 
@@ -86,3 +87,25 @@ def test_store_refuses_the_disk_of_another_cluster(other_cluster, label):
     assert "data_directory belongs to another cluster" in result.stderr
     assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
     other_cluster.start_agent()
+
+
+def test_unlabelled_store_opens_its_database_once_while_it_waits_for_etcd(other_cluster):
+    store, etcd = other_cluster.stores[0], other_cluster.nodes["control:0"]
+    store.kill()
+    etcd.kill()
+    shutil.rmtree(store.data_directory)
+    shutil.copytree(FIXTURE_DIRECTORY / "plan/data/store-0", store.data_directory)
+    store.restart(wait=False)
+
+    def is_waiting_for_etcd():
+        with contextlib.suppress(ConnectionRefusedError):
+            return "to verify data_directory" in store.fetch_page("/ready")[1]
+
+    wait_until(is_waiting_for_etcd, "the store waits for etcd")
+    # RocksDB starts a new manifest whenever it opens a database.
+    current_path = store.data_directory / "records/CURRENT"
+    manifest_name = current_path.read_text()
+    time.sleep(1.2)
+    assert current_path.read_text() == manifest_name
+    etcd.restart()
+    store.wait_for_exit()

@@ -209,6 +209,54 @@ def test_gateway_blocks_a_phone_whose_proxy_misses_the_revocation(start_cluster)
             phone.core.receive_message(like=request, timeout_s=2)
 
 
+@pytest.mark.slow
+def test_gateway_blocks_both_directions_of_a_certificate_that_its_proxy_accepts(start_cluster):
+    cluster = start_cluster(proxies=1, overrides={"proxy.admin_public_key": "58" + "66" * 31})
+    certificate_path, key_path = cluster.issue_phone_credential(IDENTITY)
+    serial = run_command("openssl", "x509", "-noout", "-serial", "-in", certificate_path).stdout
+    agent = cluster.start_agent(config_path=cluster.write_agent_config(certificate_path, key_path))
+    with RegisteredPhone(cluster, agent) as stolen_phone:
+        arguments = ("flow", "revoke", IDENTITY, "--serial", serial.strip(), "--timeout-s", 1)
+        cluster.run_admin_command(*arguments, expected_status=1)
+        time.sleep(REVOCATION_DELAY_S)
+        assert_no_delivery(stolen_phone)
+    with RegisteredPhone(cluster, cluster.start_agent(IDENTITY)) as other_phone:
+        other_phone.exchange_messages()
+
+
+def test_nodes_that_were_stopped_apply_a_revocation_without_etcd(start_cluster):
+    cluster = start_cluster(proxies=1)
+    (proxy,), (gateway,), stores = cluster.proxies, cluster.gateways, cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential(IDENTITY))
+
+    def read_revocation_error():
+        arguments = ("flow", "revoke", "bob", "--timeout-s", 1)
+        return cluster.run_admin_command(*arguments, expected_status=1).stderr
+
+    stores[0].kill()
+    stores[1].kill()
+    assert "store:0" in read_revocation_error()
+    for node in (cluster.nodes["control:0"], proxy, gateway):
+        node.kill()
+    assert "not confirmed by enough stores" in read_revocation_error()
+    stores[1].restart()
+    assert "without etcd" in cluster.run_admin_command("flow", "revoke", IDENTITY).stderr
+    digest = stores[1].get_metric(DIGEST_METRIC)
+
+    # The store that has missed the revocation is the first to answer.
+    stores[1].kill()
+    stores[2].kill()
+    for node in (stores[0], gateway, proxy):
+        node.restart(wait=False)
+    time.sleep(2)  # A node asks the stores every second.
+    assert "waiting for" in proxy.fetch_page("/ready")[1]
+    for store in stores[1:]:
+        store.restart(wait=False)
+    proxy.wait_until_ready()
+    assert_denied(config_path)
+    wait_until(lambda: gateway.get_metric(DIGEST_METRIC) == digest, "the gateway has the records")
+
+
 def test_revocation_survives_an_empty_etcd(start_cluster):
     cluster = start_cluster(proxies=1)
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential(IDENTITY))

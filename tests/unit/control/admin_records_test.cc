@@ -65,18 +65,30 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   PartitionMap draining{.version = 2, .nodes = initial.nodes};
   draining.nodes[1].state = StoreState::kDraining;
   const PartitionMap drained{.version = 3, .nodes = {{"a"}}};
-  EXPECT_THAT(records_.check_store_changes(initial, draining), FailsWith("changes b"));
-  EXPECT_THAT(records_.check_store_changes(initial, drained), FailsWith("removes b"));
+  const auto check_map = [&](const PartitionMap& map) { return records_.get_store_list()->check_map(map); };
+  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({1, initial.nodes})), Succeeds());
+  EXPECT_THAT(check_map(draining), FailsWith("changes b"));
+  EXPECT_THAT(check_map(drained), FailsWith("removes b"));
 
   ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({2, draining.nodes})),
               Succeeds());
-  EXPECT_THAT(records_.check_store_changes(initial, draining), Succeeds());
-  EXPECT_THAT(records_.check_store_changes(initial, drained), Succeeds());
-  EXPECT_THAT(records_.check_store_changes(draining, drained), Succeeds());
-  EXPECT_THAT(records_.check_store_changes(draining, {.version = 3}), FailsWith("removes a"));
-  EXPECT_THAT(
-      records_.check_store_changes(initial, {.version = UINT64_MAX, .nodes = initial.nodes}),
-      FailsWith("map version is"));
+  for (const PartitionMap& map : {initial, draining, drained}) EXPECT_THAT(check_map(map), Succeeds());
+  EXPECT_THAT(check_map({.version = 3}), FailsWith("removes a"));
+  EXPECT_THAT(check_map({.version = 3, .nodes = initial.nodes}), FailsWith("changes b"));
+  for (const std::uint64_t version : {3 + StoreList::kMaxVersionsByStores, UINT64_MAX}) {
+    EXPECT_THAT(check_map({.version = version, .nodes = drained.nodes}), FailsWith("map version is"));
+  }
+}
+
+TEST_F(AdminRecordsTest, RestartedStoreAnswersOnlyStoresUntilItIsCurrent) {
+  using enum net::NodeRole;
+  const Bytes request(8);
+  RecordServer server;
+  server.set_records(records_, /*is_current=*/false);
+  EXPECT_FALSE(server.answer_request(request, kStore).empty());
+  for (const net::NodeRole role : {kProxy, kGateway, kAdmin}) EXPECT_TRUE(server.answer_request(request, role).empty());
+  server.set_records(records_, /*is_current=*/true);
+  EXPECT_FALSE(server.answer_request(request, kProxy).empty());
 }
 
 TEST(StateFilesTest, FailedWriteIsConfirmedOnlyAfterARetrySucceeds) {
@@ -99,7 +111,7 @@ TEST_F(AdminRecordsTest, FetcherReceivesEveryPageFromAStore) {
                 Succeeds());
   }
   RecordServer record_server;
-  record_server.set_records(records_);
+  record_server.set_records(records_, /*is_current=*/true);
   const test::CertificateDirectory directory;
   const auto tls_context = directory.create_node_context(net::NodeRole::kStore);
   net::EventLoop loop;
@@ -107,7 +119,7 @@ TEST_F(AdminRecordsTest, FetcherReceivesEveryPageFromAStore) {
       loop, *parse_socket_address("127.0.0.1:0"),
       {.tls_context = tls_context, .peer_roles = {net::NodeRole::kStore}, .alpn = kRecordAlpn},
       {.on_message = [&](net::ChannelId id, ByteView request) {
-        server->send_message(id, record_server.answer_request(request));
+        server->send_message(id, record_server.answer_request(request, net::NodeRole::kStore));
       }});
 
   NamedValues received;

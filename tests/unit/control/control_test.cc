@@ -117,7 +117,7 @@ class ControlTest : public testing::Test {
   }
 
   bool wait_until_revoked(std::string_view identity, Duration timeout = 30s) {
-    return wait_until([&] { return revocations_->is_revoked(identity, {}); }, timeout);
+    return wait_until([&] { return revocations_->is_revoked(identity, ClusterTime()); }, timeout);
   }
 
   test::CertificateDirectory directory_;

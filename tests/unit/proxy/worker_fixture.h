@@ -124,8 +124,15 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   }
 
   // The last key is active.
+  // The last key is active, and the others are deprecated.
   void set_cluster_keys(const std::vector<ClusterKey>& keys) {
-    view_.key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, keys.back().id));
+    std::vector<PurposeKeys> entries;
+    for (const ClusterKey& key : keys) {
+      entries.push_back(derive_purpose_keys(key));
+      entries.back().is_deprecated = key.id != keys.back().id;
+    }
+    view_.key_ring =
+        std::make_shared<KeyRing>(*KeyRing::create_from_purpose_keys(entries, keys.back().id));
     worker_->set_view(view_);
   }
 

@@ -53,6 +53,16 @@ class ReplicationTest : public StoreStartTest {
   }
 };
 
+TEST_F(ReplicationTest, ClientIgnoresAStoresMapThatTheAdministratorHasNotApproved) {
+  client.set_store_list(std::make_shared<StoreList>(StoreList{map->version, map->nodes}));
+  auto forged_map = std::make_shared<PartitionMap>(*map);
+  forged_map->version = UINT64_MAX;
+  stores[0].replica->set_map(now, forged_map);
+  run_for(15s);
+  EXPECT_EQ(client.get_links().get_link(0).map_version, UINT64_MAX);
+  EXPECT_EQ(*client.get_links().get_map(), *map);
+}
+
 TEST_F(StoreStartTest, NewClusterBecomesReadyWithTwoStoresButNotWithOne) {
   start_stores({2});
   run_for(10s);
