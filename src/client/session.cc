@@ -39,6 +39,7 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
   const auto message_number = client_->send_message(now, Bytes(message));
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   if (message_number) request_repeater_.record_sent_message(now, *message_number, parsed);
+  registration_renewer_.record_sent_message(now, parsed);
   for (Bytes& response : request_filter_.record_sent_message(now, parsed)) {
     internal_messages_.push_back(std::move(response));
   }
@@ -162,8 +163,8 @@ void Session::abandon_flow() {
 
 std::optional<SessionEvent> Session::take_event() {
   if (!is_closed_) {
-    send_internal_messages();
     update_status();
+    send_internal_messages();
   } else if (!application_events_.empty()) {
     return std::nullopt;  // Input after close_flow() must not be acknowledged.
   }
@@ -203,6 +204,7 @@ void Session::start_handshake(const HandshakeRequest& request) {
 
 void Session::deliver_message(ByteView message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
+  if (sip::RegistrationRenewer::is_renewal_response(parsed)) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
   counters_.requests = request_filter_.get_statistics();
@@ -294,6 +296,10 @@ void Session::finish_handshake(const HandshakeResult& result) {
 void Session::update_status() {
   const ClientStatus status = get_status();
   if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
+  if (status.requested_renewal_count != reported_status_.requested_renewal_count) {
+    std::ranges::move(registration_renewer_.make_renewals(now_, encode_hex(status.flow_id.bytes)),
+                      std::back_inserter(internal_messages_));
+  }
   reported_status_ = status;
   if (status.connectivity == Connectivity::kInterrupted)
     driver_events_.emplace_back(ResolveNames{});

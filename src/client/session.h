@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/session_events.h"
+#include "sip/registration_renewer.h"
 #include "sip/request_filter.h"
 #include "sip/request_repeater.h"
 
@@ -118,7 +119,8 @@ class Session final : private ClientOutput {
 
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;
-  // The messages of those two: unsent, and pending. The application gets no event for them.
+  sip::RegistrationRenewer registration_renewer_;
+  // The messages of those three: unsent, and pending. The application gets no event for them.
   std::vector<Bytes> internal_messages_;
   std::set<std::uint64_t> internal_message_numbers_;
 

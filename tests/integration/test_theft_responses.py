@@ -290,7 +290,7 @@ def test_stolen_etcd_member(start_cluster):
 
 @pytest.mark.slow
 def test_stolen_gateway(start_cluster, tmp_path):
-    cluster = start_cluster(gateways=2)
+    cluster = start_cluster(gateways=2, keepalive_interval_s=3)
     with Site(cluster) as site:
         gateway, phone = cluster.gateways[1], site.phones[0]
         site.copy_credentials(gateway, tmp_path)
@@ -308,6 +308,7 @@ def test_stolen_gateway(start_cluster, tmp_path):
         site.restart_etcd()
         site.change_keys("add")
         site.change_keys("activate", 2)
+        site.change_keys("deprecate", 1)
         # The scripted phones send nothing: their agents renew the registrations.
         stale_phones = {binding.contact_uri: phone for phone, binding in site.bindings.items()}
         while stale_phones:
