@@ -310,6 +310,7 @@ void Worker::update_peers() {
   peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
   std::erase_if(failures_, [&](const auto& entry) { return entry.second.expires_at <= now_; });
   for (const Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
+    latest_failure_at_ = now_;
     failures_[proxy.proxy_id] = {proxy, notices_.add_cause(),
                                  now_ + options_.keepalive.interval + timing::kSendTimeout};
   }

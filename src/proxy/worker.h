@@ -155,6 +155,7 @@ class Worker {
   OverloadMonitor overload_;
   PeerMonitor peers_;
   std::map<ProxyId, Failure> failures_;
+  MonotonicTime latest_failure_at_;
   NoticeScan notices_;
   HintTable hints_;
   WorkerStatistics statistics_;

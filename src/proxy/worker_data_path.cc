@@ -198,14 +198,14 @@ void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameLi
   ++statistics_.keepalive_count;
   flow.notice_count = 0;
   const auto* status = find_frame<PhoneStatusFrame>(frames);
-  if (status != nullptr) flow.other_proxy = to_proxy_tag(status->other_proxy_id);
+  if (status != nullptr) {
+    flow.other_proxy = to_proxy_tag(status->other_proxy_id);
+  } else if (now_ >= latest_failure_at_ + timing::kMaxTakeoverDelay && !is_draining_) {
+    // This phone checks all of its routes in each round. That is slower than a prompt alert.
+    flow.confirmed_cause = notices_.get_latest_cause();
+  }
   if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
-  } else if (status == nullptr && overload_.get_level() >= ShedLevel::kKeepalives &&
-             flow.is_validated_path(source)) {
-    // It covers the next routine keepalive, which the phone then does not retransmit. A longer
-    // duration would hide this proxy's failure.
-    reply.emplace_back(BusyFrame{options_.keepalive.interval});
   }
   if (flow.is_validated_path(source)) add_route_updates(flow, frames, reply);
   const auto worker_count = static_cast<std::int64_t>(options_.worker_count);
@@ -260,9 +260,10 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
-  } else if (flow.other_proxy == kUnreportedProxy &&
+  } else if (flow.other_proxy == kUnreportedProxy && failures_.empty() &&
              flow.window.get_highest() % kFragmentsPerBusyNotice == 0 &&
              (overload_.get_level() >= ShedLevel::kSecondCopies || result.has_backlog)) {
+    // The phone then sends its only copy to its other proxy, which must not be a failed one.
     reply.emplace_back(BusyFrame{kFragmentBusyDuration});
   }
   if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));

@@ -65,20 +65,11 @@ TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
   overflow_queue(kKeepalives, 5min);
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
   EXPECT_EQ(get_relayed_count(), 34);
-  EXPECT_TRUE(replies_.empty());
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_FALSE(replies_[0].get_frame<BusyFrame>());
   advance_time(3min);
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
-}
-
-TEST_F(WorkerOverloadTest, BusyCoversOneKeepaliveOfPhoneWithoutBudget) {
-  overflow_queue(kKeepalives, 2s);
-  send_from_phone(seal_frame(KeepaliveFrame{}));
-  EXPECT_EQ(replies_.at(0).get_frame<BusyFrame>().value().duration, 30s);
-  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{}}));
-  EXPECT_FALSE(replies_.at(1).get_frame<BusyFrame>());
-  advance_time(1s);
-  send_from_phone(seal_frame(KeepaliveFrame{}));
-  EXPECT_FALSE(replies_.at(2).get_frame<BusyFrame>());
 }
 
 TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopies) {

@@ -217,6 +217,22 @@ TEST_F(RouteRepairTest, RepeatsUnconfirmedAlertWithBackoff) {
   EXPECT_EQ(count_notices(1min), 0);
 }
 
+TEST_F(RouteRepairTest, SkipsPhoneThatHasCheckedItsRoutesItself) {
+  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  lose_proxies({routes_[1]});
+  advance_time(10s);
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  EXPECT_EQ(count_notices(1min), 0);
+}
+
+TEST_F(RouteRepairTest, BusyWorkerDoesNotSendPhoneToLostProxy) {
+  worker_->set_backlog(now_, InputQueue::kMessages, true);
+  lose_proxies({routes_[1]});
+  ASSERT_EQ(worker_->get_statistics().shed_level, ShedLevel::kSecondCopies);
+  for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
+  EXPECT_TRUE(replies_.empty());
+}
+
 TEST_F(RouteRepairTest, AlertsOnlyAboutReportedRouteUntilPhoneReportsAnother) {
   report_other_proxy(routes_[2]);
   lose_proxies({routes_[1]});
