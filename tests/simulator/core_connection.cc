@@ -63,7 +63,7 @@ void CoreConnection::write_unsent_messages() {
     if (unacknowledged_messages_.empty()) last_progress_at_ = gateway_.read_clock();
     gateway::CoreMessage& message = unsent_messages_.front();
     callbacks_.on_write(message.content);
-    client_.send_message(std::exchange(message.content, {}));
+    client_.send_message(message.content);
     unacknowledged_messages_.push_back(std::move(message));
   }
 }

@@ -20,6 +20,9 @@ class DelayChecker {
   void record_send(const Host& phone, Direction direction, const Host* core_node, std::size_t size);
   // A gateway has written a request to its connection with `core_node`.
   void record_core_node(std::size_t index, const Host& core_node);
+  // That connection has ended before the acknowledgement. `gateway` must not send the request again
+  // (I8), so the bound covers it only if the gateway stays cut off, and another one takes over.
+  void record_reset(std::size_t index, const Host& gateway) { messages_[index].reset_gateway = &gateway; }
   // The message has reached the application or the core.
   void check_delivery(std::size_t index);
 
@@ -47,6 +50,7 @@ class DelayChecker {
     Duration sent_at{};
     bool has_bound = false;
     std::optional<Duration> delivered_at;
+    const Host* reset_gateway = nullptr;
 
     [[nodiscard]] bool is_pending() const { return has_bound && !delivered_at; }
   };

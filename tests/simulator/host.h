@@ -79,6 +79,8 @@ class Host {
   [[nodiscard]] bool is_connected_to(const Host& other) const {
     return can_send_to(other) && other.can_send_to(*this);
   }
+  // Returns whether a cut of its link to `other` has ended after `time`.
+  [[nodiscard]] bool has_reconnected_since(const Host& other, Duration time) const;
 
   const Role role;
   const std::size_t index;  // Among the hosts of its role.
@@ -99,6 +101,7 @@ class Host {
   std::uint32_t process_number_ = 0;
   Duration clock_offset_{};
   Duration changed_at_{};
+  std::map<const Host*, Duration> unblocked_at_;
   bool is_paused_ = false;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> deferred_inputs_;

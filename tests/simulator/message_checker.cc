@@ -107,10 +107,8 @@ void MessageChecker::check_request_at_application(const Host& phone, const sip::
 }
 
 void MessageChecker::record_gateway_fault(Duration duration) {
-  // Its connections recover only with TCP's next retransmission.
-  constexpr Duration kMaxTcpRecoveryTime = 1s;
   gateway_fault_end_ =
-      std::max(gateway_fault_end_, world_.scheduler.get_time() + duration + kMaxTcpRecoveryTime);
+      std::max(gateway_fault_end_, world_.scheduler.get_time() + duration + kMaxTcpBackoff);
   for (Message& message : messages_) message.overlaps_gateway_fault |= !message.outcome;
 }
 

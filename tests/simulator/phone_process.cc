@@ -7,8 +7,6 @@ namespace {
 constexpr Duration kHandshakeTimeout = 3s;
 // The TCP and TLS handshakes take two round trips, and the flow request follows.
 constexpr int kOneWayTripsPerRequest = 5;
-// What a phone resends sooner, or in reply to a datagram, is not a retransmission after a timeout.
-constexpr Duration kMinMessageTimeout = 80ms;
 
 client::ClientOptions make_client_options(World& world) {
   client::ClientOptions options{.silence_timeout = world.parameters.silence_timeout};
@@ -69,11 +67,8 @@ void PhoneProcess::send_datagram(const SocketAddress& destination, Transport tra
   const auto* fragment = find_frame<FragmentFrame>(decrypted->frames);
   if (fragment == nullptr || !pending_messages_.contains(fragment->message_id.number)) return;
   PendingMessage& message = pending_messages_.at(fragment->message_id.number);
-  const Duration now = world_.scheduler.get_time();
-  if (!message.first_sent_at) message.first_sent_at = now;
-  if (is_handling_timeout_ && now - *message.first_sent_at >= kMinMessageTimeout) {
-    world_.message_checker.record_timeout(message.index);
-  }
+  if (!message.first_sent_at) message.first_sent_at = host_.read_clock();
+  if (message.is_overdue) world_.message_checker.record_timeout(message.index);
 }
 
 void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
@@ -133,9 +128,12 @@ void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outco
 }
 
 void PhoneProcess::handle_timeout() {
-  is_handling_timeout_ = true;
+  // The shortest that docs/protocol.md allows, with or without a measurement of the round trip.
+  const Duration min_timeout = std::min<Duration>(3 * world_.access_network.get_link(host_).one_way_delay + 75ms, 250ms);
+  for (auto& [number, message] : pending_messages_) {
+    message.is_overdue = message.first_sent_at && *message.first_sent_at + min_timeout <= host_.read_clock();
+  }
   client_.handle_timeout(host_.read_clock());
-  is_handling_timeout_ = false;
   finish_client_call();
 }
 

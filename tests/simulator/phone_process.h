@@ -31,7 +31,8 @@ class PhoneProcess final : public Process, private client::ClientOutput {
 
   struct PendingMessage {
     std::size_t index = 0;
-    std::optional<Duration> first_sent_at;
+    std::optional<MonotonicTime> first_sent_at;
+    bool is_overdue = false;
   };
 
   void send_datagram(const SocketAddress& destination, Transport transport,
@@ -54,7 +55,6 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   DeadlineTimer timer_;
   std::uint64_t handshake_number_ = 0;  // Of the running or the next handshake.
   bool has_received_grant_ = false;
-  bool is_handling_timeout_ = false;
   std::uint64_t last_message_number_ = 0;
   std::deque<QueuedMessage> queued_messages_;
   std::map<std::uint64_t, PendingMessage> pending_messages_;  // By message number.

@@ -58,7 +58,7 @@ void Stream::transmit_segment() {
   // A connection attempt that was abandoned is not retransmitted.
   if (state_ == State::kClosed && peer_->state_ != State::kOpen) return unsent_segments_.clear();
   is_stalled_ = true;
-  world_.scheduler.schedule_task(world_.random.generate_duration(200ms, 1s), [this] {
+  world_.scheduler.schedule_task(world_.random.generate_duration(200ms, kMaxTcpBackoff), [this] {
     is_stalled_ = false;
     while (!is_stalled_ && !unsent_segments_.empty()) transmit_segment();
   });

@@ -9,6 +9,9 @@ namespace sigedge::simulator {
 
 struct World;
 
+// A stream recovers at most this long after a partition has ended.
+inline constexpr Duration kMaxTcpBackoff = 1s;
+
 // One end of a TCP connection between two nodes. Messages arrive in order. A partition delays them
 // until it ends, also if their sender has closed the connection or exited meanwhile.
 class Stream {
