@@ -75,8 +75,13 @@ void CoreProcess::handle_response(const Host& gateway, const sip::Message& respo
   world_.message_checker.check_response_at_core(host_, response);
   const auto entry = transactions_.find(get_request_index(response));
   if (entry == transactions_.end() || response.status_code < 200) return;
-  if (response.status_code == 503 && !std::exchange(entry->second.was_refused, true)) {
-    return send_copy(entry->second);
+  if (Transaction& transaction = entry->second; reports_not_sent(response)) {
+    ++transaction.refusal_count;
+    if (response.status_code == 503 && !std::exchange(transaction.was_refused, true)) {
+      return send_copy(transaction);
+    }
+    if (transaction.refusal_count < transaction.request.copy_index) return;
+    world_.message_checker.check_final_refusal(entry->first, transaction.request.copy_index);
   }
   transactions_.erase(entry);
 }

@@ -36,6 +36,7 @@ class CoreProcess final : public Process {
     RequestFields request;
     MonotonicTime deadline;
     bool was_refused = false;  // With 503.
+    std::size_t refusal_count = 0;
   };
 
   void handle_request(Stream& stream, const sip::Message& request);

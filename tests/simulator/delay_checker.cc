@@ -114,7 +114,9 @@ void DelayChecker::check_deadline(std::size_t index) {
   if (const Duration now = world_.scheduler.get_time(); now < deadline) {
     return world_.scheduler.schedule_task(deadline - now, [this, index] { check_deadline(index); });
   }
-  if (const Host* gateway = message.reset_gateway; gateway != nullptr && gateway->has_reconnected_since(*message.core_node, message.sent_at - kMaxTcpBackoff)) {
+  if (const Host* gateway = message.reset_gateway;
+      gateway != nullptr &&
+      gateway->has_reconnected_since(*message.core_node, message.sent_at - kMaxTcpBackoff)) {
     message.has_bound = false;
     return world_.count_event("message exempt, because its connection to the core was reset");
   }

@@ -22,7 +22,9 @@ class DelayChecker {
   void record_core_node(std::size_t index, const Host& core_node);
   // That connection has ended before the acknowledgement. `gateway` must not send the request again
   // (I8), so the bound covers it only if the gateway stays cut off, and another one takes over.
-  void record_reset(std::size_t index, const Host& gateway) { messages_[index].reset_gateway = &gateway; }
+  void record_reset(std::size_t index, const Host& gateway) {
+    messages_[index].reset_gateway = &gateway;
+  }
   // The message has reached the application or the core.
   void check_delivery(std::size_t index);
 

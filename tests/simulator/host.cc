@@ -53,11 +53,13 @@ void Host::pause_process(Duration duration, bool freezes_clock) {
 
 void Host::block_traffic(const Host& destination, Duration duration) {
   record_change();
-  scheduler_.schedule_task(duration, [this, &destination, entry = blocked_destinations.insert(&destination)] {
-    blocked_destinations.erase(entry);
-    if (can_send_to(destination)) unblocked_at_[&destination] = scheduler_.get_time();
-    record_change();
-  });
+  scheduler_.schedule_task(duration,
+                           [this, &destination, entry = blocked_destinations.insert(&destination)] {
+                             blocked_destinations.erase(entry);
+                             if (can_send_to(destination))
+                               unblocked_at_[&destination] = scheduler_.get_time();
+                             record_change();
+                           });
 }
 
 bool Host::has_reconnected_since(const Host& other, Duration time) const {

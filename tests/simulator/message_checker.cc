@@ -83,6 +83,15 @@ void MessageChecker::check_response_at_core(const Host& node, const sip::Message
   for (const std::size_t index : request.response_indexes) record_delivery(node, index, 0);
 }
 
+void MessageChecker::check_final_refusal(std::size_t index, std::size_t copy_count) {
+  world_.scheduler.write_trace("the core concludes that message {} was not sent", index);
+  world_.count_event("request that the core reports as not sent");
+  for (std::size_t copy_index = 0; copy_index < copy_count; ++copy_index) {
+    messages_[index].refused_copies.insert(copy_index);
+    check_refusal(index, copy_index);
+  }
+}
+
 void MessageChecker::check_message_at_phone(const Host& phone, const sip::Message& message) {
   const std::size_t index = find_request(message);
   Message& request = messages_[index];

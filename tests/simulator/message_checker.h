@@ -23,6 +23,8 @@ class MessageChecker {
 
   void check_request_at_core(const Host& node, ProcessId gateway, const sip::Message& request);
   void check_response_at_core(const Host& node, const sip::Message& response);
+  // A core node concludes that none of its `copy_count` copies of a request was sent.
+  void check_final_refusal(std::size_t index, std::size_t copy_count);
   // A phone's flow has delivered `message`, which its application may not get.
   void check_message_at_phone(const Host& phone, const sip::Message& message);
   void check_request_at_application(const Host& phone, const sip::Message& request);

@@ -128,10 +128,12 @@ void PhoneProcess::complete_send(std::uint64_t message_number, SendOutcome outco
 }
 
 void PhoneProcess::handle_timeout() {
-  // The shortest that docs/protocol.md allows, with or without a measurement of the round trip.
-  const Duration min_timeout = std::min<Duration>(3 * world_.access_network.get_link(host_).one_way_delay + 75ms, 250ms);
+  // What a phone resends sooner is not a retransmission after a timeout.
+  const Duration min_timeout =
+      std::min<Duration>(2 * world_.access_network.get_link(host_).one_way_delay + 75ms, 250ms);
   for (auto& [number, message] : pending_messages_) {
-    message.is_overdue = message.first_sent_at && *message.first_sent_at + min_timeout <= host_.read_clock();
+    message.is_overdue =
+        message.first_sent_at && *message.first_sent_at + min_timeout <= host_.read_clock();
   }
   client_.handle_timeout(host_.read_clock());
   finish_client_call();
