@@ -81,6 +81,10 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
   Packet packet{datagram, Direction::kDownlink, &proxy, path};
   world_.datagram_checker.check_proxy_output(packet);
   if (path.address == kAttackerAddress) {
+    // To a proxy, a copy that overtakes its original is a change of the phone's address.
+    if (find_frame<PathChallengeFrame>(datagram->frames) != nullptr) {
+      world_.budget_checker.record_change(*datagram->phone, BudgetChecker::Change::kRacedAddress);
+    }
     // The attacker relays a challenge to the phone, in order to race the response too.
     if (!world_.random.generate_bool(world_.parameters.datagram_faults.race)) return;
     packet.path.address = observed_addresses_[{packet.datagram->phone->index, proxy.index}];

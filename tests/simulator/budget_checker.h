@@ -11,7 +11,13 @@ struct World;
 class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
-  enum class Change : std::uint8_t { kNewFlow = 16, kNewNetwork = 16, kNewAddress = 8, kProxy = 7 };
+  enum class Change : std::uint8_t {
+    kNewFlow = 16,
+    kNewNetwork = 16,
+    kNewAddress = 8,
+    kProxy = 7,
+    kRacedAddress = 2
+  };
 
   explicit BudgetChecker(World& world) : world_(world) {}
 

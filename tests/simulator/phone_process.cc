@@ -76,7 +76,8 @@ void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
   const bool is_renewal = request.reason == client::HandshakeReason::kRenewal;
   world_.scheduler.write_trace("{} starts a handshake with {}: is_renewal={}", host_.name,
                                proxy.name, is_renewal);
-  if (world_.parameters.has_delivery_bound() && has_received_grant_ && !is_renewal) {
+  if (world_.parameters.has_delivery_bound() && has_received_grant_ && !is_renewal &&
+      request.reason != client::HandshakeReason::kAdmissionCheck) {
     throw Violation("P2", "{} started a handshake that is not a renewal", host_.name);
   }
 

@@ -72,6 +72,14 @@ const Host* find_failing_phone(World& world, Direction direction) {
   return pending_messages.empty() ? nullptr : pending_messages.front().second;
 }
 
+// An idle phone whose UDP stays blocked tries TCP only after several silent rounds.
+Duration compute_recovery_timeout(World& world, const Host& phone) {
+  const LinkImpairment impairment = world.access_network.get_link(phone).get_impairment(
+      world.scheduler.get_time(), Direction::kUplink);
+  if (impairment.loss_percent < 100) return kRecoveryTimeout;
+  return std::max(kRecoveryTimeout, 4 * world.parameters.issuer.keepalive.interval);
+}
+
 void check_recovery(World& world) {
   world.parameters.datagram_faults = {};
   world.parameters.trunk_overflow_percent = 0;
@@ -80,10 +88,11 @@ void check_recovery(World& world) {
   // Downlink is first, because an uplink message would help an idle phone to recover.
   for (const Direction direction : {Direction::kDownlink, Direction::kUplink}) {
     while (const Host* phone = find_failing_phone(world, direction)) {
-      if (world.scheduler.get_time() - healed_at < kRecoveryTimeout) continue;
+      const Duration timeout = compute_recovery_timeout(world, *phone);
+      if (world.scheduler.get_time() - healed_at < timeout) continue;
       throw Violation("progress", "{} of {} fails {} s after the last fault",
                       direction == Direction::kUplink ? "uplink" : "downlink", phone->name,
-                      kRecoveryTimeout / 1s);
+                      timeout / 1s);
     }
   }
   world.statistics.max_recovery_time =
