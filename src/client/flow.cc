@@ -70,9 +70,10 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     // A prompt names its sender in an alert. Under a validated epoch, it can only be old.
     const auto* alert = echo == 0 ? find_frame<RouteAlertFrame>(received.frames) : nullptr;
     if (route == nullptr) {
-      paths_.record_prompt(alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr, echo);
+      paths_.record_prompt(alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr,
+                           header.epoch, echo);
     } else if (route->path.validation != Path::Validation::kComplete) {
-      paths_.record_prompt(route, echo);
+      paths_.record_prompt(route, header.epoch, echo);
     }
     return DropReason::kStaleEpoch;
   }
@@ -209,7 +210,8 @@ bool Flow::has_both_ip_versions(const Route& route) {
 void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
                          const FrameList& frames) {
   paths_.record_datagram(now, route, carrier, frames);
-  if (const auto* reply = find_frame<KeepaliveReplyFrame>(frames)) {
+  const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
+  if (reply != nullptr) {
     const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
     route.path.rtt.add_sample(rtt);
     sample_clock(now, route, reply->cluster_time, rtt);
@@ -225,7 +227,10 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
       const bool has_returned =
           list != nullptr &&
           std::ranges::count(list->routes.entries, alert->proxy_id, &RouteEntry::proxy_id) != 0;
-      paths_.record_alert(sender_id, alert->proxy_id, is_trusted && !has_returned);
+      // An unprompted alert shows that its sender has missed any later report.
+      Route* sender = reply == nullptr ? routes_.find_route(sender_id) : nullptr;
+      if (sender != nullptr) sender->path.reported_proxy_id = alert->proxy_id;
+      paths_.record_alert(alert->proxy_id, is_trusted && !has_returned);
     } else if (const auto* alternate = std::get_if<AlternateRoutesFrame>(&frame)) {
       routes_.apply_alternate_routes(alternate->routes);
     } else if (std::holds_alternative<RenewFrame>(frame)) {

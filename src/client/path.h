@@ -57,6 +57,7 @@ struct Path {
   MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.
   MonotonicTime retry_at;
 
+  [[nodiscard]] bool was_contacted() const { return is_open || probe_count != 0; }
   [[nodiscard]] bool is_responsive() const { return unanswered_count == 0 && !has_failed; }
   // Returns whether it carries messages in both directions, as far as the phone knows.
   [[nodiscard]] bool is_answering() const {

@@ -93,24 +93,27 @@ void PathModel::record_change(MonotonicTime now, Change change) {
   budget_.add_change(change, now + std::min(interval_.get_interval(), kMaxSurplusLifetime));
 }
 
-void PathModel::record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed) {
-  if (Route* sender = routes_.find_route(sender_id)) sender->path.reported_proxy_id = lost_id;
+void PathModel::record_alert(ProxyId lost_id, bool has_failed) {
   Route* lost = routes_.find_route(lost_id);
-  if (lost == nullptr || (!lost->path.is_open && lost->path.probe_count == 0)) return;
+  if (lost == nullptr || !lost->path.was_contacted()) return;
   lost->path.has_failed |= has_failed;
   lost->path.require_validation(Path::Validation::kPending);
-  if (lost->is_listed)
+  // One keepalive restores the path if the alert was false, or if its proxy has returned.
+  if (lost->is_listed && lost->path.has_failed) {
     lost->path.request_keepalive(has_failed ? Priority::kRoutine : Priority::kRepair);
+  }
 }
 
-void PathModel::record_prompt(const Route* sender, std::uint64_t echo) {
-  // Replays can spend what this priority allows.
-  const bool is_urgent = sender != nullptr || count_answering_paths() == 0;
+void PathModel::record_prompt(const Route* sender, const Epoch& epoch, std::uint64_t echo) {
+  // Replays can spend what the priority allows. An epoch starts with its generation, so a greater
+  // one is probably new.
+  Priority priority = count_answering_paths() == 0 ? Priority::kRepair : Priority::kSuspicion;
+  if (sender != nullptr)
+    priority = epoch.bytes > sender->entry.epoch.bytes ? Priority::kAnswer : Priority::kRepair;
   for (Route& route : routes_) {
-    const bool was_contacted = route.path.is_open || route.path.probe_count != 0;
-    if ((sender == nullptr ? was_contacted : sender == &route) &&
+    if ((sender == nullptr ? route.path.was_contacted() : sender == &route) &&
         (echo == 0 || echo >= route.latest_echo)) {
-      route.path.request_keepalive(is_urgent ? Priority::kRepair : Priority::kSuspicion);
+      route.path.request_keepalive(priority);
     }
   }
 }
@@ -171,7 +174,9 @@ std::size_t PathModel::count_answering_paths() const {
 
 bool PathModel::is_trusted(const Route& route) const {
   const Path& path = route.path;
-  if (route.is_listed && !path.has_failed && !path.is_minority()) return true;
+  // A draining proxy is unlisted too, but no other proxy disputes its view.
+  if ((route.is_listed || path.is_unavailable) && !path.has_failed && !path.is_minority())
+    return true;
   const PathRanking ranking = get_ranking();
   const RouteIndexes& best = path.is_minority() ? ranking.active : ranking.ranked;
   return best.empty() || &routes_[best.front()] == &route;
@@ -239,6 +244,7 @@ void PathModel::record_answer(MonotonicTime now, Path& path) {
   path.unavailable_count = 0;
   path.has_answered = true;
   path.probe_count = 0;
+  path.retry_at = now + compute_probe_timeout(path);
   has_connected_ = true;
   is_carrier_confirmed_ = true;
 }

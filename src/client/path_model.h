@@ -48,10 +48,10 @@ class PathModel {
   void record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
   void record_change(MonotonicTime now, Change change);
-  void record_alert(ProxyId sender_id, ProxyId lost_id, bool has_failed);
+  void record_alert(ProxyId lost_id, bool has_failed);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
-  void record_prompt(const Route* sender, std::uint64_t echo);
+  void record_prompt(const Route* sender, const Epoch& epoch, std::uint64_t echo);
   void record_fragment_sent(MonotonicTime now, Route& route);
   // A message was lost, possibly because of its size.
   void record_large_message_loss();

@@ -105,7 +105,9 @@ PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ra
       select_gateway(first.path, routes[indexes[copy_count - 1]].path);
 
   // A third route costs a store read and a validation, so it needs evidence against the first two.
-  if (is_redundant && get_standing(first) == Standing::kAnswering) indexes.resize(2);
+  if (get_standing(first) == Standing::kAnswering) {
+    indexes = take_first_routes(routes, indexes, is_redundant ? 2 : indexes.size());
+  }
   if (ranking.is_silent && ranking.in_use.size() == 2 && indexes.size() > 2) {
     std::swap(indexes[1], indexes[2]);
   }

@@ -91,7 +91,10 @@ void PathModel::start_round(MonotonicTime now) {
   reassign_round(now, ranking);
   const auto keepalive_count = std::ranges::count_if(routes_, &Path::is_round_due, &Route::path);
   budget_.add_round(static_cast<int>(keepalive_count) + (is_search_prepaid_ ? 1 : 0));
-  if (ranking.is_silent) search_at_ = now + compute_probe_timeout({});
+  if (!ranking.is_silent) return;
+  // The round takes the place of the first steps of the search.
+  search_count_ = std::max<std::uint16_t>(search_count_, is_carrier_confirmed_ ? path_count_ : 0);
+  search_at_ = now + compute_probe_timeout({});
 }
 
 // With an empty budget, one periodic keepalive gives way to a datagram that can end the trouble.
