@@ -227,10 +227,8 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
       const bool has_returned =
           list != nullptr &&
           std::ranges::count(list->routes.entries, alert->proxy_id, &RouteEntry::proxy_id) != 0;
-      // An unprompted alert shows that its sender has missed any later report.
-      Route* sender = reply == nullptr ? routes_.find_route(sender_id) : nullptr;
-      if (sender != nullptr) sender->path.reported_proxy_id = alert->proxy_id;
-      paths_.record_alert(alert->proxy_id, is_trusted && !has_returned);
+      paths_.record_alert(reply == nullptr ? routes_.find_route(sender_id) : nullptr,
+                          alert->proxy_id, is_trusted && !has_returned);
     } else if (const auto* alternate = std::get_if<AlternateRoutesFrame>(&frame)) {
       routes_.apply_alternate_routes(alternate->routes);
     } else if (std::holds_alternative<RenewFrame>(frame)) {

@@ -93,13 +93,15 @@ void PathModel::record_change(MonotonicTime now, Change change) {
   budget_.add_change(change, now + std::min(interval_.get_interval(), kMaxSurplusLifetime));
 }
 
-void PathModel::record_alert(ProxyId lost_id, bool has_failed) {
+void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) {
+  if (notifier != nullptr)
+    notifier->path.reported_proxy_id = lost_id;  // It has missed any later report.
   Route* lost = routes_.find_route(lost_id);
   if (lost == nullptr || !lost->path.was_contacted()) return;
   lost->path.has_failed |= has_failed;
   lost->path.require_validation(Path::Validation::kPending);
   // One keepalive restores the path if the alert was false, or if its proxy has returned.
-  if (lost->is_listed && lost->path.has_failed) {
+  if (lost->is_listed && (notifier != nullptr || lost->path.has_failed)) {
     lost->path.request_keepalive(has_failed ? Priority::kRoutine : Priority::kRepair);
   }
 }

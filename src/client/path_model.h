@@ -48,7 +48,8 @@ class PathModel {
   void record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
   void record_change(MonotonicTime now, Change change);
-  void record_alert(ProxyId lost_id, bool has_failed);
+  // `notifier` is the sender of an unprompted alert, and null for one in a reply.
+  void record_alert(Route* notifier, ProxyId lost_id, bool has_failed);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
   void record_prompt(const Route* sender, const Epoch& epoch, std::uint64_t echo);

@@ -85,7 +85,10 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
   if (ack.missing_fragments != 0) {
     // The bitmap replaces the previous one, because the receiver may be a different gateway now.
     message->missing_fragments = ack.missing_fragments;
-    if (message->repair_state == RepairState::kNone &&
+    // A single copy may have been diverted, and a repair could then reach the named gateway (I13).
+    const bool may_repair =
+        !message->gateway_id || message->has_timed_out || message->tried_proxies.size() > 1;
+    if (may_repair && message->repair_state == RepairState::kNone &&
         absl::c_linear_search(message->current_proxies, proxy_id)) {
       // The missing fragments may only have been overtaken, or may arrive in the other copy.
       const PeerRoutes routes = link_.get_routes(now, peer);
