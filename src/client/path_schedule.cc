@@ -265,7 +265,7 @@ PathOutput::Keepalive PathModel::make_keepalive(const Pass& pass, Route& route, 
   route.path.reported_proxy_id = find_other_proxy(routes_, pass.ranking, route);
   const Route& best = routes_[pass.ranking.ranked.front()];
   return {.carrier = carrier,
-          .status = {route.path.reported_proxy_id},
+          .status = {to_proxy_tag(route.path.reported_proxy_id)},
           .requests_routes = &route == &best || (has_connected_ && !best.path.is_answering())};
 }
 

@@ -57,7 +57,7 @@ struct FrameBodyWriter {
   void operator()(const LossNoticeFrame& /*frame*/) const {}
   void operator()(const BusyFrame& frame) const { write_milliseconds(writer, frame.duration); }
   void operator()(const PhoneStatusFrame& frame) const {
-    writer.write_u64(static_cast<std::uint64_t>(frame.other_proxy_id));
+    writer.write_u32(static_cast<std::uint32_t>(frame.other_proxy));
     write_flag(writer, frame.is_quiet);
   }
   void operator()(const GatewayOfferFrame& frame) const {
@@ -149,7 +149,7 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       frames.emplace_back(BusyFrame{read_milliseconds(body)});
       break;
     case PhoneStatusFrame::kType:
-      frames.emplace_back(PhoneStatusFrame{ProxyId{body.read_u64()}, read_flag(body)});
+      frames.emplace_back(PhoneStatusFrame{ProxyTag{body.read_u32()}, read_flag(body)});
       body.read_remaining();
       break;
     case GatewayOfferFrame::kType:

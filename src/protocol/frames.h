@@ -134,13 +134,23 @@ struct BusyFrame {
 // The next three frames are the path extension. A proxy of release 0.2.0 or older skips them. A
 // receiver ignores bytes after their known fields.
 
+// The upper half of a ProxyId. With it, every keepalive is smaller than an acknowledgement.
+enum class ProxyTag : std::uint32_t {};
+constexpr ProxyTag to_proxy_tag(ProxyId proxy_id) {
+  return static_cast<ProxyTag>(static_cast<std::uint64_t>(proxy_id) >> 32);
+}
+// Returns the lowest ID with `tag`.
+constexpr ProxyId to_min_proxy_id(ProxyTag tag) {
+  return ProxyId{static_cast<std::uint64_t>(tag) << 32};
+}
+
 // Uplink, beside every KeepaliveFrame. It requests a GatewayOfferFrame beside the reply.
 struct PhoneStatusFrame {
   static constexpr std::uint8_t kType = 0x11;
-  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 9;
+  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 5;
 
-  ProxyId other_proxy_id{};  // Of the phone's other route; 0 if it has none.
-  bool is_quiet = false;  // The proxy omits a reply that would have only the reply and the offer.
+  ProxyTag other_proxy{};  // Of the phone's other route; 0 if it has none.
+  bool is_quiet = false;   // The proxy omits a reply that would have only the reply and the offer.
 };
 
 // Identifies a gateway process. Never 0.

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <string_view>
 
 #include "base/rate_limiter.h"
 #include "crypto/aead.h"
 #include "crypto/hash.h"
 #include "crypto/key_ring.h"
+#include "protocol/frames.h"
 #include "protocol/identifiers.h"
 #include "protocol/replay_window.h"
 #include "proxy/address_hint.h"
@@ -20,13 +20,6 @@ using CoarseClusterTime = std::chrono::time_point<ClusterClockTag, Seconds32>;
 
 // Counts the events of which a worker notifies phones, modulo 2^16.
 using CauseNumber = std::uint16_t;
-
-// The upper half of a ProxyId, to save memory.
-using ProxyTag = std::uint32_t;
-inline constexpr ProxyTag kUnreportedProxy = 0;  // Phones up to release 0.2.0 report none.
-constexpr ProxyTag to_proxy_tag(ProxyId proxy_id) {
-  return std::max<ProxyTag>(static_cast<std::uint64_t>(proxy_id) >> 32, 1);
-}
 
 struct TrafficKeys {
   AeadKey uplink;
@@ -68,9 +61,9 @@ struct Flow {
   CoarseClusterTime certificate_expires_at;
   HintIndex hint_index = kNoHintIndex;
 
-  ProxyTag other_proxy = kUnreportedProxy;  // From the latest PhoneStatusFrame.
-  CauseNumber confirmed_cause = 0;          // The phone needs no notice of this or any earlier one.
-  std::uint16_t notified_at = 0;            // In the unit of NoticeScan.
+  ProxyTag other_proxy{};           // From the latest PhoneStatusFrame.
+  CauseNumber confirmed_cause = 0;  // The phone needs no notice of this or any earlier one.
+  std::uint16_t notified_at = 0;    // In the unit of NoticeScan.
 
   std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
   std::uint16_t revocation_number = 0;  // Of the view that `is_revoked` and `key_state` reflect.
@@ -79,8 +72,9 @@ struct Flow {
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
   bool is_validating : 1 = false;     // PathValidator has an entry for it.
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
-  std::uint8_t notice_count : 3 = 0;  // Since the latest keepalive.
-  KeyState key_state = KeyState::kCurrent;
+  std::uint8_t notice_count : 3 = 0;  // Since the latest cause.
+  bool reports_routes : 1 = false;    // It has sent a PhoneStatusFrame.
+  KeyState key_state : 2 = KeyState::kCurrent;
   KeyId key_id = 0;  // Of the cluster key that sealed its record.
 
   std::uint8_t identity_size = 0;

@@ -10,13 +10,13 @@
 namespace sigedge::proxy {
 
 // Each is one socket of a worker, so that none waits behind another or overflows because of it.
-enum class InputQueue : std::uint8_t { kMessages, kKeepalives, kPathChecks };
-inline constexpr std::size_t kInputQueueCount = 3;
+enum class InputQueue : std::uint8_t { kMessages, kKeepalives, kPathChecks, kNewRoutes };
+inline constexpr std::size_t kInputQueueCount = 4;
 
 inline constexpr std::size_t kMinKeepaliveSize = kDatagramOverhead + KeepaliveFrame::kEncodedSize;
 
-// Any other size is that of a message. A last fragment with 1, 3, 5 or 12 bytes of content can have
-// the size of a path check.
+// A phone requests the policy of a proxy that has not answered yet. Any other size is that of a
+// message. A last fragment with 1 or 8 bytes of content can have the size of a path check.
 inline constexpr auto kControlDatagramSizes = [] {
   using enum InputQueue;
   constexpr std::size_t kStatusSize = PhoneStatusFrame::kEncodedSize;
@@ -25,9 +25,9 @@ inline constexpr auto kControlDatagramSizes = [] {
   return std::to_array<std::pair<std::size_t, InputQueue>>({
       {kDatagramOverhead + kFrameHeaderSize, kKeepalives},  // A close.
       {kMinKeepaliveSize, kKeepalives},
-      {kMinKeepaliveSize + kPolicySize, kKeepalives},
+      {kMinKeepaliveSize + kPolicySize, kNewRoutes},
       {kMinKeepaliveSize + kStatusSize, kKeepalives},
-      {kMinKeepaliveSize + kStatusSize + kPolicySize, kPathChecks},  // The first to a proxy.
+      {kMinKeepaliveSize + kStatusSize + kPolicySize, kNewRoutes},
       {kMinKeepaliveSize + kResponseSize, kPathChecks},
       {kMinKeepaliveSize + kResponseSize + kPolicySize, kPathChecks},
       {kMinKeepaliveSize + kResponseSize + kStatusSize, kPathChecks},
@@ -45,8 +45,9 @@ constexpr InputQueue select_input_queue(std::size_t datagram_size) {
 
 // A close is smaller.
 constexpr bool is_keepalive_size(std::size_t datagram_size) {
+  const InputQueue queue = select_input_queue(datagram_size);
   return datagram_size >= kMinKeepaliveSize &&
-         select_input_queue(datagram_size) == InputQueue::kKeepalives;
+         (queue == InputQueue::kKeepalives || queue == InputQueue::kNewRoutes);
 }
 
 }  // namespace sigedge::proxy

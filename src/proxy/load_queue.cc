@@ -60,7 +60,8 @@ void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, By
   load.frames.push_back({endpoint, copy_bytes(frame)});
 }
 
-std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
+std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count,
+                                            std::size_t max_routine_count) {
   for (FairQueue<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
     while (read_count_ < max_read_count && !queue->is_empty()) {
       const auto load = loads_.find(queue->pop_front());
@@ -69,6 +70,7 @@ std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count) {
       ++read_count_;
       return load->first;
     }
+    max_read_count = std::min(max_read_count, max_routine_count);
   }
   return std::nullopt;
 }

@@ -43,8 +43,8 @@ class LoadQueue {
   // An empty `frame` only requests the read. Drops a frame in excess of the limits.
   void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
-  // read.
-  std::optional<FlowId> start_read(std::size_t max_read_count);
+  // read. A flow without a message also needs fewer than `max_routine_count`.
+  std::optional<FlowId> start_read(std::size_t max_read_count, std::size_t max_routine_count);
   HeldInputs finish_read(const FlowId& flow_id);
   // Counts the flows that are queued or being read.
   [[nodiscard]] std::size_t get_load_count() const { return loads_.size(); }

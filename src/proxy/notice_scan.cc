@@ -26,10 +26,8 @@ std::uint16_t to_notice_time(MonotonicTime time) {
   return time.time_since_epoch() / kNoticeTimeUnit;
 }
 
-bool has_backoff_expired(MonotonicTime now, const Flow& flow) {
-  const std::uint16_t elapsed = to_notice_time(now) - flow.notified_at;
-  return flow.notice_count == 0 ||
-         elapsed * kNoticeTimeUnit >= kInitialBackoff * (1 << (flow.notice_count - 1));
+Duration compute_notice_age(MonotonicTime now, const Flow& flow) {
+  return static_cast<std::uint16_t>(to_notice_time(now) - flow.notified_at) * kNoticeTimeUnit;
 }
 
 }  // namespace
@@ -77,10 +75,16 @@ void NoticeScan::examine_segment(MonotonicTime now) {
   for (Flow* flow : flows) {
     if (!needs_notice_(*flow)) {
       flow->confirmed_cause = latest_cause_;
-    } else if (flow->notice_count < kMaxNoticeCount) {
-      needs_another_pass_ = true;
-      if (has_backoff_expired(now, *flow)) due_flow_ids_.push_back(flow->id);
+      flow->notice_count = 0;
+      continue;
     }
+    const Duration age = compute_notice_age(now, *flow);
+    if (!is_first_pass_complete_ && flow->notice_count != 0) {
+      flow->notice_count = age < kInitialBackoff ? 1 : 0;
+    }
+    if (flow->notice_count == kMaxNoticeCount) continue;
+    needs_another_pass_ = true;
+    if (age >= kInitialBackoff * ((1 << flow->notice_count) / 2)) due_flow_ids_.push_back(flow->id);
   }
   std::ranges::sort(due_flow_ids_);  // Hash order would differ between simulations of one seed.
   add_cost(now, static_cast<double>(flows.size()) * kNoticesPerExaminedFlow);

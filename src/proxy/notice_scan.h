@@ -12,7 +12,7 @@ namespace sigedge::proxy {
 // while the worker has spare capacity, and falls otherwise (journal/0331-one-scan-for-notices.md).
 class NoticeScan {
  public:
-  // A flow gets at most this many notices between two of its keepalives (P8).
+  // A flow gets at most this many notices after each cause (P8).
   static constexpr int kMaxNoticeCount = 5;
 
   // `flows` must outlive the object.

@@ -103,6 +103,14 @@ std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool h
   return alerted_proxies;
 }
 
+std::optional<ProxyId> PeerMonitor::find_lost_proxy(ProxyTag tag) const {
+  for (auto peer = peers_.lower_bound(to_min_proxy_id(tag));
+       peer != peers_.end() && to_proxy_tag(peer->first) == tag; ++peer) {
+    if (peer->second.is_lost) return peer->first;
+  }
+  return std::nullopt;
+}
+
 // A proxy that is back before its loss is confirmed has still failed: it has forgotten its flows.
 bool PeerMonitor::update_liveness(MonotonicTime now, Peer& peer, bool has_complete_report) {
   const bool is_reported_live = peer.live_report_count != 0;

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/frames.h"
 #include "protocol/placement.h"
 #include "protocol/trunk_messages.h"
 
@@ -45,6 +46,7 @@ class PeerMonitor {
     const auto peer = peers_.find(proxy_id);
     return peer != peers_.end() && peer->second.is_lost;
   }
+  [[nodiscard]] std::optional<ProxyId> find_lost_proxy(ProxyTag tag) const;
   [[nodiscard]] std::size_t get_unlisted_count() const { return unlisted_.size(); }
 
  private:

@@ -18,6 +18,9 @@ constexpr std::size_t kReceiveBatchSize = 64;
 // These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
 constexpr std::size_t kMaxControlDatagramsPerIteration = 2 * kReceiveBatchSize;
+// A new route costs as much as four keepalives. While those have a backlog, one batch of new routes
+// is read in this many iterations.
+constexpr std::size_t kIterationsPerNewRouteBatch = 8;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
@@ -114,8 +117,14 @@ void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
   const bool has_messages = input.queue == InputQueue::kMessages;
   const bool is_stale = !has_messages && input.counted_at < now - kMaxQueueDelay / 2;
-  const std::size_t max_count =
+  std::size_t max_count =
       has_messages || is_stale ? kMaxMessagesPerIteration : kMaxControlDatagramsPerIteration;
+  if (input.queue == InputQueue::kNewRoutes && !is_stale) {
+    const bool is_contended = std::ranges::any_of(
+        inputs_, [&](const Input& other) { return other.has_backlog && &other != &input; });
+    if (is_contended && ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) return;
+    max_count = kReceiveBatchSize;
+  }
   std::size_t count = 0;
   bool has_backlog = true;
   while (has_backlog && count < max_count) {
@@ -130,6 +139,7 @@ void PhoneSocket::read_input(Input& input) {
     input.counted_at = has_backlog ? now : kNoDeadline;
     input.old_count = has_backlog ? kMaxControlQueueLength : 0;
   }
+  input.has_backlog = has_backlog;
   callbacks_.on_read(now, input.queue, has_backlog);
 
   // At a low rate, polling would cost more wake-ups than it saves.

@@ -34,7 +34,8 @@ struct PhoneSocketCallbacks {
 
 // A worker's UDP sockets. It receives and sends in batches, and replies from the local address that
 // the phone contacted. Keepalives wait until they fill a batch, and only a few of them are handled
-// between two reads of the message socket, so a message never queues behind them.
+// between two reads of the message socket, so a message never queues behind them. New routes get
+// the capacity that working ones leave.
 class PhoneSocket {
  public:
   // Only a message waits longer for a running worker. A phone repeats a keepalive after 750 ms.
@@ -57,6 +58,7 @@ class PhoneSocket {
     net::DescriptorWatcher watcher;
     net::Timer timer;
     MonotonicTime read_at;
+    bool has_backlog = false;
     // At most `old_count` of the waiting datagrams arrived before `counted_at`.
     MonotonicTime counted_at = kNoDeadline;
     std::size_t old_count = 0;
@@ -73,6 +75,7 @@ class PhoneSocket {
   LocalAddresses local_addresses_;
   net::DeferredTask flush_task_;
   std::deque<Input> inputs_;
+  std::size_t contended_iteration_count_ = 0;
 };
 
 }  // namespace sigedge::proxy

@@ -118,6 +118,8 @@ HandshakeCallbacks ProxyThreads::make_handshake_callbacks() {
   callbacks.adopt_datagram_stream = [this](net::FileDescriptor socket, const SocketAddress& peer,
                                            const FlowId& flow_id) {
     WorkerThread& worker = workers_[select_worker(get_shard(flow_id), workers_.size())];
+    // Phones take dropped keepalives for blocked UDP, and a stream costs more than datagrams.
+    if (worker.runtime->get_shed_level() >= ShedLevel::kKeepalives) return;
     // A task must be copyable.
     worker.thread.get_loop().post(
         [&worker, peer, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {

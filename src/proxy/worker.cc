@@ -9,7 +9,9 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
-constexpr std::size_t kMaxReadsDuringBacklog = 128;
+// Of flows without a waiting message. Records arrive in batches, for which messages have to wait.
+constexpr std::size_t kMaxRoutineReads = 512;
+constexpr std::size_t kMaxRoutineReadsDuringBacklog = 128;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;
@@ -208,9 +210,10 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
 }
 
 void Worker::start_reads() {
-  const std::size_t max_read_count = std::min(
-      options_.max_concurrent_reads, overload_.has_backlog() ? kMaxReadsDuringBacklog : SIZE_MAX);
-  while (const std::optional<FlowId> flow_id = load_queue_.start_read(max_read_count)) {
+  const std::size_t max_routine_count =
+      overload_.has_backlog() ? kMaxRoutineReadsDuringBacklog : kMaxRoutineReads;
+  while (const std::optional<FlowId> flow_id =
+             load_queue_.start_read(options_.max_concurrent_reads, max_routine_count)) {
     ++statistics_.record_read_count;
     output_.read_record(*flow_id);
   }

@@ -161,7 +161,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
 
   if (keepalive != nullptr) answer_keepalive(flow, source, frames, reply);
   // The scan skips a flow without a path, and only a reported route gets alerts in later replies.
-  if (flow.has_path && !had_path && flow.other_proxy == kUnreportedProxy) {
+  if (flow.has_path && !had_path && !flow.reports_routes) {
     for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/true)) {
       if (peers_.is_lost(proxy_id) && reply.size() < kMaxFrameCount) {
         reply.emplace_back(RouteAlertFrame{proxy_id});
@@ -196,10 +196,10 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
 void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
                               FrameList& reply) {
   ++statistics_.keepalive_count;
-  flow.notice_count = 0;
   const auto* status = find_frame<PhoneStatusFrame>(frames);
   if (status != nullptr) {
-    flow.other_proxy = to_proxy_tag(status->other_proxy_id);
+    flow.reports_routes = true;
+    flow.other_proxy = status->other_proxy;
   } else if (now_ >= latest_failure_at_ + timing::kMaxTakeoverDelay && !is_draining_) {
     // This phone checks all of its routes in each round. That is slower than a prompt alert.
     flow.confirmed_cause = notices_.get_latest_cause();
@@ -226,16 +226,15 @@ void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameLi
 void Worker::add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const {
   const RoutePlanner& planner = *get_route_planner();
   const IpAddress& phone_ip = flow.path.address.ip;
-  const auto* status = find_frame<PhoneStatusFrame>(frames);
   const std::uint32_t digest = find_frame<KeepaliveFrame>(frames)->membership_digest;
-  const bool needs_alert =
-      status != nullptr && trunks_.is_serving() && peers_.is_lost(status->other_proxy_id);
+  const std::optional<ProxyId> lost_id =
+      trunks_.is_serving() ? peers_.find_lost_proxy(flow.other_proxy) : std::nullopt;
   const bool needs_routes =
-      needs_alert || (digest != 0 && digest != planner.get_membership_digest(phone_ip));
-  // Without `status`, a reply has at most kMaxFrameCount frames.
+      lost_id || (digest != 0 && digest != planner.get_membership_digest(phone_ip));
+  // A phone that reports no route accepts at most kMaxFrameCount frames.
   const bool needs_policy =
-      (status != nullptr || reply.empty()) && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
-  if (needs_alert) reply.emplace_back(RouteAlertFrame{status->other_proxy_id});
+      (flow.reports_routes || reply.empty()) && find_frame<KeepalivePolicyFrame>(frames) != nullptr;
+  if (lost_id) reply.emplace_back(RouteAlertFrame{*lost_id});
   if (needs_routes) reply.emplace_back(RoutesFrame{planner.plan_routes(flow.endpoint, phone_ip)});
   if (needs_policy) reply.emplace_back(KeepalivePolicyFrame{options_.min_keepalive_interval});
   if ((needs_routes || needs_policy) && planner.is_dual_stack()) {
@@ -260,7 +259,7 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
-  } else if (flow.other_proxy == kUnreportedProxy && failures_.empty() &&
+  } else if (!flow.reports_routes && failures_.empty() &&
              flow.window.get_highest() % kFragmentsPerBusyNotice == 0 &&
              (overload_.get_level() >= ShedLevel::kSecondCopies || result.has_backlog)) {
     // The phone then sends its only copy to its other proxy, which must not be a failed one.

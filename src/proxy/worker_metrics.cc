@@ -57,7 +57,8 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                                     "Workers that lack the capacity for this work.",
                                                     {{"work", work}}));
   }
-  for (const char* reason : {"receive_buffer", "keepalive_buffer", "path_check_buffer"}) {
+  for (const char* reason :
+       {"receive_buffer", "keepalive_buffer", "path_check_buffer", "new_route_buffer"}) {
     drops_by_queue_.push_back(&add_drop_counter(registry, reason));
   }
   for (const std::string_view reason : kDropReasonNames) {

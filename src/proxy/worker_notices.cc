@@ -13,7 +13,10 @@ namespace {
 constexpr double kReturnRateFraction = 0.125;
 // A handshake takes about this many times the CPU time of a new route.
 constexpr double kRenewalCost = 64;
-constexpr ProxyTag kNoStandby = to_proxy_tag(ProxyId{});
+
+bool lacks_standby(const Flow& flow) {
+  return flow.reports_routes && flow.other_proxy == ProxyTag{};
+}
 
 }  // namespace
 
@@ -41,7 +44,7 @@ MonotonicTime Worker::get_notice_deadline() const {
 
 bool Worker::needs_notice(Flow& flow) const {
   if (!flow.has_path || !can_contact_phone(flow)) return false;
-  if (flow.key_state == KeyState::kRemoved) return flow.other_proxy != kUnreportedProxy;
+  if (flow.key_state == KeyState::kRemoved) return flow.reports_routes;
   return flow.epoch_number != epoch_number_ || (is_draining_ && !flow.knows_cause(drain_cause_)) ||
          !find_failed_routes(flow, /*includes_confirmed=*/false).empty();
 }
@@ -64,14 +67,13 @@ double Worker::send_notice(const Flow& flow) {
   } else {
     ++statistics_.route_alert_count;
     for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/false)) {
-      if (flow.other_proxy != kNoStandby) frames.emplace_back(RouteAlertFrame{proxy_id});
+      if (!lacks_standby(flow)) frames.emplace_back(RouteAlertFrame{proxy_id});
       has_lost_route |= peers_.is_lost(proxy_id);
     }
   }
-  const bool reports_routes = flow.other_proxy != kUnreportedProxy;
-  if (reports_routes) frames.emplace_back(trunks_.make_offer(flow.endpoint));
+  if (flow.reports_routes) frames.emplace_back(trunks_.make_offer(flow.endpoint));
   // A phone confirms by reporting another route. Otherwise it must answer a challenge.
-  if (!reports_routes || !has_lost_route) {
+  if (!flow.reports_routes || !has_lost_route) {
     frames.emplace_back(PathChallengeFrame{notices_.get_latest_cause()});
   }
   send_frames(flow, flow.path, flow.window.get_highest(), frames);
@@ -82,15 +84,14 @@ double Worker::send_notice(const Flow& flow) {
 // A phone that reports no route may be using any in its list. One without a standby needs to know
 // only of those that have returned.
 Worker::FailedProxies Worker::find_failed_routes(const Flow& flow, bool includes_confirmed) const {
-  const bool is_route_known = flow.other_proxy > kNoStandby;
-  const ProxyId first_id{is_route_known ? std::uint64_t{flow.other_proxy} << 32 : 0};
+  const bool is_route_known = flow.other_proxy != ProxyTag{};
+  const ProxyId first_id = to_min_proxy_id(flow.other_proxy);
   FailedProxies proxy_ids;
   for (auto entry = failures_.lower_bound(first_id); entry != failures_.end(); ++entry) {
     const auto& [proxy_id, failure] = *entry;
     if (is_route_known && to_proxy_tag(proxy_id) != flow.other_proxy) break;
     if (flow.knows_cause(failure.cause) && !includes_confirmed) continue;
-    if (flow.other_proxy == kNoStandby &&
-        (!options_.keepalive.has_standby || peers_.is_lost(proxy_id))) {
+    if (lacks_standby(flow) && (!options_.keepalive.has_standby || peers_.is_lost(proxy_id))) {
       continue;
     }
     if (is_route_known ||
@@ -136,10 +137,11 @@ bool Worker::use_restored_hint(const EndpointId& endpoint, ByteView frame) {
   return true;
 }
 
-// A phone answers any authentic datagram under an epoch that it lacks with keepalives.
+// A phone answers any authentic datagram under an epoch that it lacks with keepalives. The alert
+// tells it which route needs them.
 void Worker::send_prompt(const Flow& flow, const PhonePath& path) {
   ++statistics_.resync_prompt_count;
-  send_frames(flow, path, /*echo=*/0, {});
+  send_frames(flow, path, /*echo=*/0, {RouteAlertFrame{proxy_id_}});
 }
 
 }  // namespace sigedge::proxy

@@ -98,9 +98,13 @@ Bytes ValueGenerator::generate_trunk_message() {
     case 3:
       return encode(PresenceReport{generate_endpoint(), generate_index(4), generate_bool()});
     case 4:
-      return encode(DivertedFrame{{.endpoint = generate_endpoint(), .identity = "phone", .frame = generate_frames(kMaxPlaintextSize), .is_named = generate_bool()}});
+      return encode(DivertedFrame{{.endpoint = generate_endpoint(),
+                                   .identity = "phone",
+                                   .frame = generate_frames(kMaxPlaintextSize),
+                                   .is_named = generate_bool()}});
     case 5:
-      return encode(DetouredFrame{{}, {generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)}});
+      return encode(
+          DetouredFrame{{}, {generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)}});
     default:
       return encode(RelayedFrame{generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)});
   }
@@ -138,7 +142,7 @@ Frame ValueGenerator::generate_frame() {
     case LossNoticeFrame::kType:
       return LossNoticeFrame{};
     case PhoneStatusFrame::kType:
-      return PhoneStatusFrame{ProxyId{generate_index(8)}, generate_bool()};
+      return PhoneStatusFrame{static_cast<ProxyTag>(generate_index(8)), generate_bool()};
     case GatewayOfferFrame::kType:
       return GatewayOfferFrame{generate_bool(), {GatewayId{generate_index(3)}}};
     case GatewayNameFrame::kType:

@@ -92,7 +92,9 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
   }
   PathHistory& path = get_path_history(packet);
   if (path.is_validated) return;
-  datagram.frames.empty() ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
+  const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&
+                         find_frame<RouteAlertFrame>(datagram.frames) != nullptr;
+  is_prompt ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
 }
 
 void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {

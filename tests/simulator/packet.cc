@@ -3,13 +3,16 @@
 namespace sigedge::simulator {
 namespace {
 
-std::string describe_proxy(ProxyId proxy_id) {
+std::string describe_proxy(ProxyTag tag) {
   constexpr int kMaxProxyCount = 16;
   for (int index = 0; index < kMaxProxyCount; ++index) {
-    if (make_proxy_id(fmt::format("proxy:{}", index)) == proxy_id) return std::to_string(index);
+    if (to_proxy_tag(make_proxy_id(fmt::format("proxy:{}", index))) == tag)
+      return std::to_string(index);
   }
   return "none";
 }
+
+std::string describe_proxy(ProxyId proxy_id) { return describe_proxy(to_proxy_tag(proxy_id)); }
 
 // The lowest digit of a gateway's ID is its host index.
 std::string describe_gateway(GatewayId gateway_id) {
@@ -50,7 +53,7 @@ struct FrameDescriber {
   std::string operator()(const LossNoticeFrame& /*frame*/) const { return "loss_notice"; }
   std::string operator()(const BusyFrame& /*frame*/) const { return "busy"; }
   std::string operator()(const PhoneStatusFrame& frame) const {
-    return fmt::format("other({}){}", describe_proxy(frame.other_proxy_id),
+    return fmt::format("other({}){}", describe_proxy(frame.other_proxy),
                        frame.is_quiet ? " quiet" : "");
   }
   std::string operator()(const GatewayOfferFrame& frame) const {

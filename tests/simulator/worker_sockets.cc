@@ -10,9 +10,14 @@ using proxy::InputQueue;
 // The size of each buffer, as the time in which a worker could read it without replying.
 constexpr Duration kMessageBufferTime = 750ms;
 constexpr Duration kControlBufferTime = 50ms;
+
 // While all queues have a backlog.
-constexpr std::array kReadOrder = {InputQueue::kMessages, InputQueue::kPathChecks,
-                                   InputQueue::kMessages, InputQueue::kKeepalives};
+InputQueue select_queue_to_read(std::size_t turn_number) {
+  constexpr std::array kOrder = {InputQueue::kMessages, InputQueue::kPathChecks,
+                                 InputQueue::kMessages, InputQueue::kKeepalives};
+  const std::size_t index = turn_number % (16 * kOrder.size() + 1);
+  return index == 0 ? InputQueue::kNewRoutes : kOrder[index % kOrder.size()];
+}
 
 }  // namespace
 
@@ -36,7 +41,7 @@ void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) 
 void WorkerSockets::read_queues() {
   const Duration now = world_.scheduler.get_time();
   while (queued_count_ > 0 && capacity_.get_wait_time(now) == 0s) {
-    std::deque<Packet>& packets = queues_[kReadOrder[turn_number_++ % kReadOrder.size()]];
+    std::deque<Packet>& packets = queues_[select_queue_to_read(turn_number_++)];
     if (packets.empty()) continue;
     const Packet packet = std::move(packets.front());
     packets.pop_front();

@@ -144,8 +144,8 @@ TEST_F(ClientTest, RepairCostsThreeDatagramsAndReportsTheNewRoute) {
                   {RouteAlertFrame{proxies[0].id}, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
   run_for(20s);
   EXPECT_EQ(datagram_count - initial_count, 3);
-  EXPECT_EQ(proxies[1].reported_proxy_id, proxies[2].id);
-  EXPECT_EQ(proxies[2].reported_proxy_id, proxies[1].id);
+  EXPECT_EQ(proxies[1].reported_proxy, to_proxy_tag(proxies[2].id));
+  EXPECT_EQ(proxies[2].reported_proxy, to_proxy_tag(proxies[1].id));
 }
 
 TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {

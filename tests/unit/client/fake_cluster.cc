@@ -5,7 +5,7 @@ namespace sigedge::client {
 FakeCluster::FakeCluster() {
   options.proxy_addresses.clear();
   for (std::uint8_t number = 1; number <= 4; ++number) {
-    proxies.push_back({.id = ProxyId{number},
+    proxies.push_back({.id = to_min_proxy_id(ProxyTag{number}),
                        .ipv4_address = {IpAddress::from_ipv4({192, 0, 2, number}), 7400},
                        .ipv6_address = {{{0x20, 0x01, 0x0d, 0xb8, number}}, 7400},
                        .epoch = {{number}}});
@@ -149,7 +149,7 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
     ++proxy.keepalive_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,
                                            get_cluster_time() + proxy.clock_error, is_validated});
-    proxy.reported_proxy_id = find_frame<PhoneStatusFrame>(frames)->other_proxy_id;
+    proxy.reported_proxy = find_frame<PhoneStatusFrame>(frames)->other_proxy;
     if (proxy.offer) reply.emplace_back(*proxy.offer);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {

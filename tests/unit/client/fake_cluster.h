@@ -40,7 +40,7 @@ class FakeCluster : private ClientOutput {
     std::uint64_t highest_sequence_number = 0;
     int keepalive_count = 0;
     int fragment_count = 0;
-    ProxyId reported_proxy_id{};
+    ProxyTag reported_proxy{};
     std::optional<GatewayNameFrame> gateway_name;  // Beside the latest fragment.
   };
 

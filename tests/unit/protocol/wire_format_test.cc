@@ -82,7 +82,7 @@ TEST(TestVectorTest, OptionalFramesMatch) {
 }
 
 TEST(TestVectorTest, ExtensionFramesMatch) {
-  EXPECT_EQ(encode_frames({PhoneStatusFrame{ProxyId{2}, true},
+  EXPECT_EQ(encode_frames({PhoneStatusFrame{ProxyTag{2}, true},
                            GatewayOfferFrame{false, {GatewayId{7}, GatewayId{8}}},
                            GatewayNameFrame{GatewayId{7}, 2, false}, RenewFrame{}}),
             read_vector("extension_frames"));
@@ -157,7 +157,7 @@ RC_GTEST_PROP(FrameTest, RoundTrips, (std::uint64_t value, std::uint32_t small_v
            {RouteAlertFrame{ProxyId{value}}, KeepalivePolicyFrame{10s}, LossNoticeFrame{},
             AlternateRoutesFrame{{small_value, {{ProxyId{value}}}}}},
            {MtuProbeFrame{content}, BusyFrame{1ms * small_value}},
-           {PhoneStatusFrame{ProxyId{value}, flag},
+           {PhoneStatusFrame{to_proxy_tag(ProxyId{value}), flag},
             GatewayOfferFrame{flag, {GatewayId{small_value}}}, RenewFrame{},
             GatewayNameFrame{GatewayId{small_value}, 2, flag}},
            {ResyncFrame{ProxyId{value}}}}) {

@@ -16,8 +16,8 @@ TEST(LoadQueueTest, OneSourceNeitherFillsTheQueueNorDelaysAnother) {
 
   const FlowId other_flow_id{{255}};
   EXPECT_EQ(queue.hold_datagram(other_flow_id, other_source, datagram), std::nullopt);
-  EXPECT_EQ(queue.start_read(2), FlowId{{0}});
-  EXPECT_EQ(queue.start_read(2), other_flow_id);
+  EXPECT_EQ(queue.start_read(2, 2), FlowId{{0}});
+  EXPECT_EQ(queue.start_read(2, 2), other_flow_id);
 }
 
 }  // namespace

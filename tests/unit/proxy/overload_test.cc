@@ -89,7 +89,7 @@ TEST_F(WorkerTest, SizeOfDatagramSelectsItsQueue) {
     frames.emplace_back(KeepaliveFrame{});
     EXPECT_EQ(select_queue(frames), kKeepalives);
     frames.emplace_back(policy);
-    EXPECT_NE(select_queue(frames), kMessages);
+    EXPECT_EQ(select_queue(frames), kNewRoutes);
     frames.back() = PathResponseFrame{};
     EXPECT_EQ(select_queue(frames), kPathChecks);
     frames.emplace_back(policy);
@@ -114,7 +114,8 @@ class PhoneSocketTest : public testing::Test {
     return loop_.run_until(
         [&] {
           return !has_backlog_ && sizes_.size() + socket_.read_drop_count(kKeepalives) +
-                                          socket_.read_drop_count(kPathChecks) ==
+                                          socket_.read_drop_count(kPathChecks) +
+                                          socket_.read_drop_count(kNewRoutes) ==
                                       sent_count_;
         },
         30s);
@@ -149,6 +150,17 @@ TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
     const auto first = sizes_.begin() + first_index;
     EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 128) << size;
   }
+}
+
+TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
+  const std::size_t new_route_size =
+      std::ranges::find(kControlDatagramSizes, kNewRoutes, [](auto entry) {
+        return entry.second;
+      })->first;
+  send_datagrams(200, new_route_size);
+  send_datagrams(400, kMinKeepaliveSize);
+  ASSERT_TRUE(receive_all_datagrams());
+  EXPECT_LE(std::ranges::count(std::span(sizes_).first(400), new_route_size), 64);
 }
 
 TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {

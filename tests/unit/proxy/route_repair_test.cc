@@ -49,7 +49,8 @@ class RouteRepairTest : public WorkerTest {
   }
 
   void report_other_proxy(ProxyId proxy_id) {
-    send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{proxy_id, /*is_quiet=*/true}}));
+    send_from_phone(seal_frames(
+        {KeepaliveFrame{}, PhoneStatusFrame{to_proxy_tag(proxy_id), /*is_quiet=*/true}}));
   }
 
   void confirm_notice() {
@@ -214,7 +215,9 @@ TEST_F(RouteRepairTest, RepeatsUnconfirmedAlertWithBackoff) {
     EXPECT_EQ(count_notices(backoff - 50ms), 0);
     EXPECT_EQ(count_notices(50ms), 1);
   }
-  EXPECT_EQ(count_notices(1min), 0);
+  EXPECT_EQ(count_notices(20s), 0);
+  worker_->start_drain(now_);
+  EXPECT_EQ(count_notices(50ms), 1);
 }
 
 TEST_F(RouteRepairTest, SkipsPhoneThatHasCheckedItsRoutesItself) {

@@ -25,7 +25,8 @@ TEST_F(WarmRestartTest, CalledPhoneIsPromptedAndGetsFrameOnlyAfterValidation) {
   EXPECT_TRUE(reports_.at(0).is_present);
   ASSERT_EQ(replies_.size(), 1);
   EXPECT_EQ(replies_[0].path, kFirstPath);
-  EXPECT_EQ(replies_[0].plaintext, Bytes(8));
+  EXPECT_EQ(replies_[0].plaintext.size(), 8 + kFrameHeaderSize + sizeof(ProxyId));
+  EXPECT_TRUE(replies_[0].get_frame<RouteAlertFrame>());
 
   send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
   ASSERT_EQ(replies_.size(), 2);

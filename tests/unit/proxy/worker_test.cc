@@ -87,15 +87,17 @@ TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
   EXPECT_EQ(get_relayed_count(), 1);
 }
 
-TEST_F(WorkerTest, PostponesMostReadsDuringDatagramBacklog) {
+TEST_F(WorkerTest, BacklogPostponesMostReadsButNotThoseForMessages) {
   worker_->set_backlog(now_, InputQueue::kKeepalives, true);
   for (int count = 0; count < 1000; ++count) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
-    worker_->handle_datagram(now_, kFirstPath, seal_frame());
+    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
   }
   EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
+  worker_->handle_datagram(now_, kFirstPath, seal_frame());
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 129);
   worker_->set_backlog(now_, InputQueue::kKeepalives, false);
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 1000);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 512);
 }
 
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
