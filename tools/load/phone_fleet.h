@@ -125,6 +125,7 @@ class PhoneFleet final : private client::ClientOutput {
                         ByteView datagram);
   void enter_network(MonotonicTime now, Duration delay, const Transit& transit);
   void deliver_datagram(MonotonicTime now, const Transit& transit);
+  void trace_transmission(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
 
   // Returns the index of the socket from which the current phone's datagram leaves.

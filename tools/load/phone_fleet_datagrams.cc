@@ -38,7 +38,9 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
     state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
   }
   if (is_offline(now_, current_index_)) {
-    return record_loss(now_, {.phone_index = current_index_, .datagram = datagram});
+    const Transit transit{.proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};
+    trace_transmission(now_, transit);
+    return record_loss(now_, transit);
   }
 
   const std::uint8_t socket_index = select_socket(*proxy_index, transport);
@@ -101,17 +103,21 @@ void PhoneFleet::receive_datagram(MonotonicTime now, std::size_t socket_index,
 void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit& transit) {
   if (checker::TimeBin* const bin = state_.record.find_bin(now - state_.origin))
     ++bin->datagram_counts[transit.direction];
-  if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
-    const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
-    state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
-                                        transit.datagram, now - state_.origin, transit.proxy_index);
-  }
+  trace_transmission(now, transit);
   if (transit.socket_index != AccessNetwork::kStreamSocketIndex &&
       network_.generate_loss(now, transit.phone_index)) {
     record_loss(now, transit);
     return;
   }
   network_.delay_datagram(now, delay, transit);
+}
+
+void PhoneFleet::trace_transmission(MonotonicTime now, const Transit& transit) {
+  if (is_tracing_ && transit.datagram.size() >= kMinFirstFragmentSize) {
+    const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
+    state_.inspector.trace_transmission(find_flow(transit.phone_index, flow_id)->secret,
+                                        transit.datagram, now - state_.origin, transit.proxy_index);
+  }
 }
 
 void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
