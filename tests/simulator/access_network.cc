@@ -9,7 +9,6 @@ namespace {
 const SocketAddress kAttackerAddress{IpAddress::from_ipv4({192, 0, 2, 66}), 666};
 // Longer than kSendTimeout, so that a copy can outlive the receiver's memory of its message.
 constexpr Duration kMaxWithholdingTime = 15s;
-constexpr Duration kMaxTcpTimeout = 4s;
 
 std::shared_ptr<Datagram> alter_datagram(Bytes bytes, SeededRandom& random) {
   if (random.generate_bool(20)) {
@@ -51,35 +50,42 @@ void AccessNetwork::attach_phone(const Host& phone) {
       .end = 24h, .max_datagram_size = kSmallDatagramSize};
 }
 
-void AccessNetwork::send_uplink(const Host& phone, const SocketAddress& destination,
-                                Transport transport, const std::shared_ptr<Datagram>& datagram) {
+void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, Transport transport,
+                                const std::shared_ptr<Datagram>& datagram) {
   const Duration now = world_.scheduler.get_time();
   Host& proxy = world_.get_hosts(Role::kProxy)[get_host_index(destination)];
   Packet packet{datagram, Direction::kUplink, &proxy, {phone.address, transport}};
-  world_.budget_checker.check_uplink(*packet.datagram);
+  world_.add_to_digest(datagram->bytes);
+  world_.budget_checker.check_uplink(*datagram);
   AccessLink& link = get_link(phone);
-  if (transport == Transport::kTcp && std::ranges::any_of(datagram->frames, is_relayed_frame)) {
-    world_.delay_checker.check_tcp_fallback(phone);
+  if (transport == Transport::kTcp) {
+    if (std::ranges::any_of(datagram->frames, is_relayed_frame))
+      world_.delay_checker.check_tcp_fallback(phone);
+    PhoneStream*& stream = current_streams_[phone.index][{datagram->header.flow_id, proxy.index}];
+    if (stream == nullptr || stream->is_closed()) {
+      const SocketAddress source = link.nat.allocate_tcp_source();
+      stream = &streams_.try_emplace(source, world_, phone, proxy, source).first->second;
+    }
+    packet.path.address = stream->get_source();
+    return stream->send_packet(packet);
   }
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
   const std::size_t expiry_count = link.nat.get_expiry_count();
-  packet.path.address = link.nat.translate_outbound(now, destination, transport);
-  if (link.nat.get_expiry_count() != expiry_count)
+  packet.path.address = link.nat.translate_outbound(now, destination);
+  if (link.nat.get_expiry_count() != expiry_count) {
     world_.budget_checker.record_change(phone, BudgetChecker::Change::kNewAddress);
-  if (transport == Transport::kUdp) {
-    observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
-  } else if (tcp_sources_.insert(packet.path.address).second) {
-    use_link(proxy, Direction::kUplink);  // SYN and SYN-ACK.
-    use_link(proxy, Direction::kDownlink);
   }
-  transmit_packet(packet);
+  observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
+  transmit_datagram(packet);
 }
 
 void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
                                   const std::shared_ptr<Datagram>& datagram) {
   Packet packet{datagram, Direction::kDownlink, &proxy, path};
   world_.datagram_checker.check_proxy_output(packet);
+  world_.add_to_digest(datagram->bytes);
+  if (path.transport == Transport::kTcp) return streams_.at(path.address).send_packet(packet);
   if (path.address == kAttackerAddress) {
     // To a proxy, a copy that overtakes its original is a change of the phone's address.
     if (find_frame<PathChallengeFrame>(datagram->frames) != nullptr) {
@@ -89,49 +95,47 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
     if (!world_.random.generate_bool(world_.parameters.datagram_faults.race)) return;
     packet.path.address = observed_addresses_[{packet.datagram->phone->index, proxy.index}];
   }
-  transmit_packet(packet);
+  transmit_datagram(packet);
 }
 
-void AccessNetwork::transmit_packet(const Packet& packet, Duration retransmission_timeout) {
+bool AccessNetwork::admits_downlink(const Host& phone, const Host& proxy,
+                                    const proxy::PhonePath& path) {
+  if (path.transport == Transport::kTcp) return streams_.at(path.address).is_usable();
+  return get_link(phone).nat.admits_inbound(world_.scheduler.get_time(), proxy.address,
+                                            path.address);
+}
+
+bool AccessNetwork::try_cross_link(const Host& phone, Host& proxy, Direction direction) const {
+  const bool is_uplink = direction == Direction::kUplink;
+  if (is_uplink ? !phone.can_send_to(proxy) : !proxy.can_send_to(phone)) return false;
+  if (proxy.link_capacities[is_uplink ? 0 : 1].try_add_packet(world_.scheduler.get_time()))
+    return true;
+  world_.count_event("packet dropped by a saturated link");
+  return false;
+}
+
+void AccessNetwork::transmit_datagram(const Packet& packet) {
   SeededRandom& random = world_.random;
   const DatagramFaultRates& faults = world_.parameters.datagram_faults;
   const Host& phone = *packet.datagram->phone;
-  Host& proxy = *packet.proxy;
-  const bool is_uplink = packet.direction == Direction::kUplink;
-  world_.add_to_digest(packet.datagram->bytes);
-  if (is_uplink ? !phone.can_send_to(proxy) : !proxy.can_send_to(phone)) {
-    return world_.trace_packet("blocked", packet);
+  const AccessLink& link = get_link(phone);
+  const LinkImpairment impairment =
+      link.get_impairment(world_.scheduler.get_time(), packet.direction);
+  if (!try_cross_link(phone, *packet.proxy, packet.direction) ||
+      random.generate_bool(impairment.loss_percent)) {
+    return world_.trace_packet("lost", packet);
+  }
+  if (packet.datagram->bytes.size() > impairment.max_datagram_size) {
+    return world_.trace_packet("over the path MTU", packet);
   }
 
-  const AccessLink& link = get_link(phone);
-  Duration delay = link.one_way_delay;
-  if (!use_link(proxy, packet.direction)) {
-    world_.count_event("packet dropped by a saturated link");
-    if (packet.path.transport == Transport::kTcp && retransmission_timeout <= kMaxTcpTimeout) {
-      world_.scheduler.schedule_task(2 * delay + retransmission_timeout, [=, this] {
-        transmit_packet(packet, 2 * retransmission_timeout);
-      });
-    }
-    return world_.trace_packet("over the link's rate", packet);
-  }
-  if (packet.path.transport == Transport::kTcp) {
-    use_link(proxy, is_uplink ? Direction::kDownlink : Direction::kUplink);  // Its ACK.
-  } else {
-    const LinkImpairment impairment =
-        link.get_impairment(world_.scheduler.get_time(), packet.direction);
-    if (packet.datagram->bytes.size() > impairment.max_datagram_size) {
-      return world_.trace_packet("over the path MTU", packet);
-    }
-    if (random.generate_bool(impairment.loss_percent)) return world_.trace_packet("lost", packet);
-    delay += impairment.added_delay;
-    inject_copies(packet, delay);
-    if (random.generate_bool(faults.loss)) return world_.trace_packet("lost", packet);
-    if (random.generate_bool(faults.delay)) {
-      delay +=
-          random.generate_duration(0s, random.choose_value<Duration>({1s, kMaxWithholdingTime}));
-    } else if (random.generate_bool(10)) {
-      delay += random.generate_duration(0s, 2ms);
-    }
+  Duration delay = link.one_way_delay + impairment.added_delay;
+  inject_copies(packet, delay);
+  if (random.generate_bool(faults.loss)) return world_.trace_packet("lost", packet);
+  if (random.generate_bool(faults.delay)) {
+    delay += random.generate_duration(0s, random.choose_value<Duration>({1s, kMaxWithholdingTime}));
+  } else if (random.generate_bool(10)) {
+    delay += random.generate_duration(0s, 2ms);
   }
   world_.trace_packet("sent", packet);
   schedule_arrival(delay, phone, packet);
@@ -173,24 +177,19 @@ void AccessNetwork::schedule_arrival(Duration delay, const Host& phone, const Pa
 void AccessNetwork::deliver_packet(Host& phone, const Packet& packet) {
   Host& proxy = *packet.proxy;
   const Duration now = world_.scheduler.get_time();
+  const bool is_udp = packet.path.transport == Transport::kUdp;
   if (packet.direction == Direction::kUplink) {
     if (!proxy.is_running()) return;
     proxy.deliver_input(
         [packet] { packet.proxy->get_process<ProxyProcess>().receive_packet(packet); });
-  } else if (!get_link(phone).nat.admits_inbound(now, proxy.address, packet.path.address,
-                                                 packet.path.transport)) {
+  } else if (is_udp && !admits_downlink(phone, proxy, packet.path)) {
     world_.trace_packet("filtered by NAT", packet);
-  } else if (get_link(phone).has_outage(now, now)) {
+  } else if (is_udp && get_link(phone).has_outage(now, now)) {
     world_.trace_packet("lost in an outage", packet);
   } else if (phone.is_running()) {
     phone.deliver_input(
         [&phone, packet] { phone.get_process<PhoneProcess>().receive_packet(packet); });
   }
-}
-
-bool AccessNetwork::use_link(Host& proxy, Direction direction) const {
-  return proxy.link_capacities[direction == Direction::kUplink ? 0 : 1].try_add_packet(
-      world_.scheduler.get_time());
 }
 
 }  // namespace sigedge::simulator

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "simulator/nat.h"
-#include "simulator/packet.h"
+#include "simulator/phone_stream.h"
 
 namespace sigedge::simulator {
 
@@ -49,26 +49,34 @@ class AccessNetwork {
   void attach_phone(const Host& phone);
   AccessLink& get_link(const Host& phone) { return links_[phone.index]; }
 
-  void send_uplink(const Host& phone, const SocketAddress& destination, Transport transport,
+  void send_uplink(Host& phone, const SocketAddress& destination, Transport transport,
                    const std::shared_ptr<Datagram>& datagram);
   void send_downlink(Host& proxy, const proxy::PhonePath& path,
                      const std::shared_ptr<Datagram>& datagram);
 
- private:
-  // `retransmission_timeout` applies to a TCP segment that the proxy's link drops.
-  void transmit_packet(const Packet& packet, Duration retransmission_timeout = 250ms);
-  void inject_copies(const Packet& packet, Duration original_delay);
+  // Its next datagrams on TCP open new connections.
+  void abandon_streams(const Host& phone) { current_streams_.erase(phone.index); }
+  // Returns whether what `proxy` sends to `path` passes the NAT of `phone`.
+  [[nodiscard]] bool admits_downlink(const Host& phone, const Host& proxy,
+                                     const proxy::PhonePath& path);
+
+  // Returns false if a partition or the limit of the proxy's link drops a packet.
+  bool try_cross_link(const Host& phone, Host& proxy, Direction direction) const;
   // `phone` is the owner of the packet's flow.
   void schedule_arrival(Duration delay, const Host& phone, const Packet& packet);
+
+ private:
+  void transmit_datagram(const Packet& packet);
+  void inject_copies(const Packet& packet, Duration original_delay);
   void deliver_packet(Host& phone, const Packet& packet);
-  // Returns false if the link of `proxy` drops the packet.
-  bool use_link(Host& proxy, Direction direction) const;
 
   World& world_;
   std::vector<AccessLink> links_;
   // The latest source address of each phone for each proxy, as the attacker saw it. By index.
   std::map<std::pair<std::size_t, std::size_t>, SocketAddress> observed_addresses_;
-  std::set<SocketAddress> tcp_sources_;
+  std::map<SocketAddress, PhoneStream> streams_;  // By source.
+  // By phone index, and then by flow and proxy index.
+  std::map<std::size_t, std::map<std::pair<FlowId, std::size_t>, PhoneStream*>> current_streams_;
 };
 
 }  // namespace sigedge::simulator

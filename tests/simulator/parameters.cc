@@ -126,16 +126,17 @@ std::string to_string(const Parameters& parameters) {
   const DatagramFaultRates& faults = parameters.datagram_faults;
   const proxy::WorkerOptions& worker = parameters.worker;
   return fmt::format(
-      "profile={} phone_count={} proxy_count={} gateway_count={} nat_timeout_s={} "
+      "profile={} phone_count={} proxy_count={} gateway_count={} small_mtu={}% nat_timeout_s={} "
       "keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
       "pause_threshold_s={} max_flow_count={} max_replay_floor_count={} loss={}% delay={}% "
       "race={}% replay={}% trunk_overflow={}%",
       kProfileNames[static_cast<std::size_t>(parameters.profile)], parameters.phone_count,
-      parameters.proxy_count, parameters.gateway_count, parameters.nat_timeout / 1s,
-      parameters.issuer.keepalive.interval / 1s, parameters.issuer.keepalive.has_standby,
-      parameters.issuer.flow_lifetime / 1s, worker.idle_timeout / 1s, worker.pause_threshold / 1s,
-      worker.max_flow_count, worker.max_replay_floor_count, faults.loss, faults.delay, faults.race,
-      faults.replay, parameters.trunk_overflow_percent);
+      parameters.proxy_count, parameters.gateway_count, parameters.small_mtu_percent,
+      parameters.nat_timeout / 1s, parameters.issuer.keepalive.interval / 1s,
+      parameters.issuer.keepalive.has_standby, parameters.issuer.flow_lifetime / 1s,
+      worker.idle_timeout / 1s, worker.pause_threshold / 1s, worker.max_flow_count,
+      worker.max_replay_floor_count, faults.loss, faults.delay, faults.race, faults.replay,
+      parameters.trunk_overflow_percent);
 }
 
 }  // namespace sigedge::simulator

@@ -48,7 +48,15 @@ void PhoneProcess::receive_packet(const Packet& packet) {
 
 void PhoneProcess::handle_network_change() {
   world_.budget_checker.record_change(host_, BudgetChecker::Change::kNewNetwork);
+  world_.access_network.abandon_streams(host_);
   client_.handle_network_change(host_.read_clock());
+  finish_client_call();
+}
+
+void PhoneProcess::handle_stream_loss() {
+  world_.scheduler.write_trace("{} loses a stream", host_.name);
+  if (get_status().transport != Transport::kTcp) return;
+  client_.handle_stream_loss(host_.read_clock());
   finish_client_call();
 }
 

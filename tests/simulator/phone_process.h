@@ -17,6 +17,7 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   std::size_t send_message(std::size_t size);
   void receive_packet(const Packet& packet);
   void handle_network_change();
+  void handle_stream_loss();
   // Requires that the process is killed next.
   void close_flow() { client_.close_flow(); }
   [[nodiscard]] client::ClientStatus get_status() const { return client_.get_status(); }

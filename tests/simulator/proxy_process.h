@@ -26,7 +26,10 @@ class ProxyProcess final : public Process, private proxy::ProxyEnvironment {
   void update_view() override;
   void start_drain() override { lifecycle_.start_drain(); }
   [[nodiscard]] bool is_ready() const { return static_cast<bool>(lifecycle_.check_readiness()); }
-  [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
+  // As in proxy::ProxyThreads.
+  bool accepts_streams() {
+    return workers_.front().get_shed_level() < proxy::ShedLevel::kKeepalives;
+  }
   // Returns where this proxy would send a message for `phone`.
   std::optional<proxy::PhonePath> find_validated_path(const Host& phone);
   std::deque<WorkerThread>& get_workers() { return workers_; }

@@ -92,11 +92,9 @@ std::size_t RouteChecker::count_possible_routes(const Host& phone) const {
 }
 
 std::size_t RouteChecker::count_routes(const Host& phone) const {
-  const Nat& nat = world_.access_network.get_link(phone).nat;
   return std::ranges::count_if(list_working_proxies(phone), [&](const Host* proxy) {
     const auto path = proxy->get_process<ProxyProcess>().find_validated_path(phone);
-    return path && nat.admits_inbound(world_.scheduler.get_time(), proxy->address, path->address,
-                                      path->transport);
+    return path && world_.access_network.admits_downlink(phone, *proxy, *path);
   });
 }
 

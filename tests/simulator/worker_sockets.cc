@@ -38,6 +38,22 @@ void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) 
   read_queues();
 }
 
+// Only frames for phones wait. A gateway drops them when its queue is full.
+void WorkerSockets::receive_trunk_message(proxy::Worker& worker, TrunkId trunk_id,
+                                          ByteView message) {
+  if (queued_count_ == 0 || find_relayed_frame(*decode_trunk_message(message)) == nullptr) {
+    worker.handle_trunk_message(host_.read_clock(), trunk_id, message);
+  } else if (trunk_frames_.size() * capacity_.get_service_time() <= kMessageBufferTime) {
+    trunk_frames_.emplace_back(trunk_id, copy_bytes(message));
+  }
+}
+
+void WorkerSockets::read_trunk_frame() {
+  const auto [trunk_id, message] = std::move(trunk_frames_.front());
+  trunk_frames_.pop_front();
+  worker_->handle_trunk_message(host_.read_clock(), trunk_id, message);
+}
+
 void WorkerSockets::read_queues() {
   const Duration now = world_.scheduler.get_time();
   while (queued_count_ > 0 && capacity_.get_wait_time(now) == 0s) {
@@ -48,7 +64,9 @@ void WorkerSockets::read_queues() {
     --queued_count_;
     capacity_.add_packet(now);
     worker_->handle_datagram(host_.read_clock(), packet.path, packet.datagram->bytes);
+    if (!trunk_frames_.empty()) read_trunk_frame();
   }
+  while (queued_count_ == 0 && !trunk_frames_.empty()) read_trunk_frame();
   for (const auto& [queue, packets] : queues_) {
     worker_->set_backlog(host_.read_clock(), queue, !packets.empty());
   }

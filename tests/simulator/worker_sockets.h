@@ -17,17 +17,20 @@ class WorkerSockets {
 
   // `worker` must be the same in every call.
   void receive_packet(proxy::Worker& worker, const Packet& packet);
+  void receive_trunk_message(proxy::Worker& worker, TrunkId trunk_id, ByteView message);
   // Each datagram that the worker receives or sends counts as one packet.
   Capacity& get_capacity() { return capacity_; }
 
  private:
   void read_queues();
+  void read_trunk_frame();
 
   World& world_;
   Host& host_;
   proxy::Worker* worker_ = nullptr;
   Capacity capacity_;
   std::map<proxy::InputQueue, std::deque<Packet>> queues_;
+  std::deque<std::pair<TrunkId, Bytes>> trunk_frames_;
   std::size_t queued_count_ = 0;
   std::size_t turn_number_ = 0;
   DeadlineTimer timer_{host_, [this] { read_queues(); }};

@@ -86,6 +86,11 @@ const proxy::Flow* WorkerThread::find_endpoint_flow(const EndpointId& endpoint) 
   return get_worker().get_flow_table().find_endpoint_flow(endpoint);
 }
 
+proxy::ShedLevel WorkerThread::get_shed_level() {
+  if (lifecycle_.get_worker() == nullptr) return proxy::ShedLevel::kNothing;
+  return get_worker().get_statistics().shed_level;
+}
+
 void WorkerThread::send_datagram(const proxy::PhonePath& path, ByteView datagram) {
   get_capacity().add_packet(world_.scheduler.get_time());
   const std::shared_ptr<Datagram> decrypted = world_.datagram_checker.record_datagram(datagram);

@@ -26,6 +26,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   }
   [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const;
   const proxy::Flow* find_endpoint_flow(const EndpointId& endpoint);
+  proxy::ShedLevel get_shed_level();
   Capacity& get_capacity() { return sockets_.get_capacity(); }
 
  private:
