@@ -12,9 +12,15 @@ foreach(role proxy store gateway)
 ExecReload=/bin/kill -HUP $MAINPID
 WatchdogSec=60")
 endforeach()
-add_systemd_unit(control "etcd member" "cluster exec control:%i --dir /etc/sigedge" "")
+add_systemd_unit(control "etcd member"
+  "cluster exec control:%i --dir /etc/sigedge --etcd-credential %t/sigedge-control-%i/etcd.pem"
+  "RuntimeDirectory=sigedge-control-%i
+RuntimeDirectoryMode=0700
+ExecStartPre=/usr/libexec/sigedge/copy-etcd-credential /etc/sigedge/credentials/control-%i
+ExecReload=/usr/libexec/sigedge/copy-etcd-credential /etc/sigedge/credentials/control-%i")
 
-install(PROGRAMS systemd/assign-credentials DESTINATION libexec/sigedge COMPONENT server)
+install(PROGRAMS systemd/assign-credentials systemd/copy-etcd-credential
+        DESTINATION libexec/sigedge COMPONENT server)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sigedge.conf COMPONENT server)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME sigedge.conf COMPONENT server)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 00-sigedge.conf COMPONENT server)

@@ -323,6 +323,8 @@ void CommandLine::add_cluster_commands() {
       {"exec", "Run one planned node in this process, as a service manager does", "control:0"},
       [this](cluster::Plan& source) { return execute_node(source, node_name_, supervisor_); });
   add_text_option(exec, "node", "ROLE:INDEX", node_name_, "The node")->required();
+  add_text_option(exec, "--etcd-credential", "FILE", supervisor_.etcd_credential_path,
+                  "An etcd member's certificate and key, instead of the plan's files");
   add_plan_command(
       group, {"init", "Publish the first partition map, and any revocations that etcd lacks"},
       [](cluster::Plan& source) { return cluster::publish_initial_partition_map(source); });

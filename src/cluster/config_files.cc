@@ -215,7 +215,8 @@ Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path)
   return write_toml_file(path, settings);
 }
 
-std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node) {
+std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
+                                             const std::string& credential_path) {
   std::vector<std::string> members;
   for (const Node& member : plan.nodes) {
     if (member.role == Role::kControl && !member.is_spare) {
@@ -238,6 +239,9 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node)
   for (const std::string prefix : {"", "peer-"}) {
     flags[prefix + "cert-file"] = plan.get_credential_path(node.get_file_stem() + ".crt");
     flags[prefix + "key-file"] = plan.get_credential_path(node.get_file_stem() + ".key");
+    if (!credential_path.empty()) {
+      flags[prefix + "cert-file"] = flags[prefix + "key-file"] = credential_path;
+    }
     flags[prefix + "trusted-ca-file"] = plan.get_credential_path("node-ca.crt");
     flags[prefix + "client-cert-auth"] = "true";
   }

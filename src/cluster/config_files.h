@@ -22,6 +22,8 @@ Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path);
 std::string make_https_url(const SocketAddress& address);
-std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node);
+// A `credential_path` that is not empty replaces the certificate and key files of `node`.
+std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
+                                             const std::string& credential_path);
 
 }  // namespace sigedge::cluster

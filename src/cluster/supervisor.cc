@@ -265,7 +265,7 @@ Result<> Supervisor::write_process_list() const {
 
 Command Supervisor::make_command(const Node& node) const {
   if (node.role == Role::kControl) {
-    Command command = make_etcd_arguments(plan_, node);
+    Command command = make_etcd_arguments(plan_, node, options_.etcd_credential_path);
     command.insert(command.begin(), options_.etcd_path);
     return command;
   }

@@ -25,8 +25,9 @@ struct SupervisorOptions {
   std::string host_name;                     // Empty means the nodes of every host.
   std::filesystem::path sigedge_path;        // The default is "sigedge" beside this executable.
   std::filesystem::path etcd_path = "etcd";  // A bare name is searched in PATH.
-  std::filesystem::path data_directory;      // If set, the plan's data/ becomes a link to it.
-  std::filesystem::path log_directory;       // The default is the plan's logs/.
+  std::string etcd_credential_path;      // If not empty, one PEM file with its certificate and key.
+  std::filesystem::path data_directory;  // If set, the plan's data/ becomes a link to it.
+  std::filesystem::path log_directory;   // The default is the plan's logs/.
   Duration ready_timeout = 120s;
   // If set, returns the words that precede a node's command, such as {"taskset", "-c", "3"}.
   std::function<Command(const Node&)> get_command_prefix;

@@ -45,8 +45,16 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
         run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
     cluster = start_cluster(executable=root / "usr/bin/sigedge")
+    runtime_directory = tmp_path / "sigedge-control-0"
+    runtime_directory.mkdir()
+    run_command(
+        "env", f"RUNTIME_DIRECTORY={runtime_directory}",
+        root / "usr/libexec/sigedge/copy-etcd-credential",
+        cluster.credential_directory / "control-0",
+    )
     for role in ("control", "store", "gateway", "proxy"):
         unit_text = units[0].with_name(f"sigedge-{role}@.service").read_text().replace("%i", "0")
+        unit_text = unit_text.replace("%t", str(tmp_path))
         node = cluster.nodes[f"{role}:0"]
         node.command = [
             word.replace("/usr", f"{root}/usr").replace("/etc/sigedge", str(cluster.directory))

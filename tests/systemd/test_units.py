@@ -91,7 +91,9 @@ def test_revocation_survives_a_restart_without_etcd():
 def test_units_reload_renewed_credentials():
     run_shell("sigedge cert renew --dir edge")
     copy_plan()
+    read_healthy_status()
     run_shell(f"systemctl reload {CONTROL_UNITS} {NODE_UNITS}")
+    run_shell("cat edge/credentials/control-0.{crt,key} | cmp /run/sigedge-control-0/etcd.pem")
     wait_for_success("test $(journalctl | grep -c 'credentials reloaded') = 6")
     read_healthy_status()
     run_shell(PROBE_COMMAND)
