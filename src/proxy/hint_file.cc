@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <fstream>
 
 #include "crypto/hash.h"
+#include "net/file.h"
 #include "net/socket.h"
 #include "protocol/flow_id.h"
 #include "service/log.h"
@@ -19,6 +21,7 @@ namespace {
 // IP address that it contacted. An empty slot has port 0. Four zero bytes and the expiry follow,
 // the latter in creation slots after the flow's own, or 0 for none.
 constexpr std::size_t kSlotContentSize = 66;
+constexpr std::size_t kSlotPortOffset = 48;
 constexpr std::size_t kSlotsPerRead = 4096;
 
 // XORs the bytes after the content with the content's hash, so it is its own inverse.
@@ -123,5 +126,37 @@ void HintFile::flush_hints() {
 }
 
 bool HintFile::is_failing() const { return writer_->is_failing; }
+
+std::string get_hint_file_path(const std::string& directory, std::size_t worker_index) {
+  return fmt::format("{}/address-hints-{}", directory, worker_index);
+}
+
+Result<> redistribute_hint_files(const std::string& directory, std::size_t worker_count) {
+  constexpr std::size_t kMaxFileCount = 256;  // One for each shard.
+  std::vector<Bytes> contents(worker_count);
+  bool has_misplaced_hint = false;
+  for (std::size_t index = 0; index < kMaxFileCount; ++index) {
+    std::ifstream file(get_hint_file_path(directory, index));
+    for (HintFile::Slot slot; file.read(reinterpret_cast<char*>(slot.data()), slot.size());) {
+      if (ByteReader(ByteView(slot).subspan(kSlotPortOffset)).read_u16() == 0) continue;
+      ByteReader reader(slot);
+      const std::size_t owner_index =
+          select_worker(get_shard(FlowId::read_from(reader)), worker_count);
+      ByteWriter(contents[owner_index]).write_bytes(slot);
+      has_misplaced_hint |= owner_index != index;
+    }
+  }
+  for (std::size_t index = 0; has_misplaced_hint && index < kMaxFileCount; ++index) {
+    const std::string path = get_hint_file_path(directory, index);
+    if (index >= worker_count) {
+      unlink(path.c_str());
+    } else if (Result<> written = net::write_file_atomically(path, to_string_view(contents[index]),
+                                                             0600, net::IfExists::kReplace);
+               !written) {
+      return written;
+    }
+  }
+  return {};
+}
 
 }  // namespace sigedge::proxy

@@ -17,6 +17,8 @@ namespace sigedge::proxy {
 // crash of the process (journal/0172-warm-restart.md).
 class HintFile {
  public:
+  using Slot = ByteArray<72>;
+
   // `writer_loop` and `local_addresses` must outlive the object.
   HintFile(std::string path, net::EventLoop& writer_loop, LocalAddresses& local_addresses);
 
@@ -29,7 +31,6 @@ class HintFile {
   [[nodiscard]] bool is_failing() const;
 
  private:
-  using Slot = ByteArray<72>;
   // Only the latest content of each slot waits, so a stalled or full disk costs bounded memory.
   using SlotUpdates = absl::btree_map<HintIndex, Slot>;
   struct Writer;
@@ -39,5 +40,10 @@ class HintFile {
   LocalAddresses& local_addresses_;
   SlotUpdates queued_updates_;
 };
+
+std::string get_hint_file_path(const std::string& directory, std::size_t worker_index);
+// Moves the hints of a process with another worker count to the files of their new workers. Call it
+// before the workers start.
+Result<> redistribute_hint_files(const std::string& directory, std::size_t worker_count);
 
 }  // namespace sigedge::proxy

@@ -1,6 +1,7 @@
 #include "proxy/proxy_process.h"
 
 #include "control/control_client.h"
+#include "proxy/hint_file.h"
 #include "proxy/proxy_lifecycle.h"
 #include "proxy/proxy_threads.h"
 #include "service/log.h"
@@ -153,6 +154,10 @@ Result<> run_proxy(const ProxyConfig& config) {
                            .has_segmentation_offload = config.has_segmentation_offload});
   if (!worker_sockets) return worker_sockets.error();
   (*node)->check_socket_buffer_size(config.socket_buffer_size);
+  if (const std::string& directory = config.node.state_directory; !directory.empty()) {
+    const Result<> moved = redistribute_hint_files(directory, config.worker.worker_count);
+    if (!moved) service::log_warning("cannot move address hints", {{"error", moved.error()}});
+  }
 
   ProxyProcess process(config, **node, {*std::move(listener), *std::move(worker_sockets)},
                        *phone_tls_context);

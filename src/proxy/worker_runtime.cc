@@ -46,8 +46,8 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
       tick_timer_(loop, [this] { handle_tick(); }),
       notice_timer_(loop, [this] { send_notices(); }) {
   if (const std::string& directory = context.config.node.state_directory; !directory.empty()) {
-    hint_file_.emplace(fmt::format("{}/address-hints-{}", directory, worker_index),
-                       context.hint_writer_loop, socket_.get_local_addresses());
+    hint_file_.emplace(get_hint_file_path(directory, worker_index), context.hint_writer_loop,
+                       socket_.get_local_addresses());
   }
   loop.set_batch_interval(context.config.batch_interval);
   tick_timer_.start_periodic(Worker::kTickInterval);

@@ -1,6 +1,7 @@
 """Idle phones stay reachable through successive failures, long before their next keepalive."""
 
 import contextlib
+import re
 import shutil
 import time
 
@@ -73,12 +74,14 @@ def test_phones_are_reachable_after_all_proxies_restart_without_etcd(start_idle_
     phones = start_idle_phones(proxies=3, proxy_workers=2)
     phones.cluster.get_nodes("control")[0].kill()
     proxies = phones.cluster.proxies
-    for _ in range(2):
+    for worker_count in (2, 2, 3, 1):
         for proxy in proxies:
             proxy.wait_for_worker_metrics()  # Hints are written at the same interval.
         for proxy in proxies:
             proxy.kill()
         for proxy in proxies:
+            text = proxy.config_path.read_text()
+            proxy.config_path.write_text(re.sub(r"(?<=workers = )\d+", str(worker_count), text))
             proxy.restart(wait=False)
         for proxy in proxies:
             proxy.wait_until_ready()
