@@ -19,3 +19,8 @@ functional test had noticed. etcd reads its certificate and key for each connect
 connection until its reload. Copying to all hosts first would have closed etcd to every command. The
 unit now gives etcd a copy, with both in one file, so that a renewal is also atomic. `LoadCredential=`
 was not used, because a reload does not refresh it.
+
+The next run found a second one, through the periodic write check. `rsync -a` also gives `/etc/sigedge` the
+export's mode, and the nodes' data paths lead through that directory. With umask 077, running nodes could
+open no file until a reload. So correcting modes on the host was not enough: `cluster export` now also makes
+its directories searchable.

@@ -256,6 +256,11 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
     const fs::path copy_path = output_directory / path.lexically_relative(plan.directory);
     std::error_code error;
     fs::create_directories(copy_path.parent_path(), error);
+    // rsync applies these modes on the host, where running nodes open their files by these paths.
+    if (!error) {
+      fs::permissions(copy_path.parent_path(), fs::perms::group_exec | fs::perms::others_exec,
+                      fs::perm_options::add, error);
+    }
     if (!error) fs::copy_file(path, copy_path, fs::copy_options::overwrite_existing, error);
     if (error) {
       return make_error("cannot copy {} to {}: {}", path.string(), copy_path.string(),

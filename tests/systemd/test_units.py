@@ -64,12 +64,13 @@ def deploy_cluster():
             --core 127.0.0.1:5060 --core-transport udp
     """)
     copy_plan()
+    run_shell("chmod -R go= /etc/sigedge")  # As after scp with this umask.
     run_shell(f"systemctl enable --now --no-block {CONTROL_UNITS} {NODE_UNITS}")
     try:
         wait_for_success("sigedge cluster init --dir edge")
         yield
     finally:
-        print(run_shell("journalctl --unit 'sigedge-*' --lines 60 --output cat").stdout)
+        print(run_shell("journalctl --unit 'sigedge-[gps]*' --lines 60 --output cat").stdout)
 
 
 def test_cluster_serves_with_full_socket_buffers():

@@ -5,7 +5,7 @@ import pytest
 from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT
 
 # scripts/test-platforms builds all but the first.
-PLATFORMS = [
+PLATFORMS: list[object] = [
     "native",
     *(pytest.param(name, marks=pytest.mark.slow) for name in ("arm64", "armhf", "java", "windows")),
 ]
