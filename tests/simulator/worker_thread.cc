@@ -163,7 +163,7 @@ void WorkerThread::add_trunk(const SocketAddress& address) {
     get_worker().handle_trunk_open(host_.read_clock(), trunk.id);
   };
   trunk.client.on_message = [this, &trunk](ByteView message) {
-    get_worker().handle_trunk_message(host_.read_clock(), trunk.id, message);
+    sockets_.receive_trunk_message(get_worker(), trunk.id, message);
   };
   trunk.client.on_close = [this, &trunk](bool was_open) {
     if (was_open) get_worker().handle_trunk_close(host_.read_clock(), trunk.id);
