@@ -10,6 +10,12 @@ namespace {
 
 constexpr std::size_t kMaxPhoneSocketCount = 1024;
 constexpr std::size_t kMaxPrivateCallCount = 4096;
+// Stands for the agent in an anonymous call, which its address would link to the phone's others.
+constexpr std::string_view kAnonymousHost = "agent.invalid";
+
+std::size_t hash_call_id(const Message& message) {
+  return std::hash<std::string_view>()(message.get_value(HeaderType::kCallId));
+}
 
 bool is_loopback(const IpAddress& ip) {
   return ip.is_ipv4() ? ip.bytes[12] == 127
@@ -21,6 +27,10 @@ std::optional<Peer> parse_peer(const HostPort& host_port, std::string_view trans
   if (!ip) return std::nullopt;
   return Peer{{*ip, host_port.port},
               is_equal_ignoring_case(transport, "tcp") ? Transport::kTcp : Transport::kUdp};
+}
+
+void replace_host_port(MessageEditor& editor, const Uri& uri, std::string_view host_port) {
+  editor.replace_text({uri.host_port.host.data(), uri.parameters.data()}, {host_port});
 }
 
 std::vector<HostPort> get_contact_hosts(const Message& message) {
@@ -53,6 +63,7 @@ PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
     return {{Outcome::kInvalidRoute}, phone};
   }
+  if (apply_call_privacy(proxied) != nullptr) conceal_record_route(proxied.get_editor());
   return {forward_uplink(phone, proxied), phone};
 }
 
@@ -75,8 +86,16 @@ Decision AgentRules::route_uplink_request(const Peer& phone, ProxiedMessage& req
     return request.answer_message(
         Outcome::kLocal, is_connected_ ? Status{200, "OK"} : Status{503, "Service Unavailable"});
   }
-  request.record_source(phone.address);
-  if (request.can_create_dialog()) request.add_record_route({}, sent_by_, phone.transport);
+  PrivateCall* private_call = apply_call_privacy(request);
+  if (private_call != nullptr) {
+    private_call->phone = phone;
+  } else {
+    request.record_source(phone.address);
+  }
+  if (request.can_create_dialog()) {
+    request.add_record_route({}, private_call != nullptr ? kAnonymousHost : sent_by_,
+                             phone.transport);
+  }
   return forward_uplink(phone, request);
 }
 
@@ -98,7 +117,6 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
       }
     }
   }
-  apply_call_privacy(proxied);
   return proxied.forward_message();
 }
 
@@ -113,15 +131,25 @@ void AgentRules::remember_socket(const Peer& peer) {
 }
 
 // The gateway finds a dialog's privacy in its Route. CANCEL has none, and a callee can remove it.
-void AgentRules::apply_call_privacy(ProxiedMessage& proxied) {
+AgentRules::PrivateCall* AgentRules::apply_call_privacy(ProxiedMessage& proxied) {
   const Message& message = proxied.get_message();
-  const std::size_t hash = std::hash<std::string_view>()(message.get_value(HeaderType::kCallId));
-  if (std::ranges::find(private_call_id_hashes_, hash) == private_call_id_hashes_.end()) {
-    if (!is_privacy_requested(message)) return;
-    if (private_call_id_hashes_.size() == kMaxPrivateCallCount) private_call_id_hashes_.pop_back();
-    private_call_id_hashes_.push_front(hash);
+  auto call = std::ranges::find(private_calls_, hash_call_id(message), &PrivateCall::call_id_hash);
+  if (call == private_calls_.end()) {
+    if (!is_privacy_requested(message)) return nullptr;
+    if (private_calls_.size() == kMaxPrivateCallCount) private_calls_.pop_back();
+    private_calls_.push_front({hash_call_id(message)});
+    call = private_calls_.begin();
   }
   add_identity_privacy(proxied.get_editor());
+  return &*call;
+}
+
+void AgentRules::conceal_record_route(MessageEditor& response) const {
+  for (const std::string_view entry :
+       response.get_message().get_elements(HeaderType::kRecordRoute)) {
+    const std::string_view uri = parse_name_address(entry).uri;
+    if (is_own_uri(uri)) return replace_host_port(response, *parse_uri(uri), kAnonymousHost);
+  }
 }
 
 void AgentRules::remove_own_routes(RouteSet& routes) const {
@@ -148,6 +176,7 @@ bool AgentRules::is_own_uri(std::string_view text) const {
 }
 
 bool AgentRules::is_listen_address(const HostPort& host_port) const {
+  if (is_equal_ignoring_case(host_port.host, kAnonymousHost)) return true;
   if (host_port.port != options_.listen_address.port) return false;
   if (is_equal_ignoring_case(host_port.host, "localhost")) return true;
   const auto ip = parse_ip_address(host_port.host);
@@ -186,8 +215,15 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
 
 PhoneDecision AgentRules::route_downlink_response(ProxiedMessage& response) const {
   const Message& message = response.get_message();
-  const auto phone = find_response_destination(message.top_via);
+  const auto phone = find_response_destination(message);
   if (!phone) return {{Outcome::kUnreachable}};
+  // An earlier entry is the callee's. It could have added that one to have it restored.
+  if (const auto entries = message.get_elements(HeaderType::kRecordRoute); !entries.empty()) {
+    const auto uri = parse_uri(parse_name_address(entries.back()).uri);
+    if (uri && is_equal_ignoring_case(uri->host_port.host, kAnonymousHost)) {
+      replace_host_port(response.get_editor(), *uri, sent_by_);
+    }
+  }
   if (message.cseq_method == "REGISTER") {
     for (const HostPort& contact : get_contact_hosts(message)) {
       if (const auto original_host = restore_host_alias(options_.device_key, contact)) {
@@ -198,12 +234,18 @@ PhoneDecision AgentRules::route_downlink_response(ProxiedMessage& response) cons
   return {response.forward_message(), *phone};
 }
 
-std::optional<Peer> AgentRules::find_response_destination(const Via& via) const {
+std::optional<Peer> AgentRules::find_response_destination(const Message& response) const {
+  const Via& via = response.top_via;
   const auto port = parse_decimal(get_parameter_value(via.parameters, "rport"));
   const auto source = parse_peer({get_parameter_value(via.parameters, "received"),
                                   static_cast<std::uint16_t>(port.value_or(via.sent_by.port))},
                                  via.transport);
-  if (!source) return select_default_destination(std::nullopt);
+  if (!source) {
+    const auto call =
+        std::ranges::find(private_calls_, hash_call_id(response), &PrivateCall::call_id_hash);
+    if (call != private_calls_.end() && has_socket(call->phone)) return call->phone;
+    return select_default_destination(parse_peer(via.sent_by, via.transport));
+  }
   // The transport in a Via is only the phone's claim.
   for (const Transport transport : {source->transport, Transport::kTcp, Transport::kUdp}) {
     const Peer peer{source->address, transport};

@@ -44,12 +44,18 @@ class AgentRules {
     std::uint16_t contact_port = 0;
   };
 
+  struct PrivateCall {
+    std::size_t call_id_hash = 0;
+    Peer phone;  // Of its latest request, whose Via must not show that.
+  };
+
   Decision route_uplink_request(const Peer& phone, ProxiedMessage& request);
   Decision forward_uplink(const Peer& phone, ProxiedMessage& proxied);
   // Moves or adds `peer` to the front of phone_sockets_.
   void remember_socket(const Peer& peer);
-  // Extends a privacy request to all later messages with its Call-ID.
-  void apply_call_privacy(ProxiedMessage& proxied);
+  // Extends a privacy request to all later messages with its Call-ID. Returns nullptr without one.
+  PrivateCall* apply_call_privacy(ProxiedMessage& proxied);
+  void conceal_record_route(MessageEditor& response) const;
   void remove_own_routes(RouteSet& routes) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;
   [[nodiscard]] bool is_own_uri(std::string_view text) const;
@@ -57,15 +63,15 @@ class AgentRules {
 
   PhoneDecision route_downlink_request(ProxiedMessage& request) const;
   PhoneDecision route_downlink_response(ProxiedMessage& response) const;
-  [[nodiscard]] std::optional<Peer> find_response_destination(const Via& via) const;
+  [[nodiscard]] std::optional<Peer> find_response_destination(const Message& response) const;
   // For a message that matches no known socket. `named_peer` is the destination that it names.
   [[nodiscard]] std::optional<Peer> select_default_destination(
       const std::optional<Peer>& named_peer) const;
 
   AgentOptions options_;
   std::string sent_by_;
-  std::deque<PhoneSocket> phone_sockets_;           // The most recently used is first.
-  std::deque<std::size_t> private_call_id_hashes_;  // The newest is first.
+  std::deque<PhoneSocket> phone_sockets_;  // The most recently used is first.
+  std::deque<PrivateCall> private_calls_;  // The newest is first.
   bool is_connected_ = false;
 };
 
