@@ -56,6 +56,11 @@ void read_sip_table(const ConfigValue& table, GatewayConfig& config) {
       option.reject("one SIP option tag");
     }
   }
+  for (const ConfigValue& name : table["unverified_headers"].read_array()) {
+    if (!sip::is_token(config.sip.unverified_headers.emplace_back(name.read_string()))) {
+      name.reject("one header name");
+    }
+  }
 }
 
 // One name that does not resolve is no outage, so it does not keep a gateway from starting.

@@ -2,8 +2,12 @@
 
 namespace sigedge::gateway {
 
-CoreProbes::CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret)
-    : options_(options), call_id_prefix_(fmt::format("{:016x}.", secret)) {}
+CoreProbes::CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret,
+                       std::uint16_t sip_port, const GatewayWorkerId& worker)
+    : options_(options),
+      call_id_prefix_(fmt::format("{:016x}.", secret)),
+      worker_description_(fmt::format("port={};index={};count={}", sip_port, worker.worker_index,
+                                      worker.worker_count)) {}
 
 Bytes CoreProbes::make_probe(const SocketAddress& node, std::uint64_t probe_id) const {
   return copy_bytes(to_byte_view(
@@ -14,10 +18,11 @@ Bytes CoreProbes::make_probe(const SocketAddress& node, std::uint64_t probe_id) 
                   "To: <sip:{0}>\r\n"
                   "Call-ID: {5}{4:x}@{0}\r\n"
                   "CSeq: 1 OPTIONS\r\n"
+                  "Sigedge-Worker: {6}\r\n"
                   "Content-Length: 0\r\n\r\n",
                   to_string(node), sip::get_transport_parameter(options_.core_transport),
                   options_.core_transport == Transport::kTcp ? "TCP" : "UDP",
-                  options_.advertised_address, probe_id, call_id_prefix_)));
+                  options_.advertised_address, probe_id, call_id_prefix_, worker_description_)));
 }
 
 std::optional<ProbeResponse> CoreProbes::parse_response(std::string_view text) const {

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/trunk_messages.h"
 #include "sip/gateway_rules.h"
 
 namespace sigedge::gateway {
@@ -18,7 +19,8 @@ class CoreProbes {
  public:
   // `secret` starts the Call-ID of every probe. Only the core sees it, so no caller can make the
   // core relay a response that passes for one to a probe. `options` must outlive this object.
-  CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret);
+  CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret, std::uint16_t sip_port,
+             const GatewayWorkerId& worker);
 
   [[nodiscard]] Bytes make_probe(const SocketAddress& node, std::uint64_t probe_id) const;
   // Returns nothing unless `text` is a response to a probe with this secret.
@@ -27,6 +29,7 @@ class CoreProbes {
  private:
   const sip::GatewayOptions& options_;
   std::string call_id_prefix_;
+  std::string worker_description_;  // Lets the core spread its requests over the workers.
 };
 
 }  // namespace sigedge::gateway

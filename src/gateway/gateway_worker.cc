@@ -34,7 +34,7 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       relay_(random, *this, options_.id, options_.zone),
       rules_(options_.sip, std::move(key_ring), options_.id.worker_index),
       pool_(options_.sip.core_transport, *this),
-      probes_(options_.sip, options_.probe_secret),
+      probes_(options_.sip, options_.probe_secret, options_.sip_port, options_.id),
       connection_selector_(options_.core_connection_count),
       now_(now),
       last_tick_at_(now),
@@ -54,6 +54,7 @@ void GatewayWorker::set_key_ring(std::shared_ptr<const KeyRing> key_ring) {
 
 void GatewayWorker::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
+  rules_.set_revocations(revocations_);
   relay_.set_revocations(revocations_);
 }
 

@@ -43,8 +43,9 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
   if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
     return queued_cancellations_.push_back(message.key);
   }
-  sip::UplinkDecision decision =
-      rules_.route_uplink(endpoint, message.identity, text, message.phone_address);
+  sip::UplinkDecision decision = rules_.route_uplink(
+      endpoint, message.identity, text,
+      {message.phone_address, message.flow_created_at, message.certificate_tag});
   if (decision.is_forwarded() && try_detour(message, decision)) return;
   metrics_.messages.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {

@@ -19,8 +19,11 @@ LocalResponse select_failure_response(const sip::Message& request,
   const bool may_have_arrived = outcome == SendOutcome::kTimedOut;
   const bool may_use_other_flow =
       !sip::is_in_dialog(request) && (!may_have_arrived || request.method == "INVITE");
-  return {may_use_other_flow ? sip::Status{430, "Flow Failed"} : sip::kUnavailable,
-          may_have_arrived ? "timeout" : "no-flow"};
+  const std::string_view reason = may_have_arrived ? "timeout" : "no-flow";
+  if (may_use_other_flow) return {{430, "Flow Failed"}, reason};
+  // A core ends a dead phone's dialog only if its ping gets 408 or 481.
+  const bool is_ping = request.method == "OPTIONS" && sip::is_in_dialog(request);
+  return {is_ping ? sip::Status{408, "Request Timeout"} : sip::kUnavailable, reason};
 }
 
 Bytes add_timeout_tag(const sip::Message& invite) {

@@ -18,6 +18,7 @@ GatewayWorkerOptions make_worker_options(const WorkerContext& context, std::uint
           .id = {context.process_id, index, static_cast<std::uint16_t>(config.worker_count)},
           .probe_secret = context.probe_secret,
           .sip = config.sip,
+          .sip_port = config.sip_listen_address.port,
           .core_connection_count = config.core_connection_count,
           .additional_core_ips = config.additional_core_ips};
 }

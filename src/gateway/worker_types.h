@@ -20,6 +20,7 @@ struct GatewayWorkerOptions {
   GatewayWorkerId id;
   std::uint64_t probe_secret = 0;  // Random, and equal in all workers of a process.
   sip::GatewayOptions sip;
+  std::uint16_t sip_port = 0;  // On which the process listens.
   std::size_t core_connection_count = 1;
   std::vector<IpAddress> additional_core_ips;
 };

@@ -1,5 +1,9 @@
 #include "sip/dialog_contact.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
 #include "sip/tokens.h"
 
 namespace sigedge::sip {
@@ -32,6 +36,16 @@ std::string_view find_dialog_contact(const Message& message) {
   if (message.cseq_method == "REGISTER" || message.status_code >= 300) return {};
   std::string_view contacts = message.get_value(HeaderType::kContact);
   return consume_element(contacts);
+}
+
+// It searches the text, because the core may find a URI in a Contact that is malformed.
+bool has_contact_token(const Message& message) {
+  const std::string parameter = fmt::format(";{}=", kTokenUriParameter);
+  return std::ranges::any_of(message.headers, [&](const Header& header) {
+    return header.type == HeaderType::kContact &&
+           absl::AsciiStrToLower(unescape_uri_text(header.value)).find(parameter) !=
+               std::string::npos;
+  });
 }
 
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token) {

@@ -17,6 +17,7 @@ namespace sigedge::sip {
 // Returns the Contact with which the sender names itself in a dialog, or an empty view.
 std::string_view find_dialog_contact(const Message& message);
 
+bool has_contact_token(const Message& message);
 // Changes `contact` only if its host is under .invalid.
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token);
 // Replaces `contact` with an anonymous URI, whose private token contains the original one.

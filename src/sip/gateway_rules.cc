@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
-#include "base/phone_uri.h"
+#include "sip/binding_owner.h"
 #include "sip/dialog_contact.h"
 #include "sip/phone_syntax.h"
 #include "sip/privacy.h"
+#include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
 namespace {
 
 constexpr Status kForbidden = {403, "Invalid Route Token"};
-constexpr std::string_view kOwnHeaderPrefix = "Sigedge-";
 // Parameters of the gateway's Via toward the phone, which return in the phone's responses.
 constexpr std::string_view kListTagParameter = "list";
 constexpr std::string_view kPrivateParameter = "private";
@@ -29,32 +29,30 @@ std::string get_uri_token(const std::optional<Uri>& uri) {
   return uri ? unescape_uri_text(uri->user) : std::string();
 }
 
-bool contains_ignoring_case(const auto& candidates, std::string_view text) {
-  return std::ranges::any_of(candidates, [text](std::string_view candidate) {
-    return is_equal_ignoring_case(candidate, text);
-  });
+// For a phone's message. The token may be any endpoint's.
+std::optional<TokenContent> read_uri_token(const KeyRing& key_ring, const std::optional<Uri>& uri) {
+  const std::string token = get_uri_token(uri);
+  if (token.empty()) return std::nullopt;
+  // The sender is authenticated, so a token that names it in the clear needs no verification.
+  const auto named_endpoint = decode_endpoint_token(token);
+  return named_endpoint ? TokenContent{*named_endpoint} : verify_token(key_ring, token);
 }
 
-// Removes the headers that the core believes because they come from a gateway.
-void remove_trusted_headers(MessageEditor& editor) {
-  using enum HeaderType;
-  const Message& message = editor.get_message();
-  for (const Header& header : message.headers) {
-    if (message.status_code == kUnavailable.code && header.line == kPhoneSilentHeader) continue;
-    if (header.type == kAssertedIdentity || header.type == kPreferredIdentity ||
-        header.type == kRemotePartyId || header.type == kPath ||
-        is_equal_ignoring_case(header.name.substr(0, kOwnHeaderPrefix.size()), kOwnHeaderPrefix)) {
-      editor.remove_text(header.line);
-    }
-  }
+void replace_status_line(MessageEditor& editor, std::string_view line) {
+  const std::string_view text = editor.get_message().text;
+  editor.replace_text(text.substr(0, text.find(kCrlf)), {line});
 }
 
-// A core takes 503 to mean that the gateway is unavailable to all (RFC 3261 section 16.7, step 6).
-void replace_service_unavailable(MessageEditor& editor) {
+void replace_misleading_status(MessageEditor& editor) {
   const Message& response = editor.get_message();
+  // A core ends a dead phone's dialog only if its ping gets 408 or 481.
+  if (response.status_code == kUnavailable.code && response.cseq_method == "OPTIONS" &&
+      std::ranges::count(response.headers, kPhoneSilentHeader, &Header::line) > 0) {
+    replace_status_line(editor, "SIP/2.0 408 Request Timeout");
+  }
+  // It takes 503 to mean that the gateway is unavailable to all (RFC 3261 section 16.7, step 6).
   if (response.status_code != 503) return;
-  editor.replace_text(response.text.substr(0, response.text.find(kCrlf)),
-                      {"SIP/2.0 500 Server Internal Error"});
+  replace_status_line(editor, "SIP/2.0 500 Server Internal Error");
   for (const Header& header : response.headers) {
     if (is_equal_ignoring_case(header.name, "Retry-After")) editor.remove_text(header.line);
   }
@@ -71,6 +69,7 @@ GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing
                     std::string(get_transport_parameter(options_.core_transport))) {}
 
 void GatewayRules::advance_time(MonotonicTime now) {
+  invite_recipients_.advance_time(now);
   // At the first call, this process may have just replaced such a gateway.
   if (!legacy_deadline_ || is_legacy_gateway_present_) {
     legacy_deadline_ = now + kLegacyTransactionLifetime;
@@ -79,8 +78,7 @@ void GatewayRules::advance_time(MonotonicTime now) {
 }
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                          std::string_view text,
-                                          const std::optional<SocketAddress>& phone_address) const {
+                                          std::string_view text, const FlowDetails& flow) const {
   ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
   const Message& message = proxied.get_message();
   if (message.is_request() && !is_legacy_gateway_present_ && has_anonymous_sender(message)) {
@@ -92,12 +90,25 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
     return {proxied.answer_message(Outcome::kMalformed, {400, error})};
   }
 
-  remove_trusted_headers(proxied.get_editor());
-  proxied.get_editor().add_header(
-      HeaderType::kAssertedIdentity,
-      {"<", make_identity_uri(identity, options_.identity_domain), ">"});
-  if (phone_address && needs_phone_address(text)) {
-    proxied.get_editor().add_header(HeaderType::kPhoneAddress, {to_string(*phone_address)});
+  MessageEditor& editor = proxied.get_editor();
+  const std::string identity_uri = make_identity_uri(identity, options_.identity_domain);
+  remove_trusted_headers(editor, identity_uri, options_.unverified_headers);
+  editor.add_header(HeaderType::kAssertedIdentity, {"<", identity_uri, ">"});
+  if (flow.phone_address && needs_phone_address(text)) {
+    editor.add_header(HeaderType::kPhoneAddress, {to_string(*flow.phone_address)});
+  }
+  if (message.method == "REGISTER") {
+    // Requests for such a binding would reach another phone, even after this one is revoked.
+    if (has_contact_token(message)) {
+      return {proxied.answer_message(Outcome::kInvalidRoute, {403, "Contact Has A Token"})};
+    }
+    const std::string uri =
+        fmt::format("sip:{}@{}", make_endpoint_token(*key_ring_, endpoint), own_location_);
+    editor.add_header(HeaderType::kPath,
+                      {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
+    if (!contains_ignoring_case(message.get_tokens(HeaderType::kSupported), "path")) {
+      editor.prepend_header(HeaderType::kSupported, {"path"});
+    }
   }
   return message.is_request() ? route_uplink_request(endpoint, proxied)
                               : route_uplink_response(endpoint, proxied);
@@ -110,7 +121,7 @@ bool GatewayRules::needs_phone_address(std::string_view text) const {
   return is_request && (options_.reports_address_in_all_requests || method == "REGISTER");
 }
 
-DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& frame) const {
+DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& frame) {
   ProxiedMessage proxied(frame);
   const Message& message = proxied.get_message();
   const ReturnPath return_path{get_response_destination(source, message.top_via),
@@ -163,7 +174,12 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
                                                   ProxiedMessage& request) const {
   if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   RouteSet& routes = request.get_routes();
-  const auto dialog = consume_dialog_route(endpoint, routes);
+  const Message& message = request.get_message();
+  const bool requests_privacy = is_privacy_requested(message);
+  // The callee writes an anonymous caller's route set. If the token's owner mattered, it could
+  // insert a suspect's token, and see whether the ACK arrives.
+  const auto dialog =
+      consume_dialog_route(requests_privacy ? std::nullopt : std::optional(endpoint), routes);
   if (!dialog) {
     const auto route = routes.get_entry(0);
     if (route && is_advertised_address(route->host_port)) {
@@ -177,18 +193,11 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
     append_parts(next_hop, {route->host_port.host, ":", std::to_string(route->host_port.port)});
   }
 
-  const Message& message = request.get_message();
-  MessageEditor& editor = request.get_editor();
-  const bool is_private = (dialog && dialog->is_private) || is_privacy_requested(message);
-  edit_sender_headers(endpoint, editor, is_private);
-  const bool is_register = message.method == "REGISTER";
-  const std::string token = make_token(endpoint, message, is_private && !is_register);
-  if (is_register) {
-    editor.add_header(HeaderType::kPath, {"<sip:", token, "@", own_location_, ";lr;ob>"});
-    if (!contains_ignoring_case(message.get_tokens(HeaderType::kSupported), "path")) {
-      editor.prepend_header(HeaderType::kSupported, {"path"});
-    }
-  } else if (request.can_create_dialog()) {
+  const bool is_private = requests_privacy || (dialog && dialog->is_private);
+  edit_sender_headers(endpoint, request.get_editor(), is_private);
+  const std::string token =
+      make_token(endpoint, message, is_private && message.method != "REGISTER");
+  if (request.can_create_dialog()) {
     request.add_record_route(token, options_.advertised_address, options_.core_transport);
   }
   // Gateways share the advertised address, so only the source port identifies this one.
@@ -207,18 +216,19 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
   if (!return_path) return {{Outcome::kInvalidRoute}};
 
   MessageEditor& editor = response.get_editor();
-  replace_service_unavailable(editor);
+  replace_misleading_status(editor);
   const bool is_private = find_parameter(message.top_via.parameters, kPrivateParameter) ||
                           is_privacy_requested(message);
   edit_sender_headers(endpoint, editor, is_private);
   if (is_private) {
     // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
-    const std::string token = make_token(endpoint, message, is_private);
-    for (const std::string_view entry : message.get_elements(HeaderType::kRecordRoute)) {
+    // This gateway's entry is the first with a token. As in a request, its owner must not matter.
+    const auto entries = message.get_elements(HeaderType::kRecordRoute, kMaxSkippedRouteCount + 1);
+    for (const std::string_view entry : entries) {
       const auto uri = parse_uri(parse_name_address(entry).uri);
-      if (decode_endpoint_token(get_uri_token(uri)) == endpoint) {
-        editor.replace_text(uri->user, {token});
-      }
+      if (!read_uri_token(*key_ring_, uri)) continue;
+      editor.replace_text(uri->user, {make_token(endpoint, message, is_private)});
+      break;
     }
   }
   Decision decision = response.forward_message(SIZE_MAX);
@@ -231,28 +241,22 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
   return {std::move(decision), return_path};
 }
 
-std::optional<TokenContent> GatewayRules::consume_dialog_route(const EndpointId& endpoint,
-                                                               RouteSet& routes) const {
-  auto content = find_own_token(endpoint, parse_uri(routes.get_target()));
+std::optional<TokenContent> GatewayRules::consume_dialog_route(
+    const std::optional<EndpointId>& owner, RouteSet& routes) const {
+  const auto find_token = [&](const std::optional<Uri>& uri) {
+    auto content = read_uri_token(*key_ring_, uri);
+    if (content && owner && content->endpoint != owner) content.reset();
+    return content;
+  };
+  auto content = find_token(parse_uri(routes.get_target()));
   if (content && routes.restore_target()) return content;
   // Earlier entries are on the phone's side, such as a host name for the agent.
   for (std::size_t index = 0; index <= kMaxSkippedRouteCount; ++index) {
-    content = find_own_token(endpoint, routes.get_entry(index));
+    content = find_token(routes.get_entry(index));
     if (!content) continue;
     routes.remove_first_entries(index + 1);
     break;
   }
-  return content;
-}
-
-std::optional<TokenContent> GatewayRules::find_own_token(const EndpointId& endpoint,
-                                                         const std::optional<Uri>& uri) const {
-  const std::string token = get_uri_token(uri);
-  if (token.empty()) return std::nullopt;
-  // The sender is authenticated, so a token that names it in the clear needs no verification.
-  const auto named_endpoint = decode_endpoint_token(token);
-  auto content = named_endpoint ? TokenContent{*named_endpoint} : verify_token(*key_ring_, token);
-  if (content && content->endpoint != endpoint) content.reset();
   return content;
 }
 
@@ -291,16 +295,29 @@ void GatewayRules::edit_sender_headers(const EndpointId& endpoint, MessageEditor
 }
 
 DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_path,
-                                                      ProxiedMessage& request) const {
+                                                      ProxiedMessage& request) {
   if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   const Message& message = request.get_message();
-  const auto recipient = consume_recipient(request.get_routes());
+  auto recipient = consume_recipient(request.get_routes());
+  if (!recipient && (message.method == "CANCEL" || message.method == "ACK")) {
+    if (const auto endpoint = invite_recipients_.find_recipient(message)) {
+      recipient = Recipient{.content = {*endpoint}};
+    }
+  }
   if (!recipient) {
     const bool is_probe = message.method == "OPTIONS" &&
                           get_uri_token(request.get_routes().get_entry(0)).empty() &&
                           get_uri_token(parse_uri(message.request_uri)).empty();
     return {is_probe ? request.answer_message(Outcome::kLocal, probe_status_)
                      : request.answer_message(Outcome::kInvalidRoute, kForbidden)};
+  }
+  if (recipient->binding_route) {
+    if (revocations_ && has_revoked_owner(*recipient->binding_route, *revocations_)) {
+      return {request.answer_message(Outcome::kUnreachable, {430, "Flow Failed"},
+                                     make_reason_header("revoked"))};
+    }
+    if (message.method == "INVITE")
+      invite_recipients_.add_invite(message, recipient->content.endpoint);
   }
 
   if (request.can_create_dialog()) {
@@ -345,6 +362,11 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
   auto recipient = verify_recipient(get_uri_token(route));
   if (recipient) {
     routes.remove_first_entries(1);
+    if (is_binding_route(*route)) {
+      // The phone wrote this target, so a token in it selects nothing.
+      recipient->binding_route = route;
+      return recipient;
+    }
   } else {
     // A strict router puts the gateway's Record-Route URI in the request line.
     recipient = verify_recipient(get_uri_token(parse_uri(routes.get_target())));
@@ -363,18 +385,6 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
 
 bool GatewayRules::is_advertised_address(const HostPort& host_port) const {
   return parse_host_port(options_.advertised_address) == host_port;
-}
-
-std::string make_identity_uri(std::string_view identity, std::string_view default_domain) {
-  if (has_phone_uri_scheme(identity)) return escape_uri_text(identity, "-_.!~*'()+%:@;=[]");
-  const std::size_t at_index = identity.rfind('@');
-  const std::string_view suffix = identity.substr(at_index + 1);
-  const bool has_host = at_index != std::string_view::npos && at_index > 0 && !suffix.empty() &&
-                        parse_host_port(suffix).value_or(HostPort{}).host == suffix;
-  return fmt::format(
-      "sip:{}@{}",
-      escape_uri_text(has_host ? identity.substr(0, at_index) : identity, "-_.!~*'()+"),
-      has_host ? suffix : default_domain);
 }
 
 }  // namespace sigedge::sip

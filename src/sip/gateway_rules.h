@@ -7,8 +7,11 @@
 #include "base/time.h"
 #include "crypto/key_ring.h"
 #include "protocol/identifiers.h"
+#include "protocol/revocations.h"
+#include "sip/invite_recipients.h"
 #include "sip/proxied_message.h"
 #include "sip/tokens.h"
+#include "sip/trusted_headers.h"
 
 namespace sigedge::sip {
 
@@ -22,10 +25,19 @@ struct GatewayOptions {
   std::size_t max_core_message_size = kMaxMessageSize;
   // The option tags that Proxy-Require may list in addition to "privacy".
   std::vector<std::string> proxy_require_options;
+  // Headers such as Diversion that the core checks itself, so that they may name other users.
+  std::vector<std::string> unverified_headers;
   // Adds Sigedge-Phone-Address to every request instead of only to REGISTER, so that the core knows
   // the address at the time of a call. Off, because a core that does not remove the header would
   // relay it to outside callees (journal/0133-phone-address.md).
   bool reports_address_in_all_requests = false;
+};
+
+// What the phone's proxy reports with a message. An older proxy omits fields.
+struct FlowDetails {
+  std::optional<SocketAddress> phone_address;  // The validated one.
+  std::optional<ClusterTime> created_at;
+  std::optional<std::uint32_t> certificate_tag;
 };
 
 // A forwarded request goes to the configured core, and a forwarded response along `return_path`.
@@ -49,6 +61,9 @@ class GatewayRules {
                std::uint8_t worker_index = 0);
 
   void set_key_ring(std::shared_ptr<const KeyRing> key_ring) { key_ring_ = std::move(key_ring); }
+  void set_revocations(std::shared_ptr<const Revocations> revocations) {
+    revocations_ = std::move(revocations);
+  }
   // Selects the response to the core's OPTIONS probes.
   void set_probe_status(Status status) { probe_status_ = status; }
 
@@ -58,14 +73,14 @@ class GatewayRules {
   // of such a gateway can be in progress.
   void advance_time(MonotonicTime now);
 
-  // Only `text` is untrusted. `phone_address` is the one that the phone's proxy has validated.
-  [[nodiscard]] UplinkDecision route_uplink(
-      const EndpointId& endpoint, std::string_view identity, std::string_view text,
-      const std::optional<SocketAddress>& phone_address = {}) const;
+  // Only `text` is untrusted.
+  [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
+                                            std::string_view text,
+                                            const FlowDetails& flow = {}) const;
   // Returns whether route_uplink() would report the phone's address in `text`.
   [[nodiscard]] bool needs_phone_address(std::string_view text) const;
   // The caller has checked that `source` belongs to the core.
-  [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame) const;
+  [[nodiscard]] DownlinkDecision route_downlink(const Peer& source, const Frame& frame);
 
   // Returns the response, if any, to a message that route_downlink() forwarded.
   static std::optional<UplinkDecision> answer_undelivered_downlink(
@@ -75,17 +90,17 @@ class GatewayRules {
   struct Recipient {
     std::string token;
     TokenContent content;
+    std::optional<Uri> binding_route;  // Set if the token is from a Path.
   };
 
   [[nodiscard]] std::optional<Decision> check_proxy_require(const ProxiedMessage& request) const;
 
   UplinkDecision route_uplink_request(const EndpointId& endpoint, ProxiedMessage& request) const;
   UplinkDecision route_uplink_response(const EndpointId& endpoint, ProxiedMessage& response) const;
-  // Removes the entries up to the one with a token of `endpoint`, and returns its content.
-  std::optional<TokenContent> consume_dialog_route(const EndpointId& endpoint,
+  // Removes the entries up to the first with a token, and returns its content. If `owner` is set,
+  // only its tokens count.
+  std::optional<TokenContent> consume_dialog_route(const std::optional<EndpointId>& owner,
                                                    RouteSet& routes) const;
-  [[nodiscard]] std::optional<TokenContent> find_own_token(const EndpointId& endpoint,
-                                                           const std::optional<Uri>& uri) const;
   [[nodiscard]] std::optional<ReturnPath> authenticate_response(const EndpointId& endpoint,
                                                                 const Message& response) const;
   [[nodiscard]] std::string make_token(const EndpointId& endpoint, const Message& message,
@@ -94,8 +109,7 @@ class GatewayRules {
   void edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
                            bool is_private) const;
 
-  DownlinkDecision route_downlink_request(const ReturnPath& return_path,
-                                          ProxiedMessage& request) const;
+  DownlinkDecision route_downlink_request(const ReturnPath& return_path, ProxiedMessage& request);
   DownlinkDecision route_downlink_response(ProxiedMessage& response) const;
   // Removes the tokens that select the phone from `routes`.
   std::optional<Recipient> consume_recipient(RouteSet& routes) const;
@@ -103,6 +117,8 @@ class GatewayRules {
 
   GatewayOptions options_;
   std::shared_ptr<const KeyRing> key_ring_;
+  std::shared_ptr<const Revocations> revocations_;  // May be null.
+  InviteRecipients invite_recipients_;
   std::uint8_t worker_index_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
   bool is_legacy_gateway_present_ = false;
@@ -110,9 +126,5 @@ class GatewayRules {
   std::optional<MonotonicTime> legacy_deadline_;
   Status probe_status_ = {200, "OK"};
 };
-
-// Returns the URI for P-Asserted-Identity. `identity` is a sip, sips or tel URI, USER@HOST, or any
-// text, which becomes a user at `default_domain`. Characters that could end the URI are escaped.
-std::string make_identity_uri(std::string_view identity, std::string_view default_domain);
 
 }  // namespace sigedge::sip

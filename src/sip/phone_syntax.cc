@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxHeaderCount = 1024;
 constexpr std::size_t kMaxViaCount = 128;
 constexpr std::size_t kMaxParameterCount = 32;
+// A core uses the method in the keys of its tables.
+constexpr std::size_t kMaxMethodSize = 64;
 
 bool contains_any(std::string_view text, std::string_view characters) {
   return std::ranges::any_of(characters,
@@ -55,13 +57,6 @@ bool is_display_name(std::string_view text) {
   return index == text.size() - 1;
 }
 
-bool is_single_address(std::string_view value) {
-  const NameAddress address = parse_name_address(value);
-  if (!is_absolute_uri(address.uri) || !is_parameter_list(address.parameters, "tag")) return false;
-  if (address.uri.data() == value.data()) return !contains_any(address.uri, ",");
-  return is_display_name(trim_whitespace({value.data(), address.uri.data() - 1}));
-}
-
 bool has_unescaped_nul(std::string_view text) {
   for (std::size_t index = text.find('\0'); index != text.npos;
        index = text.find('\0', index + 1)) {
@@ -88,13 +83,24 @@ std::string_view find_method_error(std::string_view method) {
 
 }  // namespace
 
+bool is_single_address(std::string_view value) {
+  const NameAddress address = parse_name_address(value);
+  if (!is_absolute_uri(address.uri) || !is_parameter_list(address.parameters, "tag")) return false;
+  // A core that copies a tag drops its quotes.
+  if (get_parameter_value(address.parameters, "tag").starts_with('"')) return false;
+  if (address.uri.data() == value.data()) return !contains_any(address.uri, ",");
+  return is_display_name(trim_whitespace({value.data(), address.uri.data() - 1}));
+}
+
 std::string_view find_phone_syntax_error(const Message& message) {
   if (message.headers.size() > kMaxHeaderCount) return "More Than 1024 Headers";
   if (has_unescaped_nul(message.text.substr(0, message.text.size() - message.body.size()))) {
     return "NUL In Header Section";
   }
   if (!is_single_address(message.get_value(HeaderType::kTo))) return "Malformed To";
-  if (!is_token(message.cseq_method)) return "Malformed CSeq";
+  if (!is_token(message.cseq_method) || message.cseq_method.size() > kMaxMethodSize) {
+    return "Malformed CSeq";
+  }
   if (!message.is_request()) return {};
   if (!is_single_address(message.get_value(HeaderType::kFrom))) return "Malformed From";
   if (!is_absolute_uri(message.request_uri)) return "Malformed Request-URI";

@@ -7,8 +7,11 @@
 
 namespace sigedge::sip {
 
-// Each function requires a message in canonical form. It returns a reason phrase, or an empty view
-// if it finds no error.
+// Returns whether every parser finds the same one URI, and the same tag, in `value`.
+bool is_single_address(std::string_view value);
+
+// Each function below requires a message in canonical form. It returns a reason phrase, or an empty
+// view if it finds no error.
 
 // Checks all that the phone has written: of a response, not the Vias that it has copied.
 std::string_view find_phone_syntax_error(const Message& message);

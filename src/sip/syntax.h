@@ -25,11 +25,15 @@ inline bool is_equal_ignoring_case(std::string_view left, std::string_view right
          (left == right || strncasecmp(left.data(), right.data(), left.size()) == 0);
 }
 
-inline bool is_any_ignoring_case(std::string_view text, TextParts candidates) {
+bool contains_ignoring_case(const auto& candidates, std::string_view text) {
   for (const std::string_view candidate : candidates) {
     if (is_equal_ignoring_case(text, candidate)) return true;
   }
   return false;
+}
+
+inline bool is_any_ignoring_case(std::string_view text, TextParts candidates) {
+  return contains_ignoring_case(candidates, text);
 }
 
 // Whitespace includes the line terminators of folded lines.

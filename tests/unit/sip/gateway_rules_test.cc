@@ -2,11 +2,9 @@
 
 #include <random>
 
-#include "sip/agent_rules.h"
-#include "sip/contact_alias.h"
 #include "sip/gateway_rules.h"
 #include "sip/tokens.h"
-#include "unit/sip/test_messages.h"
+#include "unit/sip/rules_helpers.h"
 
 namespace sigedge::sip {
 namespace {
@@ -16,36 +14,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
-
-Peer make_peer(std::string_view address, Transport transport = Transport::kUdp) {
-  return {*parse_socket_address(address), transport};
-}
-
-SecretKey make_key(std::uint8_t seed) { return SecretKey(ByteArray<32>{seed}); }
-
-// The first key is active.
-std::shared_ptr<const KeyRing> make_key_ring(const std::vector<std::uint8_t>& key_ids) {
-  std::vector<ClusterKey> keys;
-  keys.reserve(key_ids.size());
-  for (const std::uint8_t key_id : key_ids) keys.push_back({key_id, make_key(key_id)});
-  return std::make_shared<KeyRing>(*KeyRing::create(keys, key_ids.front()));
-}
-
-std::vector<std::string> get_elements(const Decision& decision, HeaderType type) {
-  const auto elements = parse_message(to_string_view(decision.message)).get_elements(type);
-  return {elements.begin(), elements.end()};
-}
-
-std::uint32_t get_status_code(const Decision& decision) {
-  return parse_message(to_string_view(decision.message)).status_code;
-}
-
-std::string answer_request(const Decision& request, std::uint32_t status_code = 200,
-                           const std::string& headers = "") {
-  const Bytes response =
-      make_response(parse_message(to_string_view(request.message)), {status_code, "Reason"}, "2");
-  return replace_once(copy_text(response), "Content-Length", headers + "Content-Length");
-}
 
 class GatewayRulesTest : public testing::Test {
  protected:
@@ -249,6 +217,8 @@ TEST_F(GatewayRulesTest, RejectsRequestThatTheCoreCouldReadDifferently) {
       {{.via = via + repeat_text(";x", 32)}, "Malformed Via"},
       {{.via = via + repeat_text("," + via, 128)}, "More Than 128 Vias"},
       {{.to = "<sip:b@h>;tag=1;tag=2"}, "Malformed To"},
+      {{.to = "<sip:b@h>;tag=\"1, <sip:c@h>\""}, "Malformed To"},
+      {{.method = std::string(65, 'X')}, "Malformed CSeq"},
       {{.to = "<sip:b@h> <sip:c@h>"}, "Malformed To"},
       {{.headers = std::string("X: \0\r\n", 6)}, "NUL In Header Section"},
       {{.headers = repeat_text("X:\r\n", 1024)}, "More Than 1024 Headers"},
@@ -391,7 +361,7 @@ TEST_F(GatewayRulesTest, ReportsOnlyTheValidatedPhoneAddressAndOnlyToTheCore) {
   const auto get_addresses = [&](const std::string& method) {
     return get_elements(
         rules_.route_uplink(alice_, "alice", make_request({.method = method, .headers = header}),
-                            *parse_socket_address("[2001:db8::7]:4000")),
+                            {*parse_socket_address("[2001:db8::7]:4000")}),
         kPhoneAddress);
   };
   EXPECT_THAT(get_addresses("REGISTER"), ElementsAre("[2001:db8::7]:4000"));
@@ -428,111 +398,98 @@ TEST_F(GatewayRulesTest, ConvertsBetweenStrictAndLooseRouting) {
   EXPECT_EQ(decision.next_hop, "next:5060");
 }
 
-class AgentRulesTest : public testing::Test {
- protected:
-  PhoneDecision send_uplink(const std::string& text) {
-    return rules_.route_uplink(phone_, {FrameType::kMessage, text});
+TEST_F(GatewayRulesTest, PassesAttributionHeadersOnlyIfTheyNameTheSender) {
+  const auto is_passed = [this](const std::string& header, const std::string& method = "INVITE") {
+    const auto decision = send_uplink(make_request({.method = method, .headers = header + "\r\n"}));
+    return copy_text(decision.message).find(header) != std::string::npos;
+  };
+  for (const std::string name : {"Diversion", "history-info", "P-Charge-Info"}) {
+    EXPECT_TRUE(is_passed(name + ": <sip:alice@Example.net;user=phone>;index=1"));
+    EXPECT_FALSE(is_passed(name + ": <sip:bob@example.net>"));
+    EXPECT_FALSE(is_passed(name + ": <sip:alice@example.net>, <tel:+15550100>"));
+    EXPECT_FALSE(is_passed(name + ": <sip:alice@example.net> <sip:bob@example.net>"));
   }
-  PhoneDecision send_register(const std::string& contact_uri) {
-    return send_uplink(
-        make_request({.method = "REGISTER", .headers = "Contact: <" + contact_uri + ">\r\n"}));
-  }
-  static std::string get_contact_uri(const Decision& decision) {
-    return std::string(parse_name_address(get_elements(decision, kContact).at(0)).uri);
-  }
-
-  const AgentOptions options_{*parse_socket_address("127.0.0.1:5060"), make_key(1)};
-  AgentRules rules_{options_};
-  Peer phone_ = make_peer("127.0.0.1:5070");
-};
-
-TEST_F(AgentRulesTest, RespondsToTheSourceRegardlessOfVia) {
-  phone_ = make_peer("127.0.0.1:40000", Transport::kTcp);
-  const PhoneDecision request =
-      send_uplink(make_request({.via = "SIP/2.0/UDP h;rport;branch=b;received=192.0.2.1"}));
-  EXPECT_THAT(get_elements(request, kVia),
-              ElementsAre("SIP/2.0/UDP h;branch=b;received=127.0.0.1;rport=40000"));
-  EXPECT_THAT(get_elements(request, kRecordRoute),
-              ElementsAre("<sip:127.0.0.1:5060;transport=tcp;lr>"));
-  const std::string response = answer_request(request);
-  EXPECT_EQ(rules_.route_downlink(response).phone, phone_);
-  EXPECT_EQ(rules_.route_downlink(replace_once(response, "40000", "25")).phone, phone_);
+  EXPECT_FALSE(is_passed("P-Served-User: <sip:alice@example.net>"));
+  EXPECT_FALSE(is_passed("b: <sip:bob@example.net>", "REFER"));
+  EXPECT_TRUE(is_passed("b: <sip:bob@example.net>"));
+  rules_ = GatewayRules({.advertised_address = "edge.test", .unverified_headers = {"diversion"}},
+                        key_ring_);
+  EXPECT_TRUE(is_passed("Diversion: <sip:bob@example.net>"));
 }
 
-TEST_F(AgentRulesTest, KeepsThePeersRouteWithAnEqualAddress) {
-  const PhoneDecision request = send_uplink(
-      make_request({.headers = "Route: <sip:127.0.0.1;lr>,<sip:h;lr>,<sip:127.0.0.1;lr>\r\n"}));
-  EXPECT_THAT(get_elements(request, kRoute), ElementsAre("<sip:h;lr>", "<sip:127.0.0.1;lr>"));
+TEST_F(GatewayRulesTest, AnonymousRequestDoesNotShowWhoseTokenIsInItsRoute) {
+  const auto send_ack = [this](const std::string& token) {
+    return send_uplink(make_request({.method = "ACK",
+                                     .to = "sip:b@h;tag=2",
+                                     .headers = "Privacy: id\r\nRoute: <sip:" + token +
+                                                "@edge.test;lr>, <sip:core;lr>\r\n"}))
+        .message;
+  };
+  const Bytes expected_ack = send_ack(make_endpoint_token(*key_ring_, alice_));
+  EXPECT_THAT(expected_ack, Not(IsEmpty()));
+  EXPECT_EQ(send_ack(make_endpoint_token(*key_ring_, bob_)), expected_ack);
+  EXPECT_EQ(send_ack(make_private_token(*key_ring_, bob_, "earlier call")), expected_ack);
 }
 
-TEST_F(AgentRulesTest, RestoresOnlyItsOwnContactInRegisterResponse) {
-  const PhoneDecision request = send_register("sip:a@127.0.0.1:5070");
-  const std::string other_contact =
-      "<sip:a@" + make_host_alias(make_key(2), {"127.0.0.1", 5070}).value() + ":5070>";
-  const std::string contacts = "m: <" + get_contact_uri(request) + ">," + other_contact + "\r\n";
-  EXPECT_THAT(get_elements(rules_.route_downlink(answer_request(request, 200, contacts)), kContact),
-              ElementsAre("<sip:a@127.0.0.1:5070>", other_contact));
+TEST_F(GatewayRulesTest, AnonymousResponseDoesNotShowWhoseTokenIsInItsRecordRoute) {
+  const auto decision =
+      send_uplink(answer_request(send_downlink(make_request(make_downlink_parts())), 200,
+                                 fmt::format("Privacy: id\r\nRecord-Route: {0}, {0}, {1}\r\n",
+                                             make_route(alice_), make_route(bob_))));
+  EXPECT_THAT(get_elements(decision, kRecordRoute),
+              ElementsAre(Not(make_route(alice_)), make_route(alice_), make_route(bob_)));
 }
 
-TEST_F(AgentRulesTest, DeliversToRegisteredContactAfterRestart) {
-  const std::string contact_uri = "sip:a@[::1]:5070;transport=tcp";
-  const std::string alias_uri = get_contact_uri(send_register(contact_uri));
-  const auto decision = AgentRules(options_).route_downlink(make_request({.uri = alias_uri}));
-  EXPECT_EQ(decision.phone, make_peer("[::1]:5070", Transport::kTcp));
-  EXPECT_EQ(parse_message(to_string_view(decision.message)).request_uri, contact_uri);
+TEST_F(GatewayRulesTest, BindingCannotSelectAnotherPhone) {
+  const std::string uri = "sip:a@h;edge=" + make_private_token(*key_ring_, bob_, "1", "sip:bob@h");
+  EXPECT_EQ(
+      get_status_code(send_uplink(make_request(
+          {.method = "REGISTER", .headers = "m: <" + replace_once(uri, ";e", ";%45") + ">\r\n"}))),
+      403);
+  const std::string route = replace_once(make_route(alice_), ">", ";ob>");
+  const auto decision =
+      send_downlink(make_request({.uri = uri, .headers = "Route: " + route + "\r\n"}));
+  EXPECT_EQ(decision.endpoint, alice_);
+  EXPECT_THAT(copy_text(decision.message), Not(HasSubstr("sip:bob@h")));
 }
 
-TEST_F(AgentRulesTest, Answers480InsteadOfSendingToAnUnverifiedAddress) {
-  const std::string alias_uri = get_contact_uri(send_register("sip:a@127.0.0.1:5070"));
-  for (const std::string& uri :
-       {std::string("sip:a@127.0.0.1:25"), replace_once(alias_uri, ":5070", ":25"),
-        get_contact_uri(send_register("sip:a@192.0.2.1"))}) {
-    EXPECT_EQ(get_status_code(AgentRules(options_).route_downlink(make_request({.uri = uri}))),
-              480);
-  }
+TEST_F(GatewayRulesTest, RefusesOnlyTheBindingsOfRevokedDevices) {
+  Revocations revocations;
+  revocations.revoked_until["alice@example.net"] = ClusterTime(100s);
+  revocations.revoked_serials["alice@example.net"] = {"0A"};
+  rules_.set_revocations(std::make_shared<Revocations>(revocations));
+  const auto call_binding = [this](Duration flow_time, std::string_view serial) {
+    const auto registration =
+        rules_.route_uplink(alice_, "sip:alice@example.net", make_request({.method = "REGISTER"}),
+                            {{}, ClusterTime(flow_time), make_certificate_tag(serial)});
+    return send_downlink(
+        make_request({.headers = "Route: " + get_elements(registration, kPath).at(0) + "\r\n"}));
+  };
+  EXPECT_TRUE(call_binding(200s, "0B").is_forwarded());
+  EXPECT_EQ(get_status_code(call_binding(50s, "0B")), 430);
+  EXPECT_THAT(copy_text(call_binding(200s, "0A").message), HasSubstr("Sigedge-Reason: revoked"));
 }
 
-TEST_F(AgentRulesTest, ReplacesContactOfSuccessButNotOfRedirection) {
-  send_register("sip:a@127.0.0.1:5070");
-  const PhoneDecision request = rules_.route_downlink(make_request());
-  const std::string contact = "Contact: <sip:c@127.0.0.1>\r\n";
-  EXPECT_THAT(get_contact_uri(send_uplink(answer_request(request, 200, contact))),
-              testing::EndsWith(".invalid"));
-  EXPECT_EQ(get_contact_uri(send_uplink(answer_request(request, 302, contact))), "sip:c@127.0.0.1");
+TEST_F(GatewayRulesTest, RoutesCancelWithoutRouteWhileItsInviteCanRing) {
+  const std::string route = replace_once(make_route(alice_), ">", ";ob>");
+  send_downlink(make_request({.headers = "Route: " + route + "\r\n"}));
+  const std::string cancel = make_request({.method = "CANCEL"});
+  rules_.advance_time(MonotonicTime(1s));
+  rules_.advance_time(MonotonicTime(190s));
+  EXPECT_EQ(send_downlink(cancel).endpoint, alice_);
+  EXPECT_EQ(get_status_code(send_downlink(replace_once(cancel, "bKphone", "bKother"))), 403);
+  rules_.advance_time(MonotonicTime(400s));
+  EXPECT_EQ(get_status_code(send_downlink(cancel)), 403);
 }
 
-TEST_F(AgentRulesTest, RespondsToTheViaPortUnlessThePhoneAsksForRportOrIsBehindNat) {
-  phone_ = make_peer("127.0.0.1:40000");
-  for (const auto& [sent_by, expected_port] :
-       std::vector<std::pair<std::string, int>>{{"127.0.0.1:5070", 5070},
-                                                {"phone.test", 5060},
-                                                {"127.0.0.1:5070;rport", 40000},
-                                                {"10.0.0.2:5070", 40000}}) {
-    const PhoneDecision request = send_uplink(make_request({.via = "SIP/2.0/UDP " + sent_by}));
-    EXPECT_EQ(request.phone.address.port, expected_port);
-    EXPECT_EQ(rules_.route_downlink(answer_request(request)).phone, request.phone);
-  }
-}
-
-TEST_F(AgentRulesTest, ConnectsToTheViaPortAfterTheRequestsConnectionHasClosed) {
-  phone_ = make_peer("127.0.0.1:40000", Transport::kTcp);
-  const PhoneDecision request = send_uplink(make_request({.via = "SIP/2.0/TCP h:5070;branch=b"}));
-  rules_.forget_socket(phone_);
-  EXPECT_EQ(rules_.route_downlink(answer_request(request)).phone,
-            make_peer("127.0.0.1:5070", Transport::kTcp));
-}
-
-TEST_F(AgentRulesTest, ExtendsPrivacyToTheCancelButNotToAnotherCall) {
-  send_uplink(make_request({.headers = "Privacy: id\r\n"}));
-  EXPECT_THAT(get_elements(send_uplink(make_request({.method = "CANCEL"})), kPrivacy),
-              ElementsAre("id"));
-  EXPECT_THAT(get_elements(send_uplink(replace_once(make_request(), "call-1", "call-2")), kPrivacy),
-              IsEmpty());
-}
-
-TEST_F(AgentRulesTest, DropsResponseWithAnotherTopVia) {
-  EXPECT_EQ(send_uplink(answer_request(send_uplink(make_request()))).outcome,
-            Outcome::kInvalidRoute);
+TEST_F(GatewayRulesTest, AnswersPingOfSilentPhoneWith408) {
+  RequestParts parts = make_downlink_parts();
+  parts.method = "OPTIONS";
+  const auto ping = send_downlink(make_request(parts));
+  EXPECT_EQ(
+      get_status_code(send_uplink(answer_request(ping, 480, std::string(kPhoneSilentHeader)))),
+      408);
+  EXPECT_EQ(get_status_code(send_uplink(answer_request(ping, 480))), 480);
 }
 
 }  // namespace

@@ -1,0 +1,29 @@
+// A core keeps a binding after its device is revoked, and a gateway keeps nothing for a phone
+// without a flow. So the Path says who registered, and each request for the binding returns that:
+//
+//   <sip:TOKEN@GATEWAY;lr;ob;owner=FLOW_TIME.CERTIFICATE_TAG.IDENTITY>
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/revocations.h"
+#include "sip/syntax.h"
+
+namespace sigedge::sip {
+
+struct BindingOwner {
+  std::string_view identity;
+  std::optional<ClusterTime> flow_created_at;
+  std::optional<std::uint32_t> certificate_tag;
+};
+
+// Returns the value of Path for `uri`. It omits `owner` if that has no flow time, or if the value
+// would be longer than cores store.
+std::string make_path(std::string_view uri, const BindingOwner& owner);
+
+// Whether `route` is a Path, as opposed to a Record-Route.
+bool is_binding_route(const Uri& route);
+bool has_revoked_owner(const Uri& route, const Revocations& revocations);
+
+}  // namespace sigedge::sip
