@@ -2,8 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <map>
-
+#include "crypto/system_random.h"
 #include "kamailio_scripts.h"
 #include "net/file.h"
 
@@ -11,6 +10,7 @@ namespace sigedge::cluster {
 namespace {
 
 constexpr std::string_view kDispatcherListName = "dispatcher.list";
+constexpr std::string_view kKeyScriptName = "key.cfg";
 
 constexpr std::string_view kDispatcherListHeading =
     R"(# Each line is SET URI [FLAGS]; the flag 8 turns on probes. Only these hosts may send requests.
@@ -19,7 +19,7 @@ constexpr std::string_view kDispatcherListHeading =
 # Set 4: voicemail servers. For example:
 # 4 sip:192.0.2.30:5060 8
 
-# Set 5: carriers, which get calls to +DIGITS without a binding. For example:
+# Set 5: carriers, which get emergency calls, and calls to +DIGITS without a binding. For example:
 # 5 sip:198.51.100.7:5060 8
 
 # Set 6: push relays, which wake sleeping apps. For example:
@@ -33,11 +33,8 @@ std::string format_gateway_lines(const Plan& plan, const Node& gateway) {
                      plan.options.core_transport == Transport::kTcp ? ";transport=tcp" : "");
 }
 
-// dmq first contacts only its last notification address. In this order that is the pool's first
-// node, so nodes that start in turn find each other at once.
 std::vector<std::string> list_peer_addresses(const Plan& plan, const std::string& own_address) {
-  const std::vector<std::string>& pool = plan.options.core_addresses;
-  std::vector<std::string> addresses(pool.rbegin(), pool.rend());
+  std::vector<std::string> addresses = plan.options.core_addresses;
   std::erase(addresses, own_address);
   return addresses;
 }
@@ -74,15 +71,46 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
     text += fmt::format("modparam(\"dispatcher\", \"list_file\", {:?})\n",
                         (get_core_directory(plan, core_index) / kDispatcherListName).string());
   }
-
-  const std::vector<std::string> peer_addresses = list_peer_addresses(plan, address);
-  if (!peer_addresses.empty()) text += "\n#!define HAS_PEER_NODES\nloadmodule \"dmq.so\"\n";
-  for (const std::string& peer_address : peer_addresses) {
-    text += fmt::format(
-        "alias={0}\nmodparam(\"dmq\", \"notification_address\", \"sip:{0};transport=tcp\")\n",
-        peer_address);
+  for (const std::string& peer_address : list_peer_addresses(plan, address)) {
+    text += fmt::format("alias={}\n", peer_address);
   }
   return text;
+}
+
+std::string generate_key_script() {
+  ByteArray<32> key;
+  get_system_random().fill_bytes(key);
+  return fmt::format(
+      "# A secret that signs servers' Contacts. It is the same on all nodes.\n"
+      "#!substdef \"!DIALOG_KEY!{}!g\"\n",
+      encode_hex(key));
+}
+
+Result<> write_node_files(const Plan& plan, std::size_t core_index, std::string_view key_script) {
+  namespace filesystem = std::filesystem;
+  const filesystem::path directory = get_core_directory(plan, core_index);
+  const auto write_file = [&](std::string_view name, std::string_view text,
+                              mode_t mode = 0644) -> Result<> {
+    const std::string path = directory / name;
+    std::error_code error;
+    filesystem::create_directories(directory, error);
+    if (!error && filesystem::exists(path, error)) {
+      filesystem::copy_file(path, path + ".old", filesystem::copy_options::skip_existing, error);
+    }
+    if (error) return make_error("cannot write {}: {}", path, error.message());
+    return net::write_file_atomically(path, text, mode, net::IfExists::kReplace);
+  };
+
+  Result<> result = write_file("node.cfg", make_node_script(plan, core_index));
+  for (const auto& [name, text] : kKamailioScripts) {
+    if (result) result = write_file(name, text);
+  }
+  if (std::error_code error;
+      result && !filesystem::exists(directory / kDispatcherListName, error)) {
+    result = write_file(kDispatcherListName,
+                        make_dispatcher_list(plan, plan.options.core_addresses[core_index]));
+  }
+  return result ? write_file(kKeyScriptName, key_script, 0640) : result;
 }
 
 }  // namespace
@@ -92,25 +120,18 @@ std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_inde
 }
 
 Result<> write_core_files(const Plan& plan) {
+  const std::string key_script = generate_key_script();
   for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
-    const std::string& address = plan.options.core_addresses[index];
-    const std::filesystem::path directory = get_core_directory(plan, index);
-    std::error_code error;
-    std::filesystem::create_directories(directory, error);
-    if (error) return make_error("cannot create {}: {}", directory.string(), error.message());
-
-    const std::map<std::string_view, std::string> texts_by_name = {
-        {"kamailio.cfg", std::string(kKamailioScript)},
-        {"gateways.cfg", std::string(kGatewaysScript)},
-        {"node.cfg", make_node_script(plan, index)},
-        {kDispatcherListName, make_dispatcher_list(plan, address)}};
-    for (const auto& [name, text] : texts_by_name) {
-      Result<> written =
-          net::write_file_atomically(directory / name, text, 0644, net::IfExists::kFail);
-      if (!written) return written;
-    }
+    if (Result<> written = write_node_files(plan, index, key_script); !written) return written;
   }
   return {};
+}
+
+// write_core_files() writes this file last, and release 0.2.0 did not have it.
+bool has_current_core_files(const Plan& plan) {
+  std::error_code error;
+  return std::filesystem::exists(
+      get_core_directory(plan, plan.options.core_addresses.size() - 1) / kKeyScriptName, error);
 }
 
 Result<> append_core_gateway(const Plan& plan, const Node& gateway) {

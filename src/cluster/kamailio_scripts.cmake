@@ -1,8 +1,10 @@
 # Compiles deploy/kamailio into sigedge_cluster, so that a plan needs no installed file.
-foreach(name kamailio gateways)
-  set(script_path ${PROJECT_SOURCE_DIR}/deploy/kamailio/${name}.cfg)
-  file(READ ${script_path} ${name}_script)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script_path})
+file(GLOB script_paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.cfg)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script_paths})
+foreach(script_path ${script_paths})
+  cmake_path(GET script_path FILENAME script_name)
+  file(READ ${script_path} script_text)
+  string(APPEND script_entries "    {\"${script_name}\", R\"script(${script_text})script\"},\n")
 endforeach()
 configure_file(kamailio_scripts.h.in generated/kamailio_scripts.h @ONLY)
 set_source_files_properties(core_files.cc PROPERTIES

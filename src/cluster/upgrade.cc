@@ -2,6 +2,7 @@
 
 #include "cluster/admin_connection.h"
 #include "cluster/config_edits.h"
+#include "cluster/core_files.h"
 #include "service/key_ring_file.h"
 
 namespace sigedge::cluster {
@@ -28,8 +29,10 @@ Result<> upgrade_records_and_files(Plan& plan) {
 Result<bool> upgrade_plan(Plan& plan) {
   bool needs_upgrade = false;
   const Result<> result = update_plan(plan, [&] {
-    needs_upgrade = !plan.admin_public_key;
-    return needs_upgrade ? upgrade_records_and_files(plan) : Result<>();
+    const bool needs_core_files = !has_current_core_files(plan);
+    needs_upgrade = needs_core_files || !plan.admin_public_key;
+    const Result<> upgraded = plan.admin_public_key ? Result<>() : upgrade_records_and_files(plan);
+    return upgraded && needs_core_files ? write_core_files(plan) : upgraded;
   });
   if (!result) return result.error();
   return needs_upgrade;

@@ -1,5 +1,8 @@
 """The configuration in deploy/kamailio, on two core nodes behind two gateways."""
 
+import base64
+import collections
+import re
 import signal
 import time
 
@@ -51,6 +54,23 @@ def test_plan_names_its_single_points_of_failure(tmp_path):
     assert "every proxy" not in output and "stores' quorum" not in output
     output = plan_cluster("redundant", "--core=192.0.2.9:5060,192.0.2.10:5060")
     assert "single point of failure" not in output.lower()
+
+
+def test_upgrade_replaces_older_scripts_and_keeps_the_operators_files(network):
+    directory = network.cores[1].directory
+    list_text = (directory / "dispatcher.list").read_text()
+    key_paths = [core.directory / "key.cfg" for core in network.cores]
+    key_text = key_paths[0].read_text()
+    key_paths[1].unlink()
+    (directory / "kamailio.cfg").write_text("edited")
+    network.cluster.run_admin_command("cluster", "upgrade")
+    assert (directory / "kamailio.cfg").read_text().startswith("#!KAMAILIO")
+    assert (directory / "kamailio.cfg.old").read_text() == "edited"
+    assert (directory / "dispatcher.list").read_text() == list_text
+    assert key_paths[0].read_text() == key_paths[1].read_text() != key_text
+    for path in key_paths:
+        assert path.stat().st_mode & 0o007 == 0
+        path.write_text(key_text)  # The running nodes have this one.
 
 
 def test_phone_cannot_use_another_identity(start_phone):
@@ -200,6 +220,42 @@ def test_calls_survive_the_loss_of_either_gateway(network, start_phone, gateway_
         gateway.restart()
 
 
+def test_requests_of_one_node_reach_every_gateway_worker(network, start_phone):
+    phone = start_phone()
+    workers_by_source = collections.defaultdict(set)
+
+    def has_used_both_workers():
+        message = phone.receive_request(network.carrier.send_request("MESSAGE", phone.uri))
+        phone.send_response(message, 200)
+        # A return token has the core's address, and after three more bytes the worker's index.
+        token = base64.urlsafe_b64decode(re.search(rb"token=([\w-]+)", message.data)[1])
+        workers_by_source[token[:18]].add(token[21])
+        return len(workers_by_source[token[:18]]) == 2
+
+    wait_until(has_used_both_workers, "two workers have received a request", timeout_s=10)
+
+
+def test_ping_in_the_dialog_of_a_closed_phone_gets_408(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    answer = answer_call(carrier, phone, *start_call(carrier, phone))
+    phone.agent.send_signal(signal.SIGTERM)
+    phone.agent.wait_for_exit()
+    assert carrier.receive_response(carrier.send_in_dialog("OPTIONS", answer)).status_code == 408
+
+
+def test_node_in_maintenance_serves_phones_and_turns_servers_away(network, start_phone):
+    caller, callee, carrier = start_phone(), start_phone(), network.carrier
+    for core in network.cores:
+        core.run_rpc("cfg.set", "sigedge", "maintenance", 1)
+    try:
+        end_call(caller, callee, answer_call(caller, callee, *start_call(caller, callee)))
+        invite = carrier.send_request("INVITE", callee.uri)
+        assert carrier.receive_response(invite).status_code == 503
+    finally:
+        for core in network.cores:
+            core.run_rpc("cfg.set", "sigedge", "maintenance", 0)
+
+
 def test_requests_execute_once_across_a_gateway_pause(network, start_phone):
     sender, receiver = network.carrier, start_phone()
     wait_for_probes(network)
@@ -239,12 +295,13 @@ def test_cancel_reaches_a_node_in_maintenance_through_any_gateway(network, start
 
 @pytest.mark.parametrize("core_index", [0, 1])
 def test_registrations_and_dialogs_outlive_either_core_node(network, start_phone, core_index):
-    for core in network.cores:
-        wait_until(
-            lambda: core.run_rpc("dmq.list_nodes").count("status: active") == 2,
-            "the core nodes replicate to each other",
-        )
     caller, callee = start_phone(), start_phone()
+
+    def has_registrations(core):
+        lookups = [core.run_rpc("ul.lookup", "location", ua.uri[4:]) for ua in (caller, callee)]
+        return all("Path: <sip:" in output for output in lookups)
+
+    wait_until(lambda: all(map(has_registrations, network.cores)), "the nodes have replicated")
     answer = answer_call(caller, callee, *start_call(caller, callee))
     network.cores[core_index].stop()
     try:
@@ -252,7 +309,4 @@ def test_registrations_and_dialogs_outlive_either_core_node(network, start_phone
         end_call(callee, caller, answer_call(callee, caller, *start_call(callee, caller)))
     finally:
         core = network.cores[core_index] = network.start_core(core_index)
-    wait_until(
-        lambda: "Path: <sip:" in core.run_rpc("ul.lookup", "location", callee.uri[4:]),
-        "the restarted node has the registration",
-    )
+    wait_until(lambda: has_registrations(core), "the restarted node has the registrations")

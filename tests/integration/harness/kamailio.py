@@ -1,7 +1,7 @@
 """Kamailio as the registrar and proxy of DOMAIN."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -63,7 +63,7 @@ class CoreNode(KamailioProcess):
         socket_name = f"unix:{self.directory}/kamailio_ctl"
         return run_command("/usr/sbin/kamcmd", "-s", socket_name, *arguments).stdout
 
-    def add_destinations(self, addresses_by_set: dict[int, Address]) -> None:
+    def add_destinations(self, addresses_by_set: Mapping[int, Address | str]) -> None:
         with (self.directory / "dispatcher.list").open("a") as list_file:
             for set_id, address in addresses_by_set.items():
                 list_file.write(f"{set_id} sip:{address}\n")

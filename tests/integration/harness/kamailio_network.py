@@ -36,11 +36,13 @@ class UserAgent(SipSocket):
         self.send_message(request)
         return request
 
-    def send_in_dialog(self, method: str, answer: SipMessage, *headers: str) -> SipMessage:
-        """Send a request in the dialog of the received 2xx response `answer`."""
+    def make_dialog_request(
+        self, method: str, answer: SipMessage, *headers: str, body: bytes = b""
+    ) -> SipMessage:
+        """Return a request in the dialog of the received 2xx response `answer`."""
         routes = reversed(", ".join(answer.get_values("Record-Route")).split(", "))
         target = answer.get_value("Contact").strip("<>")
-        request = SipMessage.build(
+        return SipMessage.build(
             f"{method} {target} SIP/2.0",
             [
                 f"Via: {self.make_request().get_value('Via')}",
@@ -49,7 +51,11 @@ class UserAgent(SipSocket):
                 f"CSeq: {1 if method == 'ACK' else 2} {method}",
                 *headers,
             ],
+            body,
         )
+
+    def send_in_dialog(self, method: str, answer: SipMessage, *headers: str) -> SipMessage:
+        request = self.make_dialog_request(method, answer, *headers)
         self.send_message(request)
         return request
 
@@ -74,13 +80,13 @@ class UserAgent(SipSocket):
 
 
 class KamailioNetwork(contextlib.ExitStack):
-    """Two gateways, two core nodes, and a server for each entry of SERVER_SETS."""
+    """Two gateways with two workers each, two core nodes, and a server for each of SERVER_SETS."""
 
     def __init__(self, start_cluster: Callable[..., Cluster], ports: PortAllocator) -> None:
         super().__init__()
         self.addresses = [ports.allocate_address() for _ in range(2)]
         pool = ",".join(map(str, self.addresses))
-        self.cluster = start_cluster(gateways=2, core=pool)
+        self.cluster = start_cluster(gateways=2, core=pool, gateway_workers=2)
         self.voicemail, self.carrier, self.push_relay = (
             self.enter_context(UserAgent(ports.allocate_address(), Peer(self.addresses[0]), name))
             for name in SERVER_SETS

@@ -1,0 +1,247 @@
+"""The configuration in deploy/kamailio on three nodes, behind two scripted gateways."""
+
+import contextlib
+import hashlib
+import os
+import re
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.kamailio import DOMAIN, CoreNode
+from harness.ports import Address
+from harness.processes import run_command, run_sigedge
+from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
+
+
+class ContainerNode(CoreNode):
+    """Its processes have the same IDs as those of every other node."""
+
+    def __init__(self, plan_directory, index, address):
+        super().__init__(plan_directory, index, address, ["unshare", "--pid", "--kill-child"])
+
+    def stop(self):
+        if self.poll() is None:
+            children_path = Path(f"/proc/{self.pid}/task/{self.pid}/children")
+            os.kill(int(children_path.read_text()), signal.SIGKILL)
+            self.wait()
+
+
+class CorePool(contextlib.ExitStack):
+    def __init__(self, directory, ports):
+        super().__init__()
+        self.directory = directory
+        self.addresses = [ports.allocate_address(f"127.0.1.{number}") for number in (1, 2, 3)]
+        pool = ",".join(map(str, self.addresses))
+        run_sigedge(
+            "cluster", "plan", "--dir", directory, "--hosts=edge=127.0.0.1", "--gateways=2",
+            "--core", pool,
+        )
+        for path in directory.glob("kamailio/*/dispatcher.list"):
+            gateway_addresses = re.findall(r"(?m)^1 sip:(.*);", path.read_text())
+            with path.with_name("node.cfg").open("a") as node_file:
+                node_file.write(f'modparam("dispatcher", "list_file", "{path}")\n')
+        self.gateway, self.other_gateway = (
+            self.enter_context(SipSocket(Address.parse(address), Peer(self.addresses[0], "tcp")))
+            for address in gateway_addresses
+        )
+        time.sleep(1 - time.time() % 1)  # Kamailio derives IDs from the second of its start.
+        self.cores = [self.start_core(index) for index in range(3)]
+        for core in self.cores:
+            core.wait_until_ready()
+
+    def start_core(self, index):
+        return self.enter_context(ContainerNode(self.directory, index, self.addresses[index]))
+
+    def restart_core(self, index):
+        self.cores[index].stop()
+        self.gateway.close_connections()
+        self.cores[index] = self.start_core(index)
+        self.cores[index].wait_until_ready()
+
+    @contextlib.contextmanager
+    def cut_links(self, *index_pairs):
+        """The module has its own network namespace."""
+        rules = "".join(
+            f"ip saddr {self.addresses[source].host} ip daddr {self.addresses[target].host} drop;"
+            for pair in index_pairs
+            for source, target in (pair, reversed(pair))
+        )
+        chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
+        run_command("/usr/sbin/nft", f"table ip cut {{ {chain}; }}")
+        try:
+            yield
+        finally:
+            run_command("/usr/sbin/nft", "delete table ip cut")
+
+    def send_register(self, core_index, user, contact, device="phone", headers=()):
+        token = hashlib.sha256(f"{user} {device}".encode()).hexdigest()[:36]
+        request = self.gateway.make_request("REGISTER", f"sip:{user}@{DOMAIN}", [
+            f"Contact: {contact}",
+            f"Path: <sip:{token}@edge.invalid;lr;ob>",
+            "Supported: path",
+            f"P-Asserted-Identity: <sip:{user}@{DOMAIN}>",
+            "Via: SIP/2.0/UDP phone.invalid;branch=z9hG4bKphone",
+            *headers,
+        ])
+        self.gateway.send_message(request, Peer(self.addresses[core_index], "tcp"))
+        return self.gateway.receive_final_message(request)
+
+    def register_contact(self, core_index, user, host, device="phone", expires_s=600):
+        contact = f"<sip:{user}@{host}>;expires={expires_s}"
+        response = self.send_register(core_index, user, contact, device)
+        assert response.status_code == 200
+        return response
+
+    def wait_for_hosts(self, user, expected_hosts, core_indexes=(0, 1, 2)):
+        def list_hosts(core):
+            output = core.run_rpc("ul.lookup", "location", f"s:{user}@{DOMAIN}")
+            return sorted(re.findall(r"Address: sip:.*@(.*)", output))
+
+        for index in core_indexes:
+            wait_until(
+                lambda: list_hosts(self.cores[index]) == sorted(expected_hosts),
+                f"the Contacts of {user} on core:{index} have the hosts {expected_hosts}",
+                timeout_s=10,
+            )
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory, module_ports):
+    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
+        yield started_pool
+
+
+def test_first_bindings_of_two_nodes_stay_with_their_users(pool):
+    users = ["+15550000000", "+15550010003"]  # Kamailio's hash of their addresses is equal.
+    for index, user in enumerate(users):
+        pool.register_contact(index, user, f"phone{index}")
+        pool.wait_for_hosts(user, [f"phone{index}"])
+    pool.wait_for_hosts(users[0], ["phone0"])
+
+
+def test_new_contact_of_a_device_replaces_its_binding(pool):
+    for number in range(11):
+        response = pool.register_contact(0, "restarting", f"host{number}")
+    assert len(response.get_elements("Contact")) == 1
+    pool.wait_for_hosts("restarting", ["host10"])
+
+
+def test_eleventh_device_replaces_the_oldest_binding(pool):
+    hosts = [f"host{number}" for number in range(11)]
+    for host in hosts:
+        pool.register_contact(0, "crowded", host, device=host)
+    pool.wait_for_hosts("crowded", hosts[1:])
+
+
+def test_wildcard_contact_removes_every_binding(pool):
+    for index in range(3):
+        pool.register_contact(index, "leaving", f"host{index}", device=index)
+    pool.wait_for_hosts("leaving", ["host0", "host1", "host2"])
+    assert pool.send_register(0, "leaving", "*", headers=["Expires: 60"]).status_code == 400
+    response = pool.send_register(0, "leaving", "*", headers=["Expires: 0"])
+    assert (response.status_code, response.get_values("Contact")) == (200, [])
+    pool.wait_for_hosts("leaving", [])
+
+
+def test_instance_and_registration_id_are_replicated(pool):
+    contact = '<sip:app@host>;+sip.instance="<urn:uuid:1>";reg-id=2'
+    assert pool.send_register(0, "app", contact, headers=["Supported: outbound"]).status_code == 200
+    pool.wait_for_hosts("app", ["host"])
+    output = pool.cores[2].run_rpc("ul.lookup", "location", f"app@{DOMAIN}")
+    assert "Instance: <urn:uuid:1>" in output and "Reg-Id: 2" in output
+
+
+def test_bindings_pass_a_cut_link_through_the_third_node(pool):
+    with pool.cut_links((0, 1)):
+        pool.register_contact(0, "detour", "host")
+        pool.wait_for_hosts("detour", ["host"])
+
+
+def test_latest_change_on_either_side_wins_after_a_partition(pool):
+    for user in ("moved", "removed", "returned"):
+        pool.register_contact(0, user, "old")
+        pool.wait_for_hosts(user, ["old"])
+    with pool.cut_links((0, 1), (0, 2)):
+        pool.register_contact(0, "moved", "first")
+        pool.register_contact(1, "moved", "second")
+        pool.register_contact(1, "removed", "old")
+        pool.register_contact(0, "removed", "old", expires_s=0)
+        pool.register_contact(0, "returned", "old", expires_s=0)
+        pool.register_contact(2, "returned", "old")
+        wait_until(
+            lambda: pool.cores[0].run_rpc("dispatcher.list").count("FLAGS: IP") == 4,
+            "core:0 gets no response to its probes",
+        )
+    pool.wait_for_hosts("moved", ["second"])
+    pool.wait_for_hosts("removed", [])
+    pool.wait_for_hosts("returned", ["old"])
+
+
+def test_nodes_agree_after_a_restart_during_registrations(pool):
+    def count_bindings(core):
+        return int(core.run_rpc("stats.get_statistics", "location_contacts").rpartition("=")[2])
+
+    expected_count = count_bindings(pool.cores[0]) + 1500
+    for number in range(1500):
+        if number == 1000:
+            pool.wait_for_hosts("user998", [f"host;pn-prid={'x' * 300}"])
+            pool.restart_core(2)
+        core_index = number % (3 if number < 1000 else 2)
+        pool.register_contact(core_index, f"user{number}", f"host;pn-prid={'x' * 300}")
+    wait_until(
+        lambda: list(map(count_bindings, pool.cores)) == [expected_count] * 3,
+        f"every node has {expected_count} bindings",
+        timeout_s=10,
+    )
+
+
+def test_refusal_is_not_final_while_another_gateway_has_a_copy(pool):
+    uri = f"sip:caller@{DOMAIN}"
+    pool.register_contact(0, "caller", "host")
+    request = pool.gateway.make_request("MESSAGE", uri, [f"P-Asserted-Identity: <{uri}>"])
+    pool.gateway.send_message(request)
+    copy, other_copy = (
+        gateway.receive_message(request) for gateway in (pool.gateway, pool.other_gateway)
+    )
+    refusal = other_copy.make_response(430, ["Sigedge-Reason: no-flow"])
+    pool.other_gateway.send_message(refusal, pool.other_gateway.last_source)
+    time.sleep(0.1)
+    pool.gateway.send_message(copy.make_response(200, [f"P-Asserted-Identity: <{uri}>"]))
+    while not (status_code := pool.gateway.receive_message(request).status_code):
+        pass
+    assert status_code == 200
+
+
+@pytest.mark.parametrize("kind", ["forked body", "Via parameters", "CSeq method"])
+def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
+    def get_free_size():
+        return int(re.search(r"free: (\d+)", pool.cores[0].run_rpc("core.shmmem"))[1])
+
+    pool.restart_core(0)
+    gateway = pool.enter_context(SipSocket(ports.allocate_address(), pool.gateway.default_peer))
+    user = kind.split()[0]
+    uri = f"sip:{user}@{DOMAIN}"
+    for number in range(10):
+        pool.register_contact(0, user, f"host{number}", device=number)
+    initial_size = get_free_size()
+    for _ in range(400):
+        time.sleep(0.01 if kind == "forked body" else 0)
+        headers = [f"P-Asserted-Identity: <{uri}>"]
+        if kind == "Via parameters":
+            headers += ["v: SIP/2.0/UDP h" + ";x" * 32] * 120
+        body = b"x" * 60_000 if kind == "forked body" else b""
+        message = gateway.make_request("MESSAGE", uri, headers, body)
+        message = message.replace_text("sip:caller@", f"sip:{user}@")
+        if kind == "CSeq method":
+            message = message.make_response(180).replace_text("MESSAGE", "X" * 60_000)
+        gateway.send_message(message)
+        probe = gateway.make_request("OPTIONS", f"sip:{DOMAIN}")
+        gateway.send_message(probe)
+        gateway.receive_message(probe)
+    # The limit is half of what is free, as measured up to 250 ms earlier.
+    min_free_fraction = 0.95 if kind == "CSeq method" else 0.45
+    assert get_free_size() > min_free_fraction * initial_size
