@@ -162,6 +162,10 @@ EtcdRequest make_member_remove_request(const std::string& member_id) {
 }
 
 Result<EtcdResponse> parse_etcd_response(std::string_view text) {
+  // etcd answers in plain text once its authentication is enabled.
+  constexpr std::size_t kMaxQuotedSize = 200;
+  if (!text.starts_with('{'))
+    return make_error("etcd answered {:?}", text.substr(0, kMaxQuotedSize));
   try {
     json document = json::parse(text);
     if (document.contains("error")) {

@@ -85,6 +85,10 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
 void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                               ByteView datagram) {
   if (!can_contact_phone(flow)) return count_drop(*check_validity(flow));
+  // A phone without the extension ignores RENEW, and even a resync restarts its silence timeout.
+  if (flow.key_state == KeyState::kRemoved && !flow.reports_routes) {
+    return count_drop(DropReason::kRevoked);
+  }
 
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext =

@@ -9,6 +9,7 @@ import time
 import tomllib
 
 import pytest
+from cryptography import x509
 
 from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.processes import SIGEDGE, ChildProcess, run_sigedge
@@ -221,3 +222,39 @@ def test_upgrade_signs_existing_revocations_under_traffic(start_cluster):
     cluster.run_admin_command("flow", "revoke", "carol")
     assert_revoked(cluster.write_agent_config(*cluster.issue_phone_credential("alice")))
     cluster.start_agent("bob")
+
+
+def test_revocation_list_has_the_certificates_that_were_replaced(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=2)
+    credentials = cluster.credential_directory
+
+    def read_serial(path):
+        return x509.load_pem_x509_certificate(path.read_bytes()).serial_number
+
+    serials = {read_serial(credentials / "proxy-1.crt")}
+    cluster.run_admin_command("cert", "renew")
+    run_sigedge(
+        "cert", "node", "proxy:1", "--host", cluster.service_name,
+        "--authority", credentials / "node-ca", "--out", tmp_path / "node",
+    )
+    serials |= {read_serial(credentials / "proxy-1.crt"), read_serial(tmp_path / "node.crt")}
+    cluster.run_admin_command("exclude", "proxy:1")
+    revocation_list = x509.load_der_x509_crl((credentials / "node-ca.crl").read_bytes())
+    assert len(serials) == 3 and {entry.serial_number for entry in revocation_list} == serials
+
+
+@pytest.mark.slow
+def test_stores_can_change_after_the_loss_of_every_disk_but_the_plan(start_cluster):
+    cluster = start_cluster(proxies=1, stores=4)
+    cluster.run_admin_command("exclude", "store:3")
+    for node in cluster.nodes.values():
+        node.kill()
+    cluster.nodes.pop("store:3").close()
+    shutil.rmtree(cluster.directory / "data")
+    for node in cluster.nodes.values():
+        node.restart(wait=node.role == "control")
+    cluster.run_admin_command("cluster", "init")
+    cluster.start_agent()
+    cluster.run_admin_command("add", "store")
+    cluster.wait_until_healthy()
+    assert cluster.stores[0].get_metric("sigedge_store_map_version") > 10_000

@@ -226,6 +226,17 @@ TEST_F(WorkerTest, RequestsRenewalOfFlowsUnderSupersededKeyAtConfiguredRate) {
   EXPECT_TRUE(replies_[0].get_frame<RenewFrame>());
 }
 
+TEST_F(WorkerTest, PhoneWithoutExtensionGetsNoReplyUnderRemovedKey) {
+  validate_first_path();
+  set_cluster_keys({ClusterKey{.id = 1}});
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  const Bytes datagram_of_old_epoch = seal_frame(KeepaliveFrame{});
+  worker_->adopt_epoch(acquire_epoch());
+  send_from_phone(datagram_of_old_epoch);
+  advance_time(10s);
+  EXPECT_TRUE(replies_.empty());
+}
+
 TEST_F(WorkerTest, FlowUnderRemovedKeyGetsOnlyRequestsToRenew) {
   validate_first_path();
   send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{.is_quiet = true}}));
