@@ -39,8 +39,9 @@ Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput&
 
 Client::~Client() = default;
 
-Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message) {
-  return sender_.send_message(now, kGatewayPeer, std::move(message));
+Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
+                                                      MessagePriority priority) {
+  return sender_.send_message(now, kGatewayPeer, std::move(message), {.priority = priority});
 }
 
 std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView datagram,
@@ -195,7 +196,7 @@ void Client::handle_transmission(const EndpointId& /*peer*/, const Transmission&
                    may_divert_retransmission(current_flow_->get_route_table(),
                                              transmission.proxy_id, *transmission.gateway_id));
   gateway_name_ = {*transmission.gateway_id, may_divert ? transmission.copy_count : std::uint8_t{0},
-                   !is_first};
+                   !is_first, transmission.priority};
 }
 
 void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Frame& frame) {
@@ -213,6 +214,8 @@ void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& 
   for (const Frame& frame : received.frames) {
     if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
       handle_fragment(now, flow, proxy_id, *fragment);
+    } else if (const auto* refusal = std::get_if<RefusalFrame>(&frame)) {
+      sender_.handle_refusal(kGatewayPeer, refusal->message_number);
     } else if (const auto* ack = std::get_if<AckFrame>(&frame)) {
       const std::optional<Duration> rtt = sender_.handle_ack(now, kGatewayPeer, proxy_id, *ack);
       if (rtt) flow.add_rtt_sample(proxy_id, *rtt);

@@ -26,7 +26,9 @@ class Client final : private SenderLink {
   ~Client() override;
 
   // Returns the number that complete_send() will report. Without a flow, the message is queued.
-  Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message);
+  Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message,
+                                                MessagePriority priority = {});
+  std::uint64_t reserve_message_number() { return sender_.reserve_message_number(); }
 
   // Returns why the datagram was dropped, or nothing if it was accepted.
   std::optional<DropReason> handle_datagram(MonotonicTime now, ByteView datagram,

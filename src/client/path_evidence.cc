@@ -15,7 +15,7 @@ constexpr Duration kAckGracePeriod = 2s;
 
 // Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
 bool is_reply(const Frame& frame) {
-  return std::holds_alternative<AckFrame>(frame) ||
+  return std::holds_alternative<AckFrame>(frame) || std::holds_alternative<RefusalFrame>(frame) ||
          std::holds_alternative<KeepaliveReplyFrame>(frame) ||
          std::holds_alternative<PathChallengeFrame>(frame) ||
          std::holds_alternative<UnavailableFrame>(frame);

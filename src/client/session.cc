@@ -36,8 +36,17 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
   now_ = now;
-  const auto message_number = client_->send_message(now, Bytes(message));
   const sip::Message parsed = sip::parse_message(to_string_view(message));
+  const std::optional<MessagePriority> priority = refusable_requests_.select_priority(now, parsed);
+  if (!priority) {
+    const std::uint64_t message_number = client_->reserve_message_number();
+    application_events_.emplace_back(SendCompleted{message_number, SendOutcome::kRefused});
+    return message_number;
+  }
+  const auto message_number = client_->send_message(now, Bytes(message), *priority);
+  if (message_number && priority != MessagePriority::kNormal) {
+    refusable_requests_.record_sent_request(now, *message_number, parsed);
+  }
   if (message_number) request_repeater_.record_sent_message(now, *message_number, parsed);
   registration_renewer_.record_sent_message(now, parsed);
   for (Bytes& response : request_filter_.record_sent_message(now, parsed)) {
@@ -216,6 +225,9 @@ void Session::complete_send(std::uint64_t message_number, SendOutcome outcome) {
   if (internal_message_numbers_.erase(message_number) != 0) return;
   request_repeater_.complete_send(now_, message_number, outcome == SendOutcome::kAcknowledged);
   application_events_.emplace_back(SendCompleted{message_number, outcome});
+  Bytes refusal =
+      refusable_requests_.complete_send(message_number, outcome == SendOutcome::kRefused);
+  if (!refusal.empty()) application_events_.emplace_back(MessageReceived{std::move(refusal)});
 }
 
 // A message that the flow refuses is made again for the request's next copy or repetition.

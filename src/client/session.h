@@ -10,6 +10,7 @@
 #include "client/session_events.h"
 #include "sip/registration_renewer.h"
 #include "sip/request_filter.h"
+#include "sip/request_priority.h"
 #include "sip/request_repeater.h"
 
 namespace sigedge::client {
@@ -117,6 +118,7 @@ class Session final : private ClientOutput {
   std::deque<SessionEvent> application_events_;
   std::deque<SessionEvent> driver_events_;
 
+  sip::RefusableRequests refusable_requests_;
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;
   sip::RegistrationRenewer registration_renewer_;

@@ -16,6 +16,9 @@ constexpr Duration kRemovedNodeRetentionTime = 1h;
 // A node that returns first works off its backlog or fetches registrations. Kamailio's timers also
 // jump by the length of a hang up to 5 s after its end.
 constexpr Duration kNodeRecoveryTime = 7s;
+// A gateway ceases to be a detour to a dead node before any other finds that node unreachable.
+constexpr Duration kMaxDetourSilence = 750ms;
+static_assert(kCoreProbeInterval + kMaxDetourSilence < timing::kCoreStallTimeout);
 
 std::uint64_t make_core_node_id(const SocketAddress& address) {
   const Digest digest = compute_sha256({to_byte_view(to_string(address))});
@@ -96,7 +99,8 @@ SocketAddress CorePool::select_dialog_node(const EndpointId& endpoint,
   if (nodes_.size() == 1) return best.member.address;
   const std::optional<SocketAddress> address = find_named_node(next_hop);
   for (const Node& node : nodes_) {
-    if (node.member.address == address && (is_answering(node.state) || get_state_rank(node.state) <= get_state_rank(best.state))) {
+    if (node.member.address == address &&
+        (is_answering(node.state) || get_state_rank(node.state) <= get_state_rank(best.state))) {
       return node.member.address;
     }
   }
@@ -116,7 +120,9 @@ std::optional<SocketAddress> CorePool::find_named_node(const sip::HostPort& next
 std::vector<CoreNodeId> CorePool::list_answering_nodes() const {
   std::vector<CoreNodeId> ids;
   for (const Node& node : nodes_) {
-    if (is_answering(node.state)) ids.push_back(shorten_node_id(node.id));
+    if (is_answering(node.state) && node.unanswered_since > last_tick_at_ - kMaxDetourSilence) {
+      ids.push_back(shorten_node_id(node.id));
+    }
   }
   return ids;
 }

@@ -40,7 +40,7 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       last_tick_at_(now),
       next_tick_at_(now),
       trunks_expected_at_(now + timing::kJoinPropagationTime),
- only_gateway_since_(now) {
+      only_gateway_since_(now) {
   update_probe_status();
 }
 
@@ -80,7 +80,7 @@ void GatewayWorker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
 
 void GatewayWorker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
   now_ = now;
-  throttle_.count_trunk_message(trunk_id, message.size());
+  overload_.record_trunk_message(now, trunk_id, message.size());
   relay_.handle_trunk_message(now, trunk_id, message);
 }
 
@@ -143,14 +143,16 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
-  if (throttle_.has_trunk_backlog()) relay_.report_saturation(now);
-  const bool was_throttled = std::exchange(is_throttled_, throttle_.finish_iteration());
-  if (is_throttled_ != was_throttled) output_.set_core_reads_paused(is_throttled_);
+  const bool was_paused = overload_.should_pause_core_reads();
+  overload_.finish_batch(now);
+  relay_.set_overload_level(overload_.get_level(), overload_.get_core_delay(now));
+  if (overload_.should_pause_core_reads() != was_paused) output_.set_core_reads_paused(!was_paused);
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
-  // The throttle needs a next batch even if no trunk has more input.
-  return is_throttled_ ? now_ : std::min(next_tick_at_, relay_.get_next_deadline());
+  // Reading resumes only after a next batch, even if no trunk has more input.
+  return overload_.should_pause_core_reads() ? now_
+                                             : std::min(next_tick_at_, relay_.get_next_deadline());
 }
 
 bool GatewayWorker::send_trunk_message(TrunkId trunk_id, ByteView message) {
@@ -232,6 +234,7 @@ void GatewayWorker::handle_tick() {
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);
+  metrics_.overloaded_worker_count.set_value(overload_.get_level() != OverloadLevel::kNone);
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }

@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "gateway/connection_selector.h"
-#include "gateway/downlink_throttle.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
 #include "gateway/relay.h"
 #include "gateway/worker_metrics.h"
 #include "gateway/worker_types.h"
+#include "protocol/gateway_admission.h"
 #include "protocol/membership.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_transactions.h"
@@ -81,7 +81,7 @@ class GatewayWorker final : private RelayOutput,
     MonotonicTime deadline;
     SocketAddress node;
     std::optional<sip::TransactionKey> transaction;  // Set for a request.
-    ProxyId proxy_id{};
+    ProxyId proxy_id{};  // Through which it can take a detour; 0 if it has taken one.
   };
 
   // gateway_worker_uplink.cc
@@ -89,7 +89,8 @@ class GatewayWorker final : private RelayOutput,
   void forward_response(sip::UplinkDecision decision, Delivery delivery);
   // Returns whether another gateway now delivers `message`.
   bool try_detour(const UplinkMessage& message, const sip::UplinkDecision& decision);
-  std::optional<Detour> select_detour(const UplinkMessage& message, const sip::UplinkDecision& decision);
+  std::optional<Detour> select_detour(const UplinkMessage& message,
+                                      const sip::UplinkDecision& decision);
   void release_stalled_deliveries();
   void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
                        Delivery delivery);
@@ -104,6 +105,8 @@ class GatewayWorker final : private RelayOutput,
   void send_ready_requests();
 
   // gateway_worker_downlink.cc
+  // Returns whether the request has been refused for overload.
+  bool try_refuse_core_request(const sip::Peer& source, const sip::Frame& frame);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
   bool send_on_flow(sip::FlowMessage message) override;
   void submit_downlink(sip::FlowMessage message);
@@ -140,7 +143,8 @@ class GatewayWorker final : private RelayOutput,
   CorePool pool_;
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
-  DownlinkThrottle throttle_;
+  OverloadMonitor overload_;
+  GatewayAdmission admission_;
   WorkerActivity activity_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
@@ -157,7 +161,6 @@ class GatewayWorker final : private RelayOutput,
   std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.
   bool has_other_gateway_ = false;
   bool is_draining_ = false;
-  bool is_throttled_ = false;
   MonotonicTime now_;
   MonotonicTime last_tick_at_;
   MonotonicTime next_tick_at_;

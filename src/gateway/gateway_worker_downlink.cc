@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "gateway/gateway_worker.h"
+#include "sip/request_priority.h"
 
 namespace sigedge::gateway {
 
@@ -12,6 +13,8 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
   const bool is_request = !frame.text.starts_with("SIP/");
   // The core has given up a request that waited for this long a pause.
   if (is_request && now - last_tick_at_ > timing::kSendTimeout) return;
+  overload_.record_core_message(now, source, frame.text.size());
+  if (is_request && (is_overload_ack(frame.text) || try_refuse_core_request(source, frame))) return;
 
   sip::DownlinkDecision decision = rules_.route_downlink(source, frame);
   if (!decision.is_forwarded() && !is_request) {
@@ -29,12 +32,31 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
     if (decision.status_code != 0) {
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
-    if (is_request && source.transport == Transport::kTcp) throttle_.count_core_request();
+    if (is_request && source.transport == Transport::kTcp) overload_.count_forwarded_request();
     transactions_.send_message(now, endpoint, replace_timeout_ack(std::move(decision.message)));
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
   }
+}
+
+// It precedes the verification of tokens, because the cost of a refusal limits the goodput.
+bool GatewayWorker::try_refuse_core_request(const sip::Peer& source, const sip::Frame& frame) {
+  if (overload_.get_level() < OverloadLevel::kMessages) return false;
+  // A proxy's refusal costs the gateway nothing, so the core's requests may wait longer.
+  constexpr int kDelayDivisor = 10;
+  const sip::Message request = sip::parse_message(frame.text);
+  const MessagePriority priority = sip::get_message_priority(request);
+  // A refused probe would move this gateway's whole load to the others.
+  if (priority == MessagePriority::kNormal || request.method == "OPTIONS" ||
+      admission_.admit_message(now_, overload_.get_core_delay(now_) / kDelayDivisor, priority,
+                               hash_identity(request.request_uri))) {
+    return false;
+  }
+  metrics_.refused_request_count.increment();
+  output_.send_to_core(sip::get_response_destination(source, request.top_via), 0,
+                       {.content = make_overload_response(request)});
+  return true;
 }
 
 void GatewayWorker::send_to_phone(const EndpointId& endpoint, Bytes message) {

@@ -65,7 +65,7 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
       .identity = hash_identity(message.identity),
       .size = decision.message.size(),
       .deadline = now_ + std::min(message.time_to_deadline, timing::kSendTimeout),
-      .proxy_id = message.proxy_id};
+      .proxy_id = message.detour ? ProxyId{} : message.proxy_id};
   if (!decision.return_path) {
     forward_request(message, std::move(decision), delivery);
   } else {
@@ -116,9 +116,12 @@ void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
   for (const auto& [id, delivery] : deliveries_) {
     const std::optional<CoreNodeId> node = pool_.find_unreachable_node(delivery.node);
-    if (node && delivery.key && relay_.find_detour(delivery.proxy_id, delivery.key->peer, *node)) {
-      queued_cancellations_.push_back(*delivery.key);
-    }
+    if (!node || !delivery.key) continue;
+    const MessageKey& key = *delivery.key;
+    const auto gateway_id = relay_.find_detour(delivery.proxy_id, key.peer, *node);
+    if (!gateway_id || detours_.find_value({key.peer, key.id}) != nullptr) continue;
+    detours_.set_value({key.peer, key.id}, {*gateway_id, *node});
+    queued_cancellations_.push_back(key);
   }
 }
 

@@ -7,6 +7,7 @@ namespace sigedge::gateway {
 namespace {
 
 constexpr std::string_view kTimeoutTag = "sigedge-timeout";
+constexpr std::string_view kOverloadTag = "sigedge-overload";
 
 }  // namespace
 
@@ -24,6 +25,17 @@ LocalResponse select_failure_response(const sip::Message& request,
   // A core ends a dead phone's dialog only if its ping gets 408 or 481.
   const bool is_ping = request.method == "OPTIONS" && sip::is_in_dialog(request);
   return {is_ping ? sip::Status{408, "Request Timeout"} : sip::kUnavailable, reason};
+}
+
+// 503 would make the core try another gateway, which is likely to be as busy.
+Bytes make_overload_response(const sip::Message& request) {
+  static const std::string reason_header = sip::make_reason_header("overload");
+  return sip::make_response(request, sip::kUnavailable, kOverloadTag, reason_header);
+}
+
+bool is_overload_ack(std::string_view text) {
+  return text.starts_with("ACK ") && text.find(kOverloadTag) != std::string_view::npos &&
+         sip::get_to_tag(sip::parse_message(text)) == kOverloadTag;
 }
 
 Bytes add_timeout_tag(const sip::Message& invite) {

@@ -18,6 +18,10 @@ inline constexpr LocalResponse kNoCoreResponse = {{503, "Service Unavailable"}, 
 LocalResponse select_failure_response(const sip::Message& request,
                                       std::optional<SendOutcome> outcome);
 
+// A gateway refuses a request of the core without keeping state, and recognizes its ACK by the tag.
+Bytes make_overload_response(const sip::Message& request);
+bool is_overload_ack(std::string_view text);
+
 // A new call whose send timed out may be ringing, and the core may know that from another gateway.
 // Only the core's ACK of the failure response shows that the call is over. The first function gives
 // `invite` the To tag for that response. The second lets any gateway turn its ACK into a CANCEL,

@@ -1,6 +1,7 @@
 #include "gateway/proxy_trunks.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "protocol/limits.h"
@@ -57,6 +58,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   if (previous_trunk == &trunk) return true;
 
   proxy.zone = status.zone;
+  zone_count_.reset();
   placement_.reset();
   recent_placement_.reset();
   if (previous_trunk != nullptr) losses_[status.proxy_id] = {proxy.zone, now};
@@ -99,6 +101,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
       max_live_trunk_count_ = std::max(max_live_trunk_count_, *trunk.live_trunk_count);
     }
   }
+  zone_count_ = count_responsive_zones();
   const Duration settling_time = timing::compute_membership_settling_time(
       cluster_.value_or(kAssumedCluster).keepalive_interval);
   const auto has_settled = [&](const auto& loss) {
@@ -124,7 +127,8 @@ TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint
   Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return TrunkHealth::kMissing;
   if (trunk->is_unresponsive) return TrunkHealth::kUnresponsive;
-  return trunk->is_busy || trunk->writer.has_backlog() ? TrunkHealth::kCongested : TrunkHealth::kResponsive;
+  return trunk->is_busy || trunk->writer.has_backlog() ? TrunkHealth::kCongested
+                                                       : TrunkHealth::kResponsive;
 }
 
 bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
@@ -250,6 +254,17 @@ void ProxyTrunks::detach_trunk(MonotonicTime now, const Trunk& trunk) {
     return;
   proxies_.erase(entry);
   placement_.reset();
+}
+
+std::size_t ProxyTrunks::count_responsive_zones() const {
+  const auto is_responsive = [](const Trunk* trunk) {
+    return trunk != nullptr && !trunk->is_unresponsive;
+  };
+  std::set<std::string_view> zones;
+  for (const auto& [proxy_id, proxy] : proxies_) {
+    if (std::ranges::any_of(proxy.trunks_by_worker, is_responsive)) zones.insert(proxy.zone);
+  }
+  return zones.size();
 }
 
 void ProxyTrunks::send_live_proxies(Trunk& trunk) {

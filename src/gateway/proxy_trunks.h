@@ -16,7 +16,7 @@ namespace sigedge::gateway {
 // In order of preference.
 enum class TrunkHealth : std::uint8_t {
   kResponsive,
-  kCongested,  // Its queue has a backlog, or its proxy worker is busy.
+  kCongested,     // Its queue has a backlog, or its proxy worker is busy.
   kUnresponsive,  // It has missed a heartbeat.
   kMissing,
 };
@@ -53,6 +53,9 @@ class ProxyTrunks {
   // has no trunk, or if its queue, or the share of `identity` in it, is full.
   bool send_message(ProxyId proxy_id, const EndpointId& endpoint, const TrunkMessage& message,
                     std::optional<IdentityHash> identity = {});
+  void send_reply(TrunkId trunk_id, const TrunkMessage& message) {
+    trunks_.at(trunk_id).writer.send_message(message);
+  }
   void send_status(TrunkId trunk_id, const GatewayStatus& status);
   void broadcast_message(const TrunkMessage& message);
   // Sends `status` on each trunk that is active although its heartbeat is overdue. That heartbeat
@@ -90,6 +93,8 @@ class ProxyTrunks {
   // Returns false only if the proxies have reported that phones keep no standby.
   [[nodiscard]] bool has_standby() const { return !cluster_ || cluster_->active_route_count > 1; }
   [[nodiscard]] std::size_t get_proxy_count() const { return proxies_.size(); }
+  // Of the proxies whose heartbeats arrive. Empty from a new proxy until remove_expired().
+  [[nodiscard]] std::optional<std::uint16_t> get_zone_count() const { return zone_count_; }
   [[nodiscard]] std::size_t get_trunk_count() const { return trunks_.size(); }
   [[nodiscard]] std::uint64_t get_overflow_count() const { return overflow_count_; }
 
@@ -121,6 +126,7 @@ class ProxyTrunks {
   [[nodiscard]] Trunk* find_trunk(ProxyId proxy_id, const EndpointId& endpoint) const;
   // Removes `trunk` from its proxy, if it is still the trunk of its worker.
   void detach_trunk(MonotonicTime now, const Trunk& trunk);
+  [[nodiscard]] std::size_t count_responsive_zones() const;
   void send_live_proxies(Trunk& trunk);
   [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
 
@@ -132,6 +138,7 @@ class ProxyTrunks {
   std::optional<Placement> placement_;
   std::optional<Placement> recent_placement_;
   std::optional<ClusterSummary> cluster_;
+  std::optional<std::uint16_t> zone_count_;
   MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().
   // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
   std::uint32_t min_live_trunk_count_ = UINT32_MAX;

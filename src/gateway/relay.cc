@@ -115,6 +115,7 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
     return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
   std::visit(
       Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
+                 [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
                  [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
                  [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
                  [](const UnknownTrunkMessage& /*ignored*/) {},
@@ -208,7 +209,8 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   return {.proxies = std::move(ranked.proxies),
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
-          .is_redundant = has_standby && !congestion_.is_congested(now),
+          .is_redundant = has_standby && overload_level_ < OverloadLevel::kSecondCopies &&
+                          !congestion_.is_congested(now),
           .silent_count = ranked.last_resort_count,
           .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
@@ -289,11 +291,17 @@ void Relay::advance_time(MonotonicTime now) {
 
 GatewayStatus Relay::make_status() const {
   GatewayStatus status = status_;
+  status.proxy_zone_count = trunks_.get_zone_count();
   if (!is_core_reachable_) {
     status.min_deadline = kLatestDeadline;
     status.max_deadline = {};
   }
   return status;
+}
+
+void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
+  trunks_.send_reply(
+      trunk_id, DelayProbe{probe.number, overload_level_ == OverloadLevel::kMessages, core_delay_});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

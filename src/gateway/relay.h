@@ -8,6 +8,7 @@
 #include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
 #include "gateway/expiring_map.h"
+#include "gateway/overload_monitor.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
 #include "messaging/message_receiver.h"
@@ -106,8 +107,10 @@ class Relay final : private SenderLink {
   void set_core_nodes(std::vector<CoreNodeId> nodes);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
-  // Call in each iteration that leaves input unread. If that lasts, second copies stop.
-  void report_saturation(MonotonicTime now) { congestion_.report_saturation(now); }
+  void set_overload_level(OverloadLevel level, Duration core_delay = {}) {
+    overload_level_ = level;
+    core_delay_ = core_delay;
+  }
 
   // Stands for the endpoint alone if no proxy has named its identity recently.
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -135,6 +138,7 @@ class Relay final : private SenderLink {
 
   void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
+  void answer_probe(TrunkId trunk_id, const DelayProbe& probe);
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   // Requires find_relayed_frame(message).
   void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
@@ -166,6 +170,8 @@ class Relay final : private SenderLink {
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
+  OverloadLevel overload_level_ = OverloadLevel::kNone;
+  Duration core_delay_{};
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

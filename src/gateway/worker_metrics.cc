@@ -21,6 +21,11 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       untracked_request_count(registry.add_counter(
           "sigedge_gateway_untracked_requests_total",
           "Requests that were forwarded without transaction state, for lack of memory.")),
+      refused_request_count(
+          registry.add_counter("sigedge_gateway_refused_requests_total",
+                               "Requests of the core that an overloaded worker refused.")),
+      overloaded_worker_count(registry.add_gauge("sigedge_gateway_overloaded_workers",
+                                                 "Workers that cannot keep up with their input.")),
       trunk_count(registry.add_gauge("sigedge_gateway_trunks", "Live trunks from proxy workers.")),
       pending_send_count(registry.add_gauge("sigedge_gateway_pending_messages",
                                             "Messages that await a phone's acknowledgement.")),

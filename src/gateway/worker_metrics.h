@@ -16,6 +16,8 @@ struct WorkerMetrics {
   service::Counter& revoked_message_count;
   service::Counter& absorbed_request_count;
   service::Counter& untracked_request_count;
+  service::Counter& refused_request_count;
+  service::Gauge& overloaded_worker_count;
   service::Gauge& trunk_count;
   service::Gauge& pending_send_count;
   service::Counter& retransmission_count;

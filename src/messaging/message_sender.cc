@@ -68,6 +68,7 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   message.number = number;
   message.content = std::move(content);
   message.expires_at = now + options.timeout;
+  message.priority = options.priority;
   message.fails_fast = options.fails_fast;
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
   transmit_message(now, message, link_.get_routes(now, peer));
@@ -161,6 +162,13 @@ void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyI
 
 void MessageSender::count_discarded_copy(const EndpointId& peer, std::uint64_t message_number) {
   if (PendingMessage* message = find_message(peer, message_number)) --message->forwarded_copy_count;
+}
+
+void MessageSender::handle_refusal(const EndpointId& peer, std::uint64_t message_number) {
+  PendingMessage* message = find_message(peer, message_number);
+  if (message != nullptr && --message->forwarded_copy_count == 0) {
+    finish_message(*message, SendOutcome::kRefused);
+  }
 }
 
 void MessageSender::retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
@@ -305,9 +313,9 @@ void MessageSender::send_copy(PendingMessage& message, ProxyId proxy_id, Transmi
   message.tried_proxies.push_back(proxy_id);
   message.current_proxies.push_back(proxy_id);
   if (auto& copies = peers_.at(message.peer).copies) copies->emplace(proxy_id, message.number);
-  link_.handle_transmission(message.peer,
-                            {kind, proxy_id, message.number, message.content, message.timeout_count,
-                             message.has_timed_out, copy_count, message.gateway_id});
+  link_.handle_transmission(
+      message.peer, {kind, proxy_id, message.number, message.content, message.timeout_count,
+                     message.has_timed_out, copy_count, message.gateway_id, message.priority});
   send_missing_fragments(message, proxy_id);
 }
 

@@ -43,6 +43,7 @@ struct Transmission {
   bool has_timed_out = false;
   std::uint8_t copy_count = 1;  // Of the copies in flight, once this one and its twin are sent.
   std::optional<GatewayId> gateway_id;  // Of the routes of the first transmission.
+  MessagePriority priority{};
 };
 
 // What differs between a phone's and a gateway's MessageSender. No method may call back into it.
@@ -91,6 +92,9 @@ class MessageSender {
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& peer,
                                                 Bytes&& content, const SendOptions& options = {});
 
+  // Returns a number that no message will have.
+  std::uint64_t reserve_message_number() { return ++last_number_; }
+
   // Returns a round-trip sample if `ack` completes a message and answers its first transmission.
   std::optional<Duration> handle_ack(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id,
                                      const AckFrame& ack);
@@ -99,6 +103,8 @@ class MessageSender {
   void skip_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
   // A proxy has discarded the last fragment of one copy of the message.
   void count_discarded_copy(const EndpointId& peer, std::uint64_t message_number);
+  // Also completes the message with SendOutcome::kRefused, if that was its last copy.
+  void handle_refusal(const EndpointId& peer, std::uint64_t message_number);
   // `proxy_id` has become usable. Resends at once the messages that it discarded, and those that
   // have no route or have exhausted theirs.
   void retry_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id);
@@ -145,6 +151,7 @@ class MessageSender {
     int timeout_count = 0;         // Of the timeouts that led to a retransmission.
     ProxyId repair_proxy{};
     RepairState repair_state = RepairState::kNone;  // Of the current transmission.
+    MessagePriority priority{};
     bool fails_fast = false;
     bool has_rtt_estimate = false;
     bool has_timed_out = false;

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_id.h"
+#include "protocol/message_priority.h"
 #include "protocol/timing.h"
 
 namespace sigedge {
@@ -27,6 +28,7 @@ struct SendOptions {
   Duration timeout = timing::kSendTimeout;
   // The message ends as soon as SendOutcome::kNoTrunk applies, instead of waiting for a trunk.
   bool fails_fast = false;
+  MessagePriority priority{};
 };
 
 // Why a message was refused when it was submitted.
@@ -38,6 +40,7 @@ enum class SendOutcome : std::uint8_t {
   kTimedOut,      // No acknowledgement arrived; it may have been delivered.
   kUnreachable,   // No proxy forwarded it, and none has a flow for the endpoint.
   kNoTrunk,       // No proxy forwarded it, and one that may have the endpoint has no trunk.
+  kRefused,       // No proxy forwarded it, because the gateway is overloaded.
 };
 
 // Identifies a received message until its deadline.

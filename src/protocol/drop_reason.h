@@ -21,6 +21,7 @@ enum class DropReason : std::uint8_t {
   kOverload,         // A bounded queue or table is full.
   kStoreTimeout,     // No replica supplied the record in time.
   kNoGateway,        // No trunk can carry the datagram's frames.
+  kGatewayOverload,  // The fragment's gateway is overloaded.
   kUnvalidatedPath,  // Downlink to an address that has not answered its challenge (I7).
   kCoalesced,        // A keepalive behind another datagram that waits for the same record.
   kIdentityShare,    // The flow's identity has its share of the flow table.
@@ -30,7 +31,7 @@ enum class DropReason : std::uint8_t {
 inline constexpr auto kDropReasonNames = std::to_array<std::string_view>(
     {"malformed", "invalid_flow_id", "wrong_worker", "unknown_flow", "authentication", "replay",
      "stale_epoch", "expired", "revoked", "rate_limit", "overload", "store_timeout", "no_gateway",
-     "unvalidated_path", "coalesced", "identity_share"});
+     "gateway_overload", "unvalidated_path", "coalesced", "identity_share"});
 static_assert(kDropReasonNames.size() == static_cast<int>(DropReason::kIdentityShare) + 1);
 
 }  // namespace sigedge

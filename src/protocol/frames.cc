@@ -68,8 +68,10 @@ struct FrameBodyWriter {
     writer.write_u32(static_cast<std::uint32_t>(frame.gateway_id));
     writer.write_u8(frame.diversion_quorum);
     write_flag(writer, frame.is_retransmission);
+    writer.write_u8(static_cast<std::uint8_t>(frame.priority));
   }
   void operator()(const RenewFrame& /*frame*/) const {}
+  void operator()(const RefusalFrame& frame) const { writer.write_u64(frame.message_number); }
 };
 
 FragmentFrame read_fragment(ByteReader& body) {
@@ -158,8 +160,12 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       break;
     case GatewayNameFrame::kType:
       frames.emplace_back(
-          GatewayNameFrame{GatewayId{body.read_u32()}, body.read_u8(), read_flag(body)});
+          GatewayNameFrame{GatewayId{body.read_u32()}, body.read_u8(), read_flag(body),
+                           std::min(MessagePriority{body.read_u8()}, MessagePriority::kNewCall)});
       body.read_remaining();
+      break;
+    case RefusalFrame::kType:
+      frames.emplace_back(RefusalFrame{body.read_u64()});
       break;
     case RenewFrame::kType:
       frames.emplace_back(RenewFrame{});

@@ -8,6 +8,7 @@
 #include "base/byte_io.h"
 #include "protocol/datagram.h"
 #include "protocol/message_id.h"
+#include "protocol/message_priority.h"
 #include "protocol/route_list.h"
 
 namespace sigedge {
@@ -175,6 +176,7 @@ struct GatewayNameFrame {
   // to it: 2 for each of two simultaneous copies, 1 for a single one. With 0, no other gateway may.
   std::uint8_t diversion_quorum = 0;
   bool is_retransmission = false;
+  MessagePriority priority{};
 };
 
 // Downlink: the phone should obtain a new flow now.
@@ -182,11 +184,19 @@ struct RenewFrame {
   static constexpr std::uint8_t kType = 0x14;
 };
 
-using Frame = std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame,
-                           RoutesFrame, UnavailableFrame, ResyncFrame, PathChallengeFrame,
-                           PathResponseFrame, CloseFrame, RouteAlertFrame, KeepalivePolicyFrame,
-                           MtuProbeFrame, AlternateRoutesFrame, LossNoticeFrame, BusyFrame,
-                           PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame, RenewFrame>;
+// Downlink: the proxy has discarded the last fragment of one copy, for its gateway's overload.
+struct RefusalFrame {
+  static constexpr std::uint8_t kType = 0x15;
+
+  std::uint64_t message_number = 0;
+};
+
+using Frame =
+    std::variant<FragmentFrame, AckFrame, KeepaliveFrame, KeepaliveReplyFrame, RoutesFrame,
+                 UnavailableFrame, ResyncFrame, PathChallengeFrame, PathResponseFrame, CloseFrame,
+                 RouteAlertFrame, KeepalivePolicyFrame, MtuProbeFrame, AlternateRoutesFrame,
+                 LossNoticeFrame, BusyFrame, PhoneStatusFrame, GatewayOfferFrame, GatewayNameFrame,
+                 RenewFrame, RefusalFrame>;
 
 // Returns the probe that fills a datagram of `direction` to kMaxDatagramSize bytes.
 MtuProbeFrame make_mtu_probe(Direction direction);

@@ -136,13 +136,11 @@ RoutePlanner RoutePlanner::omit_proxies(const std::set<ProxyId>& lost_proxies) c
 void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies) {
   std::vector<Placement::Node> live_nodes;
   std::vector<Placement::Node> lost_nodes;
-  std::set<std::string_view> zones;
   Bytes digest_input;
   ByteWriter writer(digest_input);
   for (const auto& [proxy_id, member] : members_) {
     const bool is_lost = lost_proxies.contains(proxy_id);
     (is_lost ? lost_nodes : live_nodes).push_back({proxy_id, member.zone});
-    zones.insert(member.zone);
     is_dual_stack_ |= member.addresses.size() > 1;
     if (is_lost) writer.write_u8(0);
     writer.write_bytes(to_byte_view(member.zone));
@@ -153,7 +151,6 @@ void RoutePlanner::index_members(const std::set<ProxyId>& lost_proxies) {
   live_placement_ = Placement(live_nodes);
   lost_placement_ = Placement(lost_nodes);
   is_majority_lost_ = lost_nodes.size() > live_nodes.size();
-  is_minority_ = 2 * live_placement_.get_zone_count() < zones.size();
   membership_digest_ = ByteReader(compute_sha256({digest_input})).read_u32();
 }
 
@@ -188,9 +185,9 @@ std::vector<ProxyId> RoutePlanner::select_proxies(const EndpointId& endpoint) co
         lost_placement_.rank_proxies(endpoint, kRouteCount - proxy_ids.size());
     proxy_ids.insert(proxy_ids.end(), lost_ids.begin(), lost_ids.end());
   } else if (is_majority_lost_) {
-    // This proxy may be in the minority of a partition. A phone that reaches both sides then keeps
-    // a route on the other one.
-    proxy_ids.insert(proxy_ids.begin() + 1, lost_placement_.rank_proxies(endpoint, 1).front());
+    // This proxy may be in the minority of a partition. A phone that reaches both sides then
+    // prefers the other one, and gets its next list from there.
+    proxy_ids.insert(proxy_ids.begin(), lost_placement_.rank_proxies(endpoint, 1).front());
   }
   return proxy_ids;
 }

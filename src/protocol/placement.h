@@ -62,8 +62,6 @@ class RoutePlanner {
   [[nodiscard]] std::size_t get_proxy_count() const { return members_.size(); }
   // Includes draining proxies, which still have trunks and may still have phones.
   [[nodiscard]] std::size_t get_registered_count() const { return registered_count_; }
-  // Whether the proxies that are not lost cover fewer than half of the zones.
-  [[nodiscard]] bool is_minority() const { return is_minority_; }
   // Whether any proxy has addresses of both IP versions.
   [[nodiscard]] bool is_dual_stack() const { return is_dual_stack_; }
 
@@ -81,8 +79,7 @@ class RoutePlanner {
   std::map<ProxyId, ProxyMember> members_;
   Placement live_placement_;
   Placement lost_placement_;
-  bool is_majority_lost_ = false;  // Of the proxies.
-  bool is_minority_ = false;
+  bool is_majority_lost_ = false;
   bool is_dual_stack_ = false;
   std::uint32_t membership_digest_ = 0;
 };

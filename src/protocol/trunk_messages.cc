@@ -26,6 +26,7 @@ enum class ExtensionType : std::uint8_t {
   kCoreNode = 0x09,
   kNamed = 0x0a,
   kNeedsLivePath = 0x0b,
+  kProxyZoneCount = 0x0c,
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
 };
@@ -69,10 +70,17 @@ struct TrunkBodyWriter {
     writer.write_u32(static_cast<std::uint32_t>(detour.gateway_id));
     writer.write_u32(static_cast<std::uint32_t>(detour.core_node));
   }
-  void operator()(const DetourReport& report) const { std::ranges::for_each(report.detours, *this); }
+  void operator()(const DetourReport& report) const {
+    std::ranges::for_each(report.detours, *this);
+  }
   void operator()(const DetouredFrame& detoured) const {
     (*this)(detoured.detour);
     (*this)(detoured.relayed);
+  }
+  void operator()(const DelayProbe& probe) const {
+    writer.write_u32(probe.number);
+    write_flag(writer, probe.is_overloaded);
+    write_milliseconds(writer, probe.core_delay);
   }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
@@ -120,6 +128,10 @@ struct TrunkExtensionWriter {
     if (status.zone) {
       write_header(ExtensionType::kZone, status.zone->size());
       writer.write_bytes(to_byte_view(*status.zone));
+    }
+    if (status.proxy_zone_count) {
+      write_header(ExtensionType::kProxyZoneCount, 2);
+      writer.write_u16(*status.proxy_zone_count);
     }
     for (const CoreNodeId node : status.core_nodes) {
       write_header(ExtensionType::kCoreNode, 4);
@@ -174,6 +186,7 @@ struct TrunkExtensionReader {
   }
   void operator()(GatewayStatus& status) const {
     if (type == ExtensionType::kZone) status.zone = to_string_view(value.read_remaining());
+    if (type == ExtensionType::kProxyZoneCount) status.proxy_zone_count = value.read_u16();
     if (type == ExtensionType::kCoreNode) status.core_nodes.push_back(CoreNodeId{value.read_u32()});
     if (status.core_nodes.size() > kMaxReportedCoreNodeCount) value.set_failed();
   }
@@ -221,9 +234,9 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
     }
     case GatewayStatus::kType: {
       GatewayStatus status{reader.read_u64(),
-                                 reader.read_time(),
-                                 reader.read_time(),
-                                 {reader.read_u64(), reader.read_u16(), reader.read_u16()}};
+                           reader.read_time(),
+                           reader.read_time(),
+                           {reader.read_u64(), reader.read_u16(), reader.read_u16()}};
       if (status.worker.worker_index >= status.worker.worker_count) reader.set_failed();
       return status;
     }
@@ -251,6 +264,8 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       }
       return report;
     }
+    case DelayProbe::kType:
+      return DelayProbe{reader.read_u32(), read_flag(reader), read_milliseconds(reader)};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:

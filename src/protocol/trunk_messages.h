@@ -87,7 +87,8 @@ struct GatewayStatus {
 
   // Version 2. A gateway without a zone ignores DivertedFrame.
   std::optional<std::string> zone;
-  std::vector<CoreNodeId> core_nodes;  // Those that answer its probes.
+  std::vector<CoreNodeId> core_nodes;             // Those that answer its probes.
+  std::optional<std::uint16_t> proxy_zone_count;  // Of the proxies whose heartbeats arrive.
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.
@@ -188,14 +189,24 @@ struct DetouredFrame {
   RelayedFrame relayed;
 };
 
+// Version 2. A gateway returns it at once, so that the proxy can measure the trunk's queue delay.
+struct DelayProbe {
+  static constexpr std::uint8_t kType = 0x1b;
+
+  std::uint32_t number = 0;
+  // These two are set by the gateway.
+  bool is_overloaded = false;  // The proxy should keep the delay short.
+  Duration core_delay{};       // Of the core's messages. Sent in milliseconds.
+};
+
 // A message of a later version, which the receiver ignores.
 struct UnknownTrunkMessage {
   ByteView encoding;
 };
 
-using TrunkMessage =
-    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
-                 RedirectedFrame, ProxyReport, DivertedFrame, DetourReport, DetouredFrame, UnknownTrunkMessage>;
+using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
+                                  PresenceReport, RedirectedFrame, ProxyReport, DivertedFrame,
+                                  DetourReport, DetouredFrame, DelayProbe, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

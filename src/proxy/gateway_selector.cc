@@ -13,7 +13,8 @@ GatewayChoice GatewaySelector::Candidate::make_choice() const {
 }
 
 // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
-GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(const EndpointId& endpoint) const {
+GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(
+    const EndpointId& endpoint) const {
   const std::uint64_t weight = compute_rendezvous_weight(endpoint, process_id);
   return {trunks_by_worker[weight % trunks_by_worker.size()], weight};
 }
@@ -21,15 +22,18 @@ GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(const Endpoin
 bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& status) {
   const auto [entry, is_new] = statuses_.try_emplace(trunk_id);
   const GatewayStatus previous = std::exchange(entry->second, status);
-  const bool needs_index =
-      is_new || previous.worker != status.worker || previous.zone != status.zone || previous.sender_instance != status.sender_instance;
+  const bool needs_index = is_new || previous.worker != status.worker ||
+                           previous.zone != status.zone ||
+                           previous.sender_instance != status.sender_instance;
   if (needs_index) index_gateways();
   return needs_index || previous.core_nodes != status.core_nodes;
 }
 
-bool GatewaySelector::forget_core_nodes(TrunkId trunk_id) {
+bool GatewaySelector::mark_unresponsive(TrunkId trunk_id) {
   const auto entry = statuses_.find(trunk_id);
-  return entry != statuses_.end() && !std::exchange(entry->second.core_nodes, {}).empty();
+  if (entry == statuses_.end()) return false;
+  entry->second.proxy_zone_count = 0;
+  return !std::exchange(entry->second.core_nodes, {}).empty();
 }
 
 void GatewaySelector::remove_trunk(TrunkId trunk_id) {
@@ -104,7 +108,8 @@ std::optional<TrunkId> GatewaySelector::find_sender_trunk(std::uint64_t sender_i
   return entry == trunks_by_sender_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& endpoint, GatewayId gateway_id) const {
+std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& endpoint,
+                                                           GatewayId gateway_id) const {
   for (const Gateway& gateway : gateways_) {
     if (make_gateway_id(gateway.process_id) != gateway_id) continue;
     if (const LiveTrunk* trunk = gateway.select_worker(endpoint).trunk) return trunk->first;
@@ -112,9 +117,11 @@ std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& end
   return std::nullopt;
 }
 
-bool GatewaySelector::has_accepting_gateway(ClusterTime deadline) const {
-  return std::ranges::any_of(
-      statuses_, [&](const LiveTrunk& trunk) { return deadline <= trunk.second.max_deadline; });
+bool GatewaySelector::has_majority_gateway(ClusterTime deadline) const {
+  return std::ranges::any_of(statuses_, [&](const LiveTrunk& trunk) {
+    const std::size_t zone_count = trunk.second.proxy_zone_count.value_or(UINT16_MAX);
+    return deadline <= trunk.second.max_deadline && 2 * zone_count >= placement_.get_zone_count();
+  });
 }
 
 GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& endpoint,

@@ -17,7 +17,7 @@ namespace sigedge::proxy {
 struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
-  bool accepts_diversions = false;  // The gateway is newer than release 0.2.0.
+  bool is_recent = false;  // It knows DivertedFrame and DelayProbe, unlike release 0.2.0.
 };
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
@@ -28,8 +28,8 @@ class GatewaySelector {
   void set_placement(Placement placement) { placement_ = std::move(placement); }
   // Returns whether plan_detours() may have changed.
   bool update_status(TrunkId trunk_id, const GatewayStatus& status);
-  // Discards the trunk's list of core nodes until its next status. Returns whether it had any.
-  bool forget_core_nodes(TrunkId trunk_id);
+  // Until its next status, the gateway worker reaches no core node and no zone. Returns as above.
+  bool mark_unresponsive(TrunkId trunk_id);
   void remove_trunk(TrunkId trunk_id);
 
   // For a fragment without a name. Proxies of releases 0.1.0 and 0.2.0 select the same gateway.
@@ -46,10 +46,12 @@ class GatewaySelector {
   [[nodiscard]] std::vector<Detour> plan_detours() const;
 
   [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const;
-  [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint, GatewayId gateway_id) const;
+  [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint,
+                                                          GatewayId gateway_id) const;
   [[nodiscard]] std::size_t get_trunk_count() const { return statuses_.size(); }
-  // Returns whether any gateway has a core and is not drained by `deadline`.
-  [[nodiscard]] bool has_accepting_gateway(ClusterTime deadline) const;
+  // Returns whether any gateway accepts `deadline`, and hears proxies of at least half of the
+  // zones.
+  [[nodiscard]] bool has_majority_gateway(ClusterTime deadline) const;
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {
     return has_complete_gateway_ || select_by_hash(endpoint, {});
   }

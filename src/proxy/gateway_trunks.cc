@@ -28,6 +28,10 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   update_serving(now);
 }
 
+void GatewayTrunks::handle_probe_reply(TrunkId trunk_id, const DelayProbe& reply) {
+  if (Trunk* trunk = find_trunk(trunk_id)) trunk->delay_meter.handle_reply(reply);
+}
+
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
   selector_.remove_trunk(trunk_id);
@@ -55,13 +59,17 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
     const Duration silence = now - trunk.last_heard_at;
     // A gateway that has failed together with a core node must not become the detour to it.
     if (silence > timing::kMaxHeartbeatGap) {
-      needs_detour_report_ |= selector_.forget_core_nodes(trunk.id);
+      needs_detour_report_ |= selector_.mark_unresponsive(trunk.id);
     }
     if (silence > kTrunkSilenceTimeout) {
       silent_trunk_ids.push_back(trunk.id);
     } else if ((has_changed || trunk.next_heartbeat_at <= now) &&
                trunk.writer.send_message(own_status_)) {
       trunk.next_heartbeat_at = now + kTrunkHeartbeatInterval;
+      // A full queue may have dropped a probe, and an idle trunk must see the end of an overload.
+      if (trunk.delay_meter.awaits_reply() || trunk.delay_meter.is_gateway_overloaded()) {
+        trunk.writer.send_message(trunk.delay_meter.make_probe(now));
+      }
     }
   }
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
@@ -87,7 +95,8 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
                             : trunk->writer.send_message(message);
 }
 
-FragmentRelay GatewayTrunks::relay_fragment(RelayedFrame relayed, const FragmentFrame& fragment,
+FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame relayed,
+                                            const FragmentFrame& fragment,
                                             const GatewayNameFrame* name) {
   relayed.is_named = name != nullptr;
   const std::optional<GatewayChoice> choice =
@@ -96,18 +105,39 @@ FragmentRelay GatewayTrunks::relay_fragment(RelayedFrame relayed, const Fragment
           : selector_.select_by_hash(relayed.endpoint, fragment.deadline);
   const bool lacks_named_gateway =
       relayed.is_named && (!choice || choice->gateway_id != name->gateway_id);
-  FragmentRelay result{.needs_offer = lacks_named_gateway && fragment.index + 1 == fragment.count};
+  const bool is_last_fragment = fragment.index + 1 == fragment.count;
+  FragmentRelay result{.needs_offer = lacks_named_gateway && is_last_fragment};
   if (!is_serving_ || !choice || (lacks_named_gateway && name->diversion_quorum == 0)) {
     result.drop_reason = DropReason::kNoGateway;
     return result;
   }
-  const bool needs_other_copy = relayed.is_named
-                                    ? lacks_named_gateway && name->diversion_quorum > 1
-                                    : choice->accepts_diversions && is_minority();
+
+  Trunk& trunk = *find_trunk(choice->trunk_id);
+  TrunkDelayMeter& meter = trunk.delay_meter;
+  if (choice->is_recent && meter.count_fragment()) {
+    trunk.writer.send_message(meter.make_probe(now));
+  }
+  result.has_backlog = meter.is_gateway_overloaded() || trunk.writer.has_backlog();
+  const auto priority = relayed.is_named ? std::optional(name->priority) : std::nullopt;
+  const bool is_new_request = priority > MessagePriority::kNormal;
+  if (meter.is_gateway_overloaded() &&
+      !admission_.admit_message(now, meter.get_delay(now, is_new_request), priority,
+                                hash_identity(relayed.identity))) {
+    result.drop_reason = DropReason::kGatewayOverload;
+    result.needs_refusal = is_last_fragment && is_new_request;
+    return result;
+  }
+
+  bool needs_other_copy = lacks_named_gateway && name->diversion_quorum > 1;
+  // A phone that has not chosen this side of a partition must first fail on the other one.
+  if (!needs_other_copy && (!relayed.is_named || lacks_named_gateway) && choice->is_recent &&
+      is_minority()) {
+    needs_other_copy = true;
+    relayed.is_named = false;
+  }
   const bool is_sent = needs_other_copy ? send_message(choice->trunk_id, DivertedFrame{relayed})
                                         : send_message(choice->trunk_id, relayed);
   if (!is_sent) result.drop_reason = DropReason::kOverload;
-  result.has_backlog = has_backlog(choice->trunk_id);
   return result;
 }
 
@@ -145,11 +175,6 @@ bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
   return std::ranges::find(trunks_, trunk_id, &Trunk::id) != trunks_.end();
 }
 
-bool GatewayTrunks::has_backlog(TrunkId trunk_id) {
-  Trunk* trunk = find_trunk(trunk_id);
-  return trunk != nullptr && trunk->writer.has_backlog();
-}
-
 GatewayTrunks::Trunk* GatewayTrunks::find_trunk(TrunkId trunk_id) {
   const auto trunk = std::ranges::find(trunks_, trunk_id, &Trunk::id);
   return trunk == trunks_.end() ? nullptr : &*trunk;
@@ -161,9 +186,8 @@ ClusterTime GatewayTrunks::compute_new_deadline() const {
 
 // Another side needs a gateway of its own.
 bool GatewayTrunks::is_minority() const {
-  return count_live_trunks() < expected_count_ &&
-         ((planner_ && planner_->is_minority()) ||
-          (is_serving_ && !selector_.has_accepting_gateway(compute_new_deadline())));
+  return is_serving_ && count_live_trunks() < expected_count_ &&
+         !selector_.has_majority_gateway(compute_new_deadline());
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

@@ -5,14 +5,17 @@
 #include <vector>
 
 #include "protocol/drop_reason.h"
+#include "protocol/gateway_admission.h"
 #include "protocol/trunk_writer.h"
 #include "proxy/gateway_selector.h"
+#include "proxy/trunk_delay_meter.h"
 
 namespace sigedge::proxy {
 
 struct FragmentRelay {
   std::optional<DropReason> drop_reason;
   bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer.
+  bool needs_refusal = false;
   bool has_backlog = false;  // The gateway has fallen behind in reading its trunk.
 };
 
@@ -24,6 +27,7 @@ class GatewayTrunks {
   // own_status.zone, here and in handle_tick(), must outlive this object.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
+  void handle_probe_reply(TrunkId trunk_id, const DelayProbe& reply);
   void remove_trunk(TrunkId trunk_id);
   void close_trunk(TrunkId trunk_id);
   void close_all_trunks();
@@ -31,15 +35,14 @@ class GatewayTrunks {
   // Sends the heartbeats that are due, and closes silent trunks.
   void handle_tick(MonotonicTime now, const ProxyStatus& own_status);
   void set_expected_count(std::size_t expected_count) { expected_count_ = expected_count; }
-  // `planner` omits the lost proxies.
   void set_route_planner(const std::shared_ptr<const RoutePlanner>& planner);
 
   // Returns false if the message was dropped. A phone's frame counts against its identity's share
   // of the trunk's queue.
   bool send_message(TrunkId trunk_id, const TrunkMessage& message);
   // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
-  FragmentRelay relay_fragment(RelayedFrame relayed, const FragmentFrame& fragment,
-                               const GatewayNameFrame* name);
+  FragmentRelay relay_fragment(MonotonicTime now, RelayedFrame relayed,
+                               const FragmentFrame& fragment, const GatewayNameFrame* name);
   // These two pass on a fragment that a gateway has returned.
   void forward_frame(const RedirectedFrame& redirected);
   void forward_frame(const DetouredFrame& detoured);
@@ -53,7 +56,6 @@ class GatewayTrunks {
   }
 
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
-  [[nodiscard]] bool has_backlog(TrunkId trunk_id);
   // A trunk is live once it has a status.
   [[nodiscard]] std::size_t count_live_trunks() const { return selector_.get_trunk_count(); }
   // Returns whether there are enough live trunks to relay fragments.
@@ -69,6 +71,7 @@ class GatewayTrunks {
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
     std::vector<Detour> reported_detours;
+    TrunkDelayMeter delay_meter;
   };
 
   Trunk* find_trunk(TrunkId trunk_id);
@@ -85,6 +88,7 @@ class GatewayTrunks {
   TrunkOutput& output_;
   std::vector<Trunk> trunks_;
   GatewaySelector selector_;
+  GatewayAdmission admission_;
   std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;

@@ -90,6 +90,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
                  [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
                  [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
+                 [&](const DelayProbe& reply) { trunks_.handle_probe_reply(trunk_id, reply); },
                  [&](const ProxyReport& report) {
                    peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
                  },

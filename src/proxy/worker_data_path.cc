@@ -253,7 +253,7 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   PlaintextBuffer buffer;
   RelayedFrame relayed = make_relayed_frame(flow, fragment, buffer);
   if (is_checked_path(flow, source)) relayed.phone_address = flow.path.address;
-  const FragmentRelay result = trunks_.relay_fragment(relayed, fragment, name);
+  const FragmentRelay result = trunks_.relay_fragment(now_, relayed, fragment, name);
   if (result.drop_reason) {
     count_drop(*result.drop_reason);
   } else {
@@ -269,6 +269,7 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
     // The phone then sends its only copy to its other proxy, which must not be a failed one.
     reply.emplace_back(BusyFrame{kFragmentBusyDuration});
   }
+  if (result.needs_refusal) reply.emplace_back(RefusalFrame{fragment.message_id.number});
   if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
 }

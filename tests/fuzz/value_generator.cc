@@ -111,7 +111,7 @@ Bytes ValueGenerator::generate_trunk_message() {
 }
 
 Frame ValueGenerator::generate_frame() {
-  switch (generate_index(RenewFrame::kType + 2)) {
+  switch (generate_index(RefusalFrame::kType + 2)) {
     case AckFrame::kType:
       return AckFrame{{generate_number(), generate_number()}, generate_number()};
     case KeepaliveFrame::kType:
@@ -148,6 +148,8 @@ Frame ValueGenerator::generate_frame() {
     case GatewayNameFrame::kType:
       return GatewayNameFrame{GatewayId{generate_index(3)},
                               static_cast<std::uint8_t>(generate_index(4)), generate_bool()};
+    case RefusalFrame::kType:
+      return RefusalFrame{generate_index(4)};
     case RenewFrame::kType:
       return RenewFrame{};
     case BusyFrame::kType:

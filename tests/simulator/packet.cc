@@ -66,6 +66,9 @@ struct FrameDescriber {
                        frame.diversion_quorum);
   }
   std::string operator()(const RenewFrame& /*frame*/) const { return "renew"; }
+  std::string operator()(const RefusalFrame& frame) const {
+    return fmt::format("refusal(#{})", frame.message_number);
+  }
 };
 
 }  // namespace

@@ -25,6 +25,9 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
   for (const Completion& completion : std::exchange(completions_, {})) {
     Agent& agent = agents_[completion.phone_index];
     agent.layer.complete_send(now, completion.message_number, completion.outcome);
+    Bytes refusal = agent.refusable_requests.complete_send(
+        completion.message_number, completion.outcome == SendOutcome::kRefused);
+    if (!refusal.empty()) flow_deliveries_.push_back({agent.phone_index, std::move(refusal)});
     update_deadline(agent);
   }
   for (Delivery& delivery : std::exchange(flow_deliveries_, {})) {
@@ -32,7 +35,9 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
     const sip::Message message = sip::parse_message(to_string_view(delivery.message));
     auto [is_delivered, response] = agent.filter.receive_message(now, message);
     if (!response.empty()) fleet_.send_untracked_message(agent.phone_index, std::move(response));
-    delivery.is_absorbed = message.is_valid() && !(is_delivered && agent.layer.receive_message(now, message, Transport::kTcp));
+    delivery.is_absorbed =
+        message.is_valid() &&
+        !(is_delivered && agent.layer.receive_message(now, message, Transport::kTcp));
     peer_deliveries_.push_back(std::move(delivery));
     update_deadline(agent);
   }
@@ -56,11 +61,17 @@ void CallAgents::update_deadline(Agent& agent) {
 }
 
 std::optional<std::uint64_t> CallAgents::Agent::send_on_flow(Bytes message) {
-  for (Bytes& response :
-       filter.record_sent_message(owner.now_, sip::parse_message(to_string_view(message)))) {
+  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  const auto priority = refusable_requests.select_priority(owner.now_, parsed);
+  if (!priority) return std::nullopt;
+  for (Bytes& response : filter.record_sent_message(owner.now_, parsed)) {
     owner.fleet_.send_untracked_message(phone_index, std::move(response));
   }
-  return owner.fleet_.send_untracked_message(phone_index, std::move(message));
+  const auto number = owner.fleet_.send_untracked_message(phone_index, Bytes(message), *priority);
+  if (number && priority != MessagePriority::kNormal) {
+    refusable_requests.record_sent_request(owner.now_, *number, parsed);
+  }
+  return number;
 }
 
 void CallAgents::Agent::send_to_phone(ByteView message) {

@@ -6,6 +6,7 @@
 #include "load/phone_fleet.h"
 #include "sip/agent_transactions.h"
 #include "sip/request_filter.h"
+#include "sip/request_priority.h"
 
 namespace sigedge::load {
 
@@ -40,6 +41,7 @@ class CallAgents {
     CallAgents& owner;
     const std::uint32_t phone_index;
     sip::RequestFilter filter;
+    sip::RefusableRequests refusable_requests;
     sip::AgentTransactions layer{*this};
     MonotonicTime deadline = kNoDeadline;
   };

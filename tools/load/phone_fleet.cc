@@ -177,7 +177,8 @@ Duration PhoneFleet::get_one_way_delay(std::uint32_t phone_index) const {
 void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex message_index,
                               Bytes message) {
   call_client(phone_index, [&](client::Client& client) {
-    if (const auto number = client.send_message(now_, std::move(message))) {
+    if (const auto number =
+            client.send_message(now_, std::move(message), MessagePriority::kNewRequest)) {
       pending_sends_[std::pair(phone_index, *number)] = message_index;
     } else {
       state_.messages.record_rejection(message_index, now_ - state_.origin, /*is_not_sent=*/true);
@@ -186,10 +187,13 @@ void PhoneFleet::send_message(std::uint32_t phone_index, checker::MessageIndex m
 }
 
 std::optional<std::uint64_t> PhoneFleet::send_untracked_message(std::uint32_t phone_index,
-                                                                Bytes message) {
+                                                                Bytes message,
+                                                                MessagePriority priority) {
   std::optional<std::uint64_t> message_number;
   call_client(phone_index, [&](client::Client& client) {
-    if (const auto number = client.send_message(now_, std::move(message))) message_number = *number;
+    if (const auto number = client.send_message(now_, std::move(message), priority)) {
+      message_number = *number;
+    }
   });
   return message_number;
 }
@@ -318,6 +322,8 @@ void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome
   }
   if (entry && outcome == SendOutcome::kAcknowledged) {
     state_.messages.record_acknowledgement(entry.mapped(), now_ - state_.origin);
+  } else if (entry && outcome == SendOutcome::kRefused) {
+    state_.messages.record_rejection(entry.mapped(), now_ - state_.origin, /*is_not_sent=*/true);
   }
 }
 

@@ -46,7 +46,8 @@ class PhoneFleet final : private client::ClientOutput {
   [[nodiscard]] Duration get_one_way_delay(std::uint32_t phone_index) const;
   void send_message(std::uint32_t phone_index, checker::MessageIndex message_index, Bytes message);
   // Sends a message that is in no ledger. Returns its number, or nothing if the client refused it.
-  std::optional<std::uint64_t> send_untracked_message(std::uint32_t phone_index, Bytes message);
+  std::optional<std::uint64_t> send_untracked_message(std::uint32_t phone_index, Bytes message,
+                                                      MessagePriority priority = {});
   // The access network drops all datagrams of the phone from now until `end`.
   void start_link_outage(std::uint32_t phone_index, RunTime end);
   // The phone keeps its routes alive, but neither receives nor acknowledges a message.

@@ -1,4 +1,4 @@
-// A Relay and its throttle under overload, in virtual time. The fixture models the worker's event
+// A Relay and an OverloadMonitor in a burst, in virtual time. The fixture models the worker's event
 // loop and CPU time, a proxy's trunk queues and the core's TCP connections. The phones retransmit
 // with the real MessageSender.
 
@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "crypto/system_random.h"
-#include "gateway/downlink_throttle.h"
+#include "gateway/overload_monitor.h"
 #include "gateway/relay.h"
 #include "protocol/limits.h"
 
@@ -142,20 +142,20 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
         const Bytes& message = trunk.queue.front();
         size += message.size();
         trunk.queued_bytes -= message.size();
-        throttle_.count_trunk_message(id, message.size());
+        monitor_.record_trunk_message(now_, id, message.size());
         relay_.handle_trunk_message(now_ += kTrunkCpuTime, id, message);
       }
     }
     std::size_t readable_count =
-        is_throttled_ ? 0 : kCoreConnectionCount * kReadSize / kMessageSize;
+        monitor_.should_pause_core_reads() ? 0 : kCoreConnectionCount * kReadSize / kMessageSize;
     for (; readable_count > 0 && core_backlog_ > 0; --readable_count, --core_backlog_) {
-      throttle_.count_core_request();
+      monitor_.count_forwarded_request();
       EXPECT_TRUE(relay_.send_message(now_ += kSipCpuTime, select_endpoint(), Bytes(kMessageSize)));
     }
     relay_.handle_timeout(now_);
     for (const MessageKey& key : std::exchange(unconfirmed_, {}))
       relay_.confirm_delivery(now_, key);
-    is_throttled_ = throttle_.finish_iteration();
+    monitor_.finish_batch(now_);
     now_ = std::max(now_, earliest_end);
   }
 
@@ -202,8 +202,7 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
   std::size_t core_backlog_ = 0;
 
   Relay relay_{get_system_random(), *this};
-  DownlinkThrottle throttle_;
-  bool is_throttled_ = false;
+  OverloadMonitor monitor_;
   std::vector<MessageKey> unconfirmed_;
   Rates delivered_counts_;
   std::uint64_t highest_downlink_number_ = 0;

@@ -378,13 +378,10 @@ TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringLastingSaturation) {
     advance_time(1s);
     EXPECT_EQ(makes_second_copy(), !is_busy);
   }
-  for (const Duration duration : {100ms, 300ms}) {
-    for (const MonotonicTime end = now_ + duration; now_ < end; advance_time(10ms))
-      relay_.report_saturation(now_);
-    EXPECT_EQ(makes_second_copy(), duration == 100ms);
-    advance_time(1s);
+  for (const bool is_overloaded : {true, false}) {
+    relay_.set_overload_level(is_overloaded ? OverloadLevel::kSecondCopies : OverloadLevel::kNone);
+    EXPECT_EQ(makes_second_copy(), !is_overloaded);
   }
-  EXPECT_TRUE(makes_second_copy());
 }
 
 TEST_F(RelayTest, MakesNoSecondCopyAfterLateAcknowledgementsOfManyIdentities) {

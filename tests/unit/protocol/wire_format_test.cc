@@ -84,7 +84,8 @@ TEST(TestVectorTest, OptionalFramesMatch) {
 TEST(TestVectorTest, ExtensionFramesMatch) {
   EXPECT_EQ(encode_frames({PhoneStatusFrame{ProxyTag{2}, true},
                            GatewayOfferFrame{false, {GatewayId{7}, GatewayId{8}}},
-                           GatewayNameFrame{GatewayId{7}, 2, false}, RenewFrame{}}),
+                           GatewayNameFrame{GatewayId{7}, 2, false, MessagePriority::kNewCall},
+                           RenewFrame{}, RefusalFrame{5}}),
             read_vector("extension_frames"));
 }
 

@@ -318,7 +318,7 @@ TEST(RoutePlannerTest, ListsLostProxiesLastUnlessTheyAreTheMajority) {
   const auto is_lost = testing::AnyOfArray(lost_proxies);
   EXPECT_THAT(
       list_proxy_ids(make_membership(9)->omit_proxies(lost_proxies).plan_routes(endpoint, {})),
-      ElementsAre(Not(is_lost), is_lost, Not(is_lost), Not(is_lost)));
+      ElementsAre(is_lost, Not(is_lost), Not(is_lost), Not(is_lost)));
 }
 
 TEST(RoutePlannerTest, PredictsRankOfAddedProxy) {

@@ -1,0 +1,63 @@
+#include "gateway/overload_monitor.h"
+
+#include <algorithm>
+
+namespace sigedge::gateway {
+namespace {
+
+constexpr Duration kMaxShortBatchDuration = 20ms;
+// A longer batch means that the process was paused, which is no overload.
+constexpr Duration kMaxCountedBatchDuration = 500ms;
+constexpr Duration kSecondCopyTolerance = 250ms;
+// A burst that the worker can finish within the bound of P2 loses nothing.
+constexpr Duration kBurstTolerance = timing::kMaxTakeoverDelay - 1s;
+// Admission keeps queues short, so much shorter ones prolong it.
+constexpr Duration kOverloadTolerance = 50ms;
+constexpr Duration kOverloadHoldTime = 1s;
+// The core's share during a backlog, so that phones can be called during an uplink burst.
+constexpr std::int64_t kTrunkMessagesPerCoreRequest = 8;
+
+}  // namespace
+
+void OverloadMonitor::record_trunk_message(MonotonicTime now, TrunkId trunk_id, std::size_t size) {
+  if (!batch_started_at_) batch_started_at_ = now;
+  trunk_reads_.record_read(trunk_id, size);
+  --trunk_deficit_;
+}
+
+void OverloadMonitor::record_core_message(MonotonicTime now, const sip::Peer& source,
+                                          std::size_t size) {
+  if (!batch_started_at_) batch_started_at_ = now;
+  // All datagrams arrive on one socket.
+  core_reads_.record_read(source.transport == Transport::kTcp ? source : sip::Peer{}, size);
+}
+
+void OverloadMonitor::count_forwarded_request() { trunk_deficit_ += kTrunkMessagesPerCoreRequest; }
+
+void OverloadMonitor::finish_batch(MonotonicTime now) {
+  using enum OverloadLevel;
+  const Duration duration = get_batch_duration(now);
+  const bool has_trunk_backlog = std::exchange(trunk_reads_, {}).has_backlog;
+  const bool has_core_backlog = std::exchange(core_reads_, {}).has_backlog || is_core_paused_;
+  const bool has_queue = has_trunk_backlog || has_core_backlog || duration > kMaxShortBatchDuration;
+  queue_duration_ = has_queue ? queue_duration_ + duration : 0s;
+  core_delay_ = (has_core_backlog ? core_delay_ : 0s) + duration;
+  batch_started_at_ = has_trunk_backlog || has_core_backlog ? std::optional(now) : std::nullopt;
+
+  if (now >= level_expires_at_) level_ = kNone;
+  if (queue_duration_ >= (level_ == kMessages ? kOverloadTolerance : kBurstTolerance)) {
+    level_ = kMessages;
+    level_expires_at_ = now + kOverloadHoldTime;
+  } else if (queue_duration_ >= kSecondCopyTolerance) {
+    level_ = kSecondCopies;
+    level_expires_at_ = now + kSecondCopyTolerance;
+  }
+  is_core_paused_ = has_trunk_backlog && trunk_deficit_ > 0 && level_ != kMessages;
+  if (!is_core_paused_) trunk_deficit_ = 0;
+}
+
+Duration OverloadMonitor::get_batch_duration(MonotonicTime now) const {
+  return std::min(now - batch_started_at_.value_or(now), kMaxCountedBatchDuration);
+}
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "protocol/trunk_messages.h"
+#include "sip/peer.h"
+
+namespace sigedge::gateway {
+
+// What a worker sheds. Each level includes the lower ones.
+enum class OverloadLevel : std::uint8_t {
+  kNone,
+  kSecondCopies,
+  kMessages,  // The worker and its proxies apply GatewayAdmission.
+};
+
+// Derives a worker's overload level from how long it has had a standing queue: the time since it
+// last finished all input in one short batch (journal/0312-gateway-admission.md).
+class OverloadMonitor {
+ public:
+  void record_trunk_message(MonotonicTime now, TrunkId trunk_id, std::size_t size);
+  void record_core_message(MonotonicTime now, const sip::Peer& source, std::size_t size);
+  // Responses are not counted: they complete work that the worker has already admitted.
+  void count_forwarded_request();
+  void finish_batch(MonotonicTime now);
+
+  // These two change only in finish_batch().
+  [[nodiscard]] OverloadLevel get_level() const { return level_; }
+  // In a burst, input that waits on a trunk causes retransmissions in both directions, whereas
+  // input that waits at the core causes none (journal/0067-gateway-overload.md).
+  [[nodiscard]] bool should_pause_core_reads() const { return is_core_paused_; }
+
+  // Returns an upper bound of how long the latest message of the core has waited.
+  [[nodiscard]] Duration get_core_delay(MonotonicTime now) const {
+    return core_delay_ + get_batch_duration(now);
+  }
+
+ private:
+  // Detects that a batch has left input on a socket, from how much it has read there.
+  template <typename Source>
+  struct ReadMeter {
+    // A batch reads up to 128 KiB from each socket.
+    static constexpr std::size_t kBacklogReadSize = std::size_t{96} << 10;
+
+    void record_read(const Source& source, std::size_t size) {
+      if (std::exchange(latest_source, source) != source) read_size = 0;
+      read_size += size;
+      has_backlog |= read_size >= kBacklogReadSize;
+    }
+
+    Source latest_source{};
+    std::size_t read_size = 0;
+    bool has_backlog = false;
+  };
+
+  [[nodiscard]] Duration get_batch_duration(MonotonicTime now) const;
+
+  std::optional<MonotonicTime> batch_started_at_;
+  ReadMeter<TrunkId> trunk_reads_;
+  ReadMeter<sip::Peer> core_reads_;
+  std::int64_t trunk_deficit_ = 0;  // The trunk messages to read before the core's next turn.
+  // These two end at the start of the batch.
+  Duration queue_duration_{};
+  Duration core_delay_{};
+  OverloadLevel level_ = OverloadLevel::kNone;
+  MonotonicTime level_expires_at_;
+  bool is_core_paused_ = false;
+};
+
+}  // namespace sigedge::gateway

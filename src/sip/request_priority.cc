@@ -1,0 +1,60 @@
+#include "sip/request_priority.h"
+
+#include "sip/transaction_messages.h"
+
+namespace sigedge::sip {
+namespace {
+
+bool is_emergency_request(const Message& request) {
+  constexpr std::string_view kServicePrefix = "urn:service:sos";
+  const std::string_view user = parse_uri(request.request_uri).value_or(Uri{}).user;
+  return user == "112" || user == "911" ||
+         is_equal_ignoring_case(request.request_uri.substr(0, kServicePrefix.size()),
+                                kServicePrefix);
+}
+
+}  // namespace
+
+MessagePriority get_message_priority(const Message& message) {
+  if (!message.is_valid() || !message.is_request() || message.method == "ACK" ||
+      message.method == "CANCEL" || is_in_dialog(message) || is_emergency_request(message)) {
+    return MessagePriority::kNormal;
+  }
+  return message.method == "INVITE" ? MessagePriority::kNewCall : MessagePriority::kNewRequest;
+}
+
+std::optional<MessagePriority> RefusableRequests::select_priority(MonotonicTime now,
+                                                                  const Message& message) {
+  for (; !expirations_.empty() && expirations_.front().first <= now; expirations_.pop_front()) {
+    states_.erase(expirations_.front().second);
+  }
+  const MessagePriority priority = get_message_priority(message);
+  const bool is_ack = message.method == "ACK";
+  if (priority == MessagePriority::kNormal && !is_ack) return priority;
+  const auto entry = states_.find(make_request_key(message, is_ack ? "INVITE" : message.method));
+  if (entry == states_.end()) return priority;
+  if (entry->second == State::kRefused) return std::nullopt;
+  entry->second = State::kRepeated;
+  return MessagePriority::kNormal;
+}
+
+void RefusableRequests::record_sent_request(MonotonicTime now, std::uint64_t message_number,
+                                            const Message& request) {
+  const RequestKey key = make_request_key(request, request.method);
+  states_[key] = State::kSentOnce;
+  expirations_.emplace_back(now + get_record_lifetime(false), key);
+  pending_requests_[message_number] = {
+      key, make_response(request, {503, "Service Unavailable"}, encode_hex(ByteView(key).first(8)),
+                         "Sigedge-Reason: overload\r\n")};
+}
+
+Bytes RefusableRequests::complete_send(std::uint64_t message_number, bool is_refused) {
+  auto request = pending_requests_.extract(message_number);
+  if (request.empty() || !is_refused) return {};
+  const auto entry = states_.find(request.mapped().key);
+  if (entry == states_.end() || entry->second != State::kSentOnce) return {};
+  entry->second = State::kRefused;
+  return std::move(request.mapped().refusal);
+}
+
+}  // namespace sigedge::sip

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/time.h"
+#include "protocol/message_priority.h"
+#include "sip/request_key.h"
+
+namespace sigedge::sip {
+
+// Only a request that starts something new, other than an emergency call, has a lower priority.
+MessagePriority get_message_priority(const Message& message);
+
+// Selects the priority of a phone's messages, and answers a request of which the proxies have
+// refused every copy. No copy of that request is sent later, so the response is true (P5). It
+// performs no I/O and reads no clock. Not thread-safe.
+class RefusableRequests {
+ public:
+  // Returns nothing for a message that must not be sent: a copy or the ACK of a refused request.
+  std::optional<MessagePriority> select_priority(MonotonicTime now, const Message& message);
+  // Call it if the flow has accepted a message with a lower priority than kNormal.
+  void record_sent_request(MonotonicTime now, std::uint64_t message_number, const Message& request);
+  // Returns the response for the application, unless it is empty.
+  Bytes complete_send(std::uint64_t message_number, bool is_refused);
+
+ private:
+  enum class State : std::uint8_t { kSentOnce, kRepeated, kRefused };
+  struct PendingRequest {
+    RequestKey key;
+    Bytes refusal;
+  };
+
+  std::map<RequestKey, State> states_;
+  std::deque<std::pair<MonotonicTime, RequestKey>> expirations_;  // Of `states_`, in order.
+  std::map<std::uint64_t, PendingRequest> pending_requests_;      // By message number.
+};
+
+}  // namespace sigedge::sip
