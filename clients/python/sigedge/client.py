@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import random
+from collections.abc import Callable
 
 from sigedge.clock import SECOND, ClusterClock, get_local_time
 from sigedge.datagram import parse_downlink_datagram
@@ -21,7 +22,7 @@ from sigedge.handshake import (
     request_flow,
 )
 from sigedge.messages import MessageReceiver, MessageSender
-from sigedge.route import Route, RouteState
+from sigedge.route import Route
 from sigedge.transactions import TransactionLayer
 from sigedge.transport import UdpTransport
 from sigedge.wire import Address, ProtocolError, is_ipv6_address
@@ -33,7 +34,8 @@ INITIAL_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 60
 FLOW_CHECK_INTERVAL_S = 0.5
 FLOW_OVERLAP_S = 5
-SILENT_FLOW_RETRY_S = 4
+MIN_RECOVERY_DURATION_S = 4
+RECOVERY_TIMEOUT_COUNT = 4
 
 
 class Client:
@@ -54,10 +56,11 @@ class Client:
         self._handshake_addresses = itertools.cycle(self._addresses)
         self._last_handshake_error: OSError | None = None
         self._flows: list[Flow] = []  # Newest first.
+        self._needs_registration = False  # The newest flow was obtained because of RENEW.
         self._clock = ClusterClock()
         self._transport = UdpTransport(self._handle_datagram)
-        self._sender = MessageSender(self._clock, self._rank_routes)
-        self._transactions = TransactionLayer(self._sender.send_message)
+        self._sender = MessageSender(self._clock, self._get_current_flow)
+        self._transactions = TransactionLayer(self._sender.send_message, self._deliver_message)
         self._receiver = MessageReceiver(self._clock, self._transactions.accept_message)
         self._fork_detector = ForkDetector()
         self._tasks: list[asyncio.Task[None]] = []
@@ -119,13 +122,12 @@ class Client:
     @property
     def route_addresses(self) -> list[Address]:
         """The proxies of the current flow, in the order in which a message tries them."""
-        return [route.address for route in self._rank_routes()]
+        return self._list_addresses(lambda route: route.is_listed or route.evidence.is_answering)
 
     @property
     def answering_addresses(self) -> list[Address]:
         """The proxies that answer keepalives. New messages go to the first."""
-        routes = self._rank_routes()
-        return [route.address for route in routes if route.state is RouteState.ANSWERING]
+        return self._list_addresses(lambda route: route.evidence.is_answering)
 
     @property
     def dropped_fragment_count(self) -> int:
@@ -135,10 +137,18 @@ class Client:
         if self._fork_detector.is_in_child():
             raise RuntimeError("the Client was copied by fork(), expected one per process")
 
-    def _rank_routes(self) -> list[Route]:
-        """Return the routes of the newest flow that has answered, or else of the newest flow."""
+    def _get_current_flow(self) -> Flow | None:
+        """Return the newest flow that has answered, or else the newest flow."""
         flows = [flow for flow in self._flows if flow.first_answer_time is not None] or self._flows
-        return flows[0].rank_routes() if flows else []
+        return flows[0] if flows else None
+
+    def _list_addresses(self, predicate: Callable[[Route], bool]) -> list[Address]:
+        if (flow := self._get_current_flow()) is None:
+            return []
+        return [flow.get_address(route) for route in flow.table.rank_routes() if predicate(route)]
+
+    def _deliver_message(self, content: bytes) -> None:
+        self._receiver.queue_message(content)
 
     def _handle_datagram(self, data: bytes, is_ipv6: bool) -> None:
         try:
@@ -153,7 +163,7 @@ class Client:
 
     async def _open_flow(self, address: Address) -> None:
         preamble = NEW_FLOW_PREAMBLE
-        if self._flows and self._flows[0].is_silent():
+        if self._flows and self._flows[0].is_unusable():
             if await self._recover_flow(self._flows[0], address):
                 return
         elif self._flows and not self._flows[0].is_expired():
@@ -166,22 +176,34 @@ class Client:
             grant, cipher, self._addresses,
             self._clock, self._transport, self._sender, self._receiver, is_ipv6_address(address),
         )
-        if self._flows and self._flows[0].interval.max_interval_s == flow.interval.max_interval_s:
-            flow.interval = self._flows[0].interval
-        self._sender.has_standby = grant.standby
+        if self._flows:
+            self._needs_registration |= self._flows[0].is_renewal_requested
+            if self._flows[0].grant.keepalive_interval_ms == grant.keepalive_interval_ms:
+                flow.schedule.interval = self._flows[0].schedule.interval
         self._flows.insert(0, flow)
 
     async def _recover_flow(self, flow: Flow, address: Address) -> bool:
         """Try a silent flow once `address` is reachable. After an outage, its record is intact."""
         await check_admission(address)
+        final_timeout_count = flow.count_timeouts() + RECOVERY_TIMEOUT_COUNT
         if flow in self._flows:
-            flow.retry_routes(address)
-            await asyncio.sleep(SILENT_FLOW_RETRY_S)
-        return flow in self._flows and not flow.is_silent()
+            self._transport.close()  # The next datagram uses another source port.
+            flow.handle_network_change(address)
+            await asyncio.sleep(MIN_RECOVERY_DURATION_S)
+        while flow in self._flows and flow.is_unusable():
+            if flow.count_timeouts() >= final_timeout_count:
+                return False
+            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
+        return flow in self._flows
 
     async def _open_flow_with_retries(self) -> None:
         backoff_s = INITIAL_RETRY_DELAY_S
-        for address in self._handshake_addresses:
+        for attempt_number in itertools.count():
+            addresses = self.route_addresses
+            if addresses and attempt_number % 2:
+                address = addresses[attempt_number // 2 % len(addresses)]
+            else:
+                address = next(self._handshake_addresses)
             try:
                 return await self._open_flow(address)
             except OSError as error:
@@ -215,3 +237,6 @@ class Client:
                     is_superseded = answer_time <= overlap_start_time
                     for older_flow in self._flows[self._flows.index(flow) + 1:]:
                         older_flow.stop_keepalives()
+                    if self._needs_registration and index == 0:
+                        self._needs_registration = False
+                        self._transactions.renew_registrations()

@@ -1,14 +1,16 @@
 """Encoders of uplink frames, and the decoder of downlink frames."""
 
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from typing import TypeVar
 
 from sigedge.wire import ProtocolError, Reader, RouteList
 
 FRAGMENT_SIZE = 1104
 MAX_FRAGMENT_COUNT = 64
-MAX_FRAME_COUNT = 4
+MAX_FRAME_COUNT = 8
 
 
 class FrameType(IntEnum):
@@ -25,7 +27,19 @@ class FrameType(IntEnum):
     ROUTE_ALERT = 0x0B
     KEEPALIVE_POLICY = 0x0C
     ALTERNATE_ROUTES = 0x0E
-    BUSY = 0x10
+    PHONE_STATUS = 0x11
+    GATEWAY_OFFER = 0x12
+    GATEWAY_NAME = 0x13
+    RENEW = 0x14
+    REFUSAL = 0x15
+
+
+class Priority(IntEnum):
+    """For an overloaded gateway, a proxy refuses the highest value first."""
+
+    NORMAL = 0
+    NEW_REQUEST = 1
+    NEW_CALL = 2
 
 
 MessageId = tuple[int, int]  # Sender instance and message number.
@@ -85,14 +99,33 @@ class AlternateRoutes:
 
 
 @dataclass(frozen=True)
-class Busy:
-    duration_ms: int
+class GatewayOffer:
+    is_minority: bool
+    gateway_ids: tuple[int, ...]  # Best first.
+
+
+@dataclass(frozen=True)
+class Renew:
+    pass
+
+
+@dataclass(frozen=True)
+class Refusal:
+    message_number: int
 
 
 DownlinkFrame = (
     Fragment | Ack | KeepaliveReply | RouteList | Unavailable | Resync | PathChallenge
-    | RouteAlert | KeepalivePolicy | AlternateRoutes | Busy
+    | RouteAlert | KeepalivePolicy | AlternateRoutes | GatewayOffer | Renew | Refusal
 )
+FrameT = TypeVar("FrameT")
+
+
+def find_frame(frames: Sequence[DownlinkFrame], frame_class: type[FrameT]) -> FrameT | None:
+    for frame in frames:
+        if isinstance(frame, frame_class):
+            return frame
+    return None
 
 
 def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
@@ -116,6 +149,17 @@ def encode_keepalive(timestamp: int, membership_digest: int) -> bytes:
 
 def encode_policy_request(interval_ms: int) -> bytes:
     return encode_frame(FrameType.KEEPALIVE_POLICY, struct.pack("!I", interval_ms))
+
+
+def encode_phone_status(other_proxy_id: int, is_quiet: bool) -> bytes:
+    return encode_frame(FrameType.PHONE_STATUS, struct.pack("!I?", other_proxy_id >> 32, is_quiet))
+
+
+def encode_gateway_name(
+    gateway_id: int, quorum: int, is_retransmission: bool, priority: Priority
+) -> bytes:
+    body = struct.pack("!IB?B", gateway_id, quorum, is_retransmission, priority)
+    return encode_frame(FrameType.GATEWAY_NAME, body)
 
 
 def decode_downlink_plaintext(plaintext: bytes) -> tuple[int, list[DownlinkFrame]]:
@@ -156,8 +200,13 @@ def _decode_frame(frame_type: int, body: Reader) -> DownlinkFrame | None:
             frame = KeepalivePolicy(body.read_bounded_integer("min_interval_ms", 4, 1, 2**32 - 1))
         case FrameType.ALTERNATE_ROUTES:
             frame = AlternateRoutes(body.read_route_list())
-        case FrameType.BUSY:
-            frame = Busy(body.read_integer(4))
+        case FrameType.GATEWAY_OFFER:  # Later versions may append fields.
+            is_minority, gateway_ids = body.read_flag(), struct.unpack("!3I", body.read_bytes(12))
+            return GatewayOffer(is_minority, tuple(filter(None, gateway_ids)))
+        case FrameType.RENEW:
+            frame = Renew()
+        case FrameType.REFUSAL:
+            frame = Refusal(body.read_integer(8))
         case _:
             return None
     body.check_end()

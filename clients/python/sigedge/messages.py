@@ -5,16 +5,27 @@ import heapq
 import itertools
 import secrets
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from sigedge.clock import SECOND, ClusterClock
-from sigedge.frames import FRAGMENT_SIZE, Ack, Fragment, MessageId, encode_fragment
-from sigedge.route import INITIAL_TIMEOUT_S, MAX_TIMEOUT_S, Route, RouteState
+from sigedge.frames import (
+    FRAGMENT_SIZE,
+    Ack,
+    Fragment,
+    MessageId,
+    Priority,
+    encode_fragment,
+    encode_gateway_name,
+)
+from sigedge.route import INITIAL_MESSAGE_TIMEOUT_S, MAX_MESSAGE_TIMEOUT_S, Route
+from sigedge.route_table import RouteTable
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
 MIN_REPEATED_TIMEOUT_S = 0.7
+TIMEOUT_COUNT_BEFORE_BACKOFF = 6
 MAX_DEADLINE_DISTANCE_S = 30
 MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
 MAX_INCOMPLETE_MESSAGES = 64
@@ -23,28 +34,70 @@ MAX_REMEMBERED_MESSAGES = 65536
 MAX_REMEMBERED_SENDERS = 1024
 
 
+class MessageRefusedError(OSError):
+    """The gateway is overloaded, and no copy of the message was delivered."""
+
+
+class MessageFlow(Protocol):
+    table: RouteTable
+
+    def send_fragments(self, route: Route, plaintexts: Sequence[bytes]) -> None: ...
+
+
 @dataclass
 class _OutgoingMessage:
     frames: list[bytes]
-    missing_bitmap: int
-    routes: set[Route] = field(default_factory=set)  # Of the current transmission.
-    has_timed_out: bool = False
-    can_fast_retransmit: bool = False
+    priority: Priority
+    missing_bitmap: int = -1  # Every bit is set until an ACK arrives.
+    gateway_id: int | None = None  # None if a proxy lacks the path extension.
+    copy_count: int = 0
+    refusal_count: int = 0
+    timeout_count: int = 0
+    tried_routes: set[Route] = field(default_factory=set)
+    may_repair: bool = False
     wakeup: asyncio.Event = field(default_factory=asyncio.Event)
 
-    def send_fragments(self, route: Route) -> None:
-        self.routes.add(route)
-        route.expect_ack()
-        for index, frame in enumerate(self.frames):
-            if self.missing_bitmap >> index & 1 or index == len(self.frames) - 1:
-                route.send_frames(frame)
+    def send_copy(
+        self, flow: MessageFlow, route: Route, quorum: int, is_retransmission: bool
+    ) -> None:
+        name = b""
+        if self.gateway_id is not None:
+            name = encode_gateway_name(self.gateway_id, quorum, is_retransmission, self.priority)
+        self.copy_count += 1
+        self.tried_routes.add(route)
+        bitmap = self.missing_bitmap | 1 << len(self.frames) - 1
+        flow.send_fragments(
+            route, [frame + name for index, frame in enumerate(self.frames) if bitmap >> index & 1]
+        )
+
+    def resend_fragments(self, flow: MessageFlow, route: Route) -> None:
+        may_divert = self.timeout_count > 0 and flow.table.may_divert_retransmission(
+            route, self.gateway_id or 0
+        )
+        self.send_copy(flow, route, quorum=int(may_divert), is_retransmission=True)
+
+
+def _select_gateway(routes: Sequence[Route]) -> int | None:
+    evidences = [route.evidence for route in routes]
+    if any(evidence.has_replied_to_keepalive and not evidence.offer for evidence in evidences):
+        return None
+    first_ids, last_ids = evidences[0].gateway_ids, evidences[-1].gateway_ids
+    return min(first_ids, key=lambda gateway_id: gateway_id not in last_ids, default=0)
+
+
+def _get_timeout_s(best_route: Route, timeout_count: int) -> float:
+    if timeout_count == 0:
+        return best_route.message_timeout_s
+    if timeout_count >= TIMEOUT_COUNT_BEFORE_BACKOFF:
+        return 2 * MAX_MESSAGE_TIMEOUT_S
+    timeout_s = best_route.message_timeout_s * (1 << timeout_count)
+    return max(MIN_REPEATED_TIMEOUT_S, min(timeout_s, MAX_MESSAGE_TIMEOUT_S))
 
 
 class MessageSender:
-    def __init__(self, clock: ClusterClock, rank_routes: Callable[[], list[Route]]) -> None:
+    def __init__(self, clock: ClusterClock, get_flow: Callable[[], MessageFlow | None]) -> None:
         self._clock = clock
-        self._rank_routes = rank_routes
-        self.has_standby = True
+        self._get_flow = get_flow
         self._instance = secrets.randbits(64)
         self._message_numbers = itertools.count(1)
         self._messages: dict[MessageId, _OutgoingMessage] = {}
@@ -56,7 +109,10 @@ class MessageSender:
         for message in self._messages.values():
             message.wakeup.set()
 
-    async def send_message(self, content: bytes) -> None:
+    def has_pending_message(self) -> bool:
+        return bool(self._messages)
+
+    async def send_message(self, content: bytes, priority: Priority = Priority.NORMAL) -> None:
         if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
             raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
         message_id = self._instance, next(self._message_numbers)
@@ -64,7 +120,7 @@ class MessageSender:
         try:
             async with asyncio.timeout(MESSAGE_LIFETIME_S), self._semaphore:
                 frames = _split_message(message_id, deadline, content)
-                self._messages[message_id] = _OutgoingMessage(frames, (1 << len(frames)) - 1)
+                self._messages[message_id] = _OutgoingMessage(frames, priority)
                 await self._transmit_message(self._messages[message_id])
         except TimeoutError:
             raise TimeoutError(
@@ -73,70 +129,70 @@ class MessageSender:
         finally:
             self._messages.pop(message_id, None)
 
-    def handle_ack(self, ack: Ack, route: Route) -> None:
+    def handle_ack(self, ack: Ack, flow: MessageFlow, route: Route) -> None:
         message = self._messages.get(ack.message_id)
         if message is None or message.missing_bitmap == 0:
             return
         message.missing_bitmap = ack.missing_bitmap
         if ack.missing_bitmap == 0:
             message.wakeup.set()
-        elif message.can_fast_retransmit:
-            message.can_fast_retransmit = False
-            message.send_fragments(route)
+        elif message.may_repair:
+            message.may_repair = False
+            message.resend_fragments(flow, route)
 
-    def resend_messages(self, route: Route) -> None:
-        """End the timeout of each message whose only copy in flight used `route`."""
-        for message in self._messages.values():
-            if message.routes == {route}:
+    def handle_refusal(self, message_number: int) -> None:
+        if message := self._messages.get((self._instance, message_number)):
+            message.refusal_count += 1
+            if message.refusal_count == message.copy_count:
                 message.wakeup.set()
-            message.routes.discard(route)
 
-    def _find_second_route(self, routes: list[Route]) -> Route | None:
-        """Return the other active route, unless timeouts suggest congestion."""
-        timeout_count = sum(message.has_timed_out for message in self._messages.values())
-        is_congested = timeout_count >= max(2, len(self._messages) / 4)
-        if is_congested or not self.has_standby or routes[0].state is not RouteState.ANSWERING:
-            return None
-        for route in routes[1:]:
-            is_active = route.is_probing and route.state is not RouteState.SILENT
-            if is_active or route.state is RouteState.ANSWERING:
-                return None if route.is_busy else route
-        return None
+    def resend_overdue_messages(self) -> None:
+        for message in self._messages.values():
+            if message.timeout_count:
+                message.tried_routes.clear()
+                message.wakeup.set()
 
     async def _transmit_message(self, message: _OutgoingMessage) -> None:
-        tried_routes: set[Route] = set()
-        backoff_factor = 1
         while message.missing_bitmap:
             if self._is_closed:
                 raise ConnectionError("cannot send a message: the client is closed")
-            if not (routes := self._rank_routes()):
-                await asyncio.sleep(INITIAL_TIMEOUT_S)
+            if 0 < message.copy_count == message.refusal_count:
+                raise MessageRefusedError(f"all {message.copy_count} copies were refused")
+            flow = self._get_flow()
+            if flow is None or not flow.table.routes:
+                await asyncio.sleep(INITIAL_MESSAGE_TIMEOUT_S)
                 continue
-            routes = [route for route in routes if not route.is_unresponsive] or routes
-            if tried_routes.issuperset(routes):
-                tried_routes.clear()
-            route = next(route for route in routes if route not in tried_routes)
-            tried_routes.add(route)
             message.wakeup.clear()
-            message.can_fast_retransmit = True
-            message.routes.clear()
-            message.send_fragments(route)
-            if route is routes[0] and not message.has_timed_out:
-                if second_route := self._find_second_route(routes):
-                    tried_routes.add(second_route)
-                    message.send_fragments(second_route)
-            timeout_s = min(routes[0].timeout_s * backoff_factor, MAX_TIMEOUT_S)
-            if backoff_factor > 1:
-                timeout_s = max(timeout_s, MIN_REPEATED_TIMEOUT_S)
+            timeout_s = _get_timeout_s(flow.table.rank_routes()[0], message.timeout_count)
+            if message.copy_count == 0:
+                self._send_first_copies(message, flow)
+            else:
+                self._retransmit_message(message, flow)
             try:
                 async with asyncio.timeout(timeout_s):
                     await message.wakeup.wait()
             except TimeoutError:
-                backoff_factor *= 2
-                message.has_timed_out = True
-                for route in message.routes.intersection(self._rank_routes()):
-                    route.mark_suspect()
-                    route.start_probe()
+                message.timeout_count += 1
+
+    def _send_first_copies(self, message: _OutgoingMessage, flow: MessageFlow) -> None:
+        overdue_count = sum(other.timeout_count > 0 for other in self._messages.values())
+        is_congested = overdue_count >= max(2, len(self._messages) / 4)
+        routes = flow.table.select_first_routes()[:1 if is_congested else 2]
+        message.gateway_id = _select_gateway(routes)
+        # A single copy may have been diverted, and its repair could reach the named gateway (I13).
+        message.may_repair = len(routes) == 2 or message.gateway_id is None
+        for route in routes:
+            message.send_copy(flow, route, quorum=len(routes), is_retransmission=False)
+
+    def _retransmit_message(self, message: _OutgoingMessage, flow: MessageFlow) -> None:
+        routes = flow.table.select_retransmission_routes(message.timeout_count)
+        if message.tried_routes.issuperset(routes):
+            message.tried_routes.clear()
+        route = next(route for route in routes if route not in message.tried_routes)
+        if message.gateway_id and message.gateway_id not in route.evidence.gateway_ids:
+            message.missing_bitmap = -1  # Another gateway has no fragment yet.
+        message.may_repair = True
+        message.resend_fragments(flow, route)
 
 
 def _split_message(message_id: MessageId, deadline: int, content: bytes) -> list[bytes]:
@@ -204,6 +260,10 @@ class MessageReceiver:
             await self._wakeup.wait()
         return self._queue.popleft()
 
+    def queue_message(self, content: bytes) -> None:
+        self._queue.append(content)
+        self._wakeup.set()
+
     def handle_fragment(self, fragment: Fragment) -> Ack | None:
         """Return the ACK that `fragment` requires, if any."""
         now = self._clock.get_time()
@@ -228,8 +288,7 @@ class MessageReceiver:
         del self._incomplete_messages[message_id]
         self._delivered_ids.add(message_id)
         if self._accept_message(content := b"".join(chunks)):
-            self._queue.append(content)
-            self._wakeup.set()
+            self.queue_message(content)
         return Ack(message_id, 0)
 
     def _is_acceptable(self, fragment: Fragment, now: int) -> bool:

@@ -90,7 +90,8 @@ class RequestFilter:
         """Take a response of the application, and return further responses to send."""
         is_invite, is_final = response.method == "INVITE", response.status_code >= 200
         # An application that repeats its response lacks the ACK.
-        if is_invite and is_final and self._records.pop(_make_ack_key(response), None):
+        if is_invite and is_final and (ack_key := _make_ack_key(response)) in self._records:
+            del self._records[ack_key]
             self._size -= RECORD_SIZE
         record = self._records.get(make_request_key(response))
         if record is None or record.status_code >= 200:

@@ -1,157 +1,120 @@
-"""One flow's state for one proxy: its epoch, liveness and keepalive retransmission."""
+"""One flow's state for one proxy: its addresses, its epoch and the evidence about it."""
 
-import asyncio
-from enum import Enum, auto
-from typing import Protocol
+import math
+from dataclasses import dataclass
+from enum import IntEnum, auto
 
-from sigedge.clock import get_local_time
-from sigedge.datagram import FlowCipher, OpenEpoch
-from sigedge.frames import FrameType, encode_frame, encode_keepalive, encode_policy_request
-from sigedge.wire import Address, RouteEntry, is_ipv6_address
+from sigedge.datagram import OpenEpoch
+from sigedge.frames import GatewayOffer
+from sigedge.wire import Address, is_ipv6_address
 
-MAX_KEEPALIVE_TRANSMISSIONS = 3
-ROUTINE_KEEPALIVE_TIMEOUT_S = 0.75
+INITIAL_MESSAGE_TIMEOUT_S = 0.25
+MAX_MESSAGE_TIMEOUT_S = 1.0
+MIN_KEEPALIVE_TIMEOUT_S = 0.75
 MAX_ROUND_TRIP_S = 4.0
-INITIAL_TIMEOUT_S = 0.25
-MAX_TIMEOUT_S = 1.0
 
 
-class RouteState(Enum):
-    """In order of preference."""
-
+class Rank(IntEnum):
     ANSWERING = auto()
-    UNTRIED = auto()
-    SUSPECT = auto()
-    SILENT = auto()
+    TIMED_OUT = auto()
+    MINORITY = auto()
+    DOUBTFUL = auto()
+    UNVALIDATED = auto()
+    UNAVAILABLE = auto()
+    FAILED = auto()
 
 
-class RouteOwner(Protocol):
-    def send_datagram(self, datagram: bytes, address: Address) -> None: ...
-    def get_keepalive_digest(self, route: "Route") -> int: ...
-    def get_keepalive_interval_ms(self) -> int: ...
-    def get_routes(self, state: RouteState) -> list["Route"]: ...
-    def update_active_routes(self) -> None: ...
+@dataclass
+class Evidence:
+    """What a CLOSE forgets. Times are in seconds."""
 
+    is_open: bool = False  # It has been contacted.
+    has_replied: bool = False
+    has_replied_to_keepalive: bool = False
+    is_validated: bool = False
+    timeout_count: int = 0
+    is_suspect: bool = False  # Another route has replied since its timeout.
+    has_failed: bool = False
+    is_unavailable: bool = False
+    unavailable_reply_count: int = 0
+    offer: GatewayOffer | None = None
+    has_policy: bool = False
+    is_validating_new_address: bool = False
 
-def _get_timestamp_ms() -> int:
-    return get_local_time() // 1000 % 2**32
+    # What is due.
+    needs_validation: bool = True
+    is_prompted: bool = False
+    challenge_token: bytes | None = None
+
+    # What has been sent.
+    keepalive_count: int = 0  # Since it answered.
+    keepalive_deadline: float = math.inf
+    fragment_deadline: float = math.inf
+    last_timeout_time: float = 0.0
+    answered_token: bytes | None = None  # Of the latest keepalive.
+    reported_proxy_id: int = 0
+
+    @property
+    def is_keepalive_in_flight(self) -> bool:
+        return self.keepalive_deadline != math.inf
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.timeout_count == 0 and not self.has_failed
+
+    @property
+    def is_answering(self) -> bool:
+        return self.is_validated and self.is_responsive and not self.is_unavailable
+
+    @property
+    def is_minority(self) -> bool:
+        return self.offer is not None and self.offer.is_minority
+
+    @property
+    def gateway_ids(self) -> tuple[int, ...]:
+        return self.offer.gateway_ids if self.offer else ()
 
 
 class Route:
-    def __init__(self, entry: RouteEntry, cipher: FlowCipher, owner: RouteOwner) -> None:
-        self.proxy_id = entry.proxy_id
-        self.address = entry.address
-        self.alternate_address: Address | None = None  # In the other IP version.
-        self.epoch = OpenEpoch(cipher, entry.epoch)
-        self.state = RouteState.UNTRIED
-        self.timeout_s = INITIAL_TIMEOUT_S
+    def __init__(self, proxy_id: int, epoch: OpenEpoch) -> None:
+        self.proxy_id = proxy_id
+        self.epoch = epoch
+        self.validated_epoch: OpenEpoch | None = None
+        self.addresses: dict[bool, Address] = {}  # The key is whether it is an IPv6 address.
+        self.is_listed = False
         self.has_accepted_datagram = False
-        self.needs_close = False
-        self.has_policy = False
-        self.busy_end_time = 0
-        self.is_unresponsive = False  # A keepalive timed out, and nothing has arrived since.
-        self._latest_round_trip_s = 0.0
-        self._cipher = cipher
-        self._owner = owner
-        self._retransmission_timer: asyncio.TimerHandle | None = None
-        self._ack_timer: asyncio.TimerHandle | None = None
-
-    @property
-    def is_probing(self) -> bool:
-        return self._retransmission_timer is not None
-
-    @property
-    def is_busy(self) -> bool:
-        return get_local_time() < self.busy_end_time
+        self.highest_echo = 0
+        self.round_trip_s: float | None = None
+        self.evidence = Evidence()
 
     def set_address(self, address: Address) -> None:
-        if is_ipv6_address(address) != is_ipv6_address(self.address):
-            self.alternate_address = address
-        else:
-            self.address = address
+        self.addresses[is_ipv6_address(address)] = address
 
-    def select_ip_version(self, is_ipv6: bool) -> None:
-        if self.alternate_address and is_ipv6_address(self.alternate_address) == is_ipv6:
-            self.address, self.alternate_address = self.alternate_address, self.address
+    def get_address(self, prefers_ipv6: bool) -> Address:
+        return self.addresses.get(prefers_ipv6) or self.addresses[not prefers_ipv6]
 
-    def send_frames(self, plaintext: bytes, address: Address | None = None) -> None:
-        datagram = self._cipher.seal_datagram(self.epoch.value, self.epoch.uplink_key, plaintext)
-        if datagram is not None:
-            self._owner.send_datagram(datagram, address or self.address)
+    @property
+    def rank(self) -> Rank:
+        evidence = self.evidence
+        if evidence.has_failed:
+            return Rank.FAILED
+        if evidence.is_unavailable:
+            is_confirmed = not self.is_listed or evidence.unavailable_reply_count >= 2
+            return Rank.UNAVAILABLE if is_confirmed else Rank.DOUBTFUL
+        if not evidence.is_validated:
+            return Rank.UNVALIDATED
+        if evidence.is_suspect and evidence.timeout_count >= 2:
+            return Rank.DOUBTFUL
+        if evidence.is_minority:
+            return Rank.MINORITY
+        return Rank.TIMED_OUT if evidence.timeout_count else Rank.ANSWERING
 
-    def send_keepalive(self, preceding_frames: bytes = b"", address: Address | None = None) -> None:
-        digest = self._owner.get_keepalive_digest(self)
-        frames = preceding_frames + encode_keepalive(_get_timestamp_ms(), digest)
-        if not self.has_policy:
-            frames += encode_policy_request(self._owner.get_keepalive_interval_ms())
-        self.send_frames(frames, address)
+    @property
+    def message_timeout_s(self) -> float:
+        if self.round_trip_s is None:
+            return INITIAL_MESSAGE_TIMEOUT_S
+        return min(1.5 * self.round_trip_s + 0.08, MAX_MESSAGE_TIMEOUT_S)
 
-    def expect_ack(self) -> None:
-        """Probe the route unless it replies soon, even if another copy completes the message."""
-        if self._ack_timer is None and not self.is_unresponsive:
-            timeout_s = max(2 * self.timeout_s, ROUTINE_KEEPALIVE_TIMEOUT_S)
-            self._ack_timer = asyncio.get_running_loop().call_later(timeout_s, self.start_probe)
-
-    def cancel_ack_timer(self) -> None:
-        if self._ack_timer is not None:
-            self._ack_timer.cancel()
-            self._ack_timer = None
-
-    def start_probe(self) -> None:
-        """Send keepalives until the route answers or is silent, unless that is in progress."""
-        if not self.is_probing:
-            self._continue_probe(0)
-
-    def stop_probe(self) -> None:
-        if self._retransmission_timer is not None:
-            self._retransmission_timer.cancel()
-            self._retransmission_timer = None
-
-    def mark_suspect(self) -> None:
-        if self.state is not RouteState.SILENT:
-            self.state = RouteState.SUSPECT
-
-    def answer_challenge(self, token: bytes) -> None:
-        self.send_keepalive(encode_frame(FrameType.PATH_RESPONSE, token))
-        if not self.is_probing:
-            self._schedule_retransmission(1)
-
-    def measure_round_trip(self, timestamp_ms: int) -> float:
-        """Update `timeout_s` from an echoed timestamp; return the round-trip time in seconds."""
-        round_trip_s = (_get_timestamp_ms() - timestamp_ms) % 2**32 / 1000
-        self.timeout_s = min(1.5 * round_trip_s + 0.08, MAX_TIMEOUT_S)
-        self._latest_round_trip_s = min(round_trip_s, MAX_ROUND_TRIP_S)
-        return round_trip_s
-
-    def close(self) -> None:
-        """Release the proxy's state. The route can be used again."""
-        self.stop_probe()
-        self.cancel_ack_timer()
-        if self.needs_close:
-            self.send_frames(encode_frame(FrameType.CLOSE))
-            self.needs_close = False
-        self.state = RouteState.UNTRIED
-
-    def _continue_probe(self, transmission_count: int) -> None:
-        if transmission_count > 0:
-            self.is_unresponsive = True
-            self.mark_suspect()
-        if transmission_count < MAX_KEEPALIVE_TRANSMISSIONS:
-            if self.is_unresponsive and self.alternate_address:
-                if not self._owner.get_routes(RouteState.ANSWERING):
-                    self.send_keepalive(address=self.alternate_address)
-            self.send_keepalive()
-            self._schedule_retransmission(transmission_count + 1)
-        else:
-            self.stop_probe()
-            self.state = RouteState.SILENT
-            self._owner.update_active_routes()
-
-    def _schedule_retransmission(self, transmission_count: int) -> None:
-        timeout_s = min(self.timeout_s * 2 ** transmission_count, MAX_TIMEOUT_S)
-        if self._owner.get_routes(RouteState.ANSWERING):
-            timeout_s = ROUTINE_KEEPALIVE_TIMEOUT_S
-        timeout_s = max(timeout_s, 1.25 * self._latest_round_trip_s)
-        self._retransmission_timer = asyncio.get_running_loop().call_later(
-            timeout_s, self._continue_probe, transmission_count
-        )
+    @property
+    def keepalive_timeout_s(self) -> float:
+        return max(MIN_KEEPALIVE_TIMEOUT_S, 1.25 * min(self.round_trip_s or 0, MAX_ROUND_TRIP_S))

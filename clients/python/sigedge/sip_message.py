@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-COMPACT_NAMES = {"f": "from", "i": "call-id", "t": "to", "v": "via"}
+COMPACT_NAMES = {"f": "from", "i": "call-id", "m": "contact", "t": "to", "v": "via"}
 TRANSACTION_HEADERS = ("via", "from", "to", "call-id", "cseq")
 START_LINE = re.compile(r"SIP/2\.0 ([1-6][0-9]{2})(?: .*)?|([^ ]+) ([^ ]+) SIP/2\.0", re.I)
 CSEQ = re.compile(r"0*([0-9]{1,10})\s+(\S+)")
@@ -29,7 +29,11 @@ class SipMessage:
     method: str  # From CSeq, so a response has it too.
 
     def get_value(self, name: str) -> str:
-        return next(header.value for header in self.headers if header.name == name)
+        return next((header.value for header in self.headers if header.name == name), "")
+
+    @property
+    def body(self) -> bytes:
+        return self.content.partition(b"\r\n\r\n")[2]
 
     @property
     def top_via(self) -> str:
@@ -37,7 +41,7 @@ class SipMessage:
 
     @property
     def branch(self) -> str:
-        return _find_parameter(self.top_via, "branch")
+        return find_parameter(self.top_via, "branch")
 
     @property
     def is_sent_over_udp(self) -> bool:
@@ -45,24 +49,22 @@ class SipMessage:
 
     @property
     def to_tag(self) -> str:
-        parameters = QUOTED_STRING.sub("", self.get_value("to")).rpartition(">")[2]
-        return _find_parameter(parameters, "tag")
+        return find_parameter(split_address(self.get_value("to"))[1], "tag")
 
-    def make_response(self, status: str, to_tag: str) -> bytes:
+    def make_response(self, status: str, to_tag: str, *extra_lines: str) -> bytes:
         """Return a response without a body. `to_tag` applies unless the request has one."""
         lines = [
             header.line + (f";tag={to_tag}" if header.name == "to" and not self.to_tag else "")
             for header in self.headers
             if header.name in TRANSACTION_HEADERS
         ]
-        return _join_lines([f"SIP/2.0 {status}", *lines, "Content-Length: 0"])
+        return join_lines([f"SIP/2.0 {status}", *lines, *extra_lines, "Content-Length: 0"])
 
     def replace_vias(self, request: "SipMessage") -> bytes:
         """Return this response with the Via headers of `request`."""
         vias = [header.line for header in request.headers if header.name == "via"]
         others = [header.line for header in self.headers if header.name != "via"]
-        body = self.content.partition(b"\r\n\r\n")[2]
-        return _join_lines([self.start_line, *vias, *others]) + body
+        return join_lines([self.start_line, *vias, *others]) + self.body
 
 
 def parse_message(content: bytes) -> SipMessage:
@@ -87,10 +89,20 @@ def _parse_header(line: str) -> Header:
     return Header(COMPACT_NAMES.get(name, name), value.strip(" \t\r\n"), line)
 
 
-def _find_parameter(text: str, name: str) -> str:
+def split_address(value: str) -> tuple[str, str]:
+    """Return the URI and the header parameters of a To or a Contact."""
+    value = QUOTED_STRING.sub("", value)
+    if "<" in value:
+        uri, _, parameters = value.partition("<")[2].partition(">")
+        return uri, parameters
+    uri, semicolon, parameters = value.partition(";")
+    return uri.strip(), semicolon + parameters
+
+
+def find_parameter(text: str, name: str) -> str:
     match = re.search(rf";\s*{name}\s*=\s*([^;\s]+)", text, re.I | re.A)
     return match[1] if match else ""
 
 
-def _join_lines(lines: Iterable[str]) -> bytes:
+def join_lines(lines: Iterable[str]) -> bytes:
     return "\r\n".join([*lines, "", ""]).encode("latin-1")

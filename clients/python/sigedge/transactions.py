@@ -5,6 +5,9 @@ import contextlib
 from collections.abc import Awaitable, Callable, Coroutine
 
 from sigedge.clock import SECOND, get_local_time
+from sigedge.frames import Priority
+from sigedge.messages import MessageRefusedError
+from sigedge.registrations import Registrations, is_renewal_response
 from sigedge.request_filter import RequestFilter, make_request_key
 from sigedge.sip_message import SipMessage, parse_message
 
@@ -16,8 +19,14 @@ REPEAT_PERIOD_S = 22
 class TransactionLayer:
     """Filters the core's repeated requests, and repeats the application's unanswered ones."""
 
-    def __init__(self, send_on_flow: Callable[[bytes], Awaitable[None]]) -> None:
+    def __init__(
+        self,
+        send_on_flow: Callable[[bytes, Priority], Awaitable[None]],
+        deliver_message: Callable[[bytes], None],
+    ) -> None:
         self._send_on_flow = send_on_flow
+        self._deliver_message = deliver_message
+        self._registrations = Registrations()
         self._filter = RequestFilter()
         # Whether to repeat each unanswered request: not if the application does.
         self._unanswered_requests: dict[bytes, bool] = {}
@@ -35,9 +44,15 @@ class TransactionLayer:
         if message and message.status_code:
             for response in self._filter.record_response(get_local_time(), message):
                 self._start_task(self._send_copy(response))
-        elif message and message.method != "ACK" and not message.is_sent_over_udp:
+        elif message and message.method != "ACK":
+            if message.method == "REGISTER":
+                self._registrations.record_request(get_local_time(), message)
             return await self._send_request(message)
-        await self._send_on_flow(content)
+        await self._send_on_flow(content, Priority.NORMAL)
+
+    def renew_registrations(self) -> None:
+        for request in self._registrations.make_renewals(get_local_time()):
+            self._start_task(self._send_copy(request))
 
     def accept_message(self, content: bytes) -> bool:
         """Take a message from the flow, and return whether the application gets it."""
@@ -48,7 +63,7 @@ class TransactionLayer:
         if message.status_code:
             if message.status_code >= 200 or message.method == "INVITE":
                 self._unanswered_requests.pop(make_request_key(message), None)
-            return True
+            return not is_renewal_response(message)
         verdict = self._filter.receive_request(get_local_time(), message)
         if verdict.response:
             self._start_task(self._send_copy(verdict.response))
@@ -58,9 +73,17 @@ class TransactionLayer:
         key = make_request_key(request)
         end_time = get_local_time() + REPEAT_PERIOD_S * SECOND
         is_new = key not in self._unanswered_requests
-        self._unanswered_requests[key] = is_new
+        self._unanswered_requests[key] = is_new and not request.is_sent_over_udp
+        priority = Priority.NORMAL
+        # A refusal says "not sent" only of a request that the application does not repeat.
+        if self._unanswered_requests[key] and not request.to_tag and request.method != "CANCEL":
+            priority = Priority.NEW_CALL if request.method == "INVITE" else Priority.NEW_REQUEST
         try:
-            await self._send_on_flow(request.content)
+            await self._send_on_flow(request.content, priority)
+        except MessageRefusedError:
+            if self._unanswered_requests.pop(key, False):
+                status, reason = "503 Service Unavailable", "Sigedge-Reason: overload"
+                self._deliver_message(request.make_response(status, key[:8].hex(), reason))
         except BaseException:
             self._unanswered_requests.pop(key, None)
             raise
@@ -78,7 +101,7 @@ class TransactionLayer:
     async def _send_copy(self, content: bytes) -> None:
         # Other Via headers can take a response beyond the size limit.
         with contextlib.suppress(OSError, ValueError):
-            await self._send_on_flow(content)
+            await self._send_on_flow(content, Priority.NORMAL)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)

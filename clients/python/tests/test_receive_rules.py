@@ -11,9 +11,8 @@ import pytest
 from sigedge import datagram, messages
 from sigedge.clock import SECOND, ClusterClock
 from sigedge.flow import Flow
-from sigedge.frames import FRAGMENT_SIZE, Ack, Fragment, FrameType, encode_frame
+from sigedge.frames import Ack, Fragment, FrameType, encode_frame
 from sigedge.handshake import Grant
-from sigedge.route import RouteState
 from sigedge.wire import Reader
 
 T = 1_800_000_000_000_000
@@ -40,7 +39,7 @@ def encode_resync(proxy_id):
 
 
 def encode_route_list(proxy_id, epoch):
-    host = IPv6Address("::1").packed
+    host = IPv6Address("::ffff:127.0.0.1").packed
     return struct.pack("!IBQ16sH12s", 1, 1, proxy_id, host, 7400 + proxy_id, epoch)
 
 
@@ -66,7 +65,7 @@ class FlowFixture:
         return self.flow.handle_datagram(self.seal_downlink(epoch, sequence_number, frames))
 
     def get_answering_ids(self):
-        return [route.proxy_id for route in self.flow.get_routes(RouteState.ANSWERING)]
+        return [route.proxy_id for route in self.flow.table.routes if route.evidence.is_answering]
 
 
 @run_in_event_loop
@@ -115,7 +114,7 @@ async def test_unavailable_overrides_a_reply_in_the_same_datagram():
 
 
 @run_in_event_loop
-async def test_unlisted_route_is_kept_after_listed_routes_until_it_is_silent():
+async def test_unlisted_route_is_kept_after_listed_routes_until_it_is_unavailable():
     fixture = FlowFixture()
     routes = encode_frame(FrameType.ROUTES, encode_route_list(2, OTHER_PROXY_EPOCH))
     fixture.deliver_frames(OLD_EPOCH, 1, REPLY + routes)
@@ -123,7 +122,7 @@ async def test_unlisted_route_is_kept_after_listed_routes_until_it_is_silent():
     fixture.deliver_frames(OTHER_PROXY_EPOCH, 1, REPLY)
     assert fixture.get_answering_ids() == [2, 1]
     fixture.deliver_frames(OLD_EPOCH, 2, UNAVAILABLE)
-    assert [route.proxy_id for route in fixture.flow.rank_routes()] == [2]
+    assert fixture.get_answering_ids() == [2]
 
 
 @run_in_event_loop
@@ -166,49 +165,9 @@ async def test_message_is_not_acknowledged_while_the_receive_queue_is_full():
     assert receiver.handle_fragment(fragment) == Ack((8, 1), 0)
 
 
-@run_in_event_loop
-async def test_partial_ack_resends_missing_and_last_fragments_once_per_timeout():
-    route = mock.Mock(timeout_s=60)
-    sender = messages.MessageSender(create_clock(), lambda: [route])
-    send_task = asyncio.create_task(sender.send_message(bytes(4 * FRAGMENT_SIZE)))
-    await asyncio.sleep(0)
-    calls = route.send_frames.call_args_list
-    message_id = struct.unpack_from("!3xQQ", calls[0].args[0])
-    for missing_bitmap in (0b10, 0b10, 0):
-        sender.handle_ack(Ack(message_id, missing_bitmap), route)
-    await send_task
-    assert calls[4:] == [calls[1], calls[3]]
-
-
 def test_new_message_is_accepted_after_the_clock_steps_back():
     clock = create_clock()
     receiver = messages.MessageReceiver(clock)
     for number, cluster_time in enumerate([T, T + 2 * SECOND, T - 240 * SECOND], start=1):
         clock.get_time.return_value = cluster_time
         assert receiver.handle_fragment(Fragment((7, number), cluster_time + SECOND, 0, 1, b"x"))
-
-
-@run_in_event_loop
-async def test_first_transmission_uses_both_answering_routes_and_no_other():
-    states = [RouteState.ANSWERING, RouteState.ANSWERING, RouteState.UNTRIED]
-    routes = [
-        mock.Mock(timeout_s=60, state=state, is_unresponsive=False, is_busy=False)
-        for state in states
-    ]
-    sender = messages.MessageSender(create_clock(), lambda: routes)
-    send_task = asyncio.create_task(sender.send_message(b"x"))
-    await asyncio.sleep(0)
-    assert [route.send_frames.call_count for route in routes] == [1, 1, 0]
-    send_task.cancel()
-
-
-@run_in_event_loop
-async def test_alerted_route_is_unused_until_it_answers():
-    fixture = FlowFixture()
-    routes = encode_frame(FrameType.ROUTES, encode_route_list(2, OTHER_PROXY_EPOCH))
-    fixture.deliver_frames(OLD_EPOCH, 1, REPLY + routes)
-    fixture.deliver_frames(OTHER_PROXY_EPOCH, 1, REPLY)
-    fixture.deliver_frames(OLD_EPOCH, 2, encode_frame(FrameType.ROUTE_ALERT, struct.pack("!Q", 2)))
-    assert fixture.get_answering_ids() == [1]
-    fixture.deliver_frames(OTHER_PROXY_EPOCH, 2, REPLY)
-    assert fixture.get_answering_ids() == [2, 1]

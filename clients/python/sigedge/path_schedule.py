@@ -1,0 +1,262 @@
+"""Decides which control datagrams a flow sends. It reads no clock; times are in seconds."""
+
+import itertools
+import math
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Protocol
+
+from sigedge.budget import Budget
+from sigedge.frames import (
+    FrameType,
+    encode_frame,
+    encode_keepalive,
+    encode_phone_status,
+    encode_policy_request,
+)
+from sigedge.interval import AdaptiveInterval
+from sigedge.route import MIN_KEEPALIVE_TIMEOUT_S, Evidence, Route
+from sigedge.route_table import RouteTable
+from sigedge.wire import Address
+
+ROUND_PERIOD_FACTOR = 0.98
+IMMEDIATE_KEEPALIVE_COUNT = 3
+IMMEDIATE_ATTEMPT_COUNT = 4
+
+# The budget that each kind of datagram requires, so that the last tokens go to the most useful.
+RESPONSE_BUDGET = 1
+VALIDATION_BUDGET = 2
+REPAIR_BUDGET = 3
+RETRY_BUDGET = 5
+IMPROVEMENT_BUDGET = 7
+
+
+class PathOutput(Protocol):
+    def send_frames(self, route: Route, address: Address, frames: bytes) -> None: ...
+    def send_discovery(self, address: Address, frames: bytes) -> None: ...
+
+
+@dataclass
+class Search:
+    """The attempts of a silent flow."""
+
+    start_time: float
+    attempt_count: int = 0
+    deadline: float = math.inf  # Of a discovery, or of a keepalive on the other carrier.
+    last_timeout_time: float = 0.0
+    has_seen_round: bool = False
+
+
+def get_timestamp_ms(now: float) -> int:
+    return int(now * 1000) % 2**32
+
+
+def _get_backoff_s(sent_count: int, immediate_count: int) -> float:
+    return 0 if sent_count < immediate_count else 2 << min(sent_count - immediate_count, 4)
+
+
+class PathSchedule:
+    def __init__(
+        self, table: RouteTable, interval_s: float, is_ipv6: bool, output: PathOutput
+    ) -> None:
+        self.interval = AdaptiveInterval(interval_s)
+        self.budget = Budget(interval_s)
+        self.is_ipv6 = is_ipv6  # The carrier.
+        self.is_new_network = True  # No route has answered on it yet.
+        self.search: Search | None = None
+        self._table = table
+        self._output = output
+        self._round_time = math.inf
+        self._wakeup_time = math.inf
+        self._discovery_counter = itertools.count()
+
+    @property
+    def period_s(self) -> float:
+        return ROUND_PERIOD_FACTOR * self.interval.interval_s
+
+    def restart_rounds(self, now: float) -> None:
+        self._round_time = now + random.random() * self.period_s
+
+    def send_due_datagrams(self, now: float, has_pending_message: bool) -> float:
+        """Return when to call it again, unless the evidence changes earlier."""
+        self.budget.expire_excess(now)
+        self.search = (self.search or Search(now)) if self._table.is_silent() else None
+        is_urgent = has_pending_message or self.is_new_network
+        if now >= self._round_time:
+            self._round_time = math.inf
+            self._start_round(now, is_urgent)
+        self._wakeup_time = self._round_time = min(self._round_time, now + self.period_s)
+
+        active_routes = self._table.get_active_routes()
+        for route in self._table.routes:
+            min_token_count = self._get_required_budget(now, route, route in active_routes)
+            if min_token_count and self.budget.spend_token(min_token_count):
+                self._send_keepalive(now, route)
+        for route in self._table.get_used_routes():
+            if self._needs_report(route) and self.budget.spend_token(REPAIR_BUDGET):
+                self._send_frames(route, self._encode_keepalive(now, route, is_quiet=True))
+        if self.search:
+            self._continue_search(now, self.search, is_urgent)
+        return self._wakeup_time
+
+    def send_discovery(self, now: float, address: Address) -> None:
+        self._output.send_discovery(address, encode_keepalive(get_timestamp_ms(now), 0))
+        if self.search:
+            self.search.deadline = now + MIN_KEEPALIVE_TIMEOUT_S
+
+    def close_route(self, route: Route) -> None:
+        self._send_frames(route, encode_frame(FrameType.CLOSE))
+        route.evidence = Evidence()
+
+    def _get_required_budget(self, now: float, route: Route, is_active: bool) -> int | None:
+        """Return None unless a keepalive to `route` is due."""
+        evidence = route.evidence
+        if evidence.challenge_token:
+            return RESPONSE_BUDGET
+        if not _accepts_keepalive(route):
+            return None
+        if evidence.is_prompted or (is_active and evidence.needs_validation):
+            return VALIDATION_BUDGET
+        if self.search or not is_active:
+            return None
+        if evidence.has_failed:
+            backoff_s = _get_backoff_s(evidence.keepalive_count, IMMEDIATE_KEEPALIVE_COUNT)
+            is_due = self._check_time(now, evidence.last_timeout_time + backoff_s)
+            return REPAIR_BUDGET if is_due else None
+        return RETRY_BUDGET if evidence.timeout_count and evidence.keepalive_count < 2 else None
+
+    def _check_time(self, now: float, due_time: float) -> bool:
+        """Return whether `due_time` has come. Otherwise, ask to be called then."""
+        if now < due_time:
+            self._wakeup_time = min(self._wakeup_time, due_time)
+        return now >= due_time
+
+    def _start_round(self, now: float, is_urgent: bool) -> None:
+        self.interval.handle_periodic_round()
+        table, search = self._table, self.search
+        table.routes = [
+            route for route in table.routes if route.is_listed or route.evidence.is_open
+        ]
+        routes = list(filter(_accepts_keepalive, table.get_used_routes()))
+        unvalidated_routes = [route for route in routes if route.evidence.needs_validation]
+        includes_attempt = False
+        if self.budget.token_count < RESPONSE_BUDGET and (search or unvalidated_routes):
+            routes = (unvalidated_routes or routes)[:1]
+        elif search and now >= search.start_time + 1.5 * self.period_s:
+            includes_attempt = self.budget.token_count < _get_attempt_budget(is_urgent)
+            routes = routes[:1] if includes_attempt else routes
+        for route in routes:
+            self._send_keepalive(now, route)
+        self.budget.record_round(len(routes) + includes_attempt)
+        if search is None:
+            self._review_unused_routes(now)
+        else:
+            search.has_seen_round = True
+            if includes_attempt:
+                self._make_attempt(now, search)
+
+    def _review_unused_routes(self, now: float) -> None:
+        routes, used_routes = self._table.routes, self._table.get_used_routes()
+        last_index = max(map(routes.index, used_routes + self._table.get_active_routes()))
+        may_close = all(route.evidence.is_answering for route in used_routes)
+        for index, route in enumerate(routes):
+            if index > last_index:
+                if may_close and route.evidence.is_open and self.budget.spend_token(REPAIR_BUDGET):
+                    self.close_route(route)
+            elif _accepts_keepalive(route) and self.budget.spend_token(IMPROVEMENT_BUDGET):
+                self._send_keepalive(now, route)
+
+    def _continue_search(self, now: float, search: Search, is_urgent: bool) -> None:
+        routes = self._table.routes
+        is_in_flight = any(route.evidence.is_keepalive_in_flight for route in routes)
+        may_continue = is_urgent or search.has_seen_round or search.attempt_count < len(routes[:3])
+        backoff_s = _get_backoff_s(search.attempt_count, IMMEDIATE_ATTEMPT_COUNT)
+        if (
+            may_continue
+            and not is_in_flight
+            and search.deadline == math.inf
+            and self._check_time(now, search.last_timeout_time + backoff_s)
+            and self.budget.spend_token(_get_attempt_budget(is_urgent))
+        ):
+            self._make_attempt(now, search)
+
+    def _make_attempt(self, now: float, search: Search) -> None:
+        def try_other_carrier(route: Route) -> None:
+            search.deadline = now + route.keepalive_timeout_s
+            frames = self._encode_keepalive(now, route)
+            self._output.send_frames(route, route.addresses[not self.is_ipv6], frames)
+
+        def list_other_carriers(routes: list[Route]) -> list[Callable[[], None]]:
+            dual_stack_routes = (route for route in routes if len(route.addresses) == 2)
+            return [partial(try_other_carrier, route) for route in dual_stack_routes]
+
+        routes = self._table.rank_routes()
+        keepalives = [partial(self._send_keepalive, now, route) for route in routes]
+        leading_count = 1 if self.is_new_network else 3
+        attempts: list[Callable[[], None]] = [
+            *keepalives[:leading_count],
+            *list_other_carriers(routes[:1]),
+            *keepalives[leading_count:3],
+            lambda: self.send_discovery(now, self._select_discovery_address()),
+            *keepalives[3:],
+            *list_other_carriers(routes[1:2]),
+        ]
+        attempts[search.attempt_count % len(attempts)]()
+        search.attempt_count += 1
+
+    def _select_discovery_address(self) -> Address:
+        table = self._table
+        known_addresses = {value for route in table.routes for value in route.addresses.values()}
+        addresses = [
+            address for address in table.configured_addresses if address not in known_addresses
+        ] or table.configured_addresses
+        return addresses[next(self._discovery_counter) % len(addresses)]
+
+    def _get_other_proxy_id(self, route: Route) -> int:
+        routes = (other for other in self._table.get_used_routes() if other is not route)
+        return next((other.proxy_id for other in routes if not other.evidence.has_failed), 0)
+
+    def _needs_report(self, route: Route) -> bool:
+        evidence = route.evidence
+        return (
+            evidence.offer is not None
+            and evidence.is_answering
+            and not any(other.evidence.is_keepalive_in_flight for other in self._table.routes)
+            and evidence.reported_proxy_id != self._get_other_proxy_id(route)
+        )
+
+    def _send_keepalive(self, now: float, route: Route) -> None:
+        evidence = route.evidence
+        token = evidence.answered_token = evidence.challenge_token
+        evidence.challenge_token = None
+        evidence.needs_validation = evidence.is_prompted = False
+        evidence.is_open = True
+        evidence.keepalive_count += 1
+        evidence.keepalive_deadline = now + route.keepalive_timeout_s
+        response = encode_frame(FrameType.PATH_RESPONSE, token) if token else b""
+        self._send_frames(route, response + self._encode_keepalive(now, route))
+
+    def _encode_keepalive(self, now: float, route: Route, is_quiet: bool = False) -> bytes:
+        best_route = self._table.rank_routes()[0]
+        has_digest = route is best_route or not best_route.evidence.is_answering
+        digest = self._table.membership_digest if has_digest else 0
+        route.evidence.reported_proxy_id = self._get_other_proxy_id(route)
+        frames = encode_keepalive(get_timestamp_ms(now), digest)
+        frames += encode_phone_status(route.evidence.reported_proxy_id, is_quiet)
+        if not route.evidence.has_policy:
+            frames += encode_policy_request(math.ceil(self.interval.interval_s * 1000))
+        return frames
+
+    def _send_frames(self, route: Route, frames: bytes) -> None:
+        self._output.send_frames(route, route.get_address(self.is_ipv6), frames)
+
+
+def _accepts_keepalive(route: Route) -> bool:
+    evidence = route.evidence
+    return not evidence.is_keepalive_in_flight and (route.is_listed or not evidence.has_failed)
+
+
+def _get_attempt_budget(is_urgent: bool) -> int:
+    return REPAIR_BUDGET if is_urgent else RETRY_BUDGET
