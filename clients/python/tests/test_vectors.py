@@ -95,9 +95,9 @@ def test_downlink_datagram_matches():
 def test_extension_frames_match():
     encoded_frames = VECTORS["extension_frames"]
     assert encoded_frames.startswith(frames.encode_phone_status(2 << 32, is_quiet=True))
-    assert frames.encode_gateway_name(7, 2, False, frames.Priority.NORMAL) in encoded_frames
+    assert frames.encode_gateway_name(7, 2, False, frames.Priority.NEW_CALL) in encoded_frames
     decoded_frames = frames.decode_downlink_plaintext(bytes(8) + encoded_frames)[1]
-    assert decoded_frames[:2] == [frames.GatewayOffer(False, (7, 8)), frames.Renew()]
+    assert decoded_frames == [frames.GatewayOffer(False, (7, 8)), frames.Renew(), frames.Refusal(5)]
 
 
 def test_downlink_datagram_with_any_modified_byte_is_rejected():
