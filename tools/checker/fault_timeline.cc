@@ -95,7 +95,9 @@ bool FaultTimeline::can_duplicate_messages(const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     // A trunk that a fault silenced times out only later.
     const Interval extended{interval.start - kTrunkSilenceTimeout, interval.end};
-    if (fault.kind == FaultKind::kOverload) return fault.interval.overlaps(extended);
+    if (fault.kind == FaultKind::kOverload) {
+      return interval.overlaps({fault.interval.start, fault.interval.end + kOverloadRecoveryTime});
+    }
     if (fault.node.role != Role::kGateway || fault.kind == FaultKind::kAbsence ||
         fault.lost_peers == kControlPeers) {
       return false;
@@ -170,14 +172,14 @@ RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {
 }
 
 RunTime FaultTimeline::find_overload_end(RunTime time) const {
-  RunTime end = kNever;
+  RunTime first_end = kNever;
   for (const Fault& fault : faults_) {
-    if (fault.kind == FaultKind::kOverload && fault.node.role == Role::kProxy &&
-        fault.interval.end > time) {
-      end = std::min(end, fault.interval.end);
+    const RunTime end = fault.interval.end + kOverloadRecoveryTime;
+    if (fault.kind == FaultKind::kOverload && fault.node.role == Role::kProxy && end > time) {
+      first_end = std::min(first_end, end);
     }
   }
-  return end;
+  return first_end;
 }
 
 std::size_t FaultTimeline::count_node_changes(RunTime time) const {

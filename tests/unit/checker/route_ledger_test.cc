@@ -111,7 +111,7 @@ TEST_F(RouteLedgerTest, LinkOutageAddsTwiceItsLengthToRepair) {
 }
 
 TEST_F(RouteLedgerTest, RoutesMustRecoverWithinOneIntervalAfterOverload) {
-  add_fault({{Role::kProxy, 0}, FaultKind::kOverload, {10s, 20s}, /*lost_peers=*/0});
+  add_fault({{Role::kProxy, 0}, FaultKind::kOverload, {1s, 5s}, /*lost_peers=*/0});
   set_routes(0, 15s, {0, 1, 2}, /*answering_count=*/1);
   set_routes(1, 15s, {0, 4, 5}, /*answering_count=*/0);
   ledger.record_recoveries(20s);
@@ -119,7 +119,8 @@ TEST_F(RouteLedgerTest, RoutesMustRecoverWithinOneIntervalAfterOverload) {
   ledger.record_recoveries(55s);
   EXPECT_TRUE(record.violations.empty());
   ledger.record_recoveries(56s);
-  EXPECT_THAT(describe_violations(record), testing::ElementsAre(testing::EndsWith("phone 0 at 56.0 s")));
+  EXPECT_THAT(describe_violations(record),
+              testing::ElementsAre(testing::EndsWith("phone 0 at 56.0 s")));
 }
 
 TEST_F(RouteLedgerTest, PhoneThatKeptNoStandbyIsNotExempt) {

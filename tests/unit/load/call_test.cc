@@ -85,7 +85,8 @@ TEST(CallTest, NoFaultExcusesASecondExecution) {
               ElementsAre(Key("a request was executed twice (placed_during_recovery)")));
 }
 
-bool is_excused(checker::CallHistory history, const checker::CallFault& fault, Duration recovery_time = 3s) {
+bool is_excused(checker::CallHistory history, const checker::CallFault& fault,
+                Duration recovery_time = 3s) {
   history.core_nodes = history.rang_at == kNever ? 0 : 0b01;
   return judge_history(history, {fault}, recovery_time).violations.empty();
 }
@@ -123,14 +124,24 @@ TEST(CallTest, LinkOutageExcusesOnlyTheTransactionThatItInterrupts) {
   EXPECT_THAT(judge_history(history).violations, ElementsAre(Key("a call failed (other)")));
 }
 
+TEST(CallTest, InviteMayReachTwoCoreNodesOnlyDuringRecovery) {
+  checker::CallHistory history = run_call(deliver_copies("BYE", 1));
+  history.first_core_nodes = 0b11;
+  EXPECT_THAT(judge_history(history, {{9s}}).violations, IsEmpty());
+  EXPECT_THAT(judge_history(history, {{6s}}).violations,
+              ElementsAre(Key("a request was executed twice (other)")));
+}
+
 TEST(CallTest, NoFaultExcusesNotSentResponseToDeliveredRequest) {
   std::vector<CallMessage> output;
-  Call call({.identities = {{"sip:a@load.test", "sip:b@load.test"}}, .device_hosts = {{"a.invalid", "b.invalid"}}},
+  Call call({.identities = {{"sip:a@load.test", "sip:b@load.test"}},
+             .device_hosts = {{"a.invalid", "b.invalid"}}},
             {.call_id = "1", .placed_at = 10s}, output);
   const Bytes invite_text = output.at(0).content;
   const sip::Message invite = sip::parse_message(to_string_view(invite_text));
   call.handle_message(10s, Party::kCallee, invite);
-  std::string response(to_string_view(sip::make_response(invite, {503, "Service Unavailable"}, "gateway")));
+  std::string response(
+      to_string_view(sip::make_response(invite, {503, "Service Unavailable"}, "gateway")));
   response.insert(response.find("Content-Length"), "Sigedge-Reason: no-core\r\n");
   call.handle_message(11s, Party::kCaller, sip::parse_message(response));
   EXPECT_THAT(judge_history(call.get_history(), {{9s, 0b01}}).violations,
