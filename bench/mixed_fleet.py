@@ -105,7 +105,7 @@ def main() -> None:
     parser.add_argument("scenario", type=Path)
     parser.add_argument("generators", nargs="+", type=Path, help="one sigedge-load for each shard")
     parser.add_argument("--sigedge", type=Path, default=BINARY_DIRECTORY / "sigedge")
-    parser.add_argument("--connect-s", type=float, default=20, help="the time to connect all phones")
+    parser.add_argument("--connect-s", type=float, default=20, help="the time for all handshakes")
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)

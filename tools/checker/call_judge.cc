@@ -121,7 +121,8 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   count_defect(statistics.executed_twice_count, "a request was executed twice",
                call.repeated_request, /*is_excused=*/false);
   if (call.repeated_request.empty() && call.first_core_nodes.count() > 1) {
-    count_defect(statistics.executed_twice_count, "a request was executed twice", "two core nodes forwarded the INVITE", group.may_ring_late);
+    count_defect(statistics.executed_twice_count, "a request was executed twice",
+                 "two core nodes forwarded the INVITE", group.may_ring_late);
   }
   count_defect(statistics.no_final_response_count, "a transaction has no final response",
                call.unanswered_request, group.may_stay_open);

@@ -107,6 +107,7 @@ class FaultTimeline {
   // while others are admitted.
   [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
   // Returns the first end of an overload of proxies after `time`, or kNever.
+  // Retransmissions prolong an overload beyond its cause.
   [[nodiscard]] RunTime find_overload_end(RunTime time) const;
   // Counts the failures, returns, drains and additions of nodes up to `time`. Each can change a
   // phone's epoch or routes.

@@ -49,7 +49,8 @@ AccessNetwork::AccessNetwork(LaneState& state, std::vector<net::UdpSocket> socke
       on_receive_(std::move(on_receive)),
       streams_(state, [this](std::uint16_t proxy_index, ByteView payload) {
         Bytes content = copy_bytes(payload);
-const net::ReceivedDatagram datagram{.source = context_.proxy_addresses[proxy_index], .payload = content};
+        const net::ReceivedDatagram datagram{.source = context_.proxy_addresses[proxy_index],
+                                             .payload = content};
         on_receive_(kStreamSocketIndex, {&datagram, 1});
       }) {
   for (net::UdpSocket& socket : sockets) {

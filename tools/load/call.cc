@@ -109,7 +109,9 @@ checker::CallHistory Call::get_history() const {
   history.ended_at = now_;
   if (const Request* const request = find_oldest_pending_request()) {
     history.unanswered_request = request->format_description() + " got no final response";
-    if (history.failure.empty() && !request->is_initial()) { history.failed_later_transaction = {send_times_.at(*request), now_}; }
+    if (history.failure.empty() && !request->is_initial()) {
+      history.failed_later_transaction = {send_times_.at(*request), now_};
+    }
   }
   for (const Request& request : refused_requests_) {
     if (executed_requests_.contains(request))
@@ -204,7 +206,8 @@ void Call::handle_initial_response(const sip::Message& response) {
 }
 
 const Call::Request* Call::find_oldest_pending_request() const {
-  const auto oldest = std::ranges::min_element(pending_requests_, {}, [this](const Request& request) { return send_times_.at(request); });
+  const auto oldest = std::ranges::min_element(
+      pending_requests_, {}, [this](const Request& request) { return send_times_.at(request); });
   return oldest == pending_requests_.end() ? nullptr : &*oldest;
 }
 

@@ -44,11 +44,12 @@ std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     // No node notices a shorter pause or isolation, so it only delays messages.
     const bool is_brief = event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
-    const bool is_limit = event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
+    const bool is_limit =
+        event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
     if (event.is_overload) {
       faults.push_back({.time = event.time, .overload_duration = event.duration});
     } else if (event.is_node_action() && event.action != Action::kAdd && !is_brief && !is_limit) {
-    faults.push_back({event.time, list_failed_core_nodes(event)});
+      faults.push_back({event.time, list_failed_core_nodes(event)});
     }
   }
   return faults;
@@ -65,12 +66,14 @@ RunTime find_core_kill_time(const Scenario& scenario, std::size_t core_index,
 }
 
 // Returns the node that got `request` from the caller's gateway.
-checker::CoreNodeSet find_first_core_node(const sip::Message& request, const std::vector<std::string>& core_addresses) {
+checker::CoreNodeSet find_first_core_node(const sip::Message& request,
+                                          const std::vector<std::string>& core_addresses) {
   checker::CoreNodeSet core_node;
   for (const std::string_view via : request.get_elements(sip::HeaderType::kVia)) {
     for (std::size_t index = 0; index < core_addresses.size(); ++index) {
       const std::string& address = core_addresses[index];
-      if (const auto parsed = sip::parse_via(via); parsed && parsed->sent_by.host == address.substr(0, address.rfind(':'))) {
+      if (const auto parsed = sip::parse_via(via);
+          parsed && parsed->sent_by.host == address.substr(0, address.rfind(':'))) {
         core_node.reset().set(index);
       }
     }

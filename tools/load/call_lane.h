@@ -31,7 +31,8 @@ class CallLane {
     RunTime core_kill_time = checker::kNever;
 
     [[nodiscard]] bool can_only_time_out() const {
-      return core_kill_time != checker::kNever && call.get_oldest_transaction_start() <= core_kill_time;
+      return core_kill_time != checker::kNever &&
+             call.get_oldest_transaction_start() <= core_kill_time;
     }
   };
 

@@ -25,8 +25,8 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
 }
 
-// The process runs for at most kCpuQuota in each period. If it uses more CPU time than that, because
-// several threads ran or the signal was late, the excess is deducted from the next periods.
+// The process runs for at most kCpuQuota in each period. If it uses more CPU time than that,
+// because several threads ran or the signal was late, the excess is deducted from the next periods.
 void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
   // Without the privilege for this, signals are later, and the process is stopped for longer at a
   // time.

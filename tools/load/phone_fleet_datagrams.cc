@@ -38,7 +38,8 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
     state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
   }
   if (is_offline(now_, current_index_)) {
-    const Transit transit{.proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};
+    const Transit transit{
+        .proxy_index = *proxy_index, .phone_index = current_index_, .datagram = datagram};
     trace_transmission(now_, transit);
     return record_loss(now_, transit);
   }

@@ -132,7 +132,8 @@ TEST_F(MessageLedgerTest, GatewayThatStaysFailedExcusesNoLaterDuplicate) {
     const MessageIndex index = send_message(20s);
     ledger.record_delivery(index, 21s);
     ledger.record_delivery(index, 22s);
-    EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {10s}, kind)}), ElementsAre(StartsWith("I8")));
+    EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {10s}, kind)}),
+                ElementsAre(StartsWith("I8")));
     record.violations.clear();
   }
 }

@@ -51,8 +51,12 @@ TEST_F(WindowExpectationsTest, DetectsEachExceededLimit) {
 
 TEST_F(WindowExpectationsTest, LimitsGoodputRefusalsDatagramsAndTakeoverInEachWindow) {
   description.events = {{"kill", {5s, 5s}}, {"kill", {20s, 20s}}};
-  description.expectations.windows.push_back({.start = 20s, .end = 21s, .max_takeover_p999 = 10ms,
-      .max_refusal_delay_p99 = 1s, .min_delivered_per_s = 90, .max_datagram_increase_percent = 10});
+  description.expectations.windows.push_back({.start = 20s,
+                                              .end = 21s,
+                                              .max_takeover_p999 = 10ms,
+                                              .max_refusal_delay_p99 = 1s,
+                                              .min_delivered_per_s = 90,
+                                              .max_datagram_increase_percent = 10});
   for (TimeBin& bin : record.bins) bin.datagram_counts[Direction::kUplink] = bin.sent_count = 100;
   record.takeover_by_event[0].delays[Direction::kUplink].add_value(11ms);
   EXPECT_THAT(find_violations(), testing::IsEmpty());
