@@ -2,12 +2,14 @@
 // a proxy. The congestion must end with its cause (P8).
 #include "simulator/proxy_process.h"
 #include "simulator/scenarios.h"
+#include "sip/transaction_messages.h"
 
 namespace sigedge::simulator {
 namespace {
 
 constexpr int kUtilizationPercent = 85;
 constexpr int kSurgeFactor = 10;
+constexpr Duration kSurgeDuration = 5s;
 // From the end of the cause until messages must be timely, and from the end of the repair until the
 // rate of control datagrams must be normal.
 constexpr Duration kSettlingTime = 15s;
@@ -45,7 +47,9 @@ std::size_t calibrate_limits(World& world, const std::vector<Capacity*>& capacit
   const std::size_t control_count = run_traffic(world, duration);
   const std::size_t max_count =
       std::ranges::max(capacities, {}, &Capacity::get_packet_count)->get_packet_count();
-  const Duration service_time = duration * kUtilizationPercent / 100 / max_count;
+  const Duration service_time = duration *
+                                kUtilizationPercent /
+                                100 / max_count;
   world.scheduler.write_trace("limit: packets_per_s={:.1f}", 1.0s / service_time);
   for (Capacity* capacity : capacities) *capacity = Capacity(service_time);
   return control_count;
@@ -62,11 +66,15 @@ void run_congestion(World& world, FaultInjector& injector) {
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
 
   const bool is_surge = world.random.generate_bool(50);
-  const Duration duration = world.random.generate_duration(5s, is_surge ? 20s : interval * 3 / 2);
+  const Duration duration = is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
   world.record_fault(is_surge ? "fault: surge" : "fault: outage of all phones");
-  world.delay_checker.suspend_bound(duration + kSettlingTime);
+  // SIP offers the requests of that time again, until their transactions end.
+  const Duration repetition_time =
+      world.parameters.has_transactions ? sip::kTransactionTimeout : 0s;
+  world.delay_checker.suspend_bound(duration + repetition_time + kSettlingTime);
   if (!is_surge) injector.isolate_phones(duration);
   run_traffic(world, duration, is_surge ? kSurgeFactor : 1);
+  run_traffic(world, repetition_time);
   world.scheduler.write_trace("the cause of the congestion has ended");
 
   const Duration repair_time = world.route_checker.expect_repair(

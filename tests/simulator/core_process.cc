@@ -60,7 +60,8 @@ void CoreProcess::handle_request(Stream& stream, const sip::Message& request) {
   if (!is_probe) {
     world_.message_checker.check_request_at_core(host_, stream.get_peer_process_id(), request);
   }
-  if (condition_ == CoreCondition::kHung) return;
+  if (condition_ == CoreCondition::kHung || (!is_probe && !world_.parameters.has_transactions))
+    return;
   const bool is_refused = is_probe && condition_ == CoreCondition::kRefusing;
   stream.send_message(
       sip::make_response(request, is_refused ? sip::Status{503, "Maintenance"} : kOkStatus, "2"));
@@ -90,6 +91,7 @@ void CoreProcess::retransmit_request(std::size_t index, Duration timeout) {
   const auto entry = transactions_.find(index);
   if (entry == transactions_.end() || entry->second.deadline <= host_.read_clock()) return;
   send_copy(entry->second);
+  if (!world_.parameters.has_transactions) return;
   host_.post_task(timeout,
                   [=, this] { retransmit_request(index, std::min(2 * timeout, sip::kTimerT2)); });
 }

@@ -66,9 +66,12 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
   parameters.phone_count = random.generate_integer(300, 600);
   parameters.proxy_count = random.choose_value({3, 3, 4});
   parameters.max_proxy_worker_count = 1;
-  // At peak load, a phone has one request in 16 keepalive intervals. Some seeds have ten.
-  parameters.mean_message_interval = 16 * parameters.issuer.keepalive.interval /
-                                     parameters.phone_count / random.choose_value({1, 10});
+  parameters.has_transactions = random.generate_bool(50);
+  // At peak load, a phone has one message in 8 keepalive intervals. Some seeds have ten.
+  const int message_count = random.choose_value({1, 10});
+  parameters.mean_message_interval = (parameters.has_transactions ? 16 : 8) *
+                                     parameters.issuer.keepalive.interval / parameters.phone_count /
+                                     message_count;
 }
 
 }  // namespace

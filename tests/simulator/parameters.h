@@ -45,6 +45,8 @@ struct Parameters {
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration mean_message_interval{};
+  // If not, a request is a single message, which is neither answered nor repeated by SIP.
+  bool has_transactions = true;
   std::size_t long_fault_percent = 0;  // Of the faults: those that may last the whole phase.
 
   std::size_t phone_count = 0;

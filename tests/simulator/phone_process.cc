@@ -122,6 +122,7 @@ void PhoneProcess::deliver_message(ByteView message) {
   if (!is_delivered || !parsed.is_request()) return;
 
   checker.check_request_at_application(host_, parsed);
+  if (!world_.parameters.has_transactions) return;
   const Bytes response = sip::make_response(parsed, kOkStatus, "2");
   queued_messages_.push_back({response, checker.record_response(get_request_index(parsed))});
   for (Bytes& copy :

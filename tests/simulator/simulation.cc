@@ -82,6 +82,7 @@ Duration compute_recovery_timeout(World& world, const Host& phone) {
 
 void check_recovery(World& world) {
   world.parameters.datagram_faults = {};
+  world.parameters.has_transactions = true;
   world.parameters.trunk_overflow_percent = 0;
   world.scheduler.write_trace("all faults have ended");
   const Duration healed_at = world.scheduler.get_time();
