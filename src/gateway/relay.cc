@@ -41,12 +41,13 @@ ClusterTime compute_handover_deadline(ClusterTime now) {
 }  // namespace
 
 Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker,
-             std::string zone)
+             std::string zone, RateLimit retransmission_limit)
     : output_(output),
       trunks_(output),
       locator_(trunks_),
       sender_(random.generate_u64(), SIZE_MAX, *this),
       pending_bytes_(kPendingDownlinkLimits),
+      retransmission_budget_(retransmission_limit),
       receiver_(kUplinkLimits),
       status_{.sender_instance = sender_.get_instance(),
               .max_deadline = kLatestDeadline,

@@ -67,7 +67,8 @@ class Relay final : private SenderLink {
  public:
   // `random` and `output` must outlive the Relay. By default it is its process's only worker.
   Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker = {},
-        std::string zone = {});
+        std::string zone = {},
+        RateLimit retransmission_limit = RetransmissionBudget::kDefaultLimit);
 
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,

@@ -11,6 +11,13 @@ namespace sigedge::gateway {
 // cannot keep a congested path congested (journal/0015-congestion.md).
 class RetransmissionBudget {
  public:
+  // What it allows without acknowledgements. The burst exceeds what a saturated worker has in
+  // flight through one proxy when that proxy fails.
+  static constexpr RateLimit kDefaultLimit{.rate_per_s = 500, .burst = 32'768};
+
+  explicit RetransmissionBudget(RateLimit limit = kDefaultLimit)
+      : capacity_(limit.burst), tokens_(limit, std::min(capacity_, kMaxShare)) {}
+
   void count_acknowledgement() {
     earned_tenths_ += kTenthsPerAcknowledgement;
     tokens_.add_tokens(earned_tenths_ / 10);
@@ -22,19 +29,18 @@ class RetransmissionBudget {
   // for a takeover's single retransmission.
   [[nodiscard]] bool try_acquire(MonotonicTime now, IdentityHash identity,
                                  int previous_timeout_count) {
-    const std::size_t reserve = kCapacity - (kCapacity >> std::min(previous_timeout_count, 8));
+    const std::size_t reserve = capacity_ - (capacity_ >> std::min(previous_timeout_count, 8));
     return tokens_.count_available_tokens(now) > reserve && tokens_.try_acquire(now, identity);
   }
 
  private:
-  // Exceeds what a saturated worker has in flight through one proxy when that proxy fails.
-  static constexpr std::size_t kCapacity = 32'768;
   // What a PBX is sent in 4 s at 500 messages/s.
   static constexpr std::size_t kMaxShare = 2048;
   // Half of all messages need one retransmission while one of two proxies cannot reach phones.
   static constexpr std::size_t kTenthsPerAcknowledgement = 7;
 
-  FairRateLimiter tokens_{{.rate_per_s = 500, .burst = kCapacity}, kMaxShare};
+  std::size_t capacity_;
+  FairRateLimiter tokens_;
   std::size_t earned_tenths_ = 0;  // Of a token.
 };
 

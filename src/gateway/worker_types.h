@@ -6,6 +6,7 @@
 
 #include "gateway/core_pool.h"
 #include "gateway/core_probes.h"
+#include "gateway/retransmission_budget.h"
 #include "protocol/trunk_messages.h"
 #include "sip/gateway_rules.h"
 #include "sip_transport/stream_connection.h"
@@ -23,6 +24,7 @@ struct GatewayWorkerOptions {
   std::uint16_t sip_port = 0;  // On which the process listens.
   std::size_t core_connection_count = 1;
   std::vector<IpAddress> additional_core_ips;
+  RateLimit retransmission_limit = RetransmissionBudget::kDefaultLimit;
 };
 
 // Names a message until GatewayWorker::complete_delivery(). Never reused by a worker.

@@ -24,6 +24,7 @@ class Capacity {
   void add_packet(Duration time) {
     busy_until_ = std::max(busy_until_, time) + service_time_;
     ++packet_count_;
+    if (get_wait_time(time) > 0s) saturated_at_ = time;
   }
   // Adds a packet unless it would have to wait.
   bool try_add_packet(Duration time) {
@@ -34,10 +35,13 @@ class Capacity {
 
   [[nodiscard]] Duration get_service_time() const { return service_time_; }
   [[nodiscard]] std::size_t get_packet_count() const { return packet_count_; }
+  // Returns when the bucket was last empty.
+  [[nodiscard]] Duration get_saturation_time() const { return saturated_at_; }
 
  private:
   Duration service_time_{};
   Duration busy_until_{};
+  Duration saturated_at_{};
   std::size_t packet_count_ = 0;
 };
 

@@ -47,9 +47,7 @@ std::size_t calibrate_limits(World& world, const std::vector<Capacity*>& capacit
   const std::size_t control_count = run_traffic(world, duration);
   const std::size_t max_count =
       std::ranges::max(capacities, {}, &Capacity::get_packet_count)->get_packet_count();
-  const Duration service_time = duration *
-                                kUtilizationPercent /
-                                100 / max_count;
+  const Duration service_time = duration * kUtilizationPercent / 100 / max_count;
   world.scheduler.write_trace("limit: packets_per_s={:.1f}", 1.0s / service_time);
   for (Capacity* capacity : capacities) *capacity = Capacity(service_time);
   return control_count;
@@ -66,7 +64,8 @@ void run_congestion(World& world, FaultInjector& injector) {
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
 
   const bool is_surge = world.random.generate_bool(50);
-  const Duration duration = is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
+  const Duration duration =
+      is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
   world.record_fault(is_surge ? "fault: surge" : "fault: outage of all phones");
   // SIP offers the requests of that time again, until their transactions end.
   const Duration repetition_time =
@@ -76,10 +75,20 @@ void run_congestion(World& world, FaultInjector& injector) {
   run_traffic(world, duration, is_surge ? kSurgeFactor : 1);
   run_traffic(world, repetition_time);
   world.scheduler.write_trace("the cause of the congestion has ended");
+  const Duration cause_end = world.scheduler.get_time();
+  run_traffic(world, kSettlingTime);
 
-  const Duration repair_time = world.route_checker.expect_repair(
-      is_surge ? RouteLoss::kOverload : RouteLoss::kIsolationFromPhones,
-      /*may_lose_all_routes=*/true);
+  RouteChecker& checker = world.route_checker;
+  const Duration overload_end = std::max(
+      cause_end,
+      std::ranges::max(capacities, {}, &Capacity::get_saturation_time)->get_saturation_time());
+  Duration deadline = overload_end + checker.compute_repair_time(RouteLoss::kOverload);
+  if (!is_surge) {
+    deadline = std::max(deadline, cause_end - repetition_time +
+                                      checker.compute_repair_time(RouteLoss::kIsolationFromPhones));
+  }
+  const Duration repair_time = deadline - world.scheduler.get_time();
+  checker.expect_repair(repair_time, /*may_lose_all_routes=*/true);
   run_traffic(world, repair_time + kSettlingTime);
   const std::size_t final_count = run_traffic(world, measurement_time);
   if (100 * final_count > kMaxControlRatePercent * normal_count) {

@@ -1,6 +1,7 @@
 #include "simulator/fault_injector.h"
 
 #include "simulator/core_process.h"
+#include "simulator/gateway_process.h"
 #include "simulator/phone_process.h"
 
 namespace sigedge::simulator {
@@ -168,6 +169,13 @@ void FaultInjector::fail_core_node() {
     node.get_process<CoreProcess>().set_condition(
         random_.choose_value({CoreCondition::kRefusing, CoreCondition::kHung}), duration);
   }
+}
+
+void FaultInjector::overload_gateway() {
+  const Host& gateway = world_.choose_host(Role::kGateway);
+  if (!gateway.is_running()) return;
+  const std::size_t batch_size = random_.generate_integer(1, 2);
+  gateway.get_process<GatewayProcess>().limit_rate(batch_size, generate_fault_duration());
 }
 
 // A transaction fails with its core node, which serves again once gateways have reconnected.

@@ -27,7 +27,7 @@ class FaultInjector {
   void cut_off_zone();  // From the other zones, but not from phones.
   // Cuts the link between two nodes.
   void cut_one_link();
-  // Cuts any set of links between nodes.
+  // Cuts any set of links between nodes, or makes a gateway read its trunks slowly.
   void inject_link_fault();
   // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
@@ -63,6 +63,7 @@ class FaultInjector {
   void restart_phone();
   void fail_core_node();
   void fail_whole_zone();
+  void overload_gateway();
 
   Duration generate_fault_duration();
   void exempt_core_node(const Host& node, Duration duration);

@@ -13,6 +13,9 @@ GatewayProcess::GatewayProcess(World& world, Host& host) : world_(world), host_(
       .sip = {.advertised_address = std::string(kGatewayDomain),
               .identity_domain = std::string(kGatewayDomain)}};
   options.zone = host.zone;
+  // The default is for a thousand times as many phones.
+  if (world.parameters.profile == Profile::kCongestion)
+    options.retransmission_limit = {.rate_per_s = 1, .burst = 32};
   for (; options.id.worker_index < options.id.worker_count; ++options.id.worker_index) {
     workers_.emplace_back(world, host, options, metrics_);
   }
@@ -34,6 +37,14 @@ void GatewayProcess::start_drain() {
   host_.post_periodic_task(
       gateway::kGatewayTickInterval,
       [this, drain = gateway::Drain{host_.read_clock()}] { check_drain(drain); });
+}
+
+void GatewayProcess::limit_rate(std::size_t batch_size, Duration duration) {
+  world_.scheduler.write_trace("{} is slow: batch_size={} duration_ms={}", host_.name, batch_size,
+                               duration / 1ms);
+  for (GatewayThread& worker : workers_) worker.limit_rate(batch_size, duration);
+  host_.record_change();
+  host_.post_task(duration, [this] { host_.record_change(); });
 }
 
 void GatewayProcess::check_drain(const gateway::Drain& drain) {

@@ -13,6 +13,8 @@ class GatewayProcess final : public Process {
   void update_view() override;
   void accept_stream(Stream& stream) override;
   void start_drain() override;
+  // As in GatewayThread.
+  void limit_rate(std::size_t batch_size, Duration duration);
 
  private:
   void check_drain(const gateway::Drain& drain);

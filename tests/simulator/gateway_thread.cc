@@ -6,6 +6,7 @@ namespace sigedge::simulator {
 namespace {
 
 constexpr Duration kMaxCoreFailoverTime = 3s;
+constexpr Duration kLimitedBatchDuration = 50ms;
 
 bool is_application_request(ByteView text) { return to_string_view(text).starts_with("MESSAGE "); }
 
@@ -32,13 +33,23 @@ void GatewayThread::accept_stream(Stream& stream) {
   const TrunkId trunk_id = trunks_.size();
   trunks_.push_back(&stream);
   stream.on_message = [this, trunk_id](ByteView message) {
-    worker_.handle_trunk_message(prepare_worker_call(), trunk_id, message);
+    submit_trunk_input([this, trunk_id, message = copy_bytes(message)] {
+      if (trunks_[trunk_id] != nullptr)
+        worker_.handle_trunk_message(prepare_worker_call(), trunk_id, message);
+    });
   };
   stream.on_close = [this, trunk_id] {
-    worker_.handle_trunk_close(prepare_worker_call(), trunk_id);
+    submit_trunk_input([this, trunk_id] {
+      if (trunks_[trunk_id] != nullptr) worker_.handle_trunk_close(prepare_worker_call(), trunk_id);
+    });
   };
   worker_.handle_trunk_open(prepare_worker_call(), trunk_id,
                             make_proxy_id(stream.get_peer_host().name));
+}
+
+void GatewayThread::limit_rate(std::size_t batch_size, Duration duration) {
+  batch_size_ = batch_size;
+  limited_until_ = world_.scheduler.get_time() + duration;
 }
 
 bool GatewayThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
@@ -50,7 +61,7 @@ bool GatewayThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
 void GatewayThread::close_trunk(TrunkId trunk_id) {
   world_.scheduler.write_trace("{} worker {} closes a trunk of {}", host_.name, index_,
                                trunks_[trunk_id]->get_peer_host().name);
-  trunks_[trunk_id]->close_stream();
+  std::exchange(trunks_[trunk_id], nullptr)->close_stream();
 }
 
 void GatewayThread::maintain_connections(const SocketAddress& node, std::size_t /*count*/) {
@@ -117,13 +128,26 @@ void GatewayThread::report_phone_event(std::string_view /*identity*/,
 
 MonotonicTime GatewayThread::prepare_worker_call() {
   if (!std::exchange(is_batch_open_, true)) {
-    host_.post_task(0s, [this] {
-      is_batch_open_ = false;
-      worker_.finish_batch(host_.read_clock());
-      timer_.set_deadline(worker_.get_next_deadline());
-    });
+    host_.post_task(is_limited() ? kLimitedBatchDuration : 0s, [this] { finish_batch(); });
   }
   return host_.read_clock();
+}
+
+void GatewayThread::finish_batch() {
+  is_batch_open_ = false;
+  worker_.finish_batch(host_.read_clock());
+  timer_.set_deadline(worker_.get_next_deadline());
+  for (std::size_t count = 0; !trunk_inputs_.empty() && (count < batch_size_ || !is_limited());
+       ++count) {
+    trunk_inputs_.front()();
+    trunk_inputs_.pop_front();
+  }
+  if (!trunk_inputs_.empty()) prepare_worker_call();
+}
+
+void GatewayThread::submit_trunk_input(Task input) {
+  const bool is_busy = !trunk_inputs_.empty() || (is_limited() && is_batch_open_);
+  is_busy ? trunk_inputs_.push_back(std::move(input)) : input();
 }
 
 void GatewayThread::handle_timeout() {

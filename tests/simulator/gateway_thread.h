@@ -16,6 +16,8 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   void accept_stream(Stream& stream);
   void set_gateways(std::span<const GatewayMember> gateways) { worker_.set_gateways(gateways); }
   void start_drain() { worker_.start_drain(prepare_worker_call()); }
+  // For `duration`, it handles only `batch_size` trunk messages in each 50 ms.
+  void limit_rate(std::size_t batch_size, Duration duration);
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return worker_.get_last_busy_time(); }
 
  private:
@@ -41,6 +43,9 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
 
   // Schedules the end of the batch, and returns the time.
   MonotonicTime prepare_worker_call();
+  void finish_batch();
+  void submit_trunk_input(Task input);
+  [[nodiscard]] bool is_limited() const { return world_.scheduler.get_time() < limited_until_; }
   void handle_timeout();
   // Throws a Violation if `node` failed over 3 s ago, and another has been usable for as long.
   void check_selection(const Host& node) const;
@@ -51,8 +56,11 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   gateway::GatewayWorker worker_;
   DeadlineTimer timer_{host_, [this] { handle_timeout(); }};
   bool is_batch_open_ = false;
+  Duration limited_until_{};
+  std::size_t batch_size_ = 0;
+  std::deque<Task> trunk_inputs_;
   std::set<std::size_t> sent_requests_;  // A repeated request must go to the same node.
-  std::vector<Stream*> trunks_;          // By TrunkId.
+  std::vector<Stream*> trunks_;          // By TrunkId; null once closed.
   std::map<std::size_t, CoreConnection> connections_;  // By host index.
 };
 

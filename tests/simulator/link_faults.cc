@@ -17,6 +17,7 @@ void FaultInjector::inject_link_fault() {
                      {"fault: network divided", &FaultInjector::divide_network},
                      {"fault: random links cut", &FaultInjector::cut_random_links},
                      {"fault: one link cut", &FaultInjector::cut_one_link},
+                     {"fault: slow gateway", &FaultInjector::overload_gateway},
                      {"fault: gateway without core", &FaultInjector::cut_gateway_from_core}});
 }
 

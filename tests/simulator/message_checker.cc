@@ -38,11 +38,16 @@ void MessageChecker::record_timeout(std::size_t index) { messages_[index].has_ti
 void MessageChecker::check_completion(std::size_t index, SendOutcome outcome) {
   Message& message = messages_[index];
   const bool is_acknowledged = outcome == SendOutcome::kAcknowledged;
-  world_.count_event(is_acknowledged ? "message acknowledged" : "message timed out");
+  world_.count_event(is_acknowledged ? "message acknowledged" : "message not acknowledged");
   world_.scheduler.write_trace("{} completes message {}: is_acknowledged={}", message.sender->name,
                                index, is_acknowledged);
   if (std::exchange(message.outcome, outcome)) {
     throw Violation("P5", "message {} was completed twice", index);
+  }
+  if (outcome == SendOutcome::kRefused) {
+    world_.count_event("request refused for a gateway's overload");
+    message.refused_copies.insert(0);
+    check_refusal(index, 0);
   }
   if (is_acknowledged && message.delivered_copies.empty()) {
     throw Violation("P5", "message {} was acknowledged, but not delivered", index);

@@ -29,7 +29,8 @@ PhoneProcess::PhoneProcess(World& world, Host& host)
 
 std::size_t PhoneProcess::send_message(std::size_t size) {
   const std::size_t index = world_.message_checker.record_request(host_, host_, size);
-  queued_messages_.push_back({make_request(host_, {.index = index, .body_size = size}), index});
+  queued_messages_.push_back({make_request(host_, {.index = index, .body_size = size}), index,
+                              MessagePriority::kNewRequest});
   finish_client_call();
   return index;
 }
@@ -155,7 +156,8 @@ void PhoneProcess::finish_client_call() {
     // The Client transmits a message before it returns its number.
     ++last_message_number_;
     if (message.index) pending_messages_[last_message_number_] = {*message.index};
-    const auto number = client_.send_message(host_.read_clock(), std::move(message.content));
+    const auto number =
+        client_.send_message(host_.read_clock(), std::move(message.content), message.priority);
     SIGEDGE_CHECK(*number == last_message_number_);
   }
   timer_.set_deadline(client_.get_next_deadline());

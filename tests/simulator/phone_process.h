@@ -28,6 +28,7 @@ class PhoneProcess final : public Process, private client::ClientOutput {
   struct QueuedMessage {
     Bytes content;
     std::optional<std::size_t> index;  // In the MessageChecker, unless it is a repeated response.
+    MessagePriority priority{};
   };
 
   struct PendingMessage {

@@ -11,9 +11,8 @@ bool is_connected_to_any(const Host& host, const std::deque<Host>& peers) {
 
 }  // namespace
 
-Duration RouteChecker::expect_repair(RouteLoss loss, bool may_lose_all_routes) {
+void RouteChecker::expect_repair(Duration repair_time, bool may_lose_all_routes) {
   const Duration now = world_.scheduler.get_time();
-  const Duration repair_time = compute_repair_time(loss);
   ++loss_count_;
   for (const Host& phone : world_.get_hosts(Role::kPhone)) {
     // An outage of the phone's link may have delayed its previous repair until now.
@@ -26,7 +25,6 @@ Duration RouteChecker::expect_repair(RouteLoss loss, bool may_lose_all_routes) {
         repair_time, [this, &phone, number = loss_count_] { check_routes(phone, number); });
   }
   world_.delay_checker.update_exemptions();
-  return repair_time;
 }
 
 bool RouteChecker::is_exempt_from_downlink(const Host& phone) const {

@@ -22,9 +22,10 @@ class RouteChecker {
  public:
   explicit RouteChecker(World& world) : world_(world) {}
 
-  // Call just after a failure has started, or an overload has ended. Returns the repair time, after
-  // which a task may throw a Violation.
-  Duration expect_repair(RouteLoss loss, bool may_lose_all_routes);
+  // Call just after a failure has started.
+  [[nodiscard]] Duration compute_repair_time(RouteLoss loss) const;
+  // After `repair_time`, a task may throw a Violation.
+  void expect_repair(Duration repair_time, bool may_lose_all_routes);
   // Returns whether `phone` has no route, at a time when P2 allows that.
   [[nodiscard]] bool is_exempt_from_downlink(const Host& phone) const;
 
@@ -36,7 +37,6 @@ class RouteChecker {
     bool may_lose_all_routes = false;
   };
 
-  [[nodiscard]] Duration compute_repair_time(RouteLoss loss) const;
   [[nodiscard]] Duration compute_deadline(const Host& phone) const;
   void check_routes(const Host& phone, std::size_t loss_number);
   [[nodiscard]] std::vector<const Host*> list_working_proxies(const Host& phone) const;

@@ -22,7 +22,9 @@ void schedule_failure(World& world, FaultInjector& injector, Duration delay,
 Duration expect_repair(World& world, RouteLoss loss) {
   // Without a standby, the failed proxy was the only one that its phones' NATs admitted.
   const bool may_lose_all_routes = !world.parameters.issuer.keepalive.has_standby;
-  return world.route_checker.expect_repair(loss, may_lose_all_routes);
+  const Duration repair_time = world.route_checker.compute_repair_time(loss);
+  world.route_checker.expect_repair(repair_time, may_lose_all_routes);
+  return repair_time;
 }
 
 // The next proxy fails as soon as the routes must have been repaired.
