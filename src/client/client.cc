@@ -84,16 +84,15 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   handshake_allowed_at_ = now + random_.generate_duration(delay, delay * 3 / 2);
 
   Flow* flow = get_newest_flow();
-  if (flow == nullptr || !flow->get_paths().is_admitted()) return;
-  retry_after ? retry_silent_flow(now) : flow->get_paths().forget_admission();
+  if (flow == nullptr) return;
+  if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
+  // One configured address and one route have then been tried.
+  if (retry_after || handshake_failure_count_ % 2 == 0)
+    flow->get_paths().record_failed_connection(random_);
 }
 
 void Client::handle_admission(MonotonicTime now) {
   handshake_allowed_at_ = now;
-  const Flow* flow = get_newest_flow();
-  if (flow == nullptr || flow->get_silence_deadline() > now) return;
-  // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
-  output_.replace_udp_sockets();
   retry_silent_flow(now);
 }
 
@@ -264,6 +263,8 @@ void Client::start_handshake(MonotonicTime now) {
                                                        : HandshakeReason::kAdmissionCheck;
     }
   }
+  // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
+  if (request.reason == HandshakeReason::kSilence) output_.replace_udp_sockets();
   handshake_ip_version_ = get_ip_version(request.proxy_address);
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);

@@ -33,7 +33,7 @@ struct ClientOptions {
   // Whether to carry datagrams over TCP while no route answers on UDP, or while the path MTU is
   // too small.
   bool has_tcp_fallback = true;
-  // A new handshake needs unanswered attempts over at least 1 to 1.25 times this long.
+  // A new handshake needs unanswered attempts over about this long.
   Duration silence_timeout = 60s;
   std::optional<Nat64Prefix> nat64_prefix;  // Of the current network, if it is known.
 };

@@ -25,8 +25,6 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
       secret_(secret),
       renewal_key_(grant.renewal_key),
       expires_at_(grant.expires_at),
-      silence_timeout_(
-          random.generate_duration(options.silence_timeout, options.silence_timeout * 5 / 4)),
       cluster_time_offset_(grant.issued_at.time_since_epoch() - now.time_since_epoch()),
       offset_sampled_at_(now),
       // Random, so that all phones do not contact the same address at once.
@@ -139,11 +137,6 @@ bool Flow::is_expired(MonotonicTime now) const { return get_cluster_time(now) >=
 MonotonicTime Flow::get_renewal_deadline() const {
   if (sealer_.get_next_sequence_number() >= kRenewalSequenceNumber) return {};
   return to_monotonic_time(renew_at_);
-}
-
-MonotonicTime Flow::get_silence_deadline() const {
-  const std::optional<MonotonicTime> start = paths_.find_silence_start();
-  return start ? *start + silence_timeout_ : kNoDeadline;
 }
 
 Preamble Flow::make_preamble(MonotonicTime now) const {

@@ -50,7 +50,7 @@ class Flow final : private PathOutput {
   // Returns whether a proxy has sent a RenewFrame.
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
-  [[nodiscard]] MonotonicTime get_silence_deadline() const;
+  [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
@@ -88,7 +88,6 @@ class Flow final : private PathOutput {
   RenewalKey renewal_key_;
   ClusterTime renew_at_;
   ClusterTime expires_at_;
-  Duration silence_timeout_;
   DatagramSealer sealer_{Direction::kUplink, 1};
 
   Duration cluster_time_offset_;

@@ -164,6 +164,14 @@ void PathModel::record_admission() {
   search_at_ = {};
 }
 
+// The next connection follows a timeout, so that it is not made once the network is back.
+void PathModel::record_failed_connection(RandomSource& random) {
+  if (!is_admitted_ && get_silence_deadline() == kNoDeadline) return;
+  is_admitted_ = false;
+  max_unanswered_count_ =
+      unanswered_count_ + 1 + random.generate_u64() % kAttemptsBeforeAdmissionCheck;
+}
+
 void PathModel::record_doubt() {
   for (Route& route : routes_) {
     if (route.path.is_answering()) route.path.request_keepalive(Priority::kSuspicion);
@@ -184,13 +192,13 @@ bool PathModel::is_trusted(const Route& route) const {
   return best.empty() || &routes_[best.front()] == &route;
 }
 
-std::optional<MonotonicTime> PathModel::find_silence_start() const {
+MonotonicTime PathModel::get_silence_deadline() const {
   // The margin lets two rounds, of 98% of the interval each, span the default timeout.
   if (unanswered_count_ < max_unanswered_count_ ||
       latest_timeout_at_ - first_timeout_at_ < options_.silence_timeout * 7 / 8) {
-    return std::nullopt;
+    return kNoDeadline;
   }
-  return first_timeout_at_;
+  return first_timeout_at_ + options_.silence_timeout;
 }
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {

@@ -59,7 +59,8 @@ class PathModel {
   void record_network_change(MonotonicTime now, RandomSource& random);
   // A proxy at a configured address would admit a handshake, so the network works.
   void record_admission();
-  void forget_admission() { is_admitted_ = false; }
+  // No proxy was reachable on TCP either.
+  void record_failed_connection(RandomSource& random);
   // Something suggests that the answering paths no longer work.
   void record_doubt();
 
@@ -73,8 +74,8 @@ class PathModel {
   [[nodiscard]] bool has_connected() const { return has_connected_; }
   // Returns whether route lists and alerts from `route` prevail over the other proxies' view.
   [[nodiscard]] bool is_trusted(const Route& route) const;
-  // Returns when the silence began, once enough attempts are unanswered to doubt the flow itself.
-  [[nodiscard]] std::optional<MonotonicTime> find_silence_start() const;
+  // Returns when to doubt the flow itself, or kNoDeadline until enough attempts are unanswered.
+  [[nodiscard]] MonotonicTime get_silence_deadline() const;
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
 
  private:

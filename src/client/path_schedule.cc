@@ -112,7 +112,7 @@ void PathModel::reassign_round(MonotonicTime now, const PathRanking& ranking) {
       first.request_keepalive(Priority::kRepair);
     }
   } else if (ranking.is_silent && !budget_.can_spend(Priority::kRoutine) &&
-             (&first == &last || now - first_timeout_at_ > get_round_period() * 3 / 2)) {
+             (&first == &last || now - first_timeout_at_ > get_round_period() * 5 / 2)) {
     last.is_round_due = false;
     is_search_prepaid_ = true;
   }
@@ -181,9 +181,14 @@ void PathModel::search_for_path(const Pass& pass, Priority priority) {
   }
   const bool is_prepaid = std::exchange(is_search_prepaid_, false);
   const RouteIndexes& ranked = pass.ranking.ranked;
+  // A connection costs as many packets as three rounds, so a whole fleet must not try it in an
+  // outage.
+  const bool is_idle = priority == Priority::kRoutine;
+  const bool may_use_tcp =
+      options_.has_tcp_fallback && (!is_idle || carrier_.transport == Transport::kTcp);
   absl::InlinedVector<SearchStep, 16> steps;
   const auto add_steps = [&](std::size_t begin, std::size_t end, Carrier carrier) {
-    if (carrier.transport == Transport::kTcp && !options_.has_tcp_fallback) return;
+    if (carrier.transport == Transport::kTcp && !may_use_tcp) return;
     for (std::size_t rank = begin; rank < std::min(end, ranked.size()); ++rank) {
       Route& route = routes_[ranked[rank]];
       if (carrier.ip_version == carrier_.ip_version || pass.output.has_both_ip_versions(route)) {
@@ -202,10 +207,9 @@ void PathModel::search_for_path(const Pass& pass, Priority priority) {
     add_steps(0, 1, {other_transport, ip_version});
   add_steps(1, path_count_ + 1, carrier_);
   // Under congestion, many idle phones get this far. They wait for their next round.
-  if (priority == Priority::kRoutine && search_count_ >= steps.size() &&
-      pass.now - first_timeout_at_ < get_round_period() && !ranked.empty()) {
+  if (is_idle && search_count_ >= steps.size() &&
+      pass.now - first_timeout_at_ < get_round_period() && !ranked.empty())
     return;
-  }
   for (const std::size_t rank : {0, 1}) {
     add_steps(rank, rank + 1, {transport, other_version});
     add_steps(rank, rank + 1, {other_transport, ip_version});

@@ -79,7 +79,8 @@ TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
   proxies[0].is_running = proxies[1].is_running = false;
   is_gateway_acknowledging = false;
   send_message();
-  EXPECT_GE(proxies[2].fragment_count, 9);  // Once per second.
+  EXPECT_GE(proxies[2].fragment_count, 7);  // Once per second, and every 2 s from the sixth.
+  EXPECT_LE(proxies[0].fragment_count + proxies[1].fragment_count, 3);
 }
 
 TEST_F(ClientTest, AlertActivatesTheNextRouteWithoutTimeout) {
@@ -122,7 +123,7 @@ TEST_F(ClientTest, BusyNoticeHidesNoCrash) {
   send_unprompted(proxies[0], {BusyFrame{100s}});
   run_for(1s);
   proxies[0].is_running = false;
-  EXPECT_LT(run_until_reachable_through(1, 2), 35s);
+  EXPECT_LT(run_until_reachable_through(1, 2), 2 * 30s + 5s);
 }
 
 TEST_F(ClientTest, SendsACopyThroughABusyProxyWhenTheOtherIsDead) {
@@ -178,13 +179,12 @@ TEST_F(ClientTest, RenewalKeepsTheAdaptedInterval) {
   EXPECT_EQ(mapping_number, initial_mapping_number);
 }
 
-TEST_F(ClientTest, ChangesABlockedSourcePortInsteadOfItsFlow) {
+TEST_F(ClientTest, ChangesABlockedSourcePort) {
   options.has_tcp_fallback = false;
   connect_phone();
   is_udp_port_blocked = true;
   run_for(2min);
-  EXPECT_EQ(get_status().connectivity, Connectivity::kConnected);
-  EXPECT_EQ(handshake_count, 1);
+  EXPECT_EQ(send_message(), kRtt);
 }
 
 TEST_F(ClientTest, RenewsAtAListedProxyIfTheConfiguredOneIsGone) {
