@@ -44,7 +44,8 @@ Result<> check_key_is_inactive(const service::KeyRingFile& ring, KeyId key_id,
 
 // A retired key may have been stolen, so it never returns to the proxies.
 Result<> change_key_phase(service::KeyRingFile& ring, KeyId key_id, service::KeyPhase phase) {
-  if (std::exchange(ring.phases[key_id], phase) == service::KeyPhase::kRetired && phase != service::KeyPhase::kRetired) {
+  if (std::exchange(ring.phases[key_id], phase) == service::KeyPhase::kRetired &&
+      phase != service::KeyPhase::kRetired) {
     return make_error("key ID is {}, expected that of a key that is not retired", key_id);
   }
   return {};

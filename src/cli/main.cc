@@ -477,12 +477,14 @@ void CommandLine::add_key_commands() {
                   [this] { return activate_key(key_ring_path_, key_id_); })
       .add_option("id", key_id_, "The key ID")
       ->required();
-  add_key_command({"deprecate", "Optional: have phones renew a key's flows and registrations", "1 "},
+  add_key_command(
+      {"deprecate", "Optional: have phones renew a key's flows and registrations", "1 "},
       [this] { return set_key_phase(key_ring_path_, key_id_, service::KeyPhase::kDeprecated); })
       .add_option("id", key_id_, "The key ID")
       ->required();
-  add_key_command({"retire", "Optional: end a key's flows, and keep its registrations", "1 "},
-                  [this] { return set_key_phase(key_ring_path_, key_id_, service::KeyPhase::kRetired); })
+  add_key_command(
+      {"retire", "Optional: end a key's flows, and keep its registrations", "1 "},
+      [this] { return set_key_phase(key_ring_path_, key_id_, service::KeyPhase::kRetired); })
       .add_option("id", key_id_, "The key ID")
       ->required();
   add_key_command({"remove", "Step 3: end a key's remaining flows, registrations and calls", "1 "},

@@ -73,8 +73,8 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
     if (phase == KeyPhase::kRetired && role == net::NodeRole::kProxy) continue;
     text += fmt::format("\n[[key]]\nid = {}\n", key.id);
     if (phase != KeyPhase::kAccepted && role != net::NodeRole::kGateway) {
-text += fmt::format("phase = \"{}\"\n", get_phase_name(phase));
-}
+      text += fmt::format("phase = \"{}\"\n", get_phase_name(phase));
+    }
     if (role == net::NodeRole::kAdmin) text += format_secret(key.secret);
     for (const PurposeDescription& description : kPurposeDescriptions) {
       if (description.role != role) continue;

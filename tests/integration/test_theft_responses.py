@@ -47,7 +47,7 @@ class Site(contextlib.ExitStack):
         return [node for node in nodes if node.role in roles and node not in self.stolen_nodes]
 
     def copy_credentials(self, node, directory):
-        """Restart `node` on its own copy of the credentials, which no later distribution changes."""
+        """Restart `node` on its own copy of the credentials, which no distribution changes."""
         self.stolen_nodes.append(node)
         shutil.copytree(self.cluster.credential_directory, directory, dirs_exist_ok=True)
         text = node.config_path.read_text()
@@ -183,13 +183,14 @@ def test_stolen_disks(cluster):
 
     with Site(cluster) as site:
         cluster.run_admin_command("flow", "revoke", "sip:revoked-user@sigedge.test")
-        flow_id = cluster.run_admin_command("flow", "records", ALICE).stdout.splitlines()[2].split()[0]
+        records = cluster.run_admin_command("flow", "records", ALICE).stdout
+        flow_id = bytes.fromhex(records.splitlines()[2].split()[0])
         store, member = cluster.stores[0], cluster.nodes["control:0"]
         for node in (store, member):
             node.kill()
         store_disk = read_files(store.data_directory, cluster.directory / "data/state/store-0")
         etcd_disk = read_files(member.data_directory)
-        assert bytes.fromhex(flow_id)[3:] in store_disk and bytes.fromhex(flow_id)[3:] not in etcd_disk
+        assert flow_id[3:] in store_disk and flow_id[3:] not in etcd_disk
         key_text = "".join(path.read_text() for path in cluster.credential_directory.glob("*.toml"))
         secrets = key_text.split('"')[1::2]
         assert len(secrets) == 6
@@ -317,7 +318,8 @@ def test_stolen_gateway(start_cluster, tmp_path):
                 continue
             site.core.send_message(register.make_response(), site.core.last_source)
             if owner := stale_phones.pop(register.get_value("Contact").strip("<>"), None):
-                site.bindings[owner] = site.bindings[owner]._replace(path=register.get_value("Path"))
+                path = register.get_value("Path")
+                site.bindings[owner] = site.bindings[owner]._replace(path=path)
         site.change_keys("remove", 1)
 
         request = stolen_binding.make_request(site.core)
@@ -337,7 +339,8 @@ def test_stolen_proxy(cluster, tmp_path):
         shutil.copy(tmp_path / "other-ca.crt", tmp_path / "phone-ca.crt")
         proxy.restart()
         run_sigedge(
-            "cert", "phone", ALICE, "--authority", tmp_path / "other-ca", "--out", tmp_path / "other"
+            "cert", "phone", ALICE,
+            "--authority", tmp_path / "other-ca", "--out", tmp_path / "other"
         )
         path = cluster.write_agent_config(tmp_path / "other.crt", tmp_path / "other.key")
         for own_proxy in site.list_own_nodes("proxy"):
