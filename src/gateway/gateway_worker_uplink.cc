@@ -31,9 +31,8 @@ sip::HostPort get_dialog_next_hop(const sip::Message& request,
 
 void GatewayWorker::deliver_message(const UplinkMessage& message) {
   const EndpointId& endpoint = message.key.peer;
-  if (revocations_ && (message.flow_created_at
-                           ? revocations_->is_revoked(message.identity, *message.flow_created_at)
-                           : revocations_->is_blocked(message.identity))) {
+  if (revocations_ && revocations_->is_revoked(message.identity, message.flow_created_at,
+                                               message.certificate_tag)) {
     output_.report_phone_event(message.identity, endpoint, "message refused: revoked");
     return metrics_.revoked_message_count.increment();
   }
