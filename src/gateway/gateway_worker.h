@@ -101,6 +101,7 @@ class GatewayWorker final : private RelayOutput,
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
+  void report_refusals(std::size_t count) override { overload_.count_refusals(count); }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 

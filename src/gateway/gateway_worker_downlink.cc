@@ -53,6 +53,7 @@ bool GatewayWorker::try_refuse_core_request(const sip::Peer& source, const sip::
                                hash_identity(request.request_uri))) {
     return false;
   }
+  overload_.count_refusals(1);
   metrics_.refused_request_count.increment();
   output_.send_to_core(sip::get_response_destination(source, request.top_via), 0,
                        {.content = make_overload_response(request)});

@@ -11,9 +11,9 @@ constexpr Duration kMaxCountedBatchDuration = 500ms;
 constexpr Duration kSecondCopyTolerance = 250ms;
 // A burst that the worker can finish within the bound of P2 loses nothing.
 constexpr Duration kBurstTolerance = timing::kMaxTakeoverDelay - 1s;
-// Admission keeps queues short, so much shorter ones prolong it.
-constexpr Duration kOverloadTolerance = 50ms;
-constexpr Duration kOverloadHoldTime = 1s;
+// Admission keeps queues short, so its own refusals must show whether it is still needed.
+constexpr Duration kAdmissionReviewInterval = 1s;
+constexpr std::size_t kMaxInputsPerRefusal = 20;
 // The core's share during a backlog, so that phones can be called during an uplink burst.
 constexpr std::int64_t kTrunkMessagesPerCoreRequest = 8;
 
@@ -22,6 +22,7 @@ constexpr std::int64_t kTrunkMessagesPerCoreRequest = 8;
 void OverloadMonitor::record_trunk_message(MonotonicTime now, TrunkId trunk_id, std::size_t size) {
   if (!batch_started_at_) batch_started_at_ = now;
   trunk_reads_.record_read(trunk_id, size);
+  ++input_count_;
   --trunk_deficit_;
 }
 
@@ -30,12 +31,12 @@ void OverloadMonitor::record_core_message(MonotonicTime now, const sip::Peer& so
   if (!batch_started_at_) batch_started_at_ = now;
   // All datagrams arrive on one socket.
   core_reads_.record_read(source.transport == Transport::kTcp ? source : sip::Peer{}, size);
+  ++input_count_;
 }
 
 void OverloadMonitor::count_forwarded_request() { trunk_deficit_ += kTrunkMessagesPerCoreRequest; }
 
 void OverloadMonitor::finish_batch(MonotonicTime now) {
-  using enum OverloadLevel;
   const Duration duration = get_batch_duration(now);
   const bool has_trunk_backlog = std::exchange(trunk_reads_, {}).has_backlog;
   const bool has_core_backlog = std::exchange(core_reads_, {}).has_backlog || is_core_paused_;
@@ -44,16 +45,26 @@ void OverloadMonitor::finish_batch(MonotonicTime now) {
   core_delay_ = (has_core_backlog ? core_delay_ : 0s) + duration;
   batch_started_at_ = has_trunk_backlog || has_core_backlog ? std::optional(now) : std::nullopt;
 
-  if (now >= level_expires_at_) level_ = kNone;
-  if (queue_duration_ >= (level_ == kMessages ? kOverloadTolerance : kBurstTolerance)) {
+  update_level(now);
+  is_core_paused_ = has_trunk_backlog && trunk_deficit_ > 0 && level_ != OverloadLevel::kMessages;
+  if (!is_core_paused_) trunk_deficit_ = 0;
+}
+
+void OverloadMonitor::update_level(MonotonicTime now) {
+  using enum OverloadLevel;
+  if (now < level_expires_at_) return;
+  if (queue_duration_ >= kBurstTolerance ||
+      (level_ == kMessages && refusal_count_ * kMaxInputsPerRefusal > input_count_)) {
     level_ = kMessages;
-    level_expires_at_ = now + kOverloadHoldTime;
+    level_expires_at_ = now + kAdmissionReviewInterval;
   } else if (queue_duration_ >= kSecondCopyTolerance) {
     level_ = kSecondCopies;
     level_expires_at_ = now + kSecondCopyTolerance;
+  } else {
+    level_ = kNone;
   }
-  is_core_paused_ = has_trunk_backlog && trunk_deficit_ > 0 && level_ != kMessages;
-  if (!is_core_paused_) trunk_deficit_ = 0;
+  input_count_ = 0;
+  refusal_count_ = 0;
 }
 
 Duration OverloadMonitor::get_batch_duration(MonotonicTime now) const {

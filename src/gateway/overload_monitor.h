@@ -24,6 +24,8 @@ class OverloadMonitor {
   void record_core_message(MonotonicTime now, const sip::Peer& source, std::size_t size);
   // Responses are not counted: they complete work that the worker has already admitted.
   void count_forwarded_request();
+  // By the worker or by its proxies.
+  void count_refusals(std::size_t count) { refusal_count_ += count; }
   void finish_batch(MonotonicTime now);
 
   // These two change only in finish_batch().
@@ -55,6 +57,7 @@ class OverloadMonitor {
     bool has_backlog = false;
   };
 
+  void update_level(MonotonicTime now);
   [[nodiscard]] Duration get_batch_duration(MonotonicTime now) const;
 
   std::optional<MonotonicTime> batch_started_at_;
@@ -66,6 +69,9 @@ class OverloadMonitor {
   Duration core_delay_{};
   OverloadLevel level_ = OverloadLevel::kNone;
   MonotonicTime level_expires_at_;
+  // These two count since `level_expires_at_` was set.
+  std::size_t input_count_ = 0;
+  std::size_t refusal_count_ = 0;
   bool is_core_paused_ = false;
 };
 

@@ -301,8 +301,11 @@ GatewayStatus Relay::make_status() const {
 }
 
 void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
-  trunks_.send_reply(
-      trunk_id, DelayProbe{probe.number, overload_level_ == OverloadLevel::kMessages, core_delay_});
+  output_.report_refusals(probe.refused_count);
+  trunks_.send_reply(trunk_id,
+                     DelayProbe{.number = probe.number,
+                                .is_overloaded = overload_level_ == OverloadLevel::kMessages,
+                                .core_delay = core_delay_});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

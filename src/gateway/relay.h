@@ -44,6 +44,8 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
+  // A proxy has refused fragments for this worker's overload.
+  virtual void report_refusals(std::size_t /*count*/) {}
 };
 
 struct RelayStatistics {

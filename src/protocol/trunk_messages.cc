@@ -79,6 +79,7 @@ struct TrunkBodyWriter {
   }
   void operator()(const DelayProbe& probe) const {
     writer.write_u32(probe.number);
+    writer.write_u8(probe.refused_count);
     write_flag(writer, probe.is_overloaded);
     write_milliseconds(writer, probe.core_delay);
   }
@@ -265,7 +266,8 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return report;
     }
     case DelayProbe::kType:
-      return DelayProbe{reader.read_u32(), read_flag(reader), read_milliseconds(reader)};
+      return DelayProbe{reader.read_u32(), reader.read_u8(), read_flag(reader),
+                        read_milliseconds(reader)};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:

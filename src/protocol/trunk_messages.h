@@ -194,6 +194,7 @@ struct DelayProbe {
   static constexpr std::uint8_t kType = 0x1b;
 
   std::uint32_t number = 0;
+  std::uint8_t refused_count = 0;  // Of the fragments since the previous probe.
   // These two are set by the gateway.
   bool is_overloaded = false;  // The proxy should keep the delay short.
   Duration core_delay{};       // Of the core's messages. Sent in milliseconds.

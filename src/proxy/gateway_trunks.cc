@@ -123,6 +123,7 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   if (meter.is_gateway_overloaded() &&
       !admission_.admit_message(now, meter.get_delay(now, is_new_request), priority,
                                 hash_identity(relayed.identity))) {
+    meter.count_refusal();
     result.drop_reason = DropReason::kGatewayOverload;
     result.needs_refusal = is_last_fragment && is_new_request;
     return result;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "protocol/trunk_messages.h"
 
@@ -12,10 +13,11 @@ class TrunkDelayMeter {
  public:
   // Returns whether a probe should precede this fragment.
   [[nodiscard]] bool count_fragment() { return ++fragment_count_ % kFragmentsPerProbe == 0; }
+  void count_refusal() { ++refused_count_; }
 
   DelayProbe make_probe(MonotonicTime now) {
     probe_times_.push_back(now);
-    return {++probe_count_};
+    return {++probe_count_, std::exchange(refused_count_, 0)};
   }
 
   void handle_reply(const DelayProbe& reply) {
@@ -37,6 +39,7 @@ class TrunkDelayMeter {
   std::deque<MonotonicTime> probe_times_;  // Of the latest probes, which have no reply yet.
   std::uint32_t probe_count_ = 0;
   std::uint32_t fragment_count_ = 0;
+  std::uint8_t refused_count_ = 0;
   DelayProbe latest_reply_;
 };
 
