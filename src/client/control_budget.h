@@ -13,6 +13,7 @@ enum class Priority : std::uint8_t {
   kAnswer = 1,     // A proxy waits for it.
   kRepair = 2,     // A path is known to need it.
   kSuspicion = 3,  // A path has probably failed.
+  kSearch = 4,     // Another carrier may work, and moving there takes three more.
   kRoutine = 5,    // A datagram was lost.
   kOptional = 7,   // The paths in use work, but a better one may too.
   kNone = 255,

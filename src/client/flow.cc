@@ -9,6 +9,7 @@ namespace {
 
 // AES-GCM's confidentiality limit for one key (RFC 9001 section 6.6).
 constexpr std::uint64_t kRenewalSequenceNumber = 1 << 23;
+constexpr Duration kMaxRttOfNewCarrier = 1500ms;  // Includes the round trip of a TCP handshake.
 
 std::uint32_t make_timestamp(MonotonicTime now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
@@ -178,7 +179,15 @@ void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive
 
 // No proxy has the zero epoch, so the reply is a resync, which names the proxy and its epoch.
 void Flow::send_discovery(MonotonicTime now) {
-  discovery_address_index_ = (discovery_address_index_ + 1) % options_.proxy_addresses.size();
+  // The search tries the routes anyway, so their addresses come last.
+  const std::size_t address_count = options_.proxy_addresses.size();
+  for (std::size_t count = 0; count <= address_count; ++count) {
+    discovery_address_index_ = (discovery_address_index_ + 1) % address_count;
+    const bool is_known = std::ranges::any_of(routes_, [&](const Route& route) {
+      return route.entry.address == get_configured_address(discovery_address_index_);
+    });
+    if (!is_known || paths_.is_admitted()) break;
+  }
   discovery_sequence_number_ = sealer_.get_next_sequence_number();
   Route route{.entry = {.address = get_configured_address(discovery_address_index_)}};
   open_epoch(route, Epoch{});
@@ -202,10 +211,15 @@ bool Flow::has_both_ip_versions(const Route& route) {
 // Invalidates pointers to routes.
 void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
                          const FrameList& frames) {
-  paths_.record_datagram(now, route, carrier, frames);
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
-  if (reply != nullptr) {
-    const Duration rtt = std::chrono::milliseconds(make_timestamp(now) - reply->timestamp);
+  const Duration rtt =
+      reply != nullptr ? std::chrono::milliseconds(make_timestamp(now) - reply->timestamp) : 0ms;
+  // A carrier that has needed TCP's retransmissions is no better than the current one.
+  if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected())
+    return;
+  const bool is_sample = reply != nullptr && carrier == paths_.get_carrier();
+  paths_.record_datagram(now, route, carrier, frames);
+  if (is_sample) {
     route.path.rtt.add_sample(rtt);
     sample_clock(now, route, reply->cluster_time, rtt);
   }

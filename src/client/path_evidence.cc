@@ -79,7 +79,8 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
 
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
   if (count_answering_paths() == 0) change_carrier(carrier);
-  if (is_new_epoch) record_change(now, Change::kEpoch);
+  if (is_new_epoch && (route.is_listed || route.path.is_open || is_admitted_))
+    record_change(now, Change::kEpoch);
   if (size_check_.deadline != kNoDeadline) size_check_ = {.request = size_check_.request};
   record_reply(now, route);
   route.path.is_open = true;
@@ -234,7 +235,7 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
   const Transport best_transport = is_udp_too_small_ ? Transport::kTcp : Transport::kUdp;
   const bool is_better =
       carrier.transport == best_transport && carrier_.transport != best_transport;
-  if (is_better && challenge != nullptr) return change_carrier(carrier);
+  if (is_better && (challenge != nullptr || is_udp_too_small_)) return change_carrier(carrier);
   if (count_answering_paths() != 0) return;
   if (!is_carrier_confirmed_ || challenge == nullptr) return change_carrier(carrier);
   // An outage may just have ended, so a carrier that has worked gets one more attempt.
@@ -246,7 +247,8 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
 // The proxy has confirmed the phone's address.
 void PathModel::record_answer(MonotonicTime now, Path& path) {
   if (std::exchange(path.validation, Path::Validation::kComplete) ==
-      Path::Validation::kNewAddress) {
+          Path::Validation::kNewAddress &&
+      carrier_.transport == Transport::kUdp) {
     record_change(now, Change::kAddress);
   }
   path.request = Priority::kNone;

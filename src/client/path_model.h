@@ -116,7 +116,6 @@ class PathModel {
   void reassign_round(MonotonicTime now, const PathRanking& ranking);
   void serve_path(const Pass& pass, std::uint8_t index);
   void report_other_route(const Pass& pass, Route& route);
-  void search_for_path(const Pass& pass, Priority priority);
   void check_size(const Pass& pass, Route& route);
   void send_probe(const Pass& pass, Route& route, Carrier carrier,
                   std::optional<std::uint64_t> challenge_token = {});
@@ -124,6 +123,12 @@ class PathModel {
   bool try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority);
   PathOutput::Keepalive make_keepalive(const Pass& pass, Route& route, Carrier carrier);
   [[nodiscard]] Priority get_retry_priority(const Path& path, bool is_best) const;
+
+  // path_search.cc
+  struct SearchStep;
+  void search_for_path(const Pass& pass, bool has_pending_messages);
+  std::vector<SearchStep> list_search_steps(const Pass& pass, bool has_pending_messages);
+  void send_discovery(const Pass& pass);
 
   const ClientOptions& options_;
   RouteTable& routes_;

@@ -10,12 +10,6 @@
 namespace sigedge::client {
 namespace {
 
-// One attempt of a silent flow. Without a route, it is a discovery.
-struct SearchStep {
-  Route* route = nullptr;
-  Carrier carrier;
-};
-
 // Returns whether a reply that may change the ranking is likely to arrive soon.
 bool is_ranking_provisional(const RouteTable& routes) {
   return std::ranges::any_of(routes, [](const Route& route) {
@@ -54,8 +48,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   for (const std::uint8_t index : pass.ranking.ranked) serve_path(pass, index);
 
   if (pass.ranking.is_silent) {
-    const bool is_urgent = has_pending_messages || !is_carrier_confirmed_ || is_admitted_;
-    search_for_path(pass, is_urgent ? Priority::kSuspicion : Priority::kRoutine);
+    search_for_path(pass, has_pending_messages);
   } else {
     for (const std::uint8_t index : pass.ranking.in_use) report_other_route(pass, routes_[index]);
     check_size(pass, routes_[pass.ranking.ranked.front()]);
@@ -167,62 +160,6 @@ void PathModel::report_other_route(const Pass& pass, Route& route) {
   PathOutput::Keepalive keepalive = make_keepalive(pass, route, carrier_);
   keepalive.status.is_quiet = true;
   pass.output.send_keepalive(pass.now, route, keepalive);
-}
-
-// Makes one attempt at a time, in the order of the likely causes of silence.
-void PathModel::search_for_path(const Pass& pass, Priority priority) {
-  const auto send_discovery = [&] {
-    count_unanswered_attempt(pass.now);
-    pass.output.send_discovery(pass.now);
-  };
-  if (is_discovery_due_ && budget_.try_spend(Priority::kRepair)) {
-    is_discovery_due_ = false;
-    send_discovery();
-  }
-  const bool is_prepaid = std::exchange(is_search_prepaid_, false);
-  const RouteIndexes& ranked = pass.ranking.ranked;
-  // A connection costs as many packets as three rounds, so a whole fleet must not try it in an
-  // outage.
-  const bool is_idle = priority == Priority::kRoutine;
-  const bool may_use_tcp =
-      options_.has_tcp_fallback && (!is_idle || carrier_.transport == Transport::kTcp);
-  absl::InlinedVector<SearchStep, 16> steps;
-  const auto add_steps = [&](std::size_t begin, std::size_t end, Carrier carrier) {
-    if (carrier.transport == Transport::kTcp && !may_use_tcp) return;
-    for (std::size_t rank = begin; rank < std::min(end, ranked.size()); ++rank) {
-      Route& route = routes_[ranked[rank]];
-      if (carrier.ip_version == carrier_.ip_version || pass.output.has_both_ip_versions(route)) {
-        steps.push_back({&route, carrier});
-      }
-    }
-  };
-  const auto [transport, ip_version] = carrier_;
-  const Transport other_transport =
-      transport == Transport::kUdp ? Transport::kTcp : Transport::kUdp;
-  const IpVersion other_version =
-      ip_version == IpVersion::kIpv4 ? IpVersion::kIpv6 : IpVersion::kIpv4;
-  if (!is_carrier_confirmed_) add_steps(0, 1, {transport, other_version});
-  add_steps(0, 1, carrier_);
-  if (!is_carrier_confirmed_ || transport == Transport::kTcp)
-    add_steps(0, 1, {other_transport, ip_version});
-  add_steps(1, path_count_ + 1, carrier_);
-  // Under congestion, many idle phones get this far. They wait for their next round.
-  if (is_idle && search_count_ >= steps.size() &&
-      pass.now - first_timeout_at_ < get_round_period() && !ranked.empty())
-    return;
-  for (const std::size_t rank : {0, 1}) {
-    add_steps(rank, rank + 1, {transport, other_version});
-    add_steps(rank, rank + 1, {other_transport, ip_version});
-    add_steps(rank, rank + 1, {other_transport, other_version});
-    steps.emplace_back();
-    if (rank == 0) add_steps(path_count_ + 1, ranked.size(), carrier_);
-  }
-  if (!is_prepaid && !try_spend_at(pass.now, search_at_, priority)) return;
-
-  const SearchStep step = steps[search_count_++ % steps.size()];
-  search_at_ = pass.now + compute_probe_timeout(step.route != nullptr ? step.route->path : Path{}) +
-               compute_retry_pause(search_count_ - 1);
-  step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery();
 }
 
 // Works towards UDP if that carries full-size datagrams, and towards TCP if not.

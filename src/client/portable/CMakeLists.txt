@@ -37,7 +37,7 @@ set(sources
   sip/request_repeater sip/response sip/syntax
   net/certificate net/external_key net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
-  client/path_evidence client/path_ranking client/path_schedule
+  client/path_evidence client/path_ranking client/path_schedule client/path_search
   client/handshake client/nat64 client/route_table
   client/session
   client/library/conversions client/library/failure_guard client/library/session_api)

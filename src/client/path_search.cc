@@ -1,0 +1,94 @@
+// The part of PathModel that looks for a working path while the flow is silent. It makes one
+// attempt at a time, in the order of the likely causes.
+
+#include <algorithm>
+#include <utility>
+
+#include "client/path_model.h"
+
+namespace sigedge::client {
+
+struct PathModel::SearchStep {
+  Route* route = nullptr;  // Null for a discovery.
+  Carrier carrier;
+  Priority priority{};
+  bool is_skippable = false;  // The retransmissions of a message make the same attempt.
+};
+
+void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
+  if (is_discovery_due_ && budget_.try_spend(Priority::kRepair)) {
+    is_discovery_due_ = false;
+    send_discovery(pass);
+  }
+  const bool is_prepaid = std::exchange(is_search_prepaid_, false);
+  const std::vector<SearchStep> steps = list_search_steps(pass, has_pending_messages);
+  const SearchStep& step = steps[search_count_ % steps.size()];
+  if (is_prepaid || search_at_ <= pass.now) {
+    if (is_prepaid || budget_.try_spend(step.priority)) {
+      step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery(pass);
+    } else if (!step.is_skippable) {
+      return;
+    }
+    search_at_ = pass.now + compute_retry_pause(search_count_++) +
+                 compute_probe_timeout(step.route != nullptr ? step.route->path : Path{});
+  }
+  next_deadline_ = std::min(next_deadline_, search_at_);
+}
+
+std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass,
+                                                                bool has_pending_messages) {
+  // Neither congestion nor an outage explains the silence of a new network, or of one that admits.
+  const bool is_suspicious = !is_carrier_confirmed_ || is_admitted_;
+  const bool is_idle = !is_suspicious && !has_pending_messages;
+  const bool is_on_tcp = carrier_.transport == Transport::kTcp;
+  // A connection costs as many packets as three rounds, so a whole fleet must not try one.
+  const bool may_use_tcp = options_.has_tcp_fallback && (is_on_tcp || !is_idle);
+
+  const RouteIndexes& ranked = pass.ranking.ranked;
+  std::vector<SearchStep> steps;
+  const auto add_step = [&](std::size_t rank, Carrier carrier, Priority priority,
+                            bool is_skippable = false) {
+    if (rank >= ranked.size() || (carrier.transport == Transport::kTcp && !may_use_tcp)) return;
+    Route& route = routes_[ranked[rank]];
+    if (carrier.ip_version == carrier_.ip_version || pass.output.has_both_ip_versions(route)) {
+      steps.push_back({&route, carrier, priority, is_skippable});
+    }
+  };
+  const Carrier other_transport{is_on_tcp ? Transport::kUdp : Transport::kTcp, carrier_.ip_version};
+  const Carrier other_version{carrier_.transport, carrier_.ip_version == IpVersion::kIpv4
+                                                      ? IpVersion::kIpv6
+                                                      : IpVersion::kIpv4};
+
+  Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
+  if (is_suspicious) priority = Priority::kSuspicion;
+  if (!is_carrier_confirmed_) add_step(0, other_version, priority);
+  for (std::size_t rank = 0; rank <= path_count_; ++rank) {
+    if (priority == Priority::kSearch) {
+      // One keepalive tells a stalled gateway from a silent path.
+      add_step(rank, carrier_, rank == 0 ? Priority::kRoutine : Priority::kNone,
+               /*is_skippable=*/true);
+    } else if (rank != 0 || !is_admitted_) {
+      add_step(rank, carrier_, priority);
+    }
+    if (rank == 0 && (is_suspicious || is_on_tcp)) add_step(0, other_transport, priority);
+  }
+
+  // Under congestion, many idle phones get this far. They wait for their next round.
+  if (is_idle && pass.now - first_timeout_at_ < get_round_period()) priority = Priority::kNone;
+  for (const std::size_t rank : {0, 1}) {
+    add_step(rank, other_version, priority);
+    add_step(rank, other_transport, priority);
+    add_step(rank, {other_transport.transport, other_version.ip_version}, priority);
+    steps.push_back({.priority = priority});
+    for (std::size_t other = path_count_ + 1; other < ranked.size(); ++other)
+      add_step(other, carrier_, priority);
+  }
+  return steps;
+}
+
+void PathModel::send_discovery(const Pass& pass) {
+  count_unanswered_attempt(pass.now);
+  pass.output.send_discovery(pass.now);
+}
+
+}  // namespace sigedge::client
