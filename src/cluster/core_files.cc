@@ -71,7 +71,9 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
     text += fmt::format("modparam(\"dispatcher\", \"list_file\", {:?})\n",
                         (get_core_directory(plan, core_index) / kDispatcherListName).string());
   }
-  for (const std::string& peer_address : list_peer_addresses(plan, address)) {
+  const std::vector<std::string> peer_addresses = list_peer_addresses(plan, address);
+  text += fmt::format("#!subst \"!PEER_ADDRESSES!{}!g\"\n", fmt::join(peer_addresses, " "));
+  for (const std::string& peer_address : peer_addresses) {
     text += fmt::format("alias={}\n", peer_address);
   }
   return text;

@@ -161,7 +161,9 @@ def test_bindings_pass_a_cut_link_through_the_third_node(pool):
         pool.wait_for_hosts("detour", ["host"])
 
 
-def test_latest_change_on_either_side_wins_after_a_partition(pool):
+# After 28 s, TCP would retransmit only 23 s later.
+@pytest.mark.parametrize("duration_s", [0, pytest.param(28, marks=pytest.mark.slow)])
+def test_latest_change_on_either_side_wins_after_a_partition(pool, duration_s):
     for user in ("moved", "removed", "returned"):
         pool.register_contact(0, user, "old")
         pool.wait_for_hosts(user, ["old"])
@@ -172,6 +174,7 @@ def test_latest_change_on_either_side_wins_after_a_partition(pool):
         pool.register_contact(0, "removed", "old", expires_s=0)
         pool.register_contact(0, "returned", "old", expires_s=0)
         pool.register_contact(2, "returned", "old")
+        time.sleep(duration_s)
         wait_until(
             lambda: pool.cores[0].run_rpc("dispatcher.list").count("FLAGS: IP") == 4,
             "core:0 gets no response to its probes",
