@@ -17,6 +17,7 @@ std::size_t count_after(const std::vector<Duration>& times, Duration start) {
 
 void BudgetChecker::record_change(const Host& phone, Change change) {
   poll_nodes();
+  if (change == Change::kNewAddress) ++phones_[phone.index].address_change_count;
   Times& allowances = phones_[phone.index].allowances;
   allowances.insert(allowances.end(), static_cast<std::size_t>(change),
                     world_.scheduler.get_time());
@@ -27,14 +28,18 @@ void BudgetChecker::check_uplink(const Datagram& datagram) {
   ++uplink_count_;
   poll_nodes();
   const Duration now = world_.scheduler.get_time();
-  const Duration interval = world_.parameters.issuer.keepalive.interval;
   PhoneHistory& history = phones_[datagram.phone->index];
+  // Two new addresses may mean a short NAT timeout, to which the phone adapts its interval.
+  const Duration interval = history.address_change_count < 2
+                                ? world_.parameters.issuer.keepalive.interval
+                                : world_.parameters.worker.min_keepalive_interval;
   history.uplink_datagrams.push_back(now);
 
   for (int interval_count = 1; (interval_count - 1) * interval < now; ++interval_count) {
     const Duration start = now - interval_count * interval;
     // The cluster needs up to 10 s to detect a change, and an idle phone up to two intervals.
-    const Duration change_start = start - std::max<Duration>(2 * interval, 10s);
+    const Duration change_start =
+        start - std::max<Duration>(2 * world_.parameters.issuer.keepalive.interval, 10s);
     const std::size_t max_count = static_cast<std::size_t>(kDatagramsPerInterval * interval_count) +
                                   kDatagramBurst + count_after(history.allowances, change_start) +
                                   count_after(common_allowances_, change_start);

@@ -12,6 +12,7 @@ class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
+    kNewStream = 2,
     kNewFlow = 16,
     kNewNetwork = 16,
     kNewAddress = 8,
@@ -35,6 +36,7 @@ class BudgetChecker {
 
   struct PhoneHistory {
     Times allowances;
+    std::size_t address_change_count = 0;
     Times uplink_datagrams;
   };
 

@@ -89,15 +89,24 @@ void DelayChecker::check_hitless_delivery(std::size_t index) const {
   const Message& message = messages_[index];
   // In a longer burst, jitter can move a datagram out of the replay window, which loses it.
   constexpr std::size_t kMaxBurstSize = 4 * kFragmentSize;
+  constexpr Duration kGatewayFirstTimeout = 500ms;
+  const Duration round_trip_time = 2 * world_.access_network.get_link(*message.phone).one_way_delay;
   std::size_t burst_size = 0;
+  bool follows_timeout = false;
   for (const Message& other : messages_) {
-    if (other.phone == message.phone && std::chrono::abs(other.sent_at - message.sent_at) < 50ms)
-      burst_size += other.size;
+    if (other.phone != message.phone) continue;
+    const Duration age = message.sent_at - other.sent_at;
+    follows_timeout |= other.direction == Direction::kDownlink && age > kGatewayFirstTimeout &&
+                       age < round_trip_time;
+    if (std::chrono::abs(age) < 50ms) burst_size += other.size;
   }
   if (burst_size > kMaxBurstSize) return;
 
   const Duration delay = compute_added_delay(message);
   world_.count_event("message checked for hitless delivery");
+  if (follows_timeout && message.direction == Direction::kDownlink) {
+    world_.count_event("message checked for hitless delivery after a spurious timeout");
+  }
   if (delay > kMaxStreamCrossingCount * world_.parameters.max_stream_delay + kMaxAccessJitter) {
     throw Violation("hitless takeover", "message {} of {} was delayed by {} ms", index,
                     message.phone->name, delay / 1ms);

@@ -53,7 +53,7 @@ void GatewayThread::limit_rate(std::size_t batch_size, Duration duration) {
 }
 
 bool GatewayThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
-  if (world_.random.generate_bool(world_.parameters.trunk_overflow_percent)) return false;
+  if (world_.inject_trunk_overflow(host_)) return false;
   trunks_[trunk_id]->send_message(message);
   return true;
 }
@@ -97,7 +97,7 @@ void GatewayThread::send_to_core(const sip::Peer& destination, std::size_t /*con
                                  gateway::CoreMessage message) {
   const std::size_t node_index = get_host_index(destination.address);
   if (is_application_request(message.content) &&
-      sent_requests_.insert(parse_request_index(message.content)).second) {
+      world_.message_checker.record_submission(parse_request_index(message.content))) {
     check_selection(world_.get_hosts(Role::kCore)[node_index]);
   }
   connections_.at(node_index).send_message(std::move(message));

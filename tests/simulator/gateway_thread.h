@@ -59,8 +59,7 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   Duration limited_until_{};
   std::size_t batch_size_ = 0;
   std::deque<Task> trunk_inputs_;
-  std::set<std::size_t> sent_requests_;  // A repeated request must go to the same node.
-  std::vector<Stream*> trunks_;          // By TrunkId; null once closed.
+  std::vector<Stream*> trunks_;                        // By TrunkId; null once closed.
   std::map<std::size_t, CoreConnection> connections_;  // By host index.
 };
 

@@ -25,7 +25,11 @@ void FaultInjector::change_membership() {
 
 // Most routes of a phone end at once. Soon afterwards, its messages may need retransmissions.
 void FaultInjector::drain_proxies() {
+  const std::size_t initial_count = world_.list_active_hosts(Role::kProxy).size();
   for (int count = 0; count < 3; ++count) drain_proxy();
+  if (world_.list_active_hosts(Role::kProxy).size() + 3 == initial_count) {
+    world_.count_event("three proxies drained at once");
+  }
   const Duration delay = random_.generate_duration(0s, 4s);
   if (delay < get_remaining_time()) {
     world_.scheduler.schedule_task(delay, [this] { cut_gateway_from_core(); });

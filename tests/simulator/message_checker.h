@@ -21,6 +21,10 @@ class MessageChecker {
   void record_timeout(std::size_t index);
   void check_completion(std::size_t index, SendOutcome outcome);
 
+  // A gateway has selected a core node for a request. Returns false if one had done so before.
+  bool record_submission(std::size_t index) {
+    return !std::exchange(messages_[index].has_core_node, true);
+  }
   void check_request_at_core(const Host& node, ProcessId gateway, const sip::Message& request);
   void check_response_at_core(const Host& node, const sip::Message& response);
   // A core node concludes that none of its `copy_count` copies of a request was sent.
@@ -46,6 +50,7 @@ class MessageChecker {
     std::set<std::pair<ProcessId, std::size_t>> phone_receptions;
     std::vector<std::size_t> response_indexes;  // One for each process of the phone.
     std::optional<SendOutcome> outcome;
+    bool has_core_node = false;
     bool has_timed_out = false;
     bool overlaps_gateway_fault = false;
     bool is_answered = false;

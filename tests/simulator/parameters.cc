@@ -3,6 +3,17 @@
 namespace sigedge::simulator {
 namespace {
 
+Profile generate_profile(SeededRandom& random) {
+  // By Profile. The expensive ones are rare.
+  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {33, 10, 15, 12, 14,
+                                                                          6,  5,  5,  0};
+  std::size_t index = 0;
+  for (std::size_t value = random.generate_integer(0, 99); value >= kPercentages[index]; ++index) {
+    value -= kPercentages[index];
+  }
+  return static_cast<Profile>(index);
+}
+
 // Each fault and limit is off in many seeds, so that one that is on is not masked by the others.
 void generate_chaos_parameters(SeededRandom& random, Parameters& parameters) {
   DatagramFaultRates& faults = parameters.datagram_faults;
@@ -78,7 +89,7 @@ void generate_fleet_parameters(SeededRandom& random, Parameters& parameters) {
 
 Parameters generate_parameters(SeededRandom& random, std::optional<Profile> profile) {
   using enum Profile;
-  const Profile random_profile = random.choose_value({kTakeover});
+  const Profile random_profile = generate_profile(random);
   // The creation slot in a flow ID wraps around at this time.
   constexpr ClusterTime kSlotWrapTime(13'800 * 65'536 * 2s);
   Parameters parameters{
@@ -111,6 +122,7 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
 
   const Duration interval = parameters.issuer.keepalive.interval;
   parameters.worker.idle_timeout = timing::compute_idle_timeout(interval);
+  parameters.worker.min_keepalive_interval = interval / 2;
   // P2 does not cover a phone whose mapping expires because a radio gap hit its keepalives.
   const bool has_short_nat_timeout = parameters.profile != kRepair && random.generate_bool(70);
   parameters.nat_timeout = has_short_nat_timeout ? interval + 2s : 4 * interval;

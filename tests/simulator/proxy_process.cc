@@ -28,7 +28,6 @@ ProxyProcess::ProxyProcess(World& world, Host& host)
   options.proxy_name = host.name;
   options.zone = host.zone;
   options.keepalive = world.parameters.issuer.keepalive;
-  options.min_keepalive_interval = options.keepalive.interval / 2;
   options.worker_count = std::min(world.random.choose_value<std::size_t>({1, 1, 2, 2, 3}),
                                   world.parameters.max_proxy_worker_count);
   // Hints are of use only with the same number of workers.

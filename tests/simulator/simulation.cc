@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStartTimeout = 20s;
-// Covers the longest keepalive interval, followed by the silence timeout and a handshake.
+// Twice the longest keepalive interval.
 constexpr Duration kRecoveryTimeout = 60s;
 
 // Returns false if `condition` is still false after `timeout`.
@@ -72,12 +72,16 @@ const Host* find_failing_phone(World& world, Direction direction) {
   return pending_messages.empty() ? nullptr : pending_messages.front().second;
 }
 
-// An idle phone whose UDP stays blocked tries TCP only after several silent rounds.
+// An idle phone tries TCP or a handshake only after the silence timeout and several unanswered
+// rounds.
 Duration compute_recovery_timeout(World& world, const Host& phone) {
-  const LinkImpairment impairment = world.access_network.get_link(phone).get_impairment(
-      world.scheduler.get_time(), Direction::kUplink);
-  if (impairment.loss_percent < 100) return kRecoveryTimeout;
-  return std::max(kRecoveryTimeout, 4 * world.parameters.issuer.keepalive.interval);
+  const Parameters& parameters = world.parameters;
+  const AccessLink& link = world.access_network.get_link(phone);
+  const bool is_udp_blocked =
+      link.get_impairment(world.scheduler.get_time(), Direction::kUplink).loss_percent == 100;
+  if (!is_udp_blocked && !world.store_checker.may_have_lost_records()) return kRecoveryTimeout;
+  return kRecoveryTimeout +
+         std::max(parameters.silence_timeout, 6 * parameters.issuer.keepalive.interval);
 }
 
 void check_recovery(World& world) {

@@ -22,8 +22,7 @@ std::optional<FlowId> StoreChecker::choose_granted_flow() {
 
 void StoreChecker::check_absence(const FlowId& flow_id) {
   world_.count_event("absent record");
-  if (lost_disks_.size() < kQuorumSize && records_.contains(flow_id) &&
-      is_live(records_.at(flow_id))) {
+  if (!may_have_lost_records() && records_.contains(flow_id) && is_live(records_.at(flow_id))) {
     throw Violation("I11", "live flow {} was reported absent", to_string(flow_id));
   }
 }

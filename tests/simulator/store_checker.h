@@ -33,6 +33,7 @@ class StoreChecker {
   void check_durability(std::string_view property) const;
   // Returns whether every live record that is on one of its replicas is on all of them.
   [[nodiscard]] bool is_fully_replicated() const;
+  [[nodiscard]] bool may_have_lost_records() const { return lost_disks_.size() >= kQuorumSize; }
   [[nodiscard]] std::size_t get_record_count() const { return records_.size(); }
 
  private:

@@ -109,7 +109,7 @@ void WorkerThread::read_record(const FlowId& flow_id) {
 
 bool WorkerThread::send_trunk_message(TrunkId trunk_id, ByteView message) {
   world_.datagram_checker.check_trunk_output(host_, message);
-  if (world_.random.generate_bool(world_.parameters.trunk_overflow_percent)) return false;
+  if (world_.inject_trunk_overflow(host_)) return false;
   trunks_by_id_[trunk_id]->client.send_message(message);
   return true;
 }

@@ -53,6 +53,12 @@ std::optional<std::size_t> World::send_message(Host& phone, Direction direction,
   return random.choose_element(nodes)->get_process<CoreProcess>().send_message(phone, size);
 }
 
+bool World::inject_trunk_overflow(Host& sender) {
+  if (!random.generate_bool(parameters.trunk_overflow_percent)) return false;
+  sender.record_change();  // Lost heartbeats look like a failure.
+  return true;
+}
+
 void World::add_to_digest(ByteView bytes) {
   statistics.traffic_digest = statistics.traffic_digest * 31 + scheduler.get_time().count() +
                               std::hash<std::string_view>()(to_string_view(bytes));

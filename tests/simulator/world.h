@@ -40,6 +40,9 @@ struct World {
   // Returns the message's index in `message_checker`, or nothing if no active process accepts it.
   std::optional<std::size_t> send_message(Host& phone, Direction direction, std::size_t size);
 
+  // Returns whether the next trunk message of `sender` is dropped.
+  bool inject_trunk_overflow(Host& sender);
+
   [[nodiscard]] ClusterTime get_true_time() const {
     return parameters.start_time + scheduler.get_time();
   }
