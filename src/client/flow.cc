@@ -284,7 +284,7 @@ bool Flow::apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoc
   }
   // Otherwise a replay of this resync could add the route again after it was removed.
   if (is_discovery) discovery_sequence_number_ = 0;
-  open_epoch(*route, epoch);
+  if (is_new_epoch) open_epoch(*route, epoch);
   route->latest_echo = trigger;
   route->is_epoch_confirmed = true;
   has_resynced_ = true;

@@ -47,6 +47,10 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     path.has_policy = true;
     interval_.set_min_interval(policy->min_interval);
   }
+  if (reply != nullptr && offer != nullptr) {
+    const auto* busy = find_frame<BusyFrame>(frames);
+    overloaded_until_ = busy != nullptr ? now + busy->duration : MonotonicTime{};
+  }
   if (find_frame<LossNoticeFrame>(frames) != nullptr) record_large_message_loss();
   if (find_frame<MtuProbeFrame>(frames) != nullptr) {
     size_check_ = {};
@@ -195,7 +199,7 @@ bool PathModel::is_trusted(const Route& route) const {
 
 MonotonicTime PathModel::get_silence_deadline() const {
   // The margin lets two rounds, of 98% of the interval each, span the default timeout.
-  if (unanswered_count_ < max_unanswered_count_ ||
+  if (unanswered_count_ < max_unanswered_count_ || latest_timeout_at_ < overloaded_until_ ||
       latest_timeout_at_ - first_timeout_at_ < options_.silence_timeout * 7 / 8) {
     return kNoDeadline;
   }

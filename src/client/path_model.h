@@ -139,6 +139,8 @@ class PathModel {
   bool has_connected_ = false;
   bool is_carrier_confirmed_ = false;  // A path has answered on the current network.
   bool is_udp_too_small_ = false;      // The latest two MTU probes were lost.
+  // A proxy drops keepalives, so silence is no reason for a TCP connection, which costs it more.
+  MonotonicTime overloaded_until_;
 
   // These describe the time since the latest reply on any path.
   bool is_admitted_ = false;

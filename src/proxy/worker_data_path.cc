@@ -224,7 +224,12 @@ void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameLi
 
   reply.emplace_back(KeepaliveReplyFrame{find_frame<KeepaliveFrame>(frames)->timestamp,
                                          cluster_time_, is_checked_path(flow, source)});
-  if (status != nullptr) reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  if (status == nullptr) return;
+  reply.emplace_back(trunks_.make_offer(flow.endpoint));
+  // Any other phone would stop its second copies, and prefer a dead proxy to this one.
+  if (overload_.get_level() >= ShedLevel::kKeepalives) {
+    reply.emplace_back(BusyFrame{2 * options_.idle_timeout});
+  }
 }
 
 void Worker::add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const {

@@ -157,6 +157,16 @@ TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
   EXPECT_EQ(run_until([&] { return get_status().transport == Transport::kTcp; }, 2min), 2min);
 }
 
+TEST_F(ClientTest, IdlePhoneAvoidsTcpWhileAProxyDropsKeepalives) {
+  for (Proxy& proxy : proxies) proxy.is_busy = true;
+  connect_phone();
+  run_for(1min);
+  max_uplink_size = 0;
+  const Duration elapsed = run_until([&] { return get_status().transport == Transport::kTcp; }, 1h);
+  EXPECT_GT(elapsed, 170s);
+  EXPECT_LT(elapsed, 6min);
+}
+
 TEST_F(ClientTest, ReplacesAnUnusableFlowAlthoughItWakesOften) {
   connect_phone();
   for (Proxy& proxy : proxies) proxy.has_record = false;

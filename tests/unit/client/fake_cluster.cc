@@ -151,6 +151,7 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
                                            get_cluster_time() + proxy.clock_error, is_validated});
     proxy.reported_proxy = find_frame<PhoneStatusFrame>(frames)->other_proxy;
     if (proxy.offer) reply.emplace_back(*proxy.offer);
+    if (proxy.is_busy) reply.emplace_back(BusyFrame{200s});
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
     ++proxy.fragment_count;

@@ -32,6 +32,7 @@ class FakeCluster : private ClientOutput {
     bool is_running = true;
     bool has_record = true;
     bool has_gateway = true;
+    bool is_busy = false;
     bool is_version_1 = false;  // Skips KeepalivePolicyFrame and MtuProbeFrame.
     // Empty for a proxy without the path extension.
     std::optional<GatewayOfferFrame> offer = GatewayOfferFrame{false, {GatewayId{1}, GatewayId{2}}};

@@ -68,6 +68,8 @@ TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
   send_from_phone(seal_frame(KeepaliveFrame{}));
   ASSERT_EQ(replies_.size(), 1);
   EXPECT_FALSE(replies_[0].get_frame<BusyFrame>());
+  send_from_phone(seal_frames({KeepaliveFrame{}, PhoneStatusFrame{}}));
+  EXPECT_TRUE(replies_.at(1).get_frame<BusyFrame>());
   advance_time(3min);
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
