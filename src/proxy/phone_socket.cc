@@ -25,10 +25,9 @@ constexpr std::size_t kIterationsPerNewRouteBatch = 8;
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
-// Of the sockets other than that for messages. The kernel doubles the size, and charges at least
-// 768 bytes per datagram. A worker with a core of its own reads a full socket in under 100 ms.
+// Of the sockets other than that for messages. It holds about 10,000 keepalives, which a worker
+// with a core of its own reads in 100 ms. The kernel drops the excess at no cost to the worker.
 constexpr int kMaxControlBufferSize = 4 << 20;
-constexpr std::size_t kMaxControlQueueLength = 2 * kMaxControlBufferSize / 768;
 
 // The program is select_input_queue(size) * worker_count + select_worker(shard, worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
@@ -116,7 +115,7 @@ std::uint64_t PhoneSocket::read_drop_count(InputQueue queue) const {
 void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
   const bool has_messages = input.queue == InputQueue::kMessages;
-  const bool is_stale = !has_messages && input.counted_at < now - kMaxQueueDelay / 2;
+  const bool is_stale = input.delay_limiter.should_discard(now);
   std::size_t max_count =
       has_messages || is_stale ? kMaxMessagesPerIteration : kMaxControlDatagramsPerIteration;
   if (input.queue == InputQueue::kNewRoutes && !is_stale) {
@@ -134,11 +133,7 @@ void PhoneSocket::read_input(Input& input) {
     if (!is_stale) handle_batch(batch);
   }
   if (is_stale) input.discarded_count += count;
-  input.old_count -= has_backlog ? std::min(count, input.old_count) : input.old_count;
-  if (input.old_count == 0) {
-    input.counted_at = has_backlog ? now : kNoDeadline;
-    input.old_count = has_backlog ? kMaxControlQueueLength : 0;
-  }
+  input.delay_limiter.record_read(now, has_backlog);
   input.has_backlog = has_backlog;
   callbacks_.on_read(now, input.queue, has_backlog);
 

@@ -9,6 +9,7 @@
 #include "proxy/input_queue.h"
 #include "proxy/local_addresses.h"
 #include "proxy/phone_path.h"
+#include "proxy/queue_delay_limiter.h"
 
 namespace sigedge::proxy {
 
@@ -38,9 +39,6 @@ struct PhoneSocketCallbacks {
 // the capacity that working ones leave.
 class PhoneSocket {
  public:
-  // Only a message waits longer for a running worker. A phone repeats a keepalive after 750 ms.
-  static constexpr Duration kMaxQueueDelay = 300ms;
-
   PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, PhoneSocketCallbacks callbacks);
 
   void send_datagram(const PhonePath& path, ByteView datagram);
@@ -59,9 +57,7 @@ class PhoneSocket {
     net::Timer timer;
     MonotonicTime read_at;
     bool has_backlog = false;
-    // At most `old_count` of the waiting datagrams arrived before `counted_at`.
-    MonotonicTime counted_at = kNoDeadline;
-    std::size_t old_count = 0;
+    QueueDelayLimiter delay_limiter{queue};
     std::uint64_t discarded_count = 0;
   };
 

@@ -126,7 +126,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
 }
 
-// Sends at most one reply to `source`. Unless that path is validated, the reply is less than twice
+// Unless `source` is validated, the replies to it total less than twice
 // the size of the datagram, and nothing else is sent there (I7).
 void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
                            bool is_newest) {
@@ -143,12 +143,12 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
     if (is_newest) close_flow(flow);
     return;
   }
-  // A phone on TCP tests UDP with this, so it must not move the flow.
   if (const auto* probe = find_frame<MtuProbeFrame>(frames)) {
     if (is_full_size(*probe)) {
       send_frames(flow, source, flow.window.get_highest(), {make_mtu_probe(Direction::kDownlink)});
     }
-    return;
+    // A phone on TCP tests UDP with this, so it must not move the flow.
+    if (!flow.has_path || flow.path.transport != source.transport) return;
   }
 
   const bool had_path = flow.has_path;

@@ -104,6 +104,28 @@ TEST_F(WorkerTest, SizeOfDatagramSelectsItsQueue) {
   EXPECT_EQ(select_queue({FragmentFrame{.content = content}, GatewayNameFrame{}}), kMessages);
 }
 
+TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
+  QueueDelayLimiter limiter(kMessages);
+  MonotonicTime now{1h};
+  // Returns for how many milliseconds of backlog the decision stays the same.
+  const auto measure_phase = [&] {
+    const MonotonicTime start = now;
+    for (const bool discards = limiter.should_discard(now); limiter.should_discard(now) == discards;
+         now += 1ms) {
+      limiter.record_read(now, /*has_backlog=*/true);
+    }
+    return (now - start) / 1ms;
+  };
+  EXPECT_EQ(measure_phase(), 1500);
+  EXPECT_EQ(measure_phase(), 101);  // It discards, but the socket never empties.
+  EXPECT_EQ(measure_phase(), 99);
+  limiter.record_read(now, /*has_backlog=*/false);
+  EXPECT_EQ(measure_phase(), 100);
+  limiter.record_read(now, /*has_backlog=*/false);
+  now += 2s;
+  EXPECT_EQ(measure_phase(), 1500);
+}
+
 class PhoneSocketTest : public testing::Test {
  protected:
   static constexpr std::size_t kMessageSize = 500;
@@ -166,7 +188,7 @@ TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
 }
 
 TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
-  batch_delay_ = PhoneSocket::kMaxQueueDelay / 3;
+  batch_delay_ = QueueDelayLimiter::kMaxControlDelay / 2;
   send_datagrams(200, kMinKeepaliveSize);
   send_datagrams(130, kMessageSize);
   ASSERT_TRUE(receive_all_datagrams());

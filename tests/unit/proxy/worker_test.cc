@@ -202,6 +202,13 @@ TEST_F(WorkerTest, AnswersQuietKeepaliveOnlyWithOtherFrames) {
   EXPECT_TRUE(replies_.back().get_frame<KeepaliveReplyFrame>());
 }
 
+TEST_F(WorkerTest, ChallengesNewAddressOfMtuProbe) {
+  validate_first_path();
+  send_from_phone(seal_frame(make_mtu_probe(Direction::kUplink)), kSecondPath);
+  EXPECT_TRUE(replies_.at(0).get_frame<MtuProbeFrame>());
+  EXPECT_TRUE(replies_.back().get_frame<PathChallengeFrame>().value().is_address_change);
+}
+
 TEST_F(WorkerTest, RelaysNoPhoneAddressUntilNewOneIsValidated) {
   validate_first_path();
   send_from_phone(seal_frame());
@@ -319,12 +326,13 @@ TEST_F(WorkerTest, ClosedFlowIsAbsentEvenIfItStaysResident) {
 }
 
 TEST_F(WorkerTest, AnswersOnlyFullSizeMtuProbeAndKeepsPath) {
+  const PhonePath other_transport{kSecondPath.address, Transport::kTcp};
   validate_first_path();
-  send_from_phone(seal_frame(MtuProbeFrame{}), kSecondPath);
+  send_from_phone(seal_frame(MtuProbeFrame{}), other_transport);
   EXPECT_TRUE(replies_.empty());
-  send_from_phone(seal_frame(make_mtu_probe(Direction::kUplink)), kSecondPath);
+  send_from_phone(seal_frame(make_mtu_probe(Direction::kUplink)), other_transport);
   ASSERT_EQ(replies_.size(), 1);
-  EXPECT_EQ(replies_[0].path, kSecondPath);
+  EXPECT_EQ(replies_[0].path, other_transport);
   EXPECT_EQ(replies_[0].plaintext.size(), kMaxPlaintextSize);
 }
 
