@@ -43,8 +43,8 @@ void Flow::sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_tim
 }
 
 // One proxy whose clock has frozen would make this phone date its messages in the past. A large
-// step back therefore needs a second proxy, a restart of the only one that answers, or two
-// intervals in which no reply has supported the current offset.
+// step back therefore needs all answering proxies, of which a single one must have restarted, or
+// two intervals in which no reply has supported the current offset.
 bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const auto behind_count = std::ranges::count_if(routes_, [](const Route& route) {
     return route.is_clock_behind && route.path.is_open && route.path.is_responsive();
@@ -52,7 +52,7 @@ bool Flow::is_step_back_confirmed(MonotonicTime now) const {
   const bool has_other_source = std::ranges::any_of(routes_, [](const Route& route) {
     return !route.is_clock_behind && route.path.is_answering();
   });
-  return behind_count >= 2 || (has_resynced_ && !has_other_source) ||
+  return (!has_other_source && (behind_count >= 2 || has_resynced_)) ||
          now - offset_sampled_at_ >=
              std::max(2 * paths_.get_interval().get_max_interval(), kMinClockStepDelay);
 }

@@ -63,9 +63,7 @@ struct Path {
   [[nodiscard]] bool is_answering() const {
     return has_answered && is_responsive() && !is_unavailable;
   }
-  [[nodiscard]] bool is_failing() const {
-    return has_failed || (is_suspect && unanswered_count > 1);
-  }
+  [[nodiscard]] bool is_failing() const { return has_failed || unanswered_count > 1; }
   [[nodiscard]] bool is_minority() const { return offer && offer->is_minority; }
   [[nodiscard]] bool offers_gateway(GatewayId gateway_id) const {
     return offer && gateway_id != GatewayId{} &&

@@ -178,8 +178,8 @@ void PathModel::record_failed_connection(RandomSource& random) {
 }
 
 void PathModel::record_doubt() {
-  for (Route& route : routes_) {
-    if (route.path.is_answering()) route.path.request_keepalive(Priority::kSuspicion);
+  for (const std::uint8_t index : get_ranking().in_use) {
+    routes_[index].path.request_keepalive(Priority::kRepair);
   }
 }
 
@@ -341,9 +341,7 @@ void PathModel::change_carrier(Carrier carrier) {
 }
 
 void PathModel::request_validations() {
-  for (const std::uint8_t index : get_ranking().in_use) {
-    routes_[index].path.request_keepalive(Priority::kRepair);
-  }
+  record_doubt();
   for (Route& route : routes_) {
     route.path.require_validation(Path::Validation::kPending);
   }

@@ -64,13 +64,19 @@ RouteIndexes take_first_routes(const RouteTable& routes, RouteIndexes indexes, s
 }
 
 // Prefers a gateway that both paths offer, so that either copy suffices.
-std::optional<GatewayId> select_gateway(const Path& first, const Path& second) {
-  if (first.lacks_extension || second.lacks_extension) return std::nullopt;
-  if (!first.offer) return GatewayId{};
-  for (const GatewayId gateway_id : first.offer->gateway_ids) {
-    if (second.offers_gateway(gateway_id)) return gateway_id;
+std::optional<GatewayId> select_gateway(const RouteTable& routes, const RouteIndexes& ranked,
+                                        std::size_t copy_count) {
+  const Path& second = routes[ranked[copy_count - 1]].path;
+  if (routes[ranked[0]].path.lacks_extension || second.lacks_extension) return std::nullopt;
+  for (const std::uint8_t index : ranked) {
+    const std::optional<GatewayOfferFrame>& offer = routes[index].path.offer;
+    if (!offer || offer->gateway_ids.front() == GatewayId{}) continue;
+    for (const GatewayId gateway_id : offer->gateway_ids) {
+      if (second.offers_gateway(gateway_id)) return gateway_id;
+    }
+    return offer->gateway_ids.front();
   }
-  return first.offer->gateway_ids.front();
+  return GatewayId{};
 }
 
 // Two copies could reach two gateways if only one of their proxies honoured the gateway name.
@@ -101,8 +107,7 @@ PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ra
                             can_carry_one_of_two_copies(first) &&
                             can_carry_one_of_two_copies(routes[indexes[1]]);
   const std::size_t copy_count = is_redundant ? 2 : 1;
-  const std::optional<GatewayId> gateway_id =
-      select_gateway(first.path, routes[indexes[copy_count - 1]].path);
+  const std::optional<GatewayId> gateway_id = select_gateway(routes, indexes, copy_count);
 
   // A third route costs a store read and a validation, so it needs evidence against the first two.
   if (get_standing(first) == Standing::kAnswering) {

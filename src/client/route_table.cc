@@ -37,8 +37,10 @@ bool RouteTable::apply_route_list(const RouteList& routes) {
     const Route* existing = find_route(entry.proxy_id);
     Route route = existing != nullptr ? *existing : Route{.entry = entry};
 
-    const bool has_restarted = route.entry != entry || !route.is_listed;
-    if (has_restarted && (route.path.has_failed || route.path.is_unavailable)) route.path = {};
+    // An outdated list may still have a proxy that is draining.
+    const bool has_returned = route.entry != entry || (!route.is_listed && route.path.has_failed);
+    if (has_returned && (route.path.has_failed || route.path.is_unavailable)) route.path = {};
+    if (!route.is_listed && route.path.is_unavailable) route.path.unavailable_count = 2;
     if (route.entry.epoch != entry.epoch && !route.is_epoch_confirmed) {
       route.entry.epoch = entry.epoch;
       route.min_echo = 0;

@@ -21,6 +21,13 @@ InputQueue select_queue_to_read(std::size_t turn_number) {
 
 }  // namespace
 
+WorkerSockets::WorkerSockets(World& world, Host& host) : world_(world), host_(host) {
+  for (std::size_t index = 0; index < proxy::kInputQueueCount; ++index) {
+    const auto queue = static_cast<InputQueue>(index);
+    sockets_.emplace(queue, Socket{proxy::QueueDelayLimiter(queue)});
+  }
+}
+
 void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) {
   worker_ = &worker;
   const bool is_udp = packet.path.transport == Transport::kUdp;
@@ -28,12 +35,12 @@ void WorkerSockets::receive_packet(proxy::Worker& worker, const Packet& packet) 
       is_udp ? proxy::select_input_queue(packet.datagram->bytes.size()) : InputQueue::kMessages;
   const Duration buffer_time =
       queue == InputQueue::kMessages ? kMessageBufferTime : kControlBufferTime;
-  if (is_udp && queues_[queue].size() * capacity_.get_service_time() > buffer_time) {
+  if (is_udp && sockets_.at(queue).packets.size() * capacity_.get_service_time() > buffer_time) {
     worker.record_drop(queue);
     world_.count_event("datagram dropped by a full socket");
     return world_.trace_packet("socket is full", packet);
   }
-  queues_[queue].push_back(packet);
+  sockets_.at(queue).packets.push_back(packet);
   ++queued_count_;
   read_queues();
 }
@@ -54,10 +61,24 @@ void WorkerSockets::read_trunk_frame() {
   worker_->handle_trunk_message(host_.read_clock(), trunk_id, message);
 }
 
+void WorkerSockets::discard_stale_packets() {
+  for (auto& [queue, socket] : sockets_) {
+    if (!socket.delay_limiter.should_discard(host_.read_clock())) continue;
+    worker_->record_drop(queue);
+    queued_count_ -= std::erase_if(socket.packets, [this](const Packet& packet) {
+      if (packet.path.transport == Transport::kTcp) return false;
+      world_.count_event("datagram discarded from a standing queue");
+      world_.trace_packet("discarded", packet);
+      return true;
+    });
+  }
+}
+
 void WorkerSockets::read_queues() {
+  discard_stale_packets();
   const Duration now = world_.scheduler.get_time();
   while (queued_count_ > 0 && capacity_.get_wait_time(now) == 0s) {
-    std::deque<Packet>& packets = queues_[select_queue_to_read(turn_number_++)];
+    std::deque<Packet>& packets = sockets_.at(select_queue_to_read(turn_number_++)).packets;
     if (packets.empty()) continue;
     const Packet packet = std::move(packets.front());
     packets.pop_front();
@@ -67,10 +88,13 @@ void WorkerSockets::read_queues() {
     if (!trunk_frames_.empty()) read_trunk_frame();
   }
   while (queued_count_ == 0 && !trunk_frames_.empty()) read_trunk_frame();
-  for (const auto& [queue, packets] : queues_) {
-    worker_->set_backlog(host_.read_clock(), queue, !packets.empty());
+  for (auto& [queue, socket] : sockets_) {
+    socket.delay_limiter.record_read(host_.read_clock(), !socket.packets.empty());
+    worker_->set_backlog(host_.read_clock(), queue, !socket.packets.empty());
   }
-  if (queued_count_ > 0) timer_.set_deadline(host_.read_clock() + capacity_.get_wait_time(now));
+  if (queued_count_ > 0)
+    timer_.set_deadline(host_.read_clock() +
+                        std::min(capacity_.get_wait_time(now), proxy::Worker::kTickInterval));
 }
 
 }  // namespace sigedge::simulator

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "proxy/queue_delay_limiter.h"
 #include "proxy/worker.h"
 #include "simulator/packet.h"
 
@@ -13,7 +14,7 @@ struct World;
 // does.
 class WorkerSockets {
  public:
-  WorkerSockets(World& world, Host& host) : world_(world), host_(host) {}
+  WorkerSockets(World& world, Host& host);
 
   // `worker` must be the same in every call.
   void receive_packet(proxy::Worker& worker, const Packet& packet);
@@ -22,14 +23,20 @@ class WorkerSockets {
   Capacity& get_capacity() { return capacity_; }
 
  private:
+  struct Socket {
+    proxy::QueueDelayLimiter delay_limiter;
+    std::deque<Packet> packets;
+  };
+
   void read_queues();
+  void discard_stale_packets();
   void read_trunk_frame();
 
   World& world_;
   Host& host_;
   proxy::Worker* worker_ = nullptr;
   Capacity capacity_;
-  std::map<proxy::InputQueue, std::deque<Packet>> queues_;
+  std::map<proxy::InputQueue, Socket> sockets_;
   std::deque<std::pair<TrunkId, Bytes>> trunk_frames_;
   std::size_t queued_count_ = 0;
   std::size_t turn_number_ = 0;
