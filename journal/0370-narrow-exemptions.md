@@ -24,8 +24,9 @@ connected for 30 s. Each exemption asked "was there a fault near this?", and a f
 The exemption after an isolation existed because the simulated core waited out TCP's backoff. It now does what core.md demands of a
 core: it resets a connection that acknowledges nothing, and tries another gateway after a 503.
 
-Two bounds became wider. Repair after isolation from phones only has two intervals, as P2 now states. A retransmission may reach the core
+Three bounds became wider. Repair after isolation from phones only has two intervals, as P2 now states. A retransmission may reach the core
 twice for 15 s after an overload's cause, not 2.5 s, because the link still drops packets while the surge's messages are retransmitted.
+An overloaded gateway may report a failure later than 12 s after the first send, because the simulated core now resends the request.
 
 **Seeing a second execution.** The phone's request filter hides a second INVITE from the callee, and the scenarios have no carrier.
 The checker therefore reads the Via headers of absorbed copies too, and counts the core nodes that got the INVITE from a gateway. With

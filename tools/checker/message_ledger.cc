@@ -8,6 +8,9 @@ constexpr std::size_t kMaxMessageRecordCount = 200;
 // A retransmission timeout exceeds the round-trip time by more than this.
 constexpr Duration kMaxRedundantCopyDelay = 50ms;
 
+constexpr const char* kUnreportedLossRule =
+    "P5: a message was neither delivered nor reported as failed";
+
 std::string describe_message(const SentMessage& message) {
   return fmt::format("{} message of phone {} at {:.3f} s", get_direction_name(message.direction),
                      message.phone_index, to_seconds(message.scheduled_at));
@@ -47,6 +50,7 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     record_.add_violation("P4: a message that nobody sent was delivered",
                           fmt::format("message {} at {:.3f} s", index, to_seconds(now)));
   } else if (auto late = retired_undelivered_.extract(index)) {
+    unreported_.erase(index);
     late.mapped().delivered_at = now;
     check_rejection(late.mapped());
     measure_delay(late.mapped());
@@ -62,6 +66,7 @@ void MessageLedger::record_acknowledgement(MessageIndex index, RunTime now) {
 }
 
 void MessageLedger::record_rejection(MessageIndex index, RunTime now, bool is_not_sent) {
+  unreported_.erase(index);
   Entry* const entry = find_entry(index);
   if (entry == nullptr || entry->is_not_sent) return;
   entry->rejected_at = std::min(entry->rejected_at, now);
@@ -76,6 +81,12 @@ bool MessageLedger::record_failover(MessageIndex index) {
   entry.has_failed_over = true;
   --entry.open_copy_count;
   return true;
+}
+
+void MessageLedger::record_connection_loss(std::size_t gateway_index) {
+  absl::erase_if(unreported_, [&](const auto& entry) {
+    return entry.second.latest_gateway_index == gateway_index;
+  });
 }
 
 void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index) {
@@ -140,6 +151,10 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
         fmt::format("I8: a message was delivered twice although no gateway failed ({})", category),
         fmt::format("at {:.3f} s", to_seconds(interval.end)));
   }
+  if (time != kNever) return;
+  for (const auto& [index, entry] : std::exchange(unreported_, {})) {
+    record_.add_violation(kUnreportedLossRule, describe_message(entry.message));
+  }
 }
 
 void MessageLedger::abandon_messages(const FaultTimeline& timeline) {
@@ -147,6 +162,7 @@ void MessageLedger::abandon_messages(const FaultTimeline& timeline) {
     if (entries_.front().delivered_at != kNever) judge_message(entries_.front(), timeline);
     retire_first_message(timeline);
   }
+  unreported_.clear();
   retire_messages(kNever, timeline);
 }
 
@@ -273,8 +289,12 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
       !timeline.has_failure({Role::kGateway, entry.latest_gateway_index},
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
       !is_in_outage) {
-    record_.add_violation("P5: a message was neither delivered nor reported as failed",
-                          describe_message(message));
+    // On a gateway's congested link, the request and its response can take any time.
+    if (cluster_exemption == Exemption::kOverload) {
+      unreported_.emplace(first_index_, entry);
+    } else {
+      record_.add_violation(kUnreportedLossRule, describe_message(message));
+    }
   }
 
   const auto exemption = entry.is_excluded ? std::nullopt : find_exemption(entry, timeline);

@@ -45,6 +45,8 @@ class MessageLedger {
   // A gateway said that it had not sent the message. Returns whether the core tries another, which
   // it does once.
   bool record_failover(MessageIndex index);
+  // A connection of the core failed, so no response to its retired messages can arrive.
+  void record_connection_loss(std::size_t gateway_index);
   // The core wrote the message to a connection.
   void record_gateway(MessageIndex index, std::size_t gateway_index);
   // The message's first fragment entered the access network.
@@ -140,7 +142,8 @@ class MessageLedger {
   std::size_t in_flight_count_ = 0;
   RunTime untraced_until_ = -kNever;
   absl::flat_hash_map<MessageIndex, Entry> retired_undelivered_;
-  std::deque<Duplicate> duplicates_;  // Judged once the faults are known.
+  absl::flat_hash_map<MessageIndex, Entry> unreported_;  // Those whose response may still arrive.
+  std::deque<Duplicate> duplicates_;                     // Judged once the faults are known.
 };
 
 }  // namespace sigedge::checker

@@ -111,7 +111,9 @@ void CoreSender::open_connection(Connection& connection) {
 }
 
 void CoreSender::close_connection(Connection& connection) {
-  std::erase(established_, &connection);
+  if (std::erase(established_, &connection) > 0) {
+    state_.messages.record_connection_loss(connection.gateway_index);
+  }
   resend_messages(connection.sent_indexes);
   connection.stream.reset();
 }

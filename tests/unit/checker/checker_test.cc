@@ -180,6 +180,16 @@ TEST_F(MessageLedgerTest, FailureOfAnotherGatewayExcusesNoMissingResponse) {
   EXPECT_THAT(finish_run({make_fault(Role::kGateway, 0, {10s})}), ElementsAre(StartsWith("P5")));
 }
 
+TEST_F(MessageLedgerTest, OverloadedGatewayMayReportFailureLateButMustReportIt) {
+  const FaultTimeline timeline(
+      make_topology(), {{{Role::kGateway, 0}, FaultKind::kOverload, {0s, 30s}, /*lost_peers=*/0}});
+  const MessageIndex index = send_message(1s, 0, Direction::kDownlink);
+  send_message(2s, 1, Direction::kDownlink);
+  ledger.retire_messages(3s, timeline);
+  ledger.record_rejection(index, 20s, /*is_not_sent=*/false);
+  EXPECT_THAT(finish_run(), ElementsAre(testing::EndsWith("of phone 1 at 2.000 s")));
+}
+
 TEST_F(MessageLedgerTest, ReportsDeliveryOfUnsentMessage) {
   ledger.record_delivery(7, 1s);
   EXPECT_THAT(finish_run(), ElementsAre(StartsWith("P4")));
