@@ -187,7 +187,7 @@ ClusterTime GatewayTrunks::compute_new_deadline() const {
 
 // Another side needs a gateway of its own.
 bool GatewayTrunks::is_minority() const {
-  return is_serving_ && count_live_trunks() < expected_count_ &&
+  return is_serving_ && !is_link_unreliable_ && count_live_trunks() < expected_count_ &&
          !selector_.has_majority_gateway(compute_new_deadline());
 }
 

@@ -34,6 +34,8 @@ class GatewayTrunks {
 
   // Sends the heartbeats that are due, and closes silent trunks.
   void handle_tick(MonotonicTime now, const ProxyStatus& own_status);
+  // While all trunks miss heartbeats, lacking some is no sign of a partition.
+  void set_link_unreliable(bool is_unreliable) { is_link_unreliable_ = is_unreliable; }
   void set_expected_count(std::size_t expected_count) { expected_count_ = expected_count; }
   void set_route_planner(const std::shared_ptr<const RoutePlanner>& planner);
 
@@ -94,6 +96,7 @@ class GatewayTrunks {
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
   bool is_serving_ = false;
+  bool is_link_unreliable_ = false;
   bool needs_detour_report_ = false;
 };
 

@@ -47,6 +47,7 @@ class PeerMonitor {
     return peer != peers_.end() && peer->second.is_lost;
   }
   [[nodiscard]] std::optional<ProxyId> find_lost_proxy(ProxyTag tag) const;
+  [[nodiscard]] bool is_link_unreliable() const { return is_link_unreliable_; }
   [[nodiscard]] std::size_t get_unlisted_count() const { return unlisted_.size(); }
 
  private:

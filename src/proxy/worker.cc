@@ -311,6 +311,7 @@ void Worker::evict_idle_flows() {
 }
 
 void Worker::update_peers() {
+  trunks_.set_link_unreliable(peers_.is_link_unreliable());
   peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
   std::erase_if(failures_, [&](const auto& entry) { return entry.second.expires_at <= now_; });
   for (const Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
