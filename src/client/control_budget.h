@@ -21,7 +21,6 @@ enum class Priority : std::uint8_t {
 
 // A real change. The value is the number of datagrams that it adds.
 enum class Change : std::uint8_t {
-  kAddress = 2,  // For each proxy that has validated the new address.
   kEpoch = 3,
   kRoute = 4,
   kNetwork = 16,  // Or a new flow.

@@ -22,10 +22,8 @@ struct Carrier {
 struct Path {
   enum class Validation : std::uint8_t {
     kComplete,
-    kPending,      // The proxy may not know the phone's address.
-    kNewAddress,   // Like kPending, and the proxy has reported a change.
-    kSameAddress,  // A challenge of the previous address has arrived, so any change was forged.
-    kNewCarrier,   // The phone has caused the change itself.
+    kPending,     // The proxy may not know the phone's address.
+    kNewCarrier,  // The phone has caused the change itself.
   };
 
   // Evidence from replies and timeouts.
@@ -51,8 +49,8 @@ struct Path {
   bool is_close_due = false;
   bool is_probing = false;       // A keepalive is in flight.
   std::uint8_t probe_count = 0;  // Keepalives since it last answered.
-  std::uint32_t answered_token =
-      0;  // The low bits of the challenge that the keepalive in flight answers.
+  // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.
+  std::optional<std::uint64_t> challenge_token;
   MonotonicTime reply_deadline = kNoDeadline;
   MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.
   MonotonicTime retry_at;

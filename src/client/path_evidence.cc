@@ -63,10 +63,12 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     // An answer to a challenge on another carrier would move the proxy's downlink there.
     if (carrier != carrier_) return;
     // Each datagram in flight gets the same challenge.
-    if (challenge != nullptr && path.is_probing &&
-        path.answered_token == static_cast<std::uint32_t>(challenge->token))
-      return;
-    if (challenge != nullptr) record_challenge(now, route, *challenge);
+    if (challenge != nullptr && path.is_probing && path.challenge_token == challenge->token) return;
+    if (challenge != nullptr) {
+      record_challenge(now, route, *challenge);
+    } else if (reply != nullptr) {
+      path.challenge_token.reset();
+    }
     record_reply(now, route);
 
     const bool is_acknowledgement = find_frame<AckFrame>(frames) != nullptr;
@@ -75,7 +77,10 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
       path.is_unavailable = is_unavailable;
     if (is_unavailable && reply != nullptr)
       path.unavailable_count = std::min(path.unavailable_count + 1, 2);
-    const bool is_validated = reply != nullptr ? reply->is_path_validated : is_acknowledgement;
+    // An acknowledgement may have crossed the CLOSE that made the path untried.
+    const bool is_validated =
+        reply != nullptr ? reply->is_path_validated
+                         : is_acknowledgement && (path.has_answered || path.probe_count != 0);
     if (is_validated && challenge == nullptr) record_answer(now, path);
   }
   idle_since_ = now;
@@ -250,11 +255,7 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
 
 // The proxy has confirmed the phone's address.
 void PathModel::record_answer(MonotonicTime now, Path& path) {
-  if (std::exchange(path.validation, Path::Validation::kComplete) ==
-          Path::Validation::kNewAddress &&
-      carrier_.transport == Transport::kUdp) {
-    record_change(now, Change::kAddress);
-  }
+  path.validation = Path::Validation::kComplete;
   path.request = Priority::kNone;
   if (path.is_unavailable) return;
   path.unavailable_count = 0;
@@ -268,8 +269,7 @@ void PathModel::record_answer(MonotonicTime now, Path& path) {
 void PathModel::record_challenge(MonotonicTime now, Route& route,
                                  const PathChallengeFrame& challenge) {
   challenge_ = {route.entry.proxy_id, challenge.token, carrier_};
-  route.path.require_validation(challenge.is_address_change ? Path::Validation::kNewAddress
-                                                            : Path::Validation::kSameAddress);
+  route.path.require_validation(Path::Validation::kPending);
   if (!challenge.is_address_change || route.path.validation == Path::Validation::kNewCarrier)
     return;
 
@@ -335,6 +335,7 @@ void PathModel::change_carrier(Carrier carrier) {
   if (std::exchange(carrier_, carrier) == carrier) return;
   for (Route& route : routes_) {
     route.path.is_probing = false;
+    route.path.challenge_token.reset();
     route.path.require_validation(Path::Validation::kNewCarrier);
   }
   request_validations();

@@ -113,12 +113,10 @@ class PathModel {
 
   // path_schedule.cc
   void start_round(MonotonicTime now);
-  void reassign_round(MonotonicTime now, const PathRanking& ranking);
   void serve_path(const Pass& pass, std::uint8_t index);
   void report_other_route(const Pass& pass, Route& route);
   void check_size(const Pass& pass, Route& route);
-  void send_probe(const Pass& pass, Route& route, Carrier carrier,
-                  std::optional<std::uint64_t> challenge_token = {});
+  void send_probe(const Pass& pass, Route& route, Carrier carrier);
   // Pays for a datagram that is due at `time`. If that is after `now`, arms the timer instead.
   bool try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority);
   PathOutput::Keepalive make_keepalive(const Pass& pass, Route& route, Carrier carrier);

@@ -40,9 +40,12 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
 
   const Pass pass{now, output, get_ranking()};
   if (const std::optional<Challenge> challenge = std::exchange(challenge_, {})) {
+    // A new token shows a real change, so its answer is free.
     Route* route = routes_.find_route(challenge->proxy_id);
-    if (route != nullptr && budget_.try_spend(Priority::kAnswer)) {
-      send_probe(pass, *route, challenge->carrier, challenge->token);
+    if (route != nullptr &&
+        (std::exchange(route->path.challenge_token, challenge->token) != challenge->token ||
+         budget_.try_spend(Priority::kAnswer))) {
+      send_probe(pass, *route, carrier_);
     }
   }
   for (const std::uint8_t index : pass.ranking.ranked) serve_path(pass, index);
@@ -81,34 +84,18 @@ void PathModel::start_round(MonotonicTime now) {
       path.is_close_due = is_complete;
     }
   }
-  reassign_round(now, ranking);
+  // With an empty budget, one periodic keepalive gives way to the search.
+  if (ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kRoutine) &&
+      (ranking.in_use.size() == 1 || now - first_timeout_at_ > get_round_period() * 5 / 2)) {
+    routes_[ranking.in_use.back()].path.is_round_due = false;
+    is_search_prepaid_ = true;
+  }
   const auto keepalive_count = std::ranges::count_if(routes_, &Path::is_round_due, &Route::path);
   budget_.add_round(static_cast<int>(keepalive_count) + (is_search_prepaid_ ? 1 : 0));
   if (!ranking.is_silent) return;
   // The round takes the place of the first steps of the search.
   search_count_ = std::max<std::uint16_t>(search_count_, is_carrier_confirmed_ ? path_count_ : 0);
   search_at_ = now + compute_probe_timeout({});
-}
-
-// With an empty budget, one periodic keepalive gives way to a datagram that can end the trouble.
-void PathModel::reassign_round(MonotonicTime now, const PathRanking& ranking) {
-  if (ranking.in_use.empty()) return;
-  Path& first = routes_[ranking.in_use.front()].path;
-  Path& last = routes_[ranking.in_use.back()].path;
-  if (&first != &last && !budget_.can_spend(Priority::kAnswer)) {
-    // A keepalive that is challenged achieves nothing unless the answer can be paid for.
-    if (ranking.is_silent || first.validation != Path::Validation::kComplete) {
-      last.is_round_due = false;
-      last.request_keepalive(Priority::kRepair);
-    } else if (last.validation != Path::Validation::kComplete) {
-      first.is_round_due = false;
-      first.request_keepalive(Priority::kRepair);
-    }
-  } else if (ranking.is_silent && !budget_.can_spend(Priority::kRoutine) &&
-             (&first == &last || now - first_timeout_at_ > get_round_period() * 5 / 2)) {
-    last.is_round_due = false;
-    is_search_prepaid_ = true;
-  }
 }
 
 void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
@@ -141,7 +128,8 @@ Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
   // In a gateway outage every proxy is unavailable, and messages notice its end by themselves.
   if (path.is_unavailable) {
     if (!is_best) return Priority::kNone;
-    return has_connected_ ? Priority::kNone : Priority::kRepair;
+    if (!has_connected_) return Priority::kRepair;
+    return path_count_ == 1 && path.unavailable_count < 2 ? Priority::kRoutine : Priority::kNone;
   }
   if (path.validation != Path::Validation::kComplete) return Priority::kRepair;
   // One retry keeps the NAT mapping. The next round shows whether the path has failed.
@@ -182,15 +170,11 @@ void PathModel::check_size(const Pass& pass, Route& route) {
                                                         path.rtt.get_latest_sample() * 5 / 4});
 }
 
-void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier,
-                           std::optional<std::uint64_t> challenge_token) {
-  PathOutput::Keepalive keepalive = make_keepalive(pass, route, carrier);
-  keepalive.challenge_token = challenge_token;
-  pass.output.send_keepalive(pass.now, route, keepalive);
+void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier) {
+  pass.output.send_keepalive(pass.now, route, make_keepalive(pass, route, carrier));
   Path& path = route.path;
   path.request = Priority::kNone;
   path.is_probing = true;
-  path.answered_token = challenge_token.value_or(0);
   path.probe_count = std::min(path.probe_count + 1, UINT8_MAX);
   path.reply_deadline = pass.now + compute_probe_timeout(path);
 }
@@ -207,7 +191,8 @@ PathOutput::Keepalive PathModel::make_keepalive(const Pass& pass, Route& route, 
   const Route& best = routes_[pass.ranking.ranked.front()];
   return {.carrier = carrier,
           .status = {to_proxy_tag(route.path.reported_proxy_id)},
-          .requests_routes = &route == &best || (has_connected_ && !best.path.is_answering())};
+          .requests_routes = &route == &best || (has_connected_ && !best.path.is_answering()),
+          .challenge_token = carrier == carrier_ ? route.path.challenge_token : std::nullopt};
 }
 
 }  // namespace sigedge::client

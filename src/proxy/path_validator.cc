@@ -6,13 +6,17 @@ namespace sigedge::proxy {
 namespace {
 
 constexpr Duration kValidationTimeout = 3s;
+// Bounds how long a phone can claim an address that it once had.
+constexpr Duration kMaxTokenLifetime = 10min;
 constexpr std::size_t kMaxHeldFramesPerFlow = kMaxFragmentCount + 8;
 constexpr std::size_t kMaxHeldFrameCount = 200'000;
 
 }  // namespace
 
 PathValidator::PathValidator(RandomSource& random)
-    : random_(random), held_frames_({.capacity = kMaxHeldFrameCount}) {}
+    : random_(random),
+      token_key_(random.generate_array<sizeof(SecretKey)>()),
+      held_frames_({.capacity = kMaxHeldFrameCount}) {}
 
 PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow& flow,
                                                         const PhonePath& candidate) {
@@ -23,7 +27,7 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
     validation = {.flow = &flow,
                   .candidate = candidate,
                   .previous = flow.path,
-                  .candidate_token = random_.generate_u64(),
+                  .candidate_token = derive_token(now, flow, candidate),
                   .held_frames = std::move(validation.held_frames)};
     // A phone changes its transport on purpose, possibly while the previous one still works.
     if (flow.has_path && flow.path.transport == candidate.transport) {
@@ -98,6 +102,20 @@ void PathValidator::remove_expired(MonotonicTime now) {
       cancel_validation(*entry->second.flow);
     }
   }
+}
+
+// A token outlives its validation, so that a phone can repeat a lost response with its next
+// periodic keepalive (journal/0382-faults-in-the-path-model.md).
+std::uint64_t PathValidator::derive_token(MonotonicTime now, const Flow& flow,
+                                          const PhonePath& candidate) const {
+  ByteArray<16> buffer;
+  ByteWriter writer(buffer);
+  writer.write_u64(now.time_since_epoch() / kMaxTokenLifetime);
+  writer.write_u16(candidate.address.port);
+  writer.write_u8(static_cast<std::uint8_t>(candidate.transport));
+  const Digest digest =
+      compute_hmac(token_key_, {flow.id.bytes, candidate.address.ip.bytes, writer.get_written()});
+  return ByteReader(digest).read_u64();
 }
 
 std::vector<Bytes> PathValidator::release_frames(Validation& validation) {

@@ -56,9 +56,12 @@ class PathValidator {
     std::vector<Bytes> held_frames;
   };
 
+  [[nodiscard]] std::uint64_t derive_token(MonotonicTime now, const Flow& flow,
+                                           const PhonePath& candidate) const;
   std::vector<Bytes> release_frames(Validation& validation);
 
   RandomSource& random_;
+  const SecretKey token_key_;
   absl::node_hash_map<FlowId, Validation> validations_;
   std::deque<std::pair<MonotonicTime, FlowId>> expiry_queue_;
   FairPool held_frames_;

@@ -152,14 +152,18 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
 
   const bool had_path = flow.has_path;
-  if (const auto* response = find_frame<PathResponseFrame>(frames)) {
-    handle_path_response(flow, source, response->token);
-  } else if (is_newest && !flow.is_validated_path(source)) {
-    const PathValidator::Challenges challenges = path_validator_.challenge_path(now_, flow, source);
-    if (challenges.for_candidate) reply.emplace_back(*challenges.for_candidate);
-    if (challenges.for_current_path) {
-      send_frames(flow, flow.path, flow.window.get_highest(), {*challenges.for_current_path});
-    }
+  const auto* response = find_frame<PathResponseFrame>(frames);
+  PathValidator::Challenges challenges;
+  if (is_newest && !flow.is_validated_path(source) &&
+      (response == nullptr || !flow.is_validating)) {
+    challenges = path_validator_.challenge_path(now_, flow, source);
+  }
+  if (challenges.for_current_path) {
+    send_frames(flow, flow.path, flow.window.get_highest(), {*challenges.for_current_path});
+  }
+  if (response != nullptr) handle_path_response(flow, source, response->token);
+  if (challenges.for_candidate && !flow.is_validated_path(source)) {
+    reply.emplace_back(*challenges.for_candidate);
   }
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
 

@@ -30,7 +30,7 @@ void FaultInjector::rebind_phone() {
   const bool is_notified = phone.is_running() && random_.generate_bool(30);
   world_.scheduler.write_trace("{} changes its address: is_notified={}", phone.name, is_notified);
   world_.access_network.get_link(phone).nat.change_address();
-  world_.budget_checker.record_change(phone, BudgetChecker::Change::kNewAddress);
+  world_.budget_checker.record_new_address(phone);
   if (!is_notified) return;
   phone.deliver_input([&phone] { phone.get_process<PhoneProcess>().handle_network_change(); });
 }

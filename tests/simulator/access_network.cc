@@ -74,7 +74,7 @@ void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, T
   const std::size_t expiry_count = link.nat.get_expiry_count();
   packet.path.address = link.nat.translate_outbound(now, destination);
   if (link.nat.get_expiry_count() != expiry_count) {
-    world_.budget_checker.record_change(phone, BudgetChecker::Change::kNewAddress);
+    world_.budget_checker.record_new_address(phone);
   }
   observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
   transmit_datagram(packet);
@@ -87,10 +87,7 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
   world_.add_to_digest(datagram->bytes);
   if (path.transport == Transport::kTcp) return streams_.at(path.address).send_packet(packet);
   if (path.address == kAttackerAddress) {
-    // To a proxy, a copy that overtakes its original is a change of the phone's address.
-    if (find_frame<PathChallengeFrame>(datagram->frames) != nullptr) {
-      world_.budget_checker.record_change(*datagram->phone, BudgetChecker::Change::kRacedAddress);
-    }
+    world_.budget_checker.record_new_address(*datagram->phone);  // As far as the proxy can tell.
     // The attacker relays a challenge to the phone, in order to race the response too.
     if (!world_.random.generate_bool(world_.parameters.datagram_faults.race)) return;
     packet.path.address = observed_addresses_[{packet.datagram->phone->index, proxy.index}];

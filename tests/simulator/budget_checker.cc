@@ -15,9 +15,9 @@ std::size_t count_after(const std::vector<Duration>& times, Duration start) {
 
 }  // namespace
 
+void BudgetChecker::ignore_past_changes() { latest_change_time_ = world_.scheduler.get_time(); }
+
 void BudgetChecker::record_change(const Host& phone, Change change) {
-  poll_nodes();
-  if (change == Change::kNewAddress) ++phones_[phone.index].address_change_count;
   Times& allowances = phones_[phone.index].allowances;
   allowances.insert(allowances.end(), static_cast<std::size_t>(change),
                     world_.scheduler.get_time());
@@ -65,12 +65,11 @@ void BudgetChecker::poll_nodes() {
     for (const Host& node : world_.get_hosts(role)) {
       if (node.get_change_time() <= latest_change_time_) continue;
       change_times.insert(node.get_change_time());
-      if (!phones_.empty()) ++node_change_count_;
+      ++node_change_count_;
     }
   }
   for (const Duration time : change_times) {
     latest_change_time_ = time;
-    if (phones_.empty()) continue;
     common_allowances_.insert(common_allowances_.end(), static_cast<std::size_t>(Change::kProxy),
                               time);
   }

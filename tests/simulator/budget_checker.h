@@ -12,17 +12,18 @@ class BudgetChecker {
  public:
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
-    kNewStream = 2,
+    kNewChallenge = 1,  // A proxy validates a new route or address, or has a notice confirmed.
+    kProxy = 7,         // A route list and an epoch.
     kNewFlow = 16,
     kNewNetwork = 16,
-    kNewAddress = 8,
-    kProxy = 7,
-    kRacedAddress = 2
   };
 
   explicit BudgetChecker(World& world) : world_(world) {}
 
+  // Call before the first phone starts.
+  void ignore_past_changes();
   void record_change(const Host& phone, Change change);
+  void record_new_address(const Host& phone) { ++phones_[phone.index].address_change_count; }
   // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
   // Call for every datagram that a proxy sends without any input.

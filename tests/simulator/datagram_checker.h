@@ -32,6 +32,7 @@ class DatagramChecker {
     std::size_t sent_bytes = 0;
     absl::flat_hash_set<std::uint64_t> challenge_tokens;
     absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
+    std::optional<std::uint64_t> open_token;  // Of its latest challenge, until a keepalive reply.
     bool is_validated = false;  // One of `challenge_tokens` has come back from this address.
   };
 

@@ -48,7 +48,6 @@ void PhoneStream::accept_connection() {
     return close_stream(0s);
   }
   state_ = State::kOpen;
-  world_.budget_checker.record_change(phone_, BudgetChecker::Change::kNewStream);
   proxy_process_ = proxy_.get_process_id();
   proxy_.add_exit_hook([this] {
     if (try_transmit(Direction::kDownlink)) close_stream(one_way_delay_);

@@ -149,6 +149,34 @@ TEST_F(ClientTest, RepairCostsThreeDatagramsAndReportsTheNewRoute) {
   EXPECT_EQ(proxies[2].reported_proxy, to_proxy_tag(proxies[1].id));
 }
 
+TEST_F(ClientTest, ReconnectsStreamsThatEndAfterTheirTimeouts) {
+  max_uplink_size = 1000;
+  connect_phone();
+  run_for(5min);
+  has_ipv4 = false;
+  run_until([&] { return get_status().connectivity == Connectivity::kInterrupted; });
+  run_for(3s);
+  has_ipv4 = true;
+  ++mapping_number;
+  notify_stream_loss();
+  EXPECT_LE(run_until_reachable_through(0, 1), 2s);
+}
+
+TEST_F(ClientTest, DoesNotReturnToADrainingProxyThatAnotherLists) {
+  connect_phone();
+  run_for(1min);
+  const auto send_drain_notice = [&](Proxy& proxy, const std::vector<int>& indexes) {
+    proxy.has_gateway = false;
+    listed_indexes = indexes;
+    send_unprompted(proxy, {RoutesFrame{make_route_list(IpVersion::kIpv4)}, UnavailableFrame{}});
+  };
+  const int initial_count = proxies[0].keepalive_count;
+  send_drain_notice(proxies[0], {1, 2, 3});
+  send_drain_notice(proxies[1], {0, 2, 3});
+  EXPECT_LE(run_until_reachable_through(2, 3), 3 * kRtt);
+  EXPECT_EQ(proxies[0].keepalive_count, initial_count);
+}
+
 TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
   connect_phone();
   run_for(1min);

@@ -69,6 +69,15 @@ TEST_F(ControlBudgetTest, HoldsUnderRepeatedNotices) {
   });
 }
 
+TEST_F(ControlBudgetTest, OneRoundRestoresBothRoutesAfterLostPathResponses) {
+  loses_path_responses = true;
+  ++mapping_number;
+  run_for(45s);
+  loses_path_responses = false;
+  run_for(30s);
+  EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
+}
+
 TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
   const Bytes captured = latest_downlink_datagram;
   for (Proxy& proxy : proxies) restart_proxy(proxy);

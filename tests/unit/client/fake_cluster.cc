@@ -39,6 +39,11 @@ void FakeCluster::notify_network_change() {
   run_timers();
 }
 
+void FakeCluster::notify_stream_loss() {
+  client_.handle_stream_loss(get_time());
+  run_timers();
+}
+
 void FakeCluster::renew_flow() {
   client_.renew_flow(get_time());
   run_timers();
@@ -142,9 +147,14 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
   }
 
   FrameList reply;
-  if (find_frame<PathResponseFrame>(frames) != nullptr) proxy.validated_path = source;
+  const std::uint64_t token = 4 * source.mapping_number + 2 * static_cast<int>(source.transport) +
+                              static_cast<int>(source.ip_version);
+  const auto* response = find_frame<PathResponseFrame>(frames);
+  if (response != nullptr && loses_path_responses) return {};
+  if (response != nullptr && response->token == token) proxy.validated_path = source;
   const bool is_validated = proxy.validated_path == source;
-  if (!is_validated) reply.emplace_back(PathChallengeFrame{1, proxy.validated_path.has_value()});
+  if (!is_validated)
+    reply.emplace_back(PathChallengeFrame{token, proxy.validated_path.has_value()});
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++proxy.keepalive_count;
     reply.emplace_back(KeepaliveReplyFrame{keepalive->timestamp,

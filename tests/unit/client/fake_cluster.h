@@ -56,6 +56,7 @@ class FakeCluster : private ClientOutput {
   Duration send_message(std::size_t size = 500);
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
   void notify_network_change();
+  void notify_stream_loss();
   void renew_flow();
   void deliver_datagram(ByteView datagram, ArrivalPath path = {});
   static void restart_proxy(Proxy& proxy);
@@ -75,7 +76,8 @@ class FakeCluster : private ClientOutput {
   bool has_ipv4 = true;
   bool has_ipv6 = true;
   bool has_tcp = true;
-  bool is_udp_port_blocked = false;                // Until the phone replaces its sockets.
+  bool is_udp_port_blocked = false;  // Until the phone replaces its sockets.
+  bool loses_path_responses = false;
   int loss_percent = 0;                            // Each way.
   std::size_t max_uplink_size = kMaxDatagramSize;  // On UDP.
   std::size_t max_downlink_size = kMaxDatagramSize;

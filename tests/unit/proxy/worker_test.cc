@@ -209,6 +209,31 @@ TEST_F(WorkerTest, ChallengesNewAddressOfMtuProbe) {
   EXPECT_TRUE(replies_.back().get_frame<PathChallengeFrame>().value().is_address_change);
 }
 
+TEST_F(WorkerTest, AcceptsLateResponseOnlyFromChallengedAddress) {
+  validate_first_path();
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  const FrameList frames{
+      PathResponseFrame{replies_.back().get_frame<PathChallengeFrame>().value().token},
+      KeepaliveFrame{}};
+  const auto is_validated = [&] {
+    return replies_.back().get_frame<KeepaliveReplyFrame>().value().is_path_validated;
+  };
+  PhonePath third_path = kSecondPath;
+  third_path.address.port += 100;
+
+  advance_time(30s);
+  send_from_phone(seal_frames(frames), third_path);
+  EXPECT_FALSE(is_validated());
+  EXPECT_TRUE(replies_.back().get_frame<PathChallengeFrame>());
+
+  advance_time(30s);
+  replies_.clear();
+  send_from_phone(seal_frames(frames), kSecondPath);
+  EXPECT_TRUE(is_validated());
+  EXPECT_EQ(replies_.front().path, kFirstPath);
+  EXPECT_TRUE(replies_.front().get_frame<PathChallengeFrame>());
+}
+
 TEST_F(WorkerTest, RelaysNoPhoneAddressUntilNewOneIsValidated) {
   validate_first_path();
   send_from_phone(seal_frame());
