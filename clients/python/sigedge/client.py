@@ -100,6 +100,7 @@ class Client:
         """Send one SIP message of 1 to 65,536 bytes, and wait for the gateway's acknowledgement.
 
         After 10 s it raises TimeoutError; the message may or may not have been delivered.
+        MessageRefusedError means that it was not, and receive_message() then returns a 503.
         """
         if not self._tasks:
             raise RuntimeError("send_message was called before entering the Client")

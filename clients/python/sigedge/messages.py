@@ -34,8 +34,11 @@ MAX_REMEMBERED_MESSAGES = 65536
 MAX_REMEMBERED_SENDERS = 1024
 
 
-class MessageRefusedError(OSError):
-    """The gateway is overloaded, and no copy of the message was delivered."""
+class MessageRefusedError(TimeoutError):
+    """The gateway is overloaded, and no copy of the message was delivered.
+
+    It is a TimeoutError, so that one handler covers every send that was not acknowledged.
+    """
 
 
 class MessageFlow(Protocol):
@@ -122,6 +125,8 @@ class MessageSender:
                 frames = _split_message(message_id, deadline, content)
                 self._messages[message_id] = _OutgoingMessage(frames, priority)
                 await self._transmit_message(self._messages[message_id])
+        except MessageRefusedError:
+            raise
         except TimeoutError:
             raise TimeoutError(
                 f"message {message_id[1]} was not acknowledged within {MESSAGE_LIFETIME_S} s"

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Awaitable, Callable, Coroutine
-
+from dataclasses import dataclass
 from sigedge.clock import SECOND, get_local_time
 from sigedge.frames import Priority
 from sigedge.messages import MessageRefusedError
@@ -14,6 +15,21 @@ from sigedge.sip_message import SipMessage, parse_message
 REPEAT_INTERVAL_S = 5
 # A later copy could arrive after the transaction's timeout.
 REPEAT_PERIOD_S = 22
+REQUEST_LIFETIME_S = 42
+EMERGENCY_URI = re.compile(r"urn:service:sos|sips?:(112|911)@", re.I)
+
+
+@dataclass(slots=True)
+class _SentRequest:
+    is_repeated: bool = False  # By the application.
+    is_answered: bool = False
+    is_refused: bool = False
+
+
+def _select_priority(request: SipMessage) -> Priority:
+    if request.to_tag or request.method == "CANCEL" or EMERGENCY_URI.match(request.request_uri):
+        return Priority.NORMAL
+    return Priority.NEW_CALL if request.method == "INVITE" else Priority.NEW_REQUEST
 
 
 class TransactionLayer:
@@ -28,8 +44,7 @@ class TransactionLayer:
         self._deliver_message = deliver_message
         self._registrations = Registrations()
         self._filter = RequestFilter()
-        # Whether to repeat each unanswered request: not if the application does.
-        self._unanswered_requests: dict[bytes, bool] = {}
+        self._sent_requests: dict[bytes, _SentRequest] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
     def close(self) -> None:
@@ -44,7 +59,7 @@ class TransactionLayer:
         if message and message.status_code:
             for response in self._filter.record_response(get_local_time(), message):
                 self._start_task(self._send_copy(response))
-        elif message and message.method != "ACK":
+        elif message:
             if message.method == "REGISTER":
                 self._registrations.record_request(get_local_time(), message)
             return await self._send_request(message)
@@ -61,8 +76,8 @@ class TransactionLayer:
         except ValueError:
             return True
         if message.status_code:
-            if message.status_code >= 200 or message.method == "INVITE":
-                self._unanswered_requests.pop(make_request_key(message), None)
+            if sent_request := self._sent_requests.get(make_request_key(message)):
+                sent_request.is_answered |= message.status_code >= 200 or message.method == "INVITE"
             return not is_renewal_response(message)
         verdict = self._filter.receive_request(get_local_time(), message)
         if verdict.response:
@@ -70,33 +85,36 @@ class TransactionLayer:
         return verdict.is_delivered
 
     async def _send_request(self, request: SipMessage) -> None:
-        key = make_request_key(request)
+        is_ack = request.method == "ACK"
+        key = make_request_key(request, "INVITE" if is_ack else None)
+        if sent_request := self._sent_requests.get(key):
+            if sent_request.is_refused:
+                return  # The application was told that no copy was sent.
+            sent_request.is_repeated = True
+        elif not is_ack:
+            return await self._send_new_request(key, request)
+        await self._send_on_flow(request.content, Priority.NORMAL)
+
+    async def _send_new_request(self, key: bytes, request: SipMessage) -> None:
+        sent_request = self._sent_requests[key] = _SentRequest()
+        asyncio.get_running_loop().call_later(REQUEST_LIFETIME_S, self._sent_requests.pop, key)
         end_time = get_local_time() + REPEAT_PERIOD_S * SECOND
-        is_new = key not in self._unanswered_requests
-        self._unanswered_requests[key] = is_new and not request.is_sent_over_udp
-        priority = Priority.NORMAL
-        # A refusal says "not sent" only of a request that the application does not repeat.
-        if self._unanswered_requests[key] and not request.to_tag and request.method != "CANCEL":
-            priority = Priority.NEW_CALL if request.method == "INVITE" else Priority.NEW_REQUEST
         try:
-            await self._send_on_flow(request.content, priority)
+            await self._send_on_flow(request.content, _select_priority(request))
         except MessageRefusedError:
-            if self._unanswered_requests.pop(key, False):
+            if not sent_request.is_repeated:
+                sent_request.is_refused = True
                 status, reason = "503 Service Unavailable", "Sigedge-Reason: overload"
                 self._deliver_message(request.make_response(status, key[:8].hex(), reason))
-        except BaseException:
-            self._unanswered_requests.pop(key, None)
             raise
-        if is_new and key in self._unanswered_requests:
-            self._start_task(self._repeat_request(key, request.content, end_time))
+        if not request.is_sent_over_udp:
+            self._start_task(self._repeat_request(sent_request, request.content, end_time))
 
-    async def _repeat_request(self, key: bytes, content: bytes, end_time: int) -> None:
+    async def _repeat_request(self, request: _SentRequest, content: bytes, end_time: int) -> None:
         await asyncio.sleep(REPEAT_INTERVAL_S)
-        while key in self._unanswered_requests and get_local_time() <= end_time:
-            if self._unanswered_requests[key]:
-                self._start_task(self._send_copy(content))
+        while not (request.is_answered or request.is_repeated) and get_local_time() <= end_time:
+            self._start_task(self._send_copy(content))
             await asyncio.sleep(REPEAT_INTERVAL_S)
-        self._unanswered_requests.pop(key, None)
 
     async def _send_copy(self, content: bytes) -> None:
         # Other Via headers can take a response beyond the size limit.

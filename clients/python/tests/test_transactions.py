@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from sigedge.frames import Priority
 from sigedge.messages import MessageRefusedError
 from sigedge.sip_message import parse_message
@@ -17,12 +19,26 @@ def make_request(method, branch, headers=""):
     ).encode()
 
 
-def test_refused_call_gets_a_local_503():
+def test_refused_call_gets_a_local_503_and_is_never_sent_later():
     send_on_flow, responses = mock.AsyncMock(side_effect=MessageRefusedError), []
+    layer = TransactionLayer(send_on_flow, responses.append)
     invite = make_request("INVITE", 1)
-    asyncio.run(TransactionLayer(send_on_flow, responses.append).send_message(invite))
+    with pytest.raises(MessageRefusedError):
+        asyncio.run(layer.send_message(invite))
+    for request in (invite, make_request("ACK", 1)):
+        asyncio.run(layer.send_message(request))
     send_on_flow.assert_awaited_once_with(invite, Priority.NEW_CALL)
     assert [parse_message(response).status_code for response in responses] == [503]
+
+
+def test_emergency_call_and_repeated_request_cannot_be_refused():
+    send_on_flow = mock.AsyncMock()
+    layer = TransactionLayer(send_on_flow, mock.Mock())
+    emergency_call = make_request("INVITE", 1).replace(b"sip:example.net", b"sip:112@example.net")
+    for request in (emergency_call, make_request("MESSAGE", 2), make_request("MESSAGE", 2)):
+        asyncio.run(layer.send_message(request))
+    priorities = [call.args[1] for call in send_on_flow.await_args_list]
+    assert priorities == [Priority.NORMAL, Priority.NEW_REQUEST, Priority.NORMAL]
 
 
 def test_only_registered_contacts_are_renewed_and_the_response_is_discarded():
