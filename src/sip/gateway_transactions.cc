@@ -33,13 +33,16 @@ void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endp
 
 Reception GatewayTransactions::receive_request(MonotonicTime now, const EndpointId& endpoint,
                                                const Message& request, const NextHop& next_hop,
-                                               IdentityHash identity, const LocalResponse* rejection) {
-  const Reception reception = select_reception(now, endpoint, request, next_hop, identity, rejection);
+                                               IdentityHash identity,
+                                               const LocalResponse* rejection) {
+  const Reception reception =
+      select_reception(now, endpoint, request, next_hop, identity, rejection);
   if (reception == Reception::kAbsorb) ++statistics_.absorbed_count;
   return reception;
 }
 
-bool GatewayTransactions::record_rejection(MonotonicTime now, const TransactionKey& key, IdentityHash identity, const LocalResponse* rejection) {
+bool GatewayTransactions::record_rejection(MonotonicTime now, const TransactionKey& key,
+                                           IdentityHash identity, const LocalResponse* rejection) {
   Record* record = requests_.add_record(now, key, identity, get_record_lifetime(false));
   if (record != nullptr) record->rejection = rejection;
   return record != nullptr;
@@ -88,15 +91,17 @@ void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& e
 
 Reception GatewayTransactions::select_reception(MonotonicTime now, const EndpointId& endpoint,
                                                 const Message& request, const NextHop& next_hop,
-                                                IdentityHash identity, const LocalResponse* rejection) {
+                                                IdentityHash identity,
+                                                const LocalResponse* rejection) {
   if (request.method == "ACK") {
     const Record* invite = find_request(endpoint, request, "INVITE");
-    return invite != nullptr && invite->rejection != nullptr ? Reception::kAbsorb : Reception::kForward;
+    return invite != nullptr && invite->rejection != nullptr ? Reception::kAbsorb
+                                                             : Reception::kForward;
   }
   const TransactionKey key = make_transaction_key(endpoint, request, Side::kFlow, request.method);
   if (Record* record = requests_.find_record(key)) {
     return record->rejection != nullptr ? reject_request(now, key, request, *record->rejection)
-                                : receive_copy(now, request.method, next_hop, *record);
+                                        : receive_copy(now, request.method, next_hop, *record);
   }
 
   const bool is_invite = request.method == "INVITE";
@@ -139,8 +144,12 @@ Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view 
   return Reception::kAbsorb;
 }
 
-Reception GatewayTransactions::reject_request(MonotonicTime now, const TransactionKey& key, const Message& request, const LocalResponse& rejection) {
-  send_message(now, key.endpoint, make_response(request, rejection.status, fmt::format("{:x}", key.hash), make_reason_header(rejection.reason)));
+Reception GatewayTransactions::reject_request(MonotonicTime now, const TransactionKey& key,
+                                              const Message& request,
+                                              const LocalResponse& rejection) {
+  send_message(now, key.endpoint,
+               make_response(request, rejection.status, fmt::format("{:x}", key.hash),
+                             make_reason_header(rejection.reason)));
   return Reception::kAbsorb;
 }
 

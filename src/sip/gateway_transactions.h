@@ -74,9 +74,11 @@ class GatewayTransactions {
   // Takes a well-formed request from a flow that the proxy rules would forward to `next_hop`.
   // With `rejection`, which must be a constant, it answers a new request instead.
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
-                            const NextHop& next_hop, IdentityHash identity, const LocalResponse* rejection = nullptr);
+                            const NextHop& next_hop, IdentityHash identity,
+                            const LocalResponse* rejection = nullptr);
   // Answers all later copies of a request likewise. Returns false if there is no memory for that.
-  [[nodiscard]] bool record_rejection(MonotonicTime now, const TransactionKey& key, IdentityHash identity, const LocalResponse* rejection);
+  [[nodiscard]] bool record_rejection(MonotonicTime now, const TransactionKey& key,
+                                      IdentityHash identity, const LocalResponse* rejection);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
@@ -101,10 +103,12 @@ class GatewayTransactions {
   Record* find_request(const EndpointId& endpoint, const Message& message, std::string_view method);
   void record_response(MonotonicTime now, const EndpointId& endpoint, const Message& response);
   Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
-                             const NextHop& next_hop, IdentityHash identity, const LocalResponse* rejection);
+                             const NextHop& next_hop, IdentityHash identity,
+                             const LocalResponse* rejection);
   static Reception receive_copy(MonotonicTime now, std::string_view method, const NextHop& next_hop,
                                 Record& record);
-  Reception reject_request(MonotonicTime now, const TransactionKey& key, const Message& request, const LocalResponse& rejection);
+  Reception reject_request(MonotonicTime now, const TransactionKey& key, const Message& request,
+                           const LocalResponse& rejection);
 
   GatewayTransactionOutput& output_;
   TransactionSender sender_;

@@ -188,11 +188,11 @@ class Client:
         await check_admission(address)
         final_timeout_count = flow.count_timeouts() + RECOVERY_TIMEOUT_COUNT
         if flow in self._flows:
-            self._transport.close()  # The next datagram uses another source port.
-            flow.handle_network_change(address)
+            flow.handle_admission(address)
             await asyncio.sleep(MIN_RECOVERY_DURATION_S)
         while flow in self._flows and flow.is_unusable():
             if flow.count_timeouts() >= final_timeout_count:
+                self._transport.close()  # The next datagram uses another source port.
                 return False
             await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
         return flow in self._flows

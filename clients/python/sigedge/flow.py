@@ -98,8 +98,11 @@ class Flow:
         )
 
     def is_unusable(self) -> bool:
-        outage = self._recorder.outage
-        return outage is not None and outage.needs_handshake(_get_time_s())
+        outage, now = self._recorder.outage, _get_time_s()
+        is_explained = not self._sender.has_pending_message() and any(
+            now < route.evidence.busy_end_time for route in self.table.routes
+        )
+        return outage is not None and outage.needs_handshake(now) and not is_explained
 
     def count_timeouts(self) -> int:
         """Return the number of attempts since the latest reply."""
@@ -108,10 +111,14 @@ class Flow:
     def get_address(self, route: Route) -> Address:
         return route.get_address(self.schedule.is_ipv6)
 
-    def handle_network_change(self, reachable_address: Address | None = None) -> None:
+    def handle_network_change(self) -> None:
         self._recorder.record_network_change(_get_time_s())
-        if reachable_address:
-            self.schedule.send_discovery(_get_time_s(), reachable_address)
+        self._update_paths()
+
+    def handle_admission(self, address: Address) -> None:
+        """Search again, because the proxy at `address` is reachable."""
+        self._recorder.record_network_change(_get_time_s())
+        self.schedule.send_discovery(_get_time_s(), address)
         self._update_paths()
 
     def send_fragments(self, route: Route, plaintexts: Sequence[bytes]) -> None:
@@ -189,7 +196,8 @@ class Flow:
         discovered_address = dict(self._discoveries).get(echo)
         is_new_epoch = route is None or route.epoch.value != epoch
         if route and echo >= route.epoch.min_echo and (is_new_epoch or discovered_address):
-            route.epoch = OpenEpoch(self._cipher, epoch)
+            if is_new_epoch:  # Reopening an epoch would discard the datagrams in flight.
+                route.epoch = OpenEpoch(self._cipher, epoch)
         elif route is None and discovered_address:
             route = Route(proxy_id, OpenEpoch(self._cipher, epoch))
             self.table.routes.append(route)

@@ -27,6 +27,7 @@ class FrameType(IntEnum):
     ROUTE_ALERT = 0x0B
     KEEPALIVE_POLICY = 0x0C
     ALTERNATE_ROUTES = 0x0E
+    BUSY = 0x10
     PHONE_STATUS = 0x11
     GATEWAY_OFFER = 0x12
     GATEWAY_NAME = 0x13
@@ -99,6 +100,11 @@ class AlternateRoutes:
 
 
 @dataclass(frozen=True)
+class Busy:
+    duration_ms: int
+
+
+@dataclass(frozen=True)
 class GatewayOffer:
     is_minority: bool
     gateway_ids: tuple[int, ...]  # Best first.
@@ -116,7 +122,7 @@ class Refusal:
 
 DownlinkFrame = (
     Fragment | Ack | KeepaliveReply | RouteList | Unavailable | Resync | PathChallenge
-    | RouteAlert | KeepalivePolicy | AlternateRoutes | GatewayOffer | Renew | Refusal
+    | RouteAlert | KeepalivePolicy | AlternateRoutes | Busy | GatewayOffer | Renew | Refusal
 )
 FrameT = TypeVar("FrameT")
 
@@ -200,6 +206,8 @@ def _decode_frame(frame_type: int, body: Reader) -> DownlinkFrame | None:
             frame = KeepalivePolicy(body.read_bounded_integer("min_interval_ms", 4, 1, 2**32 - 1))
         case FrameType.ALTERNATE_ROUTES:
             frame = AlternateRoutes(body.read_route_list())
+        case FrameType.BUSY:
+            frame = Busy(body.read_integer(4))
         case FrameType.GATEWAY_OFFER:  # Later versions may append fields.
             is_minority, gateway_ids = body.read_flag(), struct.unpack("!3I", body.read_bytes(12))
             return GatewayOffer(is_minority, tuple(filter(None, gateway_ids)))

@@ -1,14 +1,14 @@
 """Turns received frames and timeouts into evidence. It sends nothing; times are in seconds."""
 
 import math
-import random
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from sigedge.budget import NEW_ADDRESS_TOKENS, NEW_EPOCH_TOKENS, NEW_NETWORK_TOKENS
 from sigedge.frames import (
     Ack,
     AlternateRoutes,
+    Busy,
     DownlinkFrame,
     GatewayOffer,
     KeepalivePolicy,
@@ -29,6 +29,7 @@ REPLY_FRAMES = (Ack, KeepaliveReply, PathChallenge, Refusal, Unavailable)
 FAILURE_TIMEOUT_COUNT = 3
 OUTAGE_TIMEOUT_COUNT = 9
 MIN_OUTAGE_SPAN_S = 52
+MIN_OUTAGE_DURATION_S = 60
 
 
 @dataclass
@@ -38,13 +39,12 @@ class Outage:
     first_time: float
     last_time: float = 0.0
     timeout_count: int = 0
-    min_duration_s: float = field(default_factory=lambda: random.uniform(60, 75))
 
     def needs_handshake(self, now: float) -> bool:
         return (
             self.timeout_count >= OUTAGE_TIMEOUT_COUNT
             and self.last_time - self.first_time >= MIN_OUTAGE_SPAN_S
-            and now - self.first_time >= self.min_duration_s
+            and now - self.first_time >= MIN_OUTAGE_DURATION_S
         )
 
 
@@ -179,6 +179,8 @@ class EvidenceRecorder:
         self._record_reply(route)
         reply = find_frame(frames, KeepaliveReply)
         evidence.has_replied_to_keepalive |= reply is not None
+        if (busy := find_frame(frames, Busy)) or reply:
+            evidence.busy_end_time = now + (busy.duration_ms / 1000 if busy else 0)
         if not find_frame(frames, PathChallenge):
             evidence.keepalive_deadline = math.inf
         if find_frame(frames, Ack) or (reply and reply.path_validated):

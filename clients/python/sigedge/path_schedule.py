@@ -29,6 +29,7 @@ IMMEDIATE_ATTEMPT_COUNT = 4
 RESPONSE_BUDGET = 1
 VALIDATION_BUDGET = 2
 REPAIR_BUDGET = 3
+PENDING_MESSAGE_BUDGET = 4
 RETRY_BUDGET = 5
 IMPROVEMENT_BUDGET = 7
 
@@ -83,10 +84,12 @@ class PathSchedule:
         """Return when to call it again, unless the evidence changes earlier."""
         self.budget.expire_excess(now)
         self.search = (self.search or Search(now)) if self._table.is_silent() else None
-        is_urgent = has_pending_message or self.is_new_network
+        attempt_budget = PENDING_MESSAGE_BUDGET if has_pending_message else RETRY_BUDGET
+        if self.is_new_network:
+            attempt_budget = REPAIR_BUDGET
         if now >= self._round_time:
             self._round_time = math.inf
-            self._start_round(now, is_urgent)
+            self._start_round(now, attempt_budget)
         self._wakeup_time = self._round_time = min(self._round_time, now + self.period_s)
 
         active_routes = self._table.get_active_routes()
@@ -98,7 +101,7 @@ class PathSchedule:
             if self._needs_report(route) and self.budget.spend_token(REPAIR_BUDGET):
                 self._send_frames(route, self._encode_keepalive(now, route, is_quiet=True))
         if self.search:
-            self._continue_search(now, self.search, is_urgent)
+            self._continue_search(now, self.search, attempt_budget)
         return self._wakeup_time
 
     def send_discovery(self, now: float, address: Address) -> None:
@@ -133,7 +136,7 @@ class PathSchedule:
             self._wakeup_time = min(self._wakeup_time, due_time)
         return now >= due_time
 
-    def _start_round(self, now: float, is_urgent: bool) -> None:
+    def _start_round(self, now: float, attempt_budget: int) -> None:
         self.interval.handle_periodic_round()
         table, search = self._table, self.search
         table.routes = [
@@ -144,8 +147,8 @@ class PathSchedule:
         includes_attempt = False
         if self.budget.token_count < RESPONSE_BUDGET and (search or unvalidated_routes):
             routes = (unvalidated_routes or routes)[:1]
-        elif search and now >= search.start_time + 1.5 * self.period_s:
-            includes_attempt = self.budget.token_count < _get_attempt_budget(is_urgent)
+        elif search and now >= search.start_time + 2.5 * self.period_s:
+            includes_attempt = self.budget.token_count < attempt_budget
             routes = routes[:1] if includes_attempt else routes
         for route in routes:
             self._send_keepalive(now, route)
@@ -168,9 +171,10 @@ class PathSchedule:
             elif _accepts_keepalive(route) and self.budget.spend_token(IMPROVEMENT_BUDGET):
                 self._send_keepalive(now, route)
 
-    def _continue_search(self, now: float, search: Search, is_urgent: bool) -> None:
+    def _continue_search(self, now: float, search: Search, attempt_budget: int) -> None:
         routes = self._table.routes
         is_in_flight = any(route.evidence.is_keepalive_in_flight for route in routes)
+        is_urgent = attempt_budget < RETRY_BUDGET
         may_continue = is_urgent or search.has_seen_round or search.attempt_count < len(routes[:3])
         backoff_s = _get_backoff_s(search.attempt_count, IMMEDIATE_ATTEMPT_COUNT)
         if (
@@ -178,7 +182,7 @@ class PathSchedule:
             and not is_in_flight
             and search.deadline == math.inf
             and self._check_time(now, search.last_timeout_time + backoff_s)
-            and self.budget.spend_token(_get_attempt_budget(is_urgent))
+            and self.budget.spend_token(attempt_budget)
         ):
             self._make_attempt(now, search)
 
@@ -256,7 +260,3 @@ class PathSchedule:
 def _accepts_keepalive(route: Route) -> bool:
     evidence = route.evidence
     return not evidence.is_keepalive_in_flight and (route.is_listed or not evidence.has_failed)
-
-
-def _get_attempt_budget(is_urgent: bool) -> int:
-    return REPAIR_BUDGET if is_urgent else RETRY_BUDGET

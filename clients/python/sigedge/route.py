@@ -39,6 +39,7 @@ class Evidence:
     unavailable_reply_count: int = 0
     offer: GatewayOffer | None = None
     has_policy: bool = False
+    busy_end_time: float = 0.0  # Until then, the proxy may drop keepalives.
     is_validating_new_address: bool = False
 
     # What is due.
