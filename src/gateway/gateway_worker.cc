@@ -145,7 +145,7 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
 
   const bool was_paused = overload_.should_pause_core_reads();
   overload_.finish_batch(now);
-  relay_.set_overload_level(overload_.get_level(), overload_.get_core_delay(now));
+  relay_.set_overload_level(overload_.get_level(), overload_.get_shed_percent());
   if (overload_.should_pause_core_reads() != was_paused) output_.set_core_reads_paused(!was_paused);
 }
 

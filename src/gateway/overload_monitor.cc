@@ -14,6 +14,10 @@ constexpr Duration kBurstTolerance = timing::kMaxTakeoverDelay - 1s;
 // Admission keeps queues short, so its own refusals must show whether it is still needed.
 constexpr Duration kAdmissionReviewInterval = 1s;
 constexpr std::size_t kMaxInputsPerRefusal = 20;
+// The shed percentage settles where the core's delay exceeds the target for a tenth of the time.
+constexpr Duration kTargetCoreDelay = 100ms;
+constexpr double kShedIncreasePerSecond = 180;
+constexpr double kShedDecreasePerSecond = 20;
 // The core's share during a backlog, so that phones can be called during an uplink burst.
 constexpr std::int64_t kTrunkMessagesPerCoreRequest = 8;
 
@@ -46,6 +50,13 @@ void OverloadMonitor::finish_batch(MonotonicTime now) {
   batch_started_at_ = has_trunk_backlog || has_core_backlog ? std::optional(now) : std::nullopt;
 
   update_level(now);
+  const double rate =
+      core_delay_ > kTargetCoreDelay ? kShedIncreasePerSecond : -kShedDecreasePerSecond;
+  shed_percent_ =
+      level_ == OverloadLevel::kMessages
+          ? std::clamp<double>(shed_percent_ + rate * ((now - last_batch_at_) / 1.0s), 0.0, 100.0)
+          : 0;
+  last_batch_at_ = now;
   is_core_paused_ = has_trunk_backlog && trunk_deficit_ > 0 && level_ != OverloadLevel::kMessages;
   if (!is_core_paused_) trunk_deficit_ = 0;
 }

@@ -28,8 +28,12 @@ class OverloadMonitor {
   void count_refusals(std::size_t count) { refusal_count_ += count; }
   void finish_batch(MonotonicTime now);
 
-  // These two change only in finish_batch().
+  // These three change only in finish_batch().
   [[nodiscard]] OverloadLevel get_level() const { return level_; }
+  // Of phones' new requests. Refusing those costs the worker nothing, unlike the core's.
+  [[nodiscard]] std::uint8_t get_shed_percent() const {
+    return static_cast<std::uint8_t>(shed_percent_);
+  }
   // In a burst, input that waits on a trunk causes retransmissions in both directions, whereas
   // input that waits at the core causes none (journal/0067-gateway-overload.md).
   [[nodiscard]] bool should_pause_core_reads() const { return is_core_paused_; }
@@ -61,6 +65,7 @@ class OverloadMonitor {
   [[nodiscard]] Duration get_batch_duration(MonotonicTime now) const;
 
   std::optional<MonotonicTime> batch_started_at_;
+  MonotonicTime last_batch_at_;
   ReadMeter<TrunkId> trunk_reads_;
   ReadMeter<sip::Peer> core_reads_;
   std::int64_t trunk_deficit_ = 0;  // The trunk messages to read before the core's next turn.
@@ -72,6 +77,7 @@ class OverloadMonitor {
   // These two count since `level_expires_at_` was set.
   std::size_t input_count_ = 0;
   std::size_t refusal_count_ = 0;
+  double shed_percent_ = 0;
   bool is_core_paused_ = false;
 };
 

@@ -305,7 +305,7 @@ void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
   trunks_.send_reply(trunk_id,
                      DelayProbe{.number = probe.number,
                                 .is_overloaded = overload_level_ == OverloadLevel::kMessages,
-                                .core_delay = core_delay_});
+                                .shed_percent = shed_percent_});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

@@ -110,9 +110,9 @@ class Relay final : private SenderLink {
   void set_core_nodes(std::vector<CoreNodeId> nodes);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
-  void set_overload_level(OverloadLevel level, Duration core_delay = {}) {
+  void set_overload_level(OverloadLevel level, std::uint8_t shed_percent = 0) {
     overload_level_ = level;
-    core_delay_ = core_delay;
+    shed_percent_ = shed_percent;
   }
 
   // Stands for the endpoint alone if no proxy has named its identity recently.
@@ -174,7 +174,7 @@ class Relay final : private SenderLink {
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
   OverloadLevel overload_level_ = OverloadLevel::kNone;
-  Duration core_delay_{};
+  std::uint8_t shed_percent_ = 0;
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

@@ -10,6 +10,15 @@ namespace {
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
 
+// All fragments and copies of a message get the same result, and some messages always pass.
+bool is_shed(const MessageId& id, MessagePriority priority, std::uint64_t shed_percent) {
+  constexpr std::uint64_t kMaxShedPercent = 95;
+  constexpr std::uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
+  if (priority == MessagePriority::kNewCall) shed_percent *= 2;
+  const std::uint64_t hash = (id.sender_instance + id.number) * kFibonacciMultiplier >> 32;
+  return hash % 100 < std::min(shed_percent, kMaxShedPercent);
+}
+
 }  // namespace
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
@@ -121,8 +130,9 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   const auto priority = relayed.is_named ? std::optional(name->priority) : std::nullopt;
   const bool is_new_request = priority > MessagePriority::kNormal;
   if (meter.is_gateway_overloaded() &&
-      !admission_.admit_message(now, meter.get_delay(now, is_new_request), priority,
-                                hash_identity(relayed.identity))) {
+      ((is_new_request && is_shed(fragment.message_id, *priority, meter.get_shed_percent())) ||
+       !admission_.admit_message(now, meter.get_delay(now), priority,
+                                 hash_identity(relayed.identity)))) {
     meter.count_refusal();
     result.drop_reason = DropReason::kGatewayOverload;
     result.needs_refusal = is_last_fragment && is_new_request;

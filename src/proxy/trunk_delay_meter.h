@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
 #include <utility>
 
@@ -27,10 +26,9 @@ class TrunkDelayMeter {
 
   [[nodiscard]] bool awaits_reply() const { return !probe_times_.empty(); }
   [[nodiscard]] bool is_gateway_overloaded() const { return latest_reply_.is_overloaded; }
-  // Phones' new requests also yield to a queue of the core.
-  [[nodiscard]] Duration get_delay(MonotonicTime now, bool is_new_request) const {
-    return std::max(awaits_reply() ? now - probe_times_.front() : 0us,
-                    is_new_request ? latest_reply_.core_delay : 0us);
+  [[nodiscard]] std::uint8_t get_shed_percent() const { return latest_reply_.shed_percent; }
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    return awaits_reply() ? now - probe_times_.front() : 0us;
   }
 
  private:
