@@ -115,7 +115,10 @@ void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
   for (const auto& [id, delivery] : deliveries_) {
     const std::optional<CoreNodeId> node = pool_.find_unreachable_node(delivery.node);
-    if (!node || !delivery.key) continue;
+    // Until the phone's timeout, the next copy to arrive may be the second one (P5).
+    const MonotonicTime timed_out_at =
+        delivery.deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
+    if (!node || !delivery.key || now_ < timed_out_at) continue;
     const MessageKey& key = *delivery.key;
     const auto gateway_id = relay_.find_detour(delivery.proxy_id, key.peer, *node);
     if (!gateway_id || detours_.find_value({key.peer, key.id}) != nullptr) continue;
