@@ -104,8 +104,10 @@ void PathModel::record_change(MonotonicTime now, Change change) {
 }
 
 void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) {
-  if (notifier != nullptr)
+  if (notifier != nullptr) {
     notifier->path.reported_proxy_id = lost_id;  // It has missed any later report.
+    if (!notifier->path.is_responsive()) notifier->path.request_keepalive(Priority::kSuspicion);
+  }
   Route* lost = routes_.find_route(lost_id);
   if (lost == nullptr || !lost->path.was_contacted()) return;
   lost->path.has_failed |= has_failed;

@@ -131,9 +131,12 @@ void Worker::set_view(WorkerView view) {
   if (view.revocations != view_.revocations || view.key_ring != view_.key_ring)
     ++revocation_number_;
   if (view_.key_ring && view.key_ring != view_.key_ring) notices_.add_cause();
-  // Drain notices that had too few routes are repeated once there are more.
-  if (is_draining_ && view_.route_planner->get_proxy_count() <
-                          std::min(view.route_planner->get_proxy_count(), kRouteCount)) {
+  // Among few proxies, all that a drain notice has listed may be draining too.
+  if (is_draining_ &&
+      view_.route_planner->get_membership_digest({}) !=
+          view.route_planner->get_membership_digest({}) &&
+      std::min(view_.route_planner->get_proxy_count(), view.route_planner->get_proxy_count()) <=
+          kRouteCount) {
     is_draining_ = false;
     start_drain(now_);
   }
