@@ -32,7 +32,6 @@ class DatagramChecker {
     std::size_t sent_bytes = 0;
     absl::flat_hash_set<std::uint64_t> challenge_tokens;
     absl::flat_hash_set<std::uint64_t> received_sequence_numbers;
-    std::optional<std::uint64_t> open_token;  // Of its latest challenge, until a keepalive reply.
     bool is_validated = false;  // One of `challenge_tokens` has come back from this address.
   };
 
@@ -42,6 +41,8 @@ class DatagramChecker {
     absl::flat_hash_map<std::pair<Direction, Epoch>, AeadKey> keys;
     absl::flat_hash_set<std::tuple<Direction, Epoch, std::uint64_t>> used_nonces;
     absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport>, PathHistory> paths;
+    // By proxy: the token of its latest challenge, until its next keepalive reply.
+    absl::flat_hash_map<const Host*, std::optional<std::uint64_t>> open_tokens;
     // By timestamp: the distinct keepalives that reached any proxy, minus the replies.
     absl::flat_hash_map<std::uint32_t, int> unanswered_keepalive_counts;
   };

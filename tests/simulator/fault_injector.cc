@@ -50,6 +50,7 @@ void FaultInjector::inject_store_fault() {
 RouteLoss FaultInjector::fail_proxy() {
   Host& proxy = choose_serving_proxy();
   const Duration duration = generate_fault_duration();
+  world_.message_checker.record_gateway_fault(duration);
   switch (random_.generate_integer(0, 4)) {
     case 0:
     case 1:
@@ -101,8 +102,8 @@ void FaultInjector::isolate_any_host() {
 void FaultInjector::fail_zone(std::span<const Role> roles) {
   const std::string zone = choose_serving_proxy().zone;
   const Duration duration = generate_fault_duration();
+  world_.message_checker.record_gateway_fault(duration);
   for (const Role role : roles) {
-    if (role == Role::kGateway) world_.message_checker.record_gateway_fault(duration);
     for (Host& host : world_.get_hosts(role)) {
       if (host.zone == zone) crash_host(host, duration);
     }

@@ -24,7 +24,9 @@ void FaultInjector::inject_link_fault() {
 void FaultInjector::cut_trunk() {
   Host& proxy = choose_serving_proxy();
   Host& gateway = world_.choose_host(Role::kGateway);
-  cut_link(proxy, gateway, generate_cut());
+  const Cut cut = generate_cut();
+  world_.message_checker.record_gateway_fault(cut.duration);
+  cut_link(proxy, gateway, cut);
 }
 
 void FaultInjector::cut_one_link() {
@@ -32,7 +34,7 @@ void FaultInjector::cut_one_link() {
   Host& first = world_.choose_host(first_role);
   Host& second = world_.choose_host(second_role);
   const Cut cut = generate_cut();
-  if (second_role == Role::kCore) world_.message_checker.record_gateway_fault(cut.duration);
+  if (second_role != Role::kStore) world_.message_checker.record_gateway_fault(cut.duration);
   cut_link(first, second, cut);
 }
 

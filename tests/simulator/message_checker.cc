@@ -122,7 +122,7 @@ void MessageChecker::check_request_at_application(const Host& phone, const sip::
 
 void MessageChecker::record_gateway_fault(Duration duration) {
   gateway_fault_end_ =
-      std::max(gateway_fault_end_, world_.scheduler.get_time() + duration + kMaxTcpBackoff);
+      std::max(gateway_fault_end_, world_.scheduler.get_time() + duration + 2 * kMaxTcpBackoff);
   for (Message& message : messages_) message.overlaps_gateway_fault |= !message.outcome;
 }
 

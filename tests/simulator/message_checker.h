@@ -33,7 +33,8 @@ class MessageChecker {
   void check_message_at_phone(const Host& phone, const sip::Message& message);
   void check_request_at_application(const Host& phone, const sip::Message& request);
 
-  // Under a delivery bound, only a gateway's fault may make a retransmission reach the core twice.
+  // A gateway loses a proxy or a core node for `duration`. Under a delivery bound, nothing else may
+  // make a retransmission reach the core twice.
   void record_gateway_fault(Duration duration);
   // Returns whether the request's sender has received the response of its recipient.
   [[nodiscard]] bool is_answered(std::size_t index) const { return messages_[index].is_answered; }

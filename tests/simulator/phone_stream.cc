@@ -31,7 +31,9 @@ void PhoneStream::send_packet(const Packet& packet) {
 }
 
 bool PhoneStream::is_usable() const {
-  return state_ == State::kOpen && world_.access_network.get_link(phone_).nat.has_ip(source_.ip);
+  const auto sender = senders_.find(Direction::kDownlink);
+  return state_ == State::kOpen && (sender == senders_.end() || sender->second.packets.empty()) &&
+         world_.access_network.get_link(phone_).nat.has_ip(source_.ip);
 }
 
 void PhoneStream::send_syn(Duration elapsed) {
@@ -49,10 +51,16 @@ void PhoneStream::accept_connection() {
   }
   state_ = State::kOpen;
   proxy_process_ = proxy_.get_process_id();
-  proxy_.add_exit_hook([this] {
-    if (try_transmit(Direction::kDownlink)) close_stream(one_way_delay_);
-  });
+  proxy_.add_exit_hook([this] { send_fin(0s); });
   transmit_packets(Direction::kUplink);
+}
+
+// No machine restarts sooner after a power loss, so a shorter silence is a partition.
+void PhoneStream::send_fin(Duration elapsed) {
+  if (try_transmit(Direction::kDownlink)) return close_stream(one_way_delay_);
+  if (elapsed > timing::kTrunkSilenceTimeout) return;
+  const Duration timeout = kMinSegmentTimeout + elapsed;
+  world_.scheduler.schedule_task(timeout, [=, this] { send_fin(elapsed + timeout); });
 }
 
 void PhoneStream::transmit_packets(Direction direction) {

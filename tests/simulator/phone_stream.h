@@ -17,7 +17,8 @@ class PhoneStream {
 
   void send_packet(const Packet& packet);
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
-  // Returns whether it is open, and the phone's NAT still has its address.
+  // Returns whether it is open, its downlink has not stalled, and the phone's NAT still has its
+  // address.
   [[nodiscard]] bool is_usable() const;
   [[nodiscard]] const SocketAddress& get_source() const { return source_; }
 
@@ -32,6 +33,7 @@ class PhoneStream {
 
   void send_syn(Duration elapsed);
   void accept_connection();
+  void send_fin(Duration elapsed);
   void transmit_packets(Direction direction);
   // Returns whether one packet gets through now.
   bool try_transmit(Direction direction);

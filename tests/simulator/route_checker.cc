@@ -37,15 +37,14 @@ Duration RouteChecker::compute_repair_time(RouteLoss loss) const {
   const KeepalivePolicy& keepalive = world_.parameters.issuer.keepalive;
   const Duration keepalive_repair_time = keepalive.interval + kMaxTakeoverDelay;
   if (loss == RouteLoss::kIsolationFromPhones) return keepalive.interval + keepalive_repair_time;
-  if ((loss != RouteLoss::kCrash && loss != RouteLoss::kSilent) || !keepalive.has_standby) {
-    return keepalive_repair_time;
-  }
+  if (loss != RouteLoss::kCrash && loss != RouteLoss::kSilent) return keepalive_repair_time;
   const Duration alert_repair_time = loss == RouteLoss::kCrash ? 5s : 10s;
   const std::size_t proxy_count = world_.get_hosts(Role::kProxy).size();
   const std::size_t failed_count =
       proxy_count - list_working_proxies(world_.get_hosts(Role::kPhone).front()).size();
-  return 3 * failed_count >= proxy_count ? std::max(keepalive_repair_time, alert_repair_time)
-                                         : alert_repair_time;
+  return 3 * failed_count >= proxy_count || !keepalive.has_standby
+             ? std::max(keepalive_repair_time, alert_repair_time)
+             : alert_repair_time;
 }
 
 Duration RouteChecker::compute_deadline(const Host& phone) const {

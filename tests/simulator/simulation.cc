@@ -52,7 +52,7 @@ void start_cluster(World& world) {
   // P2 applies to flows that have their standby route.
   const bool needs_steady_state = world.parameters.has_delivery_bound();
   if (needs_steady_state) world.scheduler.run_for(world.parameters.max_view_delay);
-  world.budget_checker.ignore_past_changes();
+  if (world.parameters.trunk_overflow_percent == 0) world.budget_checker.ignore_past_changes();
   start_hosts(Role::kPhone, world.parameters.phone_count);
   if (!needs_steady_state) return;
   wait_until_ready<PhoneProcess>(world, Role::kPhone);
