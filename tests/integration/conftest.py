@@ -1,4 +1,5 @@
 import contextlib
+import gc
 import os
 import shutil
 
@@ -10,6 +11,7 @@ from harness.ports import PortAllocator
 
 
 def pytest_configure():
+    os.environ["PATH"] += ":/usr/sbin"
     # Runs before xdist starts threads and workers, which inherit the namespace.
     if os.geteuid() != 0:
         enter_user_namespace()
@@ -68,3 +70,11 @@ def start_module_cluster(tmp_path_factory, module_ports):
 def cluster(start_cluster):
     """3 proxies, 3 stores, a gateway and etcd. The test may listen on cluster.core_address."""
     return start_cluster()
+
+
+@pytest.fixture
+def disable_garbage_collection():
+    """A full collection would pause an audit's recorder for longer than SIP's timers allow."""
+    gc.disable()
+    yield
+    gc.enable()

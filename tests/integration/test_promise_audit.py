@@ -4,7 +4,6 @@ Usage: scripts/test -m slow -rP tests/integration/test_promise_audit.py
 """
 
 import contextlib
-import gc
 import json
 import re
 import signal
@@ -26,7 +25,7 @@ from promise_audit.call_checks import CALL_CHECKS, format_call_summary
 from promise_audit.call_mutations import generate_call_mutations
 from promise_audit.call_recorder import record_calls
 from promise_audit.checks import CHECKS
-from promise_audit.mutations import generate_mutations
+from promise_audit.mutations import assert_checks_pass_and_can_fail, generate_mutations
 from promise_audit.recorder import record_run
 from promise_audit.summary import format_summary
 
@@ -57,35 +56,12 @@ def assert_delivered_once(core, requests):
     assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
 
 
-@pytest.fixture
-def disable_garbage_collection():
-    """A full collection would pause the recorder for longer than SIP's timers allow."""
-    gc.disable()
-    yield
-    gc.enable()
-
-
 def wait_until_status_succeeds(directory):
     wait_until(
         lambda: run_sigedge("status", "--dir", directory, expected_status=None).returncode == 0,
         "sigedge status exits with status 0",
         interval_s=0.3,
     )
-
-
-def assert_checks_pass_and_can_fail(record, checks, mutations):
-    failures = [
-        "\n  ".join([f"{check.__name__}: {len(violations)} violations", *violations[:5]])
-        for check in checks
-        if (violations := list(check(record)))
-    ]
-    assert not failures, "\n".join(failures)
-
-    mutations = list(mutations)
-    assert {check for check, _ in mutations} == set(checks)
-    for index, (check, mutated_record) in enumerate(mutations):
-        assert any(check(mutated_record)), f"{check.__name__} accepts mutation {index}"
-    print(f"{len(checks)} checks passed, and rejected {len(mutations)} mutated records")
 
 
 @run_in_network_namespace

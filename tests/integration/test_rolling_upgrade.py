@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import os
 import signal
 import time
 from pathlib import Path
@@ -11,17 +10,17 @@ import pytest
 
 import sigedge
 from harness.processes import SIGEDGE
-from harness.takeover import count_handshakes
+from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
+from harness.takeover import count_handshakes, find_serving_proxy
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
 from promise_audit.record import MAX_DELAY_S, Record
 from promise_audit.recorder import LIBRARY_IDENTITY, start_traffic
 
-RELEASED_TREE = Path(os.environ.get("SIGEDGE_RELEASED_TREE", ""))
-AGENT_COUNT = 12
+AGENT_COUNT = 24
+REVOKED_IDENTITY = "sip:stolen@audit.test"
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif("SIGEDGE_RELEASED_TREE" not in os.environ, reason="needs an earlier build"),
-]
+pytestmark = [pytest.mark.slow, require_release()]
 
 
 def restart_in_turn(cluster, traffic, roles):
@@ -66,11 +65,14 @@ async def record_upgrade(cluster, agent_addresses, roles):
 def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
     assert Path(sigedge.__file__).is_relative_to(RELEASED_TREE)
     cluster = start_cluster(
-        executable=RELEASED_TREE / "build/release/bin/sigedge",
+        executable=RELEASED_SIGEDGE,
         gateways=2, proxy_workers=2, gateway_workers=2, core_transport="tcp",
     )
-    identities = [f"sip:phone{index}@audit.test" for index in range(AGENT_COUNT)]
-    agent_addresses = {identity: cluster.start_agent(identity).address for identity in identities}
+    agent_addresses = {}
+    for index in range(AGENT_COUNT):
+        cluster.executable = (RELEASED_SIGEDGE, SIGEDGE)[index % 2]
+        identity = f"sip:phone{index}@audit.test"
+        agent_addresses[identity] = cluster.start_agent(identity).address
     record = asyncio.run(record_upgrade(cluster, agent_addresses, order.split("-")))
 
     send_times = {message.message_id: message.time for message in record.sent_messages}
@@ -82,3 +84,42 @@ def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
     assert count_handshakes(cluster) == AGENT_COUNT
     for store in cluster.stores:
         assert store.get_metric("sigedge_store_records") == len(record.phones)
+
+
+@require_release(min_version=(0, 2))
+@pytest.mark.parametrize("agent_executable", [RELEASED_SIGEDGE, SIGEDGE], ids=["released", "new"])
+def test_saved_state_and_hints_work_after_upgrade_and_rollback(start_cluster, agent_executable):
+    # Without etcd and periodic keepalives, the nodes have nothing but their files.
+    cluster = start_cluster(
+        executable=RELEASED_SIGEDGE, proxy_workers=2, keepalive_interval_s=3600
+    )
+    cluster.run_admin_command("flow", "revoke", REVOKED_IDENTITY)
+    cluster.executable = agent_executable
+    agent = cluster.start_agent()
+    servers = cluster.stores + cluster.gateways + cluster.proxies
+    with RegisteredPhone(cluster, agent) as phone:
+        cluster.nodes["control:0"].kill()
+        for executable in (SIGEDGE, RELEASED_SIGEDGE):
+            find_serving_proxy(cluster, agent)
+            for proxy in cluster.proxies:
+                proxy.wait_for_worker_metrics()  # Hints are written at the same interval.
+            for node in servers:
+                node.pause()  # No node reacts to the exit of another.
+            for node in servers:
+                node.kill()
+            for node in servers:
+                node.command[0] = str(executable)
+                node.restart(wait=False)
+            for node in servers:
+                node.wait_until_ready()
+
+            request = phone.binding.make_request(phone.core)
+            phone.core.send_message(request)
+            phone.socket.receive_message(like=request, timeout_s=MAX_DELAY_S)
+            phone.exchange_messages()
+            assert count_handshakes(cluster) == 1
+
+            revoked_agent = cluster.start_agent(REVOKED_IDENTITY, wait=False)
+            wait_until(lambda: "revoked" in revoked_agent.read_log(), "the handshake is denied")
+            assert not revoked_agent.is_ready()
+            revoked_agent.kill()

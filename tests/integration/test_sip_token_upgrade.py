@@ -1,20 +1,16 @@
-"""SIP tokens while gateways of release 0.1.0 are replaced. Run scripts/test-upgrade."""
+"""SIP tokens while gateways of an earlier release are replaced. Run scripts/test-upgrade."""
 
 import contextlib
-import os
 import signal
-from pathlib import Path
 
 import pytest
 
 from harness.processes import SIGEDGE
+from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
 
-pytestmark = [
-    pytest.mark.slow,
-    pytest.mark.skipif("SIGEDGE_RELEASED_TREE" not in os.environ, reason="needs an earlier build"),
-]
+pytestmark = [pytest.mark.slow, require_release()]
 
 
 def get_anonymous_route(phone, core):
@@ -24,7 +20,7 @@ def get_anonymous_route(phone, core):
 
 def test_transactions_and_dialogs_cross_gateways_of_both_versions(start_cluster, ports):
     cluster = start_cluster(
-        executable=Path(os.environ["SIGEDGE_RELEASED_TREE"]) / "build/release/bin/sigedge",
+        executable=RELEASED_SIGEDGE,
         gateways=2, gateway_workers=3, core_transport="udp",
     )
     with contextlib.ExitStack() as stack:

@@ -1,5 +1,6 @@
 """Network namespaces: one for each module, and one for a test that alters the network."""
 
+import contextlib
 import ctypes
 import functools
 import os
@@ -7,7 +8,7 @@ import socket
 import struct
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
@@ -19,19 +20,20 @@ Parameters = ParamSpec("Parameters")
 NAMESPACE_VARIABLE = "SIGEDGE_TEST_NAMESPACE"
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
+LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def _unshare_namespaces(flags: int) -> None:
-    # os.unshare requires Python 3.12.
-    if ctypes.CDLL(None, use_errno=True).unshare(flags) != 0:
+def _call_libc(name: str, *arguments: int) -> None:
+    # os.unshare and os.setns require Python 3.12.
+    if getattr(LIBC, name)(*arguments) != 0:
         error_number = ctypes.get_errno()
-        raise OSError(error_number, f"unshare(flags={flags:#x}): {os.strerror(error_number)}")
+        raise OSError(error_number, f"{name}{arguments}: {os.strerror(error_number)}")
 
 
 def enter_user_namespace() -> None:
     """Become root of a new user namespace. The process must have only one thread."""
     user_id, group_id = os.geteuid(), os.getegid()
-    _unshare_namespaces(CLONE_NEWUSER)
+    _call_libc("unshare", CLONE_NEWUSER)
     Path("/proc/self/setgroups").write_text("deny")
     Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
     Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
@@ -39,8 +41,43 @@ def enter_user_namespace() -> None:
 
 def enter_network_namespace() -> None:
     """Move this thread, and the threads and processes that it starts, to an empty network."""
-    _unshare_namespaces(CLONE_NEWNET)
+    _call_libc("unshare", CLONE_NEWNET)
     run_command("ip", "link", "set", "lo", "up")
+
+
+class NetworkNamespace:
+    """The initially empty network of one simulated machine."""
+
+    def __init__(self) -> None:
+        with _restore_network_namespace():
+            enter_network_namespace()
+            self._descriptor = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+        self.path = f"/proc/{os.getpid()}/fd/{self._descriptor}"
+        self.command_prefix = ["nsenter", f"--net={self.path}"]
+
+    @contextlib.contextmanager
+    def enter_thread(self) -> Iterator[None]:
+        """Sockets, threads and processes that the `with` block creates stay in this namespace."""
+        with _restore_network_namespace():
+            _call_libc("setns", self._descriptor, CLONE_NEWNET)
+            yield
+
+    def run_commands(self, *commands: str) -> None:
+        with self.enter_thread():
+            for command in commands:
+                run_command(*command.split())
+
+    def close(self) -> None:
+        os.close(self._descriptor)
+
+
+@contextlib.contextmanager
+def _restore_network_namespace() -> Iterator[None]:
+    with open("/proc/thread-self/ns/net", "rb", buffering=0) as original:
+        try:
+            yield
+        finally:
+            _call_libc("setns", original.fileno(), CLONE_NEWNET)
 
 
 def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Parameters, None]:
@@ -58,7 +95,7 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
             ["unshare", "--mount", sys.executable, "-m", "pytest",
              test_id, "--quiet", "--capture=no", "-m", "", "-p", "no:cacheprovider"],
             cwd=REPOSITORY_ROOT,
-            env={**os.environ, NAMESPACE_VARIABLE: "1", "PATH": f"{os.environ['PATH']}:/usr/sbin"},
+            env={**os.environ, NAMESPACE_VARIABLE: "1"},
         )
         assert result.returncode == 0, "the test failed in its namespace; see the captured output"
 

@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Callable, Iterator
 
-from promise_audit.call_record import INITIAL_CSEQ, Call, CallRecord, Transaction
+from promise_audit.call_record import CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Transaction
 from promise_audit.checks import check_exits, overlaps_fault
 from promise_audit.record import TIMESTAMP_ERROR_S, Effect, Fault
 
@@ -128,12 +128,12 @@ def check_executions(record: CallRecord) -> Iterator[str]:
 
 
 def check_parties(record: CallRecord) -> Iterator[str]:
-    """A call reaches only its callee, with its caller's identity."""
+    """A call reaches only its callee, with its caller's identity. The carrier asserts none."""
     parties = {call.call_id: (call.caller, call.callee) for call in record.calls}
     for entry in record.executions:
         expected = parties[entry.call_id]
         is_misrouted = entry.cseq == INITIAL_CSEQ and (
-            (entry.asserted_identity, entry.receiver) != expected
+            (entry.asserted_identity or CARRIER_URI, entry.receiver) != expected
         )
         if is_misrouted or entry.receiver not in expected:
             yield f"{entry} belongs to a call of {expected}"

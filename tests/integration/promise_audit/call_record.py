@@ -4,15 +4,19 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import NamedTuple
 
+from harness.kamailio import DOMAIN
 from promise_audit.record import FaultRecord
 
 INITIAL_CSEQ = "1 INVITE"
+# An agent would hide a request that the core has executed twice. The carrier has none.
+CARRIER_URI = f"sip:+15550100@{DOMAIN}"
 
 
 class Outcome(IntEnum):
-    """The status that a call's INVITE is meant to get."""
+    """The status that a call's first request is meant to get."""
 
     ANSWERED = 200
+    ACCEPTED = 202  # The call is one MESSAGE.
     BUSY = 486
     CANCELLED = 487
 
@@ -35,6 +39,7 @@ class Transaction(NamedTuple):
     end_time: float
     status_code: int | None  # None without a final response.
     expected_status_code: int
+    reason: str = ""  # The final response's Sigedge-Reason.
 
 
 class Execution(NamedTuple):

@@ -13,7 +13,7 @@ from harness.node import Node
 from harness.ports import Address, PortAllocator
 from harness.takeover import count_handshakes
 from promise_audit.call_record import CallRecord
-from promise_audit.call_traffic import CallTraffic
+from promise_audit.call_traffic import CallTraffic, connect_to_agent, run_agent_phone
 from promise_audit.core_process import CoreProcess
 from promise_audit.fault_injector import FaultInjector, Target
 from promise_audit.record import Effect
@@ -39,11 +39,13 @@ def record_calls(start_cluster: Callable[..., Cluster], ports: PortAllocator) ->
         for index, address in enumerate(core_addresses):
             cores.append(CoreProcess(cluster.directory, index, address))
             cleanup.callback(cores[-1].kill)
+            cores[-1].wait_until_ready()
             cores[-1].node.add_destinations({CARRIER_SET: carrier_address})
         uris = [f"sip:phone{index}@{DOMAIN}" for index in range(PHONE_COUNT)]
         agent_addresses = {uri: cluster.start_agent(uri).address for uri in uris}
         asyncio.run(_record_events(
-            record, agent_addresses, carrier_address, lambda: _run_faults(cluster, cores, record)
+            record, agent_addresses, carrier_address, core_addresses[0],
+            lambda: _run_faults(cluster, cores, record),
         ))
     record.extra_handshake_count = count_handshakes(cluster) - PHONE_COUNT
     record.write_json(cluster.directory / "record.json")
@@ -54,19 +56,21 @@ async def _record_events(
     record: CallRecord,
     agent_addresses: dict[str, Address],
     carrier_address: Address,
+    core_address: Address,
     run_faults: Callable[[], None],
 ) -> None:
     async with asyncio.TaskGroup() as receivers:
         async with asyncio.TaskGroup() as calls:
             traffic = CallTraffic(record, calls)
-            receiver_tasks = [
-                receivers.create_task(traffic.run_phone(uri, ("udp", "tcp")[index % 2], address))
-                for index, (uri, address) in enumerate(agent_addresses.items())
-            ]
-            receiver_tasks.append(receivers.create_task(traffic.run_carrier(carrier_address)))
+            coroutines = [traffic.run_carrier(carrier_address, core_address)]
+            for index, (uri, address) in enumerate(agent_addresses.items()):
+                phone = traffic.add_phone(uri, ("udp", "tcp")[index % 2])
+                phone_socket = connect_to_agent(address, phone.transport)
+                coroutines.append(run_agent_phone(phone, phone_socket))
+            receiver_tasks = [receivers.create_task(coroutine) for coroutine in coroutines]
             await asyncio.sleep(FAULT_GAP_S)  # Gateways and core nodes probe each other.
             await traffic.register_phones()
-            caller_task = calls.create_task(traffic.place_calls())
+            caller_task = calls.create_task(traffic.place_calls(list(traffic.phones.values())))
             await asyncio.to_thread(run_faults)
             caller_task.cancel()
         for task in receiver_tasks:

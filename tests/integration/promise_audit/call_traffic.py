@@ -1,14 +1,14 @@
 """Calls between phones behind agents, and from those phones to a carrier."""
 
 import asyncio
-import itertools
 import random
 import socket
 import time
+from collections.abc import Mapping, Sequence
 
 from harness.kamailio import DOMAIN
 from harness.ports import Address
-from promise_audit.call_record import INITIAL_CSEQ, Call, CallRecord, Outcome
+from promise_audit.call_record import CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Outcome
 from promise_audit.sip_wire import CoreConnection
 from promise_audit.user_agent import (
     TRANSACTION_TIMEOUT_S, ClientTransaction, Dialog, UserAgent, wait_for_event,
@@ -18,8 +18,6 @@ CALLS_PER_S = 40
 RING_RANGE_S = (2, 10)
 TALK_RANGE_S = (10, 20)
 OUTCOME_WEIGHTS = {Outcome.ANSWERED: 60, Outcome.CANCELLED: 30, Outcome.BUSY: 10}
-# An agent would hide a request that the core has executed twice. The carrier has none.
-CARRIER_URI = f"sip:+15550100@{DOMAIN}"
 
 
 class CallTraffic:
@@ -30,65 +28,63 @@ class CallTraffic:
         self._tasks = tasks
         self._random = random.Random(4)
         self._calls: dict[str, Call] = {}
-        self._phones: list[UserAgent] = []
-        self._carrier = UserAgent(CARRIER_URI, "udp", record, self._calls, tasks)
+        self.phones: dict[str, UserAgent] = {}
+        self.carrier = UserAgent(CARRIER_URI, "udp", record, self._calls, tasks)
 
-    async def run_phone(self, uri: str, transport: str, agent_address: Address) -> None:
-        phone = UserAgent(uri, transport, self._record, self._calls, self._tasks)
-        self._phones.append(phone)
-        socket_type = socket.SOCK_DGRAM if transport == "udp" else socket.SOCK_STREAM
-        with socket.socket(type=socket_type) as phone_socket:
-            phone_socket.connect(agent_address)
-            phone.host_port = str(Address(*phone_socket.getsockname()))
-            if transport == "udp":
-                phone.send_bytes = phone_socket.send
-                await _receive_datagrams(phone, phone_socket)
-            connection = CoreConnection(phone_socket)
-            phone.send_bytes = connection.send_message
-            await connection.run_transfers(
-                lambda message, _: phone.handle_message(message, connection.send_message)
-            )
-            raise ConnectionError(f"the agent of {uri} has closed its connection")
+    def add_phone(self, uri: str, transport: str) -> UserAgent:
+        self.phones[uri] = UserAgent(uri, transport, self._record, self._calls, self._tasks)
+        return self.phones[uri]
 
-    async def run_carrier(self, address: Address) -> None:
+    async def run_carrier(self, address: Address, core_address: Address) -> None:
         with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
             udp_socket.bind(address)
-            self._carrier.host_port = str(address)
-            await _receive_datagrams(self._carrier, udp_socket)
+            self.carrier.host_port = str(address)
+            self.carrier.send_bytes = lambda request: udp_socket.sendto(request, core_address)
+            await _receive_datagrams(self.carrier, udp_socket)
 
     async def register_phones(self) -> None:
         """No phone registers again, so every later call depends on these bindings."""
-        for phone in self._phones:
-            dialog = Dialog(phone.uri, f"<{phone.uri}>;tag=1", f"<{phone.uri}>", f"sip:{DOMAIN}")
-            client = ClientTransaction(dialog, "1 REGISTER")
-            await phone.run_transaction(client)
-            assert client.status_code == 200, f"REGISTER of {phone.uri} got {client.status_code}"
+        await asyncio.gather(*map(_register_phone, self.phones.values()))
         self._record.transactions.clear()
 
-    async def place_calls(self) -> None:
-        """Call at Poisson times. Callees have a Zipf distribution."""
-        callees = [self._carrier, *self._phones]
+    async def place_calls(
+        self,
+        callers: Sequence[UserAgent],
+        calls_per_s: float = CALLS_PER_S,
+        outcome_weights: Mapping[Outcome, int] = OUTCOME_WEIGHTS,
+    ) -> None:
+        """Call at Poisson times. The callees, `callers` and the carrier, are Zipf-distributed."""
+        callees = list(dict.fromkeys([self.carrier, *callers]))
         weights = [1 / (index + 1) for index in range(len(callees))]
         start_time = time.monotonic()
-        for number in itertools.count():
-            start_time += self._random.expovariate(CALLS_PER_S)
+        while True:
+            start_time += self._random.expovariate(calls_per_s)
             if (delay_s := start_time - time.monotonic()) > 0:
                 await asyncio.sleep(delay_s)
             (callee,) = self._random.choices(callees, weights)
-            caller = self._random.choice([phone for phone in self._phones if phone is not callee])
-            (outcome,) = self._random.choices(list(OUTCOME_WEIGHTS), list(OUTCOME_WEIGHTS.values()))
-            call = Call(
-                f"call-{number}", time.monotonic(), caller.uri, callee.uri, outcome,
-                self._random.uniform(*RING_RANGE_S), self._random.uniform(*TALK_RANGE_S),
-                lag_s=time.monotonic() - start_time,
-            )
-            self._calls[call.call_id] = call
-            self._record.calls.append(call)
-            ending_party = callee if number % 2 and callee is not self._carrier else caller
-            self._tasks.create_task(self._run_call(call, caller, ending_party))
+            caller = self._random.choice([party for party in callers if party is not callee])
+            (outcome,) = self._random.choices(list(outcome_weights), list(outcome_weights.values()))
+            self.start_call(caller, callee, outcome, start_time)
+
+    def start_call(
+        self, caller: UserAgent, callee: UserAgent, outcome: Outcome, scheduled_time: float
+    ) -> None:
+        number = len(self._calls)
+        call = Call(
+            f"call-{number}", time.monotonic(), caller.uri, callee.uri, outcome,
+            self._random.uniform(*RING_RANGE_S), self._random.uniform(*TALK_RANGE_S),
+            lag_s=time.monotonic() - scheduled_time,
+        )
+        self._calls[call.call_id] = call
+        self._record.calls.append(call)
+        ending_party = callee if number % 2 and callee is not self.carrier else caller
+        self._tasks.create_task(self._run_call(call, caller, ending_party))
 
     async def _run_call(self, call: Call, caller: UserAgent, ending_party: UserAgent) -> None:
         dialog = Dialog(call.call_id, f"<{call.caller}>;tag=1", f"<{call.callee}>", call.callee)
+        if call.outcome == Outcome.ACCEPTED:
+            await caller.run_transaction(ClientTransaction(dialog, "1 MESSAGE"), call.outcome)
+            return
         invite = ClientTransaction(dialog, INITIAL_CSEQ)
         if call.outcome == Outcome.CANCELLED:
             self._tasks.create_task(_cancel_call(call, caller, invite))
@@ -102,6 +98,34 @@ class CallTraffic:
         ):
             await asyncio.sleep(delay_s)
             await party.run_transaction(ClientTransaction(party.dialogs[call.call_id], cseq))
+
+
+def connect_to_agent(agent_address: Address, transport: str) -> socket.socket:
+    socket_type = socket.SOCK_DGRAM if transport == "udp" else socket.SOCK_STREAM
+    phone_socket = socket.socket(type=socket_type)
+    phone_socket.connect(agent_address)
+    return phone_socket
+
+
+async def run_agent_phone(phone: UserAgent, phone_socket: socket.socket) -> None:
+    with phone_socket:
+        phone.host_port = str(Address(*phone_socket.getsockname()))
+        if phone.transport == "udp":
+            phone.send_bytes = phone_socket.send
+            await _receive_datagrams(phone, phone_socket)
+        connection = CoreConnection(phone_socket)
+        phone.send_bytes = connection.send_message
+        await connection.run_transfers(
+            lambda message, _: phone.handle_message(message, connection.send_message)
+        )
+        raise ConnectionError(f"the agent of {phone.uri} has closed its connection")
+
+
+async def _register_phone(phone: UserAgent) -> None:
+    dialog = Dialog(phone.uri, f"<{phone.uri}>;tag=1", f"<{phone.uri}>", f"sip:{DOMAIN}")
+    client = ClientTransaction(dialog, "1 REGISTER")
+    await phone.run_transaction(client)
+    assert client.status_code == 200, f"REGISTER of {phone.uri} got {client.status_code}"
 
 
 async def _cancel_call(call: Call, caller: UserAgent, invite: ClientTransaction) -> None:

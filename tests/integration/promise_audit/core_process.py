@@ -3,6 +3,7 @@
 import os
 import select
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.kamailio import CoreNode
@@ -12,12 +13,15 @@ from harness.ports import Address
 class CoreProcess:
     """Signals reach all of the node's processes."""
 
-    def __init__(self, plan_directory: Path, index: int, address: Address) -> None:
+    def __init__(
+        self, plan_directory: Path, index: int, address: Address, command_prefix: Sequence[str] = ()
+    ) -> None:
         self.name = f"core:{index}"
         self.address = address
         self._plan_directory = plan_directory
         self._index = index
-        self.restart()
+        self._command_prefix = command_prefix
+        self.restart(wait=False)
 
     def is_running(self) -> bool:
         return self.node.poll() is None
@@ -39,7 +43,7 @@ class CoreProcess:
         self._send_signal(signal.SIGCONT)
 
     def restart(self, wait: bool = True) -> None:
-        self.node = CoreNode(self._plan_directory, self._index, self.address)
+        self.node = CoreNode(self._plan_directory, self._index, self.address, self._command_prefix)
         if wait:
             self.wait_until_ready()
 

@@ -3,7 +3,7 @@
 import base64
 import copy
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 from promise_audit import checks
@@ -14,6 +14,25 @@ from promise_audit.record import (
 
 Mutations = Iterator[tuple[checks.Check, Record]]
 RecordType = TypeVar("RecordType", bound=FaultRecord)
+
+
+def assert_checks_pass_and_can_fail(
+    record: RecordType,
+    record_checks: Sequence[Callable[[RecordType], Iterator[str]]],
+    mutations: Iterable[tuple[Callable[[RecordType], Iterator[str]], RecordType]],
+) -> None:
+    failures = [
+        "\n  ".join([f"{check.__name__}: {len(violations)} violations", *violations[:5]])
+        for check in record_checks
+        if (violations := list(check(record)))
+    ]
+    assert not failures, "\n".join(failures)
+
+    mutations = list(mutations)
+    assert {check for check, _ in mutations} == set(record_checks)
+    for index, (check, mutated_record) in enumerate(mutations):
+        assert any(check(mutated_record)), f"{check.__name__} accepts mutation {index}"
+    print(f"{len(record_checks)} checks passed, and rejected {len(mutations)} mutated records")
 
 
 def generate_mutations(record: Record) -> Mutations:

@@ -28,6 +28,9 @@ class Effect(StrEnum):
     SILENT_GATEWAY = auto()
     CORE_FAILURE = auto()  # Of the first affected node.
     CORE_REFUSAL = auto()
+    LINK_CUT = auto()
+    ZONE_CUT = auto()
+    PROXY_FAILURE = auto()
 
 
 class Fault(NamedTuple):
@@ -129,7 +132,7 @@ class FaultRecord:
         return [fault for fault in self.faults if set(effects) & set(fault.effects)]
 
     def write_json(self, path: Path) -> None:
-        path.write_text(json.dumps(vars(self)))
+        path.write_text(json.dumps(self, default=vars))
 
 
 @dataclass

@@ -1,11 +1,13 @@
 """The Python client on a thread of its own."""
 
 import asyncio
+import contextlib
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, Self, TypeVar
 
 import sigedge
+from harness.network_namespace import NetworkNamespace
 
 T = TypeVar("T")
 
@@ -13,10 +15,14 @@ T = TypeVar("T")
 class ThreadedClient:
     """The client reads one datagram per loop iteration, too few on the recorder's busy loop."""
 
-    def __init__(self, config: sigedge.Config) -> None:
+    def __init__(self, config: sigedge.Config, namespace: NetworkNamespace | None = None) -> None:
+        def run_loop() -> None:
+            with namespace.enter_thread() if namespace else contextlib.nullcontext():
+                self._loop.run_forever()
+
         self._client = sigedge.Client(config)
         self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread = threading.Thread(target=run_loop, daemon=True)
 
     async def __aenter__(self) -> Self:
         self._thread.start()

@@ -9,7 +9,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 from promise_audit.call_record import (
-    INITIAL_CSEQ, Call, CallRecord, Execution, Outcome, Ringing, Transaction,
+    CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Execution, Outcome, Ringing, Transaction,
 )
 from promise_audit.sip_wire import build_message, get_header, get_header_lines
 
@@ -67,6 +67,7 @@ class ClientTransaction:
     has_response: asyncio.Event = field(default_factory=asyncio.Event)
     is_complete: asyncio.Event = field(default_factory=asyncio.Event)
     status_code: int | None = None
+    reason: str = ""
     ack: bytes = b""
 
 
@@ -111,7 +112,7 @@ class UserAgent:
             await wait_for_event(client.is_complete, RINGING_TIMEOUT_S)
         self._record.transactions.append(Transaction(
             client.dialog.call_id, client.cseq, start_time, time.monotonic(), client.status_code,
-            expected_status,
+            expected_status, client.reason,
         ))
 
     def handle_message(self, message: bytes, send_response: SendBytes) -> None:
@@ -138,6 +139,7 @@ class UserAgent:
             return
         if not client.is_complete.is_set():
             client.status_code = status_code
+            client.reason = get_header(response, "Sigedge-Reason")
             client.is_complete.set()
             if client.cseq.endswith("INVITE"):
                 client.ack = self._build_ack(client, response)
@@ -172,15 +174,16 @@ class UserAgent:
                 invite.is_cancelled.set()
             self._send_response(server, 200 if invite else 481)
         else:
-            self._send_response(server, 200)
+            self._send_response(server, Outcome.ACCEPTED if cseq.endswith("MESSAGE") else 200)
             if cseq.endswith("INVITE"):
                 self._tasks.create_task(self._wait_for_ack(server, call_id, cseq))
 
     async def _ring_and_answer(self, server: ServerTransaction, call: Call) -> None:
         request = server.request
-        # The list ends with the caller's core node, its gateway and the caller.
+        # The list ends with the caller's core node, a phone's gateway and the caller.
         ports = re.findall(r"P [\d.]+:(\d+)", get_header(request, "Via"))
-        self._record.ringings.append(Ringing(call.call_id, time.monotonic(), int(ports[-3])))
+        core_port = int(ports[-2 if call.caller == CARRIER_URI else -3])
+        self._record.ringings.append(Ringing(call.call_id, time.monotonic(), core_port))
         self.dialogs[call.call_id] = Dialog(
             call.call_id, f"{get_header(request, 'To')};tag=callee", get_header(request, "From"),
             get_header(request, "Contact").strip("<>"),

@@ -1,0 +1,268 @@
+"""Each check yields the violations of one promise about cut links, radio gaps or congestion."""
+
+import bisect
+import collections
+import math
+from collections.abc import Callable, Iterator
+
+from promise_audit.call_checks import (
+    MAX_SEND_LAG_S, check_handshakes, check_parties, compute_ring_delays,
+)
+from promise_audit.call_record import CARRIER_URI, Call, Execution, Outcome, Transaction
+from promise_audit.checks import check_exits
+from promise_audit.network_record import AccessRecord, NetworkRecord
+from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
+
+NetworkCheck = Callable[[NetworkRecord], Iterator[str]]
+
+# A call that is placed this long after a link or a gateway has fallen silent must succeed.
+RECOVERY_S = 5
+SILENT_FAULTS = (Effect.ZONE_CUT, Effect.LINK_CUT, Effect.SILENT_GATEWAY)
+# Every other Sigedge-Reason says that the request was not sent.
+UNCERTAIN_REASONS = ("", "timeout", "phone-silent")
+
+# P8, and the constants that docs/protocol.md states for a new flow, route and epoch.
+CONTROL_DATAGRAMS_PER_INTERVAL = 2.5
+CONTROL_BURST = 10
+NEW_FLOW_CREDIT = 16
+NEW_ROUTE_CREDIT = 4
+NEW_EPOCH_CREDIT = 3
+MAX_NOTICES_PER_CAUSE = 5
+# Datagram sizes that follow from the frames of docs/protocol.md.
+UPLINK_ACK_SIZE = 80
+MAX_KEEPALIVE_SIZE = 90
+MTU_PROBE_SIZE = 1200
+MIN_FULL_FRAGMENT_SIZE = 1186
+MAX_NOTICE_SIZE = 300
+STREAM_PREFIX_SIZE = 2
+MAX_REPLY_DELAY_S = 0.5
+
+
+def overlaps_recovery(
+    record: NetworkRecord, start_time: float, end_time: float, *effects: Effect
+) -> bool:
+    return any(
+        start_time < fault.start_time + RECOVERY_S and fault.start_time <= end_time
+        for fault in record.get_faults(*effects)
+    )
+
+
+def overlaps_gap(record: NetworkRecord, call: Call, start_time: float, end_time: float) -> bool:
+    return any(
+        start_time < gap_end and gap_start <= end_time
+        for uri in {call.caller, call.callee} - {CARRIER_URI}
+        for gap_start, gap_end in record.links[uri].gaps
+    )
+
+
+def list_unexcused_failures(record: NetworkRecord) -> list[Transaction]:
+    calls = {call.call_id: call for call in record.calls}
+
+    def is_exempt(entry: Transaction) -> bool:
+        call = calls[entry.call_id]
+        if not entry.cseq.startswith("1 "):  # The call is established.
+            # A zone takes the transactions in progress on its core node with it.
+            return overlaps_recovery(record, entry.start_time, entry.end_time, Effect.ZONE_CUT)
+        interval = call.start_time, entry.end_time
+        return overlaps_recovery(record, *interval, *SILENT_FAULTS) or overlaps_gap(
+            record, call, *interval
+        )
+
+    return [entry for entry in list_failures(record) if not is_exempt(entry)]
+
+
+def list_failures(record: NetworkRecord) -> list[Transaction]:
+    return [item for item in record.transactions if item.status_code != item.expected_status_code]
+
+
+def list_repeated_executions(record: NetworkRecord) -> list[Execution]:
+    first = {(entry.call_id, entry.cseq): entry for entry in reversed(record.executions)}
+    return [entry for entry in record.executions if first[entry.call_id, entry.cseq] is not entry]
+
+
+def list_control_times(link: AccessRecord) -> list[float]:
+    """Return when the phone sent a datagram other than a fragment or an acknowledgement."""
+    times = []
+    previous_sizes: dict[str, int] = collections.defaultdict(int)
+    for packet in link.packets:
+        size = packet.size - packet.is_tcp * STREAM_PREFIX_SIZE
+        if packet.is_downlink or size <= 0:
+            continue
+        # The last fragment of a message can have any size.
+        is_fragment = MIN_FULL_FRAGMENT_SIZE <= previous_sizes[packet.proxy_ip] < MTU_PROBE_SIZE
+        is_fragment &= size > UPLINK_ACK_SIZE
+        previous_sizes[packet.proxy_ip] = size
+        is_small = size <= MAX_KEEPALIVE_SIZE and size != UPLINK_ACK_SIZE and not is_fragment
+        if is_small or size == MTU_PROBE_SIZE:
+            times.append(packet.time)
+    return times
+
+
+def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[float, float, float]:
+    """Return the largest excess over P8's bound in any period, and that period's start and end."""
+    credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
+    for fault in record.get_faults(Effect.ZONE_CUT, Effect.PROXY_FAILURE):
+        credits.append((fault.start_time, NEW_ROUTE_CREDIT))
+        credits.append((fault.end_time, NEW_ROUTE_CREDIT + NEW_EPOCH_CREDIT))
+    times = list_control_times(link)
+    periods = []
+    for index, start_time in enumerate(times):
+        for count in range(1, 2 + int((times[-1] - start_time) / KEEPALIVE_INTERVAL_S)):
+            end_time = start_time + count * KEEPALIVE_INTERVAL_S
+            # An idle phone can learn of a change one interval late.
+            limit = CONTROL_DATAGRAMS_PER_INTERVAL * count + CONTROL_BURST + sum(
+                credit
+                for change_time, credit in credits
+                if start_time - KEEPALIVE_INTERVAL_S <= change_time < end_time
+            )
+            excess = bisect.bisect_left(times, end_time) - index - limit
+            periods.append((excess, start_time, end_time))
+    return max(periods)
+
+
+def count_notices(record: NetworkRecord) -> collections.Counter[tuple[str, str]]:
+    """Count the unprompted datagrams by idle phone and proxy, outside the phone's transactions."""
+    counts: collections.Counter[tuple[str, str]] = collections.Counter()
+    for uri in record.idle_phones:
+        call_ids = {call.call_id for call in record.calls if uri in (call.caller, call.callee)}
+        transactions = [entry for entry in record.transactions if entry.call_id in call_ids]
+        link = record.links[uri]
+        reply_deadlines: dict[str, float] = collections.defaultdict(float)
+        for packet in link.packets:
+            if not packet.is_downlink:
+                reply_deadlines[packet.proxy_ip] = packet.time + link.rtt_s + MAX_REPLY_DELAY_S
+            elif (
+                not packet.is_tcp
+                and packet.size <= MAX_NOTICE_SIZE
+                and packet.time > reply_deadlines[packet.proxy_ip]
+                and not any(item.start_time <= packet.time < item.end_time for item in transactions)
+            ):
+                counts[uri, packet.proxy_ip] += 1
+    return counts
+
+
+def check_calls(record: NetworkRecord) -> Iterator[str]:
+    """No call that is placed from RECOVERY_S after a fault fails, and no established one does."""
+    calls = {call.call_id: call for call in record.calls}
+    for entry in list_unexcused_failures(record):
+        yield f"{entry} of {calls[entry.call_id].caller} to {calls[entry.call_id].callee} failed"
+
+
+def check_ring_delay(record: NetworkRecord) -> Iterator[str]:
+    """P2."""
+    for call, delay_s in compute_ring_delays(record).items():
+        interval = call.start_time, call.start_time + MAX_DELAY_S
+        if (
+            delay_s > MAX_DELAY_S
+            and call.outcome != Outcome.ACCEPTED
+            and not overlaps_recovery(record, *interval, *SILENT_FAULTS)
+            and not overlaps_gap(record, call, *interval)
+        ):
+            yield f"{call} rang after {delay_s:.2f} s, expected at most {MAX_DELAY_S}"
+
+
+def check_phone_executions(record: NetworkRecord) -> Iterator[str]:
+    """P5: an application gets a request at most once, unless its client is 0.2.0 or older."""
+    for entry in list_repeated_executions(record):
+        if entry.receiver not in (CARRIER_URI, *record.released_phones):
+            yield f"{entry} repeats a request"
+
+
+def check_carrier_executions(record: NetworkRecord) -> Iterator[str]:
+    """P5: only a request that a zone's cut has interrupted executes twice behind the core."""
+    start_times = {(entry.call_id, entry.cseq): entry.start_time for entry in record.transactions}
+    for entry in list_repeated_executions(record):
+        if entry.receiver == CARRIER_URI and not any(
+            start_times[entry.call_id, entry.cseq] <= fault.start_time <= entry.time
+            for fault in record.get_faults(Effect.ZONE_CUT)
+        ):
+            yield f"{entry} repeats a request of {start_times[entry.call_id, entry.cseq]}"
+
+
+def check_refusals(record: NetworkRecord) -> Iterator[str]:
+    """P5: a response that says "not sent" is true."""
+    executed = {(entry.call_id, entry.cseq) for entry in record.executions}
+    for entry in record.transactions:
+        if entry.reason not in UNCERTAIN_REASONS and (entry.call_id, entry.cseq) in executed:
+            yield f"{entry} was executed"
+
+
+def check_acknowledgements(record: NetworkRecord) -> Iterator[str]:
+    """P5: an acknowledged message has reached a core node's TCP."""
+    for audit_id in sorted(set(record.acknowledged_ids) - set(record.core_received_ids)):
+        yield f"message {audit_id!r} was acknowledged, but reached no core node"
+
+
+def check_control_rate(record: NetworkRecord) -> Iterator[str]:
+    """P8, for phones."""
+    for uri in record.links.keys() - set(record.released_phones):
+        excess, start_time, end_time = compute_control_excess(record, record.links[uri])
+        if excess > 0:
+            yield f"{uri} exceeded the bound by {excess} from {start_time:.2f} to {end_time:.2f}"
+
+
+def check_notice_count(record: NetworkRecord) -> Iterator[str]:
+    """P8, for proxies. The start and the end of a fault that affects routes are one cause each."""
+    cause_count = 2 * len(record.get_faults(Effect.ZONE_CUT, Effect.PROXY_FAILURE))
+    for (uri, proxy_ip), count in count_notices(record).items():
+        if count > MAX_NOTICES_PER_CAUSE * cause_count:
+            yield f"{proxy_ip} sent {uri} {count} unprompted datagrams for {cause_count} causes"
+
+
+def check_network_coverage(record: NetworkRecord) -> Iterator[str]:
+    """The recorder had enough CPU time, and the other checks have observations to judge."""
+    if (lag_s := max(call.lag_s for call in record.calls)) > MAX_SEND_LAG_S:
+        yield f"invalid run: a call has lag_s={lag_s:.2f}, expected at most {MAX_SEND_LAG_S}"
+    packets = [packet for link in record.links.values() for packet in link.packets]
+    receivers = collections.Counter(entry.receiver for entry in record.executions)
+    for name, count, min_count in (
+        ("calls", len(record.calls), 1000),
+        ("executions at the carrier", receivers[CARRIER_URI], 500),
+        ("acknowledgements", len(record.acknowledged_ids), 2000),
+        ("dropped packets", sum(packet.is_dropped for packet in packets), len(packets) // 125),
+    ):
+        if count < min_count:
+            yield f"the record has {count} {name}, expected at least {min_count}"
+
+
+def format_network_summary(record: NetworkRecord) -> str:
+    failed_ids = {entry.call_id for entry in list_failures(record)}
+    fault_time = record.faults[0].start_time
+    repeats = [entry.receiver == CARRIER_URI for entry in list_repeated_executions(record)]
+    delays = [
+        delay_s
+        for call, delay_s in compute_ring_delays(record).items()
+        if delay_s < math.inf and not overlaps_recovery(
+            record, call.start_time, call.start_time + delay_s, *SILENT_FAULTS
+        )
+    ]
+    figures = {
+        "fault": f"{record.faults[0].description} at {fault_time:.2f}",
+        "recorder's maximum lag in ms": round(1000 * max(call.lag_s for call in record.calls)),
+        "calls": len(record.calls),
+        "failed, including exempt ones": len(failed_ids),
+        "failed without exemption": len({item.call_id for item in list_unexcused_failures(record)}),
+        "longest delay until ringing in ms, outside the recovery": round(1000 * max(delays)),
+        "executed requests": len(record.executions),
+        "repeated at the carrier": repeats.count(True),
+        "repeated at a phone": repeats.count(False),
+        "refused as not sent": sum(
+            entry.reason not in UNCERTAIN_REASONS for entry in record.transactions
+        ),
+        "acknowledgements": len(record.acknowledged_ids),
+        "radio gaps": sum(len(link.gaps) for link in record.links.values()),
+        "smallest margin to P8's bound": -max(
+            compute_control_excess(record, link)[0]
+            for uri, link in record.links.items()
+            if uri not in record.released_phones
+        ),
+        "most unprompted datagrams": max(count_notices(record).values(), default=0),
+    }
+    return "\n".join(f"{name}: {value}" for name, value in figures.items())
+
+
+NETWORK_CHECKS: list[NetworkCheck] = [
+    check_calls, check_ring_delay, check_phone_executions, check_carrier_executions,
+    check_refusals, check_acknowledgements, check_control_rate, check_notice_count,
+    check_parties, check_handshakes, check_exits, check_network_coverage,
+]
