@@ -14,6 +14,7 @@ from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
+from promise_audit.checks import MAX_SEND_LAG_S
 from promise_audit.record import MAX_DELAY_S, Record
 from promise_audit.recorder import LIBRARY_IDENTITY, start_traffic
 
@@ -62,6 +63,7 @@ async def record_upgrade(cluster, agent_addresses, roles):
 
 
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
+@pytest.mark.usefixtures("disable_garbage_collection")
 def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
     assert Path(sigedge.__file__).is_relative_to(RELEASED_TREE)
     cluster = start_cluster(
@@ -75,6 +77,7 @@ def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
         agent_addresses[identity] = cluster.start_agent(identity).address
     record = asyncio.run(record_upgrade(cluster, agent_addresses, order.split("-")))
 
+    assert record.max_send_lag_s <= MAX_SEND_LAG_S, "invalid run: the recorder lacked CPU time"
     send_times = {message.message_id: message.time for message in record.sent_messages}
     delivery_counts = collections.Counter(entry.message_id for entry in record.deliveries)
     assert {key: delivery_counts[key] for key in send_times if delivery_counts[key] != 1} == {}

@@ -103,7 +103,8 @@ def _create_phones(
     traffic: CallTraffic,
 ) -> dict[NetworkPhone, ClientKind]:
     phones = {}
-    variants = itertools.cycle(itertools.product(case.phone_executables, ClientKind))
+    kinds = ClientKind.__members__.values()
+    variants = itertools.cycle(itertools.product(case.phone_executables, kinds))
     for index, (executable, kind) in zip(range(BUSY_PHONE_COUNT + IDLE_PHONE_COUNT), variants):
         uri = f"sip:{kind}{index}@{DOMAIN}"
         party = traffic.add_phone(uri, "udp" if kind == ClientKind.UDP_AGENT else "tcp")

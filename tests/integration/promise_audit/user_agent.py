@@ -26,6 +26,11 @@ def get_branch(message: bytes) -> str:
     return str(re.findall(r"branch=([^;,]+)", get_header(message, "Via"))[0])
 
 
+def get_server_key(request: bytes, cseq: str) -> tuple[str, str, str]:
+    """Two Kamailio nodes give copies of a request the same branch, and differ only in sent-by."""
+    return get_header(request, "Via").partition(";")[0], get_branch(request), cseq
+
+
 def get_status_code(response: bytes) -> int:
     return int(response[8:11])
 
@@ -95,7 +100,7 @@ class UserAgent:
         self._calls = calls
         self._tasks = tasks
         self._clients: dict[tuple[str, str], ClientTransaction] = {}  # By branch and CSeq.
-        self._servers: dict[tuple[str, str], ServerTransaction] = {}
+        self._servers: dict[tuple[str, str, str], ServerTransaction] = {}
         self._ack_events: dict[tuple[str, str], asyncio.Event] = {}  # By Call-ID and CSeq.
 
     async def run_transaction(self, client: ClientTransaction, expected_status: int = 200) -> None:
@@ -117,10 +122,10 @@ class UserAgent:
 
     def handle_message(self, message: bytes, send_response: SendBytes) -> None:
         call_id, cseq = get_header(message, "Call-ID"), get_header(message, "CSeq")
-        key = get_branch(message), cseq
+        key = get_server_key(message, cseq)
         if message.startswith(b"SIP/"):
             # An agent's own CANCEL has the phone's Via, and so has the response.
-            if client := self._clients.get(key):
+            if client := self._clients.get((get_branch(message), cseq)):
                 self._handle_response(client, message)
         elif cseq.endswith("ACK"):
             if event := self._ack_events.get((call_id, cseq)):
@@ -164,7 +169,7 @@ class UserAgent:
         self._record.executions.append(
             Execution(call_id, cseq, time.monotonic(), self.uri, identity)
         )
-        ringing_key = get_branch(server.request), "ringing"
+        ringing_key = get_server_key(server.request, "ringing")
         if cseq == INITIAL_CSEQ:
             self._servers[ringing_key] = server
             self._send_response(server, 180)
