@@ -25,6 +25,7 @@ width, and these rules, which were changed or which Python varies:
 | A round probes the unused routes before an active one | The second active route is never probed |
 
 The integration tests passed at once, although the first version never sent a second copy: no test of them times a
-takeover below one retransmission. The unit tests in `clients/python/tests/test_paths.py` found that.
+takeover below one retransmission. The unit tests in `clients/python/tests/test_paths.py` found that. The test with a
+130 s outage found that a flow which recovered between two admission checks was still replaced.
 
 The dissector shows only cleartext, and the extension is all inside the ciphertext, so it did not change.

@@ -200,6 +200,9 @@ class Client:
     async def _open_flow_with_retries(self) -> None:
         backoff_s = INITIAL_RETRY_DELAY_S
         for attempt_number in itertools.count():
+            # A silent flow may have recovered since the previous attempt.
+            if self._flows and not self._flows[0].needs_handshake():
+                return
             addresses = self.route_addresses
             if addresses and attempt_number % 2:
                 address = addresses[attempt_number // 2 % len(addresses)]
@@ -221,8 +224,7 @@ class Client:
     async def _renew_flows(self) -> None:
         while True:
             await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-            if not self._flows or self._flows[0].needs_handshake():
-                await self._open_flow_with_retries()
+            await self._open_flow_with_retries()
 
     async def _retire_flows(self) -> None:
         while True:
