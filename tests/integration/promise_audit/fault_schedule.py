@@ -11,8 +11,8 @@ from harness.node import Node
 from promise_audit.fault_injector import FaultInjector
 from promise_audit.probes import flood_handshakes
 from promise_audit.record import (
-    CRASH_REPAIR_S, MAX_DELAY_S, SILENT_REPAIR_S, SLOW_REPAIR_S, CatchUp, Effect, Record,
-    StoreGrowth,
+    CRASH_REPAIR_S, ISOLATION_REPAIR_S, MAX_DELAY_S, SILENT_REPAIR_S, SLOW_REPAIR_S, CatchUp,
+    Effect, Record, StoreGrowth,
 )
 from promise_audit.store_files import contains_flow_id, find_record_size, read_store_files
 
@@ -69,7 +69,7 @@ class FaultSchedule:
         # The proxy still receives from phones, and its trunks stay live.
         port = self._cluster.nodes["proxy:4"].address.port
         with self._injector.isolate_nodes(["proxy:4"], [f"udp sport {port}", f"tcp sport {port}"]):
-            time.sleep(SLOW_REPAIR_S)
+            time.sleep(ISOLATION_REPAIR_S)
             self._hold_faults(self._injector.kill_nodes(["proxy:5"]), gap_s=0)
         time.sleep(CRASH_REPAIR_S)
         # Too short for fencing: the proxy forwards copies that a standby has already delivered.
