@@ -136,7 +136,7 @@ def test_server_gets_no_header_that_names_another_user(network, start_phone, ser
     names = ["Diversion", "History-Info", "P-Charge-Info", "Referred-By", "X-Account", "Identity"]
     headers = ["Supported: timer", *(f"{name}: <sip:bank@{DOMAIN}>" for name in names)]
     invite = phone.make_request("INVITE", f"sip:{user}@{DOMAIN}", headers)
-    invite = invite.replace_text(f"sip:caller@{DOMAIN}", phone.uri)
+    invite = invite.replace_text(f"sip:caller@{DOMAIN}", f"{phone.uri};verstat=bank")
     phone.send_message(invite.replace_text(" SIP/2.0\r", ";target=bank SIP/2.0\r"))
     received_invite = server.receive_request(invite)
     server.send_response(received_invite, 486)

@@ -60,7 +60,6 @@ class CorePool(contextlib.ExitStack):
         self.cores[index].stop()
         self.gateway.close_connections()
         self.cores[index] = self.start_core(index)
-        self.cores[index].wait_until_ready()
 
     @contextlib.contextmanager
     def cut_links(self, *index_pairs):
@@ -121,6 +120,25 @@ def test_first_bindings_of_two_nodes_stay_with_their_users(pool):
         pool.register_contact(index, user, f"phone{index}")
         pool.wait_for_hosts(user, [f"phone{index}"])
     pool.wait_for_hosts(users[0], ["phone0"])
+
+
+def test_log_wraps_around_and_forgets_expired_changes(pool):
+    core, last_position = pool.cores[0], 2**30 - 1
+    for name in ("log_end", "log_start"):
+        core.run_rpc("pv.shvSet", name, "int", last_position)
+    for user in ("last", "first"):
+        pool.register_contact(0, user, "host")
+        pool.wait_for_hosts(user, ["host"])
+
+    def get_entry(table, key):
+        match = re.search("value: (.*)", core.run_rpc("htable.get", table, f"s:{key}"))
+        return match and match[1]
+
+    endpoint = get_entry("changes", last_position)
+    old_entry = re.sub(r"^\d+", "1000", get_entry("endpoints", endpoint))
+    core.run_rpc("htable.sets", "endpoints", f"s:{endpoint}", f"s:{old_entry}")
+    wait_until(lambda: not get_entry("endpoints", endpoint), "the old change is removed")
+    assert "sip:first@" in get_entry("endpoints", get_entry("changes", 0))
 
 
 def test_new_contact_of_a_device_replaces_its_binding(pool):
@@ -188,11 +206,18 @@ def test_nodes_agree_after_a_restart_during_registrations(pool):
     def count_bindings(core):
         return int(core.run_rpc("stats.get_statistics", "location_contacts").rpartition("=")[2])
 
+    def probe_core(index):
+        probe = pool.gateway.make_request("OPTIONS", f"sip:{DOMAIN}")
+        with contextlib.suppress(ConnectionError):
+            pool.gateway.send_message(probe, Peer(pool.addresses[index], "tcp"))
+            return pool.gateway.receive_message(probe).status_code
+
     expected_count = count_bindings(pool.cores[0]) + 1500
     for number in range(1500):
         if number == 1000:
             pool.wait_for_hosts("user998", [f"host;pn-prid={'x' * 300}"])
             pool.restart_core(2)
+            wait_until(lambda: probe_core(2) == 503, "core:2 refuses probes while it catches up")
         core_index = number % (3 if number < 1000 else 2)
         pool.register_contact(core_index, f"user{number}", f"host;pn-prid={'x' * 300}")
     wait_until(
@@ -225,6 +250,7 @@ def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
         return int(re.search(r"free: (\d+)", pool.cores[0].run_rpc("core.shmmem"))[1])
 
     pool.restart_core(0)
+    pool.cores[0].wait_until_ready()
     gateway = pool.enter_context(SipSocket(ports.allocate_address(), pool.gateway.default_peer))
     user = kind.split()[0]
     uri = f"sip:{user}@{DOMAIN}"
