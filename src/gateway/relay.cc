@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include <span>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -67,36 +66,6 @@ Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const En
   state.pending_bytes += size;
   EndpointLocator::expedite_search(state);
   return sender_.send_message(now, endpoint, std::move(message), options);
-}
-
-void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
-  for (const ProxyId proxy_id : receiver_.confirm_delivery(key)) {
-    send_frame(key.peer, proxy_id, AckFrame{key.id});
-  }
-}
-
-std::optional<GatewayId> Relay::find_detour(ProxyId proxy_id, const EndpointId& endpoint,
-                                            CoreNodeId node) const {
-  const std::optional<GatewayId> gateway_id = trunks_.find_detour(proxy_id, endpoint, node);
-  return gateway_id == make_gateway_id(status_.worker.process_id) ? std::nullopt : gateway_id;
-}
-
-void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
-  ++statistics_.detoured_message_count;
-  const auto count = static_cast<std::uint8_t>((message.content.size() - 1) / kFragmentSize + 1);
-  for (std::uint8_t index = 0; index < count; ++index) {
-    const ByteView remainder = message.content.subspan(index * kFragmentSize);
-    ByteArray<kMaxDownlinkFramesSize> buffer;
-    ByteWriter encoded(buffer);
-    write_frame(encoded, FragmentFrame{message.key.id, message.key.deadline, index, count,
-                                       remainder.first(std::min(remainder.size(), kFragmentSize))});
-    trunks_.send_message(
-        message.proxy_id, message.key.peer,
-        DetouredFrame{detour,
-                      {message.key.peer, message.identity, encoded.get_written(),
-                       message.flow_created_at, message.phone_address, message.certificate_tag}},
-        hash_identity(message.identity));
-  }
 }
 
 void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
@@ -344,83 +313,6 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
     if (rtt) locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);
-  }
-}
-
-// A proxy that lacks a trunk may have selected another gateway than the phone's other proxy does
-// for the other copy. The proxy with more trunks then selects for both
-// (journal/0153-one-cut-trunk.md).
-bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
-                         const FragmentFrame& fragment) {
-  const EndpointId& endpoint = relayed.endpoint;
-  if (relayed.is_named || !trunks_.lacks_gateways(trunk_id) || !trunks_.has_standby() ||
-      receiver_.is_complete({endpoint, fragment.message_id, fragment.deadline})) {
-    return false;
-  }
-  const ProxyIdList proxies =
-      locator_.list_candidates(endpoint, locator_.get_state(now_, endpoint));
-  for (const ProxyId proxy_id :
-       std::span(proxies).first(std::min<std::size_t>(proxies.size(), 2))) {
-    if (!trunks_.reaches_more_gateways(now_, proxy_id, endpoint, trunk_id)) continue;
-    trunks_.send_message(proxy_id, endpoint, RedirectedFrame{relayed},
-                         hash_identity(relayed.identity));
-    ++statistics_.redirected_fragment_count;
-    return true;
-  }
-  return false;
-}
-
-// Once two proxies have diverted the last fragment, the named gateway can complete neither copy. A
-// phone that names none shows by a retransmission that no other gateway has acknowledged it.
-bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
-                                    const FragmentFrame& fragment) {
-  ++statistics_.diverted_fragment_count;
-  if (fragment.index + 1 != fragment.count ||
-      receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
-    return true;
-  }
-  const PeerMessageId id{relayed.endpoint, fragment.message_id};
-  if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
-    return *first_proxy_id != proxy_id || !relayed.is_named;
-  }
-  diversions_.set_value(id, proxy_id);
-  return false;
-}
-
-void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
-                            const FragmentFrame& fragment) {
-  const RelayedFrame& relayed = *find_relayed_frame(message);
-  const bool is_diverted = std::holds_alternative<DivertedFrame>(message);
-  if (is_diverted && !admit_diverted_fragment(proxy_id, relayed, fragment)) return;
-  const ClusterTime cluster_time = clock_.get_time(now_);
-  const FragmentResult result = receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id,
-                                                           fragment, relayed.identity);
-  // The phone would send the missing fragments without the other copy that a diversion needs.
-  if (result.ack && (result.ack->missing_fragments == 0 || !is_diverted || !relayed.is_named)) {
-    send_frame(relayed.endpoint, proxy_id, *result.ack);
-  }
-  const auto* detoured = std::get_if<DetouredFrame>(&message);
-  switch (result.status) {
-    case FragmentResult::Status::kComplete:
-      output_.deliver_message(
-          {{relayed.endpoint, fragment.message_id, fragment.deadline},
-           relayed.identity,
-           result.get_message(),
-           fragment.deadline - cluster_time,
-           relayed.flow_created_at,
-           relayed.phone_address,
-           relayed.certificate_tag,
-           proxy_id,
-           detoured != nullptr ? std::optional(detoured->detour) : std::nullopt});
-      break;
-    case FragmentResult::Status::kDuplicate:
-      ++statistics_.duplicate_fragment_count;
-      break;
-    case FragmentResult::Status::kRejected:
-      ++statistics_.rejected_fragment_count;
-      break;
-    case FragmentResult::Status::kIncomplete:
-      break;
   }
 }
 

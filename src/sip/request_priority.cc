@@ -7,7 +7,8 @@ namespace {
 
 bool is_emergency_request(const Message& request) {
   constexpr std::string_view kServicePrefix = "urn:service:sos";
-  const std::string_view user = parse_uri(request.request_uri).value_or(Uri{}).user;
+  std::string_view user = request.request_uri.substr(request.request_uri.find(':') + 1);
+  user = user.substr(0, user.find_first_of("@;"));
   return user == "112" || user == "911" ||
          is_equal_ignoring_case(request.request_uri.substr(0, kServicePrefix.size()),
                                 kServicePrefix);

@@ -14,7 +14,8 @@ foreach(name ${entries})
   add_test(NAME ${name}_test COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endforeach()
 
-# These tests run both ends of a flow.
+# These tests run both ends of a flow or a trunk.
+target_link_libraries(gateway_test PRIVATE sigedge_proxy)
 target_link_libraries(load_test PRIVATE sigedge_proxy)
 if(TARGET proxy_test)
   target_link_libraries(proxy_test PRIVATE sigedge_client sigedge_cluster)

@@ -255,6 +255,51 @@ TEST_F(RelayTest, RetransmitsAtMostFirstMessageAtAnyRoundTripTime) {
   }
 }
 
+TEST_F(RelayTest, KeepsBothCopiesAfterTimeoutsThatPrecedeTheFirstRoundTripSample) {
+  start_proxies(3);
+  for (const std::size_t paused_index : {0, 1, 2}) {
+    Phone& phone = add_phone(std::to_string(paused_index));
+    phone.rtt = 700ms;
+    for (int count = 0; count < 3; ++count) start_call(phone);
+    advance_time(550ms);
+    Proxy& proxy = proxies_[placement_.rank_proxies(phone.endpoint, 3)[paused_index]];
+    proxy.is_paused = true;
+    EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
+    proxy.is_paused = false;
+    advance_time(1s);
+  }
+}
+
+TEST_F(RelayTest, PrefersBusyProxyToOneThatMissedHeartbeat) {
+  start_proxies(2);
+  const Phone& phone = add_phone("alice");
+  proxies_[phone.holders[0]].is_paused = true;
+  proxies_[phone.holders[1]].is_busy = true;
+  advance_time(900ms);
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
+}
+
+TEST_F(RelayTest, DeliversDivertedMessageOnlyAfterItsSecondCopy) {
+  start_proxies(2);
+  const Phone& phone = add_phone("alice");
+  const auto divert_fragment = [&](std::uint64_t number, std::size_t holder_index, bool is_named) {
+    Bytes encoding;
+    ByteWriter writer(encoding);
+    write_frame(writer, make_fragment(number));
+    send_to_relay(
+        phone.holders[holder_index],
+        DivertedFrame{{.endpoint = phone.endpoint, .frame = encoding, .is_named = is_named}});
+    return std::exchange(delivery_count_, 0);
+  };
+  EXPECT_EQ(divert_fragment(1, 0, /*is_named=*/true), 0);
+  EXPECT_EQ(divert_fragment(1, 0, /*is_named=*/true), 0);
+  EXPECT_EQ(divert_fragment(1, 1, /*is_named=*/true), 1);
+  EXPECT_EQ(divert_fragment(1, 1, /*is_named=*/true), 0);
+
+  EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 0);
+  EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 1);
+}
+
 TEST_F(RelayTest, ReportsClosedFlowAtOnceAfterProxyRestart) {
   start_proxies(30);
   Phone& phone = add_phone("alice");
@@ -365,7 +410,7 @@ TEST_F(RelayTest, RedirectsCopyFromProxyThatLacksTrunkWhileOtherProxyIsAlive) {
   EXPECT_EQ(delivery_count_, 1);
 }
 
-TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringLastingSaturation) {
+TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringOverload) {
   start_proxies(2);
   const Phone& phone = add_phone("alice");
   const auto makes_second_copy = [&] {

@@ -71,6 +71,22 @@ TEST(TrunkFormatTest, EncodesQueriesAndReports) {
                    "01 0000000000000001 0000000000000002");
 }
 
+TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
+  expect_encodings(
+      GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}, "a", {CoreNodeId{5}, CoreNodeId{6}}, 3}, "12",
+      "92 0013 08 01 61 0c 02 0003 09 04 00000005 09 04 00000006",
+      "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
+  const RelayedFrame named{.endpoint = kTrunkEndpoint, .frame = kTrunkFrame, .is_named = true};
+  expect_encodings(DivertedFrame{named}, "", "98 0002 0a 00", "E 00 f1f2");
+  expect_encodings(RelayedFrame{.endpoint = kTrunkEndpoint, .needs_live_path = true}, "13",
+                   "93 0002 0b 00", "E 00");
+  const Detour detour{GatewayId{1}, CoreNodeId{2}};
+  expect_encodings(DetourReport{{detour}}, "", "19", "00000001 00000002");
+  expect_encodings(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "", "1a",
+                   "00000001 00000002 E 00 f1f2");
+  expect_encodings(DelayProbe{9, 16, true, 50}, "", "1b", "00000009 10 01 32");
+}
+
 TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {
   const Bytes encoding = parse_trunk_hex("93 000f 7f 02 aaaa 03 09 0000000000000102 bb E 00 f1f2");
   EXPECT_EQ(encode_for_version(decode_trunk_message(encoding).value(), TrunkVersion::kVersion2),

@@ -59,5 +59,156 @@ TEST_F(GatewayTrunksTest, ReportsLiveTrunkCountAtOnce) {
   EXPECT_EQ(reported_counts_.at(0), 3);
 }
 
+// Zones "0" to "2" each have one proxy, and one gateway whose trunk has the zone's number.
+class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
+ protected:
+  static constexpr CoreNodeId kNode{7};
+
+  ZonedGatewayTrunksTest() {
+    std::vector<ProxyMember> members;
+    trunks_.set_expected_count(3);
+    for (TrunkId id = 0; id < 3; ++id) {
+      const std::string zone = std::to_string(id);
+      members.push_back({.name = zone, .zone = zone, .addresses = {SocketAddress{}}});
+      statuses_.push_back({id, {}, ClusterTime(1h), {id + 1}, zone, {kNode}, 3});
+      trunks_.add_trunk({}, id, {.worker_count = 1});
+      trunks_.update_status({}, id, statuses_[id]);
+    }
+    const auto planner = std::make_shared<RoutePlanner>(members);
+    trunks_.set_route_planner(planner);
+    for (const auto& entry : planner->plan_routes(endpoint_, {}).entries) {
+      zones_.push_back(std::stoi(planner->get_members().at(entry.proxy_id).zone));
+    }
+  }
+
+  bool send_trunk_message(TrunkId trunk_id, ByteView bytes) override {
+    const TrunkMessage message = decode_trunk_message(bytes).value();
+    if (const auto* report = std::get_if<DetourReport>(&message)) detours_ = report->detours;
+    if (const auto* probe = std::get_if<DelayProbe>(&message)) latest_probe_ = *probe;
+    if (find_relayed_frame(message) != nullptr) {
+      fragment_trunk_id_ = trunk_id;
+      is_diverted_ = std::holds_alternative<DivertedFrame>(message);
+    }
+    return true;
+  }
+  void close_trunk(TrunkId /*trunk_id*/) override {}
+
+  FragmentRelay relay_fragment(std::optional<GatewayNameFrame> name, Duration time = {},
+                               std::string_view identity = "alice") {
+    fragment_trunk_id_.reset();
+    return trunks_.relay_fragment(MonotonicTime(1h + time), {endpoint_, identity},
+                                  {.message_id = {1, ++message_count_}, .count = 1},
+                                  name ? &*name : nullptr);
+  }
+
+  [[nodiscard]] GatewayNameFrame make_name(std::uint8_t quorum,
+                                           MessagePriority priority = {}) const {
+    return {make_gateway_id(zones_[2] + 1), quorum, false, priority};
+  }
+
+  const EndpointId endpoint_ = make_endpoint_id("alice", {});
+  std::vector<TrunkId> zones_;  // Of the endpoint's routes.
+  std::vector<GatewayStatus> statuses_;
+  std::uint64_t message_count_ = 0;
+  std::optional<TrunkId> fragment_trunk_id_;
+  bool is_diverted_ = false;
+  std::vector<Detour> detours_;
+  DelayProbe latest_probe_;
+  GatewayTrunks trunks_{*this};
+};
+
+TEST_F(ZonedGatewayTrunksTest, OffersGatewayOutsideTheZonesOfBothRoutesFirst) {
+  EXPECT_EQ(trunks_.make_offer(endpoint_).gateway_ids[0], make_name(2).gateway_id);
+  EXPECT_FALSE(relay_fragment(make_name(2)).needs_offer);
+  EXPECT_EQ(fragment_trunk_id_, zones_[2]);
+  EXPECT_FALSE(is_diverted_);
+}
+
+TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
+  trunks_.remove_trunk(zones_[2]);
+  EXPECT_TRUE(relay_fragment(make_name(2)).needs_offer);
+  EXPECT_TRUE(is_diverted_);
+  EXPECT_EQ(make_gateway_id(fragment_trunk_id_.value() + 1),
+            trunks_.make_offer(endpoint_).gateway_ids[0]);
+  relay_fragment(make_name(1));
+  EXPECT_FALSE(is_diverted_);
+  EXPECT_EQ(relay_fragment(make_name(0)).drop_reason, DropReason::kNoGateway);
+  EXPECT_FALSE(fragment_trunk_id_);
+}
+
+TEST_F(ZonedGatewayTrunksTest, MinorityDivertsEveryCopyThatDoesNotNameItsGateway) {
+  trunks_.remove_trunk(zones_[1]);
+  trunks_.remove_trunk(zones_[2]);
+  EXPECT_FALSE(trunks_.make_offer(endpoint_).is_minority);
+  statuses_[zones_[0]].proxy_zone_count = 1;
+  trunks_.update_status({}, zones_[0], statuses_[zones_[0]]);
+  const GatewayOfferFrame offer = trunks_.make_offer(endpoint_);
+  EXPECT_TRUE(offer.is_minority);
+
+  for (const auto& name : {std::optional(make_name(1)), std::optional<GatewayNameFrame>()}) {
+    relay_fragment(name);
+    EXPECT_TRUE(is_diverted_);
+    relay_fragment(GatewayNameFrame{offer.gateway_ids[0], 1});
+    EXPECT_FALSE(is_diverted_);
+  }
+}
+
+TEST_F(ZonedGatewayTrunksTest, ReportsDetourOnlyThroughGatewayThatAnswersHeartbeats) {
+  for (const TrunkId id : {0, 1}) {
+    statuses_[id].core_nodes.clear();
+    trunks_.update_status({}, id, statuses_[id]);
+  }
+  trunks_.handle_tick({}, {.worker_count = 1});
+  EXPECT_EQ(detours_, (std::vector<Detour>{{make_gateway_id(3), kNode}}));
+  trunks_.handle_tick(MonotonicTime(1s), {.worker_count = 1});
+  EXPECT_TRUE(detours_.empty());
+}
+
+TEST_F(ZonedGatewayTrunksTest, RefusesByPriorityOnceGatewayReportsOverload) {
+  using enum MessagePriority;
+  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
+  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 60ms).drop_reason);
+
+  trunks_.handle_probe_reply(zones_[2], {.number = 1, .is_overloaded = true});
+  EXPECT_TRUE(relay_fragment(make_name(2, kNewCall), 60ms).needs_refusal);
+  EXPECT_FALSE(fragment_trunk_id_);
+  EXPECT_FALSE(relay_fragment(make_name(2, kNewRequest), 60ms).drop_reason);
+  EXPECT_TRUE(relay_fragment(make_name(2, kNewRequest), 200ms).needs_refusal);
+  EXPECT_FALSE(relay_fragment(make_name(2, kNormal), 200ms).drop_reason);
+
+  trunks_.handle_probe_reply(zones_[2], {.number = latest_probe_.number, .is_overloaded = true});
+  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 200ms).drop_reason);
+}
+
+TEST_F(ZonedGatewayTrunksTest, RefusesHeavyIdentityBeforeOthers) {
+  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
+  trunks_.handle_probe_reply(zones_[2], {.number = 1, .is_overloaded = true});
+  const auto count_refusals = [&](int identity_count) {
+    int count = 0;
+    for (int index = 0; index < 1000; ++index) {
+      const std::string identity = std::to_string(identity_count + index % identity_count);
+      if (relay_fragment(make_name(2, MessagePriority::kNewCall), 30ms, identity).needs_refusal) {
+        ++count;
+      }
+    }
+    return count;
+  };
+  EXPECT_EQ(count_refusals(1000), 0);
+  EXPECT_GE(count_refusals(1), 900);
+}
+
+TEST_F(ZonedGatewayTrunksTest, ShedsTwiceAsManyCallsAsOtherRequests) {
+  using enum MessagePriority;
+  trunks_.handle_probe_reply(zones_[2], {.is_overloaded = true, .shed_percent = 30});
+  for (const auto& [priority, expected_count] :
+       {std::pair(kNormal, 0), {kNewRequest, 300}, {kNewCall, 600}}) {
+    int count = 0;
+    for (int index = 0; index < 1000; ++index) {
+      if (relay_fragment(make_name(2, priority)).drop_reason) ++count;
+    }
+    EXPECT_NEAR(count, expected_count, 0.1 * expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace sigedge::proxy

@@ -1,0 +1,55 @@
+#include "gateway/overload_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace sigedge::gateway {
+namespace {
+
+using enum OverloadLevel;
+
+class GatewayOverloadMonitorTest : public testing::Test {
+ protected:
+  // Each batch has 100 messages. Returns the level at the end.
+  OverloadLevel run_batches(Duration duration, Duration batch_duration,
+                            std::size_t refusal_count = 0) {
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      for (int count = 0; count < 100; ++count) monitor_.record_core_message(now_, {}, 100);
+      monitor_.count_refusals(refusal_count);
+      monitor_.finish_batch(now_ += batch_duration);
+    }
+    return monitor_.get_level();
+  }
+
+  MonotonicTime now_{1h};
+  OverloadMonitor monitor_;
+};
+
+TEST_F(GatewayOverloadMonitorTest, ShedsOnlySecondCopiesInBurst) {
+  EXPECT_EQ(run_batches(100ms, 50ms), kNone);
+  EXPECT_EQ(run_batches(200ms, 50ms), kSecondCopies);
+  EXPECT_EQ(run_batches(3500ms, 50ms), kSecondCopies);
+  EXPECT_EQ(run_batches(300ms, 10ms), kNone);
+  EXPECT_EQ(run_batches(3500ms, 50ms), kSecondCopies);
+}
+
+TEST_F(GatewayOverloadMonitorTest, RefusesNothingAfterPause) {
+  EXPECT_LT(run_batches(20s, 20s), kMessages);
+}
+
+TEST_F(GatewayOverloadMonitorTest, KeepsAdmissionWhileItRefusesOverFivePercent) {
+  EXPECT_EQ(run_batches(4500ms, 50ms), kMessages);
+  EXPECT_EQ(run_batches(5s, 10ms, 10), kMessages);
+  EXPECT_EQ(run_batches(2s, 10ms, 2), kNone);
+}
+
+TEST_F(GatewayOverloadMonitorTest, ShedsPhonesRequestsWhileCoreHasQueue) {
+  run_batches(5s, 50ms, 50);
+  EXPECT_EQ(monitor_.get_shed_percent(), 0);
+  run_batches(1s, 200ms, 50);
+  EXPECT_EQ(monitor_.get_shed_percent(), 100);
+  run_batches(1s, 50ms, 50);
+  EXPECT_NEAR(monitor_.get_shed_percent(), 80, 1);
+}
+
+}  // namespace
+}  // namespace sigedge::gateway
