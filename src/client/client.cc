@@ -229,8 +229,10 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
   FragmentResult result =
       receiver_.receive_fragment(cluster_time, kGatewayPeer, proxy_id, fragment);
   if (result.status == FragmentResult::Status::kComplete) {
+    const MessageKey key{kGatewayPeer, fragment.message_id, fragment.deadline};
+    if (!output_.can_accept_message(result.get_message())) return receiver_.cancel_delivery(key);
     output_.deliver_message(result.get_message());
-    receiver_.confirm_delivery({kGatewayPeer, fragment.message_id, fragment.deadline});
+    receiver_.confirm_delivery(key);
     result.ack = AckFrame{fragment.message_id};
   }
   if (result.ack) flow.send_ack(proxy_id, *result.ack);

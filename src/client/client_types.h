@@ -67,6 +67,8 @@ class ClientOutput {
   // Must lead to one call of handle_handshake_success(), handle_handshake_failure() or
   // handle_admission().
   virtual void start_handshake(const HandshakeRequest& request) = 0;
+  // If not, the message is neither delivered nor acknowledged (P5).
+  virtual bool can_accept_message(ByteView /*message*/) { return true; }
   // The message is acknowledged to the gateway after this call.
   virtual void deliver_message(ByteView message) = 0;
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome) = 0;

@@ -98,6 +98,9 @@ class Session final : private ClientOutput {
                      ByteView datagram) override;
   void replace_udp_sockets() override { driver_events_.emplace_back(ReplaceUdpSockets{}); }
   void start_handshake(const HandshakeRequest& request) override;
+  bool can_accept_message(ByteView message) override {
+    return request_filter_.can_accept_message(now_, to_string_view(message));
+  }
   void deliver_message(ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 

@@ -47,6 +47,11 @@ Bytes copy_response(const Message& response, const Message& request) {
 
 }  // namespace
 
+bool RequestFilter::can_accept_message(MonotonicTime now, std::string_view text) {
+  remove_expired_records(now);
+  return !is_reserve_exhausted() || !parse_message(text).is_request();
+}
+
 RequestFilter::Verdict RequestFilter::receive_message(MonotonicTime now, const Message& message) {
   if (!message.is_valid() || !message.is_request()) return {.is_delivered = true};
   remove_expired_records(now);

@@ -28,6 +28,8 @@ class RequestFilter {
   // New requests are refused while the table holds `capacity` bytes.
   explicit RequestFilter(std::size_t capacity = std::size_t{64} << 20) : capacity_(capacity) {}
 
+  // Returns false for a request that there is no room to remember, even as refused.
+  bool can_accept_message(MonotonicTime now, std::string_view text);
   // Takes a message from the flow. Anything but a well-formed request is delivered.
   Verdict receive_message(MonotonicTime now, const Message& message);
   // Takes a message of the application. Returns further responses to send on the flow.

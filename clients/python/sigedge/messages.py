@@ -241,7 +241,10 @@ class MessageReceiver:
     def __init__(
         self, clock: ClusterClock, accept_message: Callable[[bytes], bool] = lambda _: True
     ) -> None:
-        """A message for which `accept_message` returns False is acknowledged, but not queued."""
+        """A message for which `accept_message` returns False is acknowledged, but not queued.
+
+        If it raises BufferError, the message is not acknowledged either.
+        """
         self.dropped_fragment_count = 0
         self._accept_message = accept_message
         self._clock = clock
@@ -291,9 +294,12 @@ class MessageReceiver:
             return Ack(message_id, missing_bitmap) if is_last else None
 
         del self._incomplete_messages[message_id]
+        try:
+            if self._accept_message(content := b"".join(chunks)):
+                self.queue_message(content)
+        except BufferError:
+            return None
         self._delivered_ids.add(message_id)
-        if self._accept_message(content := b"".join(chunks)):
-            self.queue_message(content)
         return Ack(message_id, 0)
 
     def _is_acceptable(self, fragment: Fragment, now: int) -> bool:

@@ -80,7 +80,7 @@ class RequestFilter:
         # A reserve holds refusals, and the requests that end or confirm a call. A refusal without a
         # record would be untrue if a later copy were delivered.
         if self._size >= self._capacity * 3 // 2:
-            return Verdict()
+            raise BufferError(f"the request table has {self._size} bytes, and no reserve is left")
         record = self._add_record(now, key, request)
         if request.method in ("ACK", "CANCEL") or self._admit_branch(now, key, request, record):
             return Verdict(is_delivered=True)

@@ -137,6 +137,13 @@ TEST_F(RequestFilterTest, NeverDeliversARequestThatItHasRefused) {
   EXPECT_EQ(fill_table(), request_count);
 }
 
+TEST_F(RequestFilterTest, AcceptsOnlyResponsesWhileItsReserveIsExhausted) {
+  for (int number = 0; number < 1000; ++number) receive_message(change_call_id(bye, number));
+  EXPECT_FALSE(filter.can_accept_message(now, text_message));
+  EXPECT_TRUE(filter.can_accept_message(now, make_answer(text_message, 200)));
+  EXPECT_TRUE(filter.can_accept_message(now + 2min, text_message));
+}
+
 TEST_F(RequestFilterTest, DiscardsWhatItCannotRemember) {
   for (int number = 0; number < 1000; ++number) receive_message(change_call_id(bye, number));
   for (const std::string& request : {text_message, ack, bye}) {
