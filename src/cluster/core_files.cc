@@ -72,7 +72,7 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
                         (get_core_directory(plan, core_index) / kDispatcherListName).string());
   }
   const std::vector<std::string> peer_addresses = list_peer_addresses(plan, address);
-  text += fmt::format("#!subst \"!PEER_ADDRESSES!{}!g\"\n", fmt::join(peer_addresses, " "));
+  text += fmt::format("#!subst \"!PEER_ADDRESSES!{}!g\"\n", fmt::join(peer_addresses, "|"));
   for (const std::string& peer_address : peer_addresses) {
     text += fmt::format("alias={}\n", peer_address);
   }

@@ -265,7 +265,12 @@ def test_mutated_message_affects_no_other(network, start_phone, is_from_phone, k
         for server in (carrier, network.voicemail):
             for message in receive_pending_messages(server):
                 check_message(server, message)
+    phone.contact = "Contact: <sip:last@host>"
+    phone.register_contact()
     for core, log_size in zip(network.cores, log_sizes):
-        core.check_running()
+        wait_until(
+            lambda: "sip:last@" in core.run_rpc("ul.lookup", "location", phone.uri[4:]),
+            "the nodes still replicate",
+        )
         # Kamailio logs a server's malformed first headers before the script runs.
         assert not is_from_phone or "forged log line" not in core.read_log()[log_size:]

@@ -227,6 +227,14 @@ def test_nodes_agree_after_a_restart_during_registrations(pool):
     )
 
 
+def test_unmatched_cancel_reaches_every_other_node_whatever_its_probes_show(pool):
+    pool.cores[0].run_rpc("dispatcher.set_state", "ip", 3, "all")
+    headers = [f"P-Asserted-Identity: <sip:caller@{DOMAIN}>"]
+    pool.gateway.send_message(pool.gateway.make_request("CANCEL", headers=headers))
+    for core in pool.cores[1:]:
+        wait_until(lambda: core.count_requests("CANCEL") == 1, "each node has a copy", timeout_s=5)
+
+
 def test_refusal_is_not_final_while_another_gateway_has_a_copy(pool):
     uri = f"sip:caller@{DOMAIN}"
     pool.register_contact(0, "caller", "host")
