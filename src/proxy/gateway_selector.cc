@@ -52,12 +52,12 @@ std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& e
                                                              GatewayId name) const {
   Candidates candidates = list_candidates(endpoint, deadline);
   if (candidates.empty()) return std::nullopt;
-  for (const Candidate& candidate : candidates) {
-    if (const GatewayChoice choice = candidate.make_choice(); choice.gateway_id == name) {
-      return choice;
-    }
-  }
   sort_for_offer(endpoint, candidates);
+  for (const Candidate& candidate : candidates) {
+    GatewayChoice choice = candidate.make_choice();
+    choice.is_first_offer = &candidate == &candidates.front();
+    if (choice.gateway_id == name) return choice;
+  }
   return candidates.front().make_choice();
 }
 

@@ -18,6 +18,7 @@ struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
   bool is_recent = false;  // It knows DivertedFrame and DelayProbe, unlike release 0.2.0.
+  bool is_first_offer = true;
 };
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live

@@ -115,7 +115,8 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   const bool lacks_named_gateway =
       relayed.is_named && (!choice || choice->gateway_id != name->gateway_id);
   const bool is_last_fragment = fragment.index + 1 == fragment.count;
-  FragmentRelay result{.needs_offer = lacks_named_gateway && is_last_fragment};
+  FragmentRelay result{.needs_offer = is_last_fragment &&
+                                      (lacks_named_gateway || (choice && !choice->is_first_offer))};
   if (!is_serving_ || !choice || (lacks_named_gateway && name->diversion_quorum == 0)) {
     result.drop_reason = DropReason::kNoGateway;
     return result;

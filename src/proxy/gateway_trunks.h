@@ -14,7 +14,7 @@ namespace sigedge::proxy {
 
 struct FragmentRelay {
   std::optional<DropReason> drop_reason;
-  bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer.
+  bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer first.
   bool needs_refusal = false;
   bool has_backlog = false;  // The gateway has fallen behind in reading its trunk.
 };
