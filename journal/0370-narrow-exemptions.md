@@ -36,6 +36,9 @@ the phone of 0.2.0 and a zone cut off for 12 s, that found 241 calls executed tw
 
 - The phone of 0.2.0 broke P8 195 times in `calls/small/unreachable-phones`, which had always passed.
 - It left 7 of 300 phones unrepaired in `faults/crashes-in-radio-gaps`. The new phone repairs all within 4.7 s.
+- In `faults/short-nat-timeout`, one of 20,000 new phones was unreachable for a round, and in another run one repaired late. Both were
+  traced with more loss and a log of every datagram. The first datagram from a new address was an MTU probe, which the proxy echoed without
+  a challenge. And a route whose keepalive and retry were lost stayed suspect although its alerts arrived.
 - Our own error: the uplink of a phone in a radio gap was dropped before it was traced, so it counted as a violation of P2.
 - Adding a field to the run record broke `sigedge-load plan`. Plan files and run records had each specialized `adl_serializer<Duration>`,
   differently, and only inlining had hidden that. Records now have their own JSON type.

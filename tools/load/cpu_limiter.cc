@@ -25,8 +25,9 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
 }
 
-// The process runs for at most kCpuQuota in each period. If it uses more CPU time than that,
-// because several threads ran or the signal was late, the excess is deducted from the next periods.
+// The process gets kCpuQuota in each period. An excess, because several threads ran or the signal
+// was late, is deducted from the next periods. It keeps one unused quota, because it may have waited
+// for a core.
 void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
   // Without the privilege for this, signals are later, and the process is stopped for longer at a
   // time.
@@ -36,7 +37,7 @@ void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration perio
   Duration allowed_cpu_time = cpu_time.value_or(0s);
   for (; cpu_time && !stop_token.stop_requested(); cpu_time = read_cpu_time(pid)) {
     const MonotonicTime period_end = net::read_monotonic_time() + period;
-    allowed_cpu_time = std::min(allowed_cpu_time, *cpu_time) + kCpuQuota;
+    allowed_cpu_time = std::min(allowed_cpu_time, *cpu_time + kCpuQuota) + kCpuQuota;
     if (allowed_cpu_time > *cpu_time) {
       kill(pid, SIGCONT);
       std::this_thread::sleep_for(allowed_cpu_time - *cpu_time);
