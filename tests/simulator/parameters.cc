@@ -5,7 +5,8 @@ namespace {
 
 Profile generate_profile(SeededRandom& random) {
   // By Profile. The expensive ones are rare.
-  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {32, 10, 15, 12, 14, 6, 4, 5, 2};
+  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {32, 10, 15, 12, 14,
+                                                                          6,  4,  5,  2};
   std::size_t index = 0;
   for (std::size_t value = random.generate_integer(0, 99); value >= kPercentages[index]; ++index) {
     value -= kPercentages[index];
