@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kSlotsExaminedPerCall = 8192;
 constexpr int kSlotsWrittenPerCall = 1024;
+constexpr int kPassCount = 5;
 
 }  // namespace
 
@@ -44,10 +45,14 @@ RestoredHint* HintTable::find_restored_hint(const EndpointId& endpoint) {
   return entry == restored_indexes_.end() ? nullptr : &*restored_[entry->second];
 }
 
-RestoredHint* HintTable::visit_next_hint() {
-  while (has_unvisited_hints()) {
+RestoredHint* HintTable::visit_next_hint(MonotonicTime now) {
+  if (now < get_next_visit_time()) return nullptr;
+  while (visited_count_ < restored_.size()) {
     if (std::optional<RestoredHint>& hint = restored_[visited_count_++]) return &*hint;
   }
+  visited_count_ = 0;
+  const Duration pause = 1s * (1 << pass_count_++);
+  pass_starts_at_ = pass_count_ < kPassCount ? now + pause : kNoDeadline;
   return nullptr;
 }
 

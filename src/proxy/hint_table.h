@@ -26,9 +26,11 @@ class HintTable {
 
   // The pointers are valid until a hint is discarded or updated.
   [[nodiscard]] RestoredHint* find_restored_hint(const EndpointId& endpoint);
-  // Returns each restored hint once, and then null.
-  RestoredHint* visit_next_hint();
-  [[nodiscard]] bool has_unvisited_hints() const { return visited_count_ < restored_.size(); }
+  // Returns the restored hints in five passes, 1, 2, 4 and 8 s apart. Returns null between them.
+  RestoredHint* visit_next_hint(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_visit_time() const {
+    return restored_.empty() ? kNoDeadline : pass_starts_at_;
+  }
 
   void discard_restored_hint(EndpointId endpoint);
   // Gives `lifetime` to those without an expiry, and discards expired ones. Each call examines a
@@ -47,7 +49,9 @@ class HintTable {
   std::vector<HintIndex> free_indexes_;
   std::vector<std::optional<RestoredHint>> restored_;  // By HintIndex.
   absl::flat_hash_map<EndpointId, HintIndex> restored_indexes_;
-  std::size_t visited_count_ = 0;
+  std::size_t visited_count_ = 0;  // In the current pass.
+  int pass_count_ = 0;
+  MonotonicTime pass_starts_at_;
   std::size_t expiry_index_ = 0;
 };
 

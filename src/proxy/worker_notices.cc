@@ -24,11 +24,10 @@ void Worker::send_notices(MonotonicTime now) {
   advance_time(now);
   if (overload_.has_backlog() || get_notice_deadline() > now) return;
   while (const Flow* flow = notices_.take_due_flow(now)) notices_.add_cost(now, send_notice(*flow));
-  // A hint is no validated path, so it gets only one prompt.
   while (!is_draining_ && notices_.get_next_send_time() <= now) {
-    const RestoredHint* hint = hints_.visit_next_hint();
+    const RestoredHint* hint = hints_.visit_next_hint(now);
     if (hint == nullptr) break;
-    if (hint->next_prompt_at == MonotonicTime{}) use_restored_hint(hint->endpoint, {});
+    use_restored_hint(hint->endpoint, {});
     notices_.add_cost(now, 1);
   }
 }
@@ -38,8 +37,8 @@ void Worker::send_notices(MonotonicTime now) {
 MonotonicTime Worker::get_notice_deadline() const {
   if (is_draining_) return notices_.get_next_deadline();
   if (!trunks_.is_serving()) return kNoDeadline;
-  return hints_.has_unvisited_hints() ? notices_.get_next_send_time()
-                                      : notices_.get_next_deadline();
+  return std::min(notices_.get_next_deadline(),
+                  std::max(hints_.get_next_visit_time(), notices_.get_next_send_time()));
 }
 
 bool Worker::needs_notice(Flow& flow) const {

@@ -37,18 +37,18 @@ TEST_F(WarmRestartTest, CalledPhoneIsPromptedAndGetsFrameOnlyAfterValidation) {
   EXPECT_EQ(hints_[0].value().path, kSecondPath);
 }
 
-TEST_F(WarmRestartTest, IdlePhoneIsPromptedOnceAndFramesRepeatPromptAtLimitedRate) {
+TEST_F(WarmRestartTest, IdlePhoneIsPromptedFiveTimesAndFramesRepeatPromptAtLimitedRate) {
   start_worker({});
-  for (int count = 0; count < 10; ++count) {
-    advance_time(1s);
+  for (int count = 0; count < 600; ++count) {
+    advance_time(100ms);
     finish_read();
   }
-  EXPECT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_.size(), 5);
   for (int count = 0; count < 20; ++count) {
     send_downlink_ack();
     advance_time(50ms);
   }
-  EXPECT_EQ(replies_.size(), 3);
+  EXPECT_EQ(replies_.size(), 7);
 }
 
 TEST_F(WarmRestartTest, HintSurvivesAnotherRestartButExpiresOneIdleTimeoutAfterTheFirst) {
