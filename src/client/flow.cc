@@ -69,10 +69,10 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     // A prompt names its sender in an alert. Under a validated epoch, it can only be old.
     const auto* alert = echo == 0 ? find_frame<RouteAlertFrame>(received.frames) : nullptr;
     if (route == nullptr) {
-      paths_.record_prompt(alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr,
+      paths_.record_prompt(now, alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr,
                            header.epoch, echo);
     } else if (route->path.validation != Path::Validation::kComplete) {
-      paths_.record_prompt(route, header.epoch, echo);
+      paths_.record_prompt(now, route, header.epoch, echo);
     }
     return DropReason::kStaleEpoch;
   }

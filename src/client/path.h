@@ -51,6 +51,7 @@ struct Path {
   std::uint8_t probe_count = 0;  // Keepalives since it last answered.
   // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.
   std::optional<std::uint64_t> challenge_token;
+  Carrier challenge_carrier;
   MonotonicTime reply_deadline = kNoDeadline;
   MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.
   MonotonicTime retry_at;

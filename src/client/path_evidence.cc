@@ -77,19 +77,18 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
       path.is_unavailable = is_unavailable;
     if (is_unavailable && reply != nullptr)
       path.unavailable_count = std::min(path.unavailable_count + 1, 2);
-    // An acknowledgement may have crossed the CLOSE that made the path untried.
-    const bool is_validated =
-        reply != nullptr ? reply->is_path_validated
-                         : is_acknowledgement && (path.has_answered || path.probe_count != 0);
-    if (is_validated && challenge == nullptr) record_answer(now, path);
+    const bool is_validated = reply != nullptr ? reply->is_path_validated : is_acknowledgement;
+    // A reply that no keepalive has asked for may have crossed a CLOSE.
+    if (is_validated && challenge == nullptr && (path.has_answered || path.probe_count != 0)) {
+      record_answer(now, path);
+    }
   }
   idle_since_ = now;
 }
 
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
   if (count_answering_paths() == 0) change_carrier(carrier);
-  if (is_new_epoch && (route.is_listed || route.path.is_open || is_admitted_))
-    record_change(now, Change::kEpoch);
+  if (is_new_epoch) record_epoch(now, route.entry.epoch);
   if (size_check_.deadline != kNoDeadline) size_check_ = {.request = size_check_.request};
   record_reply(now, route);
   route.path.is_open = true;
@@ -118,12 +117,18 @@ void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) 
   }
 }
 
-void PathModel::record_prompt(const Route* sender, const Epoch& epoch, std::uint64_t echo) {
-  // Replays can spend what the priority allows. An epoch starts with its generation, so a greater
-  // one is probably new.
-  Priority priority = count_answering_paths() == 0 ? Priority::kRepair : Priority::kSuspicion;
-  if (sender != nullptr)
-    priority = epoch.bytes > sender->entry.epoch.bytes ? Priority::kAnswer : Priority::kRepair;
+void PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
+  if (std::ranges::count(known_epochs_, epoch) != 0) return;
+  known_epochs_.push_back(epoch);
+  record_change(now, Change::kEpoch);
+}
+
+void PathModel::record_prompt(MonotonicTime now, const Route* sender, const Epoch& epoch,
+                              std::uint64_t echo) {
+  if (echo == 0 && routes_.find_route(epoch) == nullptr) record_epoch(now, epoch);
+  // Replays can spend what the priority allows.
+  const Priority priority =
+      sender != nullptr || count_answering_paths() == 0 ? Priority::kRepair : Priority::kSuspicion;
   for (Route& route : routes_) {
     if ((sender == nullptr ? route.path.was_contacted() : sender == &route) &&
         (echo == 0 || echo >= route.latest_echo)) {
@@ -337,7 +342,6 @@ void PathModel::change_carrier(Carrier carrier) {
   if (std::exchange(carrier_, carrier) == carrier) return;
   for (Route& route : routes_) {
     route.path.is_probing = false;
-    route.path.challenge_token.reset();
     route.path.require_validation(Path::Validation::kNewCarrier);
   }
   request_validations();

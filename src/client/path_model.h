@@ -52,7 +52,8 @@ class PathModel {
   void record_alert(Route* notifier, ProxyId lost_id, bool has_failed);
   // An authentic datagram that may be a replay needs a fresh one to echo (I6). `sender` is null if
   // it is unknown.
-  void record_prompt(const Route* sender, const Epoch& epoch, std::uint64_t echo);
+  void record_prompt(MonotonicTime now, const Route* sender, const Epoch& epoch,
+                     std::uint64_t echo);
   void record_fragment_sent(MonotonicTime now, Route& route);
   // A message was lost, possibly because of its size.
   void record_large_message_loss();
@@ -100,6 +101,8 @@ class PathModel {
   };
 
   // path_evidence.cc
+  // Adds to the budget only once for each epoch, so that replays add nothing.
+  void record_epoch(MonotonicTime now, const Epoch& epoch);
   void record_reply(MonotonicTime now, Route& route);
   void record_other_carrier(Route& route, Carrier carrier, const PathChallengeFrame* challenge);
   void record_answer(MonotonicTime now, Path& path);
@@ -133,6 +136,7 @@ class PathModel {
   AdaptiveInterval interval_;
   Carrier carrier_;
   ControlBudget budget_;
+  std::vector<Epoch> known_epochs_;  // From prompts and resyncs.
   std::uint8_t path_count_;
   bool has_connected_ = false;
   bool is_carrier_confirmed_ = false;  // A path has answered on the current network.

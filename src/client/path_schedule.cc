@@ -45,8 +45,12 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
     if (route != nullptr &&
         (std::exchange(route->path.challenge_token, challenge->token) != challenge->token ||
          budget_.try_spend(Priority::kAnswer))) {
+      route->path.challenge_carrier = carrier_;
       send_probe(pass, *route, carrier_);
     }
+  }
+  if (!pass.ranking.is_silent && std::exchange(is_search_prepaid_, false)) {
+    routes_[pass.ranking.in_use.back()].path.is_round_due = true;
   }
   for (const std::uint8_t index : pass.ranking.ranked) serve_path(pass, index);
 
@@ -84,7 +88,8 @@ void PathModel::start_round(MonotonicTime now) {
       path.is_close_due = is_complete;
     }
   }
-  // With an empty budget, one periodic keepalive gives way to the search.
+  // With an empty budget, one periodic keepalive gives way to the search, unless the other is
+  // answered.
   if (ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kRoutine) &&
       (ranking.in_use.size() == 1 || now - first_timeout_at_ > get_round_period() * 5 / 2)) {
     routes_[ranking.in_use.back()].path.is_round_due = false;
@@ -192,7 +197,8 @@ PathOutput::Keepalive PathModel::make_keepalive(const Pass& pass, Route& route, 
   return {.carrier = carrier,
           .status = {to_proxy_tag(route.path.reported_proxy_id)},
           .requests_routes = &route == &best || (has_connected_ && !best.path.is_answering()),
-          .challenge_token = carrier == carrier_ ? route.path.challenge_token : std::nullopt};
+          .challenge_token =
+              carrier == route.path.challenge_carrier ? route.path.challenge_token : std::nullopt};
 }
 
 }  // namespace sigedge::client

@@ -20,11 +20,10 @@ void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
     is_discovery_due_ = false;
     send_discovery(pass);
   }
-  const bool is_prepaid = std::exchange(is_search_prepaid_, false);
   const std::vector<SearchStep> steps = list_search_steps(pass, has_pending_messages);
   const SearchStep& step = steps[search_count_ % steps.size()];
-  if (is_prepaid || search_at_ <= pass.now) {
-    if (is_prepaid || budget_.try_spend(step.priority)) {
+  if (search_at_ <= pass.now) {
+    if (std::exchange(is_search_prepaid_, false) || budget_.try_spend(step.priority)) {
       step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery(pass);
     } else if (!step.is_skippable) {
       return;

@@ -39,6 +39,9 @@ bool RouteTable::apply_route_list(const RouteList& routes) {
 
     // An outdated list may still have a proxy that is draining.
     const bool has_returned = route.entry != entry || (!route.is_listed && route.path.has_failed);
+    // An epoch starts with its generation, so a greater one is probably newer.
+    if (route.path.has_failed && entry.epoch.bytes > route.entry.epoch.bytes)
+      route.is_epoch_confirmed = false;
     if (has_returned && (route.path.has_failed || route.path.is_unavailable)) route.path = {};
     if (!route.is_listed && route.path.is_unavailable) route.path.unavailable_count = 2;
     if (route.entry.epoch != entry.epoch && !route.is_epoch_confirmed) {

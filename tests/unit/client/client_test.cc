@@ -177,6 +177,19 @@ TEST_F(ClientTest, DoesNotReturnToADrainingProxyThatAnotherLists) {
   EXPECT_EQ(proxies[0].keepalive_count, initial_count);
 }
 
+TEST_F(ClientTest, RepairsAfterAnAlertThatFollowsAnOutage) {
+  connect_phone();
+  run_for(5min);
+  has_ipv4 = false;
+  run_until([&] { return get_status().connectivity == Connectivity::kInterrupted; });
+  run_outage(4s);
+  proxies[0].is_running = false;
+  listed_indexes = {1, 2, 3};
+  send_unprompted(proxies[1],
+                  {RouteAlertFrame{proxies[0].id}, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+  EXPECT_LE(run_until_reachable_through(1, 2), 2s);
+}
+
 TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
   connect_phone();
   run_for(1min);

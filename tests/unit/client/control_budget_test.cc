@@ -78,6 +78,24 @@ TEST_F(ControlBudgetTest, OneRoundRestoresBothRoutesAfterLostPathResponses) {
   EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
 }
 
+TEST_F(ControlBudgetTest, AnswersThePromptOfEachNewEpochWhateverIsReplayed) {
+  restart_proxy(proxies[0]);
+  send_prompt(proxies[0]);
+  const Bytes captured = latest_downlink_datagram;
+  for (int count = 0; count < 20; ++count) {
+    run_for(1s);
+    restart_proxy(proxies[0]);
+    send_prompt(proxies[0]);
+    ASSERT_LT(run_until([&] { return can_reach_phone(proxies[0]); }), 1s) << count;
+    for (int replay_count = 0; replay_count < 10; ++replay_count) {
+      run_for(1s);
+      deliver_datagram(captured);
+    }
+  }
+  run_for(1min);
+  expect_bounded_rate([&] { deliver_datagram(captured); });
+}
+
 TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
   const Bytes captured = latest_downlink_datagram;
   for (Proxy& proxy : proxies) restart_proxy(proxy);

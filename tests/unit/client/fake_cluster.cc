@@ -34,6 +34,10 @@ void FakeCluster::send_unprompted(const Proxy& proxy, const FrameList& frames) {
   send_downlink(proxy, {mapping_number}, proxy.highest_sequence_number, frames);
 }
 
+void FakeCluster::send_prompt(const Proxy& proxy) {
+  send_downlink(proxy, {mapping_number}, /*echo=*/0, {RouteAlertFrame{proxy.id}});
+}
+
 void FakeCluster::notify_network_change() {
   client_.handle_network_change(get_time());
   run_timers();

@@ -55,6 +55,7 @@ class FakeCluster : private ClientOutput {
   // Returns the time until the message was acknowledged.
   Duration send_message(std::size_t size = 500);
   void send_unprompted(const Proxy& proxy, const FrameList& frames);
+  void send_prompt(const Proxy& proxy);
   void notify_network_change();
   void notify_stream_loss();
   void renew_flow();
