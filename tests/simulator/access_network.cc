@@ -84,6 +84,7 @@ void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,
                                   const std::shared_ptr<Datagram>& datagram) {
   Packet packet{datagram, Direction::kDownlink, &proxy, path};
   world_.datagram_checker.check_proxy_output(packet);
+  world_.budget_checker.record_downlink(proxy, *datagram);
   world_.add_to_digest(datagram->bytes);
   if (path.transport == Transport::kTcp) return streams_.at(path.address).send_packet(packet);
   if (path.address == kAttackerAddress) {

@@ -8,6 +8,8 @@ namespace {
 constexpr double kDatagramsPerInterval = 2.5;
 constexpr std::size_t kDatagramBurst = 10;
 constexpr std::size_t kUnpromptedDatagramsPerChange = 5;
+// The datagram that announces a change may be withheld for 15 s, and its allowance lasts for 10 s.
+constexpr Duration kMaxAllowanceAge = 25s;
 
 std::size_t count_after(const std::vector<Duration>& times, Duration start) {
   return times.end() - std::ranges::upper_bound(times, start);
@@ -15,7 +17,7 @@ std::size_t count_after(const std::vector<Duration>& times, Duration start) {
 
 }  // namespace
 
-void BudgetChecker::ignore_past_changes() { latest_change_time_ = world_.scheduler.get_time(); }
+void BudgetChecker::ignore_past_changes() { initial_change_count_ = count_node_changes(); }
 
 void BudgetChecker::record_change(const Host& phone, Change change) {
   Times& allowances = phones_[phone.index].allowances;
@@ -23,10 +25,33 @@ void BudgetChecker::record_change(const Host& phone, Change change) {
                     world_.scheduler.get_time());
 }
 
+void BudgetChecker::record_downlink(const Host& proxy, const Datagram& datagram) {
+  RouteHistory& route = routes_[{&proxy, datagram.header.flow_id}];
+  const auto compare_value = [&](auto& previous, const auto& value, Change change) {
+    if (std::exchange(previous, value) != value) record_change(*datagram.phone, change);
+  };
+  const FrameList& frames = datagram.frames;
+  // The phone knows the first epoch from a route list, unless it needs a resync or a prompt.
+  if (!route.epoch && datagram.echo != 0 && find_frame<ResyncFrame>(frames) == nullptr) {
+    route.epoch = datagram.header.epoch;
+  }
+  compare_value(route.epoch, datagram.header.epoch, Change::kNewEpoch);
+  if (const auto* list = find_frame<RoutesFrame>(frames)) {
+    compare_value(route.entries, list->routes.entries, Change::kNewRoutes);
+  }
+  if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) {
+    compare_value(route.is_minority, offer->is_minority, Change::kNewRoutes);
+  }
+  if (const auto* challenge = find_frame<PathChallengeFrame>(frames)) {
+    compare_value(route.open_token, challenge->token, Change::kNewChallenge);
+  } else if (find_frame<KeepaliveReplyFrame>(frames) != nullptr) {
+    route.open_token.reset();
+  }
+}
+
 void BudgetChecker::check_uplink(const Datagram& datagram) {
   if (std::ranges::any_of(datagram.frames, is_relayed_frame)) return;
   ++uplink_count_;
-  poll_nodes();
   const Duration now = world_.scheduler.get_time();
   PhoneHistory& history = phones_[datagram.phone->index];
   // Two new addresses may mean a short NAT timeout, to which the phone adapts its interval.
@@ -37,12 +62,9 @@ void BudgetChecker::check_uplink(const Datagram& datagram) {
 
   for (int interval_count = 1; (interval_count - 1) * interval < now; ++interval_count) {
     const Duration start = now - interval_count * interval;
-    // The cluster needs up to 10 s to detect a change, and an idle phone up to two intervals.
-    const Duration change_start =
-        start - std::max<Duration>(2 * world_.parameters.issuer.keepalive.interval, 10s);
     const std::size_t max_count = static_cast<std::size_t>(kDatagramsPerInterval * interval_count) +
-                                  kDatagramBurst + count_after(history.allowances, change_start) +
-                                  count_after(common_allowances_, change_start);
+                                  kDatagramBurst +
+                                  count_after(history.allowances, start - kMaxAllowanceAge);
     const std::size_t count = count_after(history.uplink_datagrams, start);
     if (count <= max_count) continue;
     throw Violation("P8", "{} sent {} control datagrams in {} intervals, expected at most {}",
@@ -52,27 +74,19 @@ void BudgetChecker::check_uplink(const Datagram& datagram) {
 
 void BudgetChecker::check_unprompted(const Host& proxy, const Datagram& datagram) {
   world_.count_event("unprompted datagram");
-  poll_nodes();
-  const std::size_t count = ++unprompted_counts_[{&proxy, datagram.header.flow_id}];
-  if (count <= kUnpromptedDatagramsPerChange * node_change_count_) return;
+  const std::size_t change_count = count_node_changes() - initial_change_count_;
+  const std::size_t count = ++routes_[{&proxy, datagram.header.flow_id}].unprompted_count;
+  if (count <= kUnpromptedDatagramsPerChange * change_count) return;
   throw Violation("P8", "{} sent {} unprompted datagrams to {} after {} changes", proxy.name, count,
-                  datagram.phone->name, node_change_count_);
+                  datagram.phone->name, change_count);
 }
 
-void BudgetChecker::poll_nodes() {
-  std::set<Duration> change_times;
+std::size_t BudgetChecker::count_node_changes() const {
+  std::size_t count = 0;
   for (const Role role : {Role::kProxy, Role::kGateway}) {
-    for (const Host& node : world_.get_hosts(role)) {
-      if (node.get_change_time() <= latest_change_time_) continue;
-      change_times.insert(node.get_change_time());
-      ++node_change_count_;
-    }
+    for (const Host& node : world_.get_hosts(role)) count += node.get_change_count();
   }
-  for (const Duration time : change_times) {
-    latest_change_time_ = time;
-    common_allowances_.insert(common_allowances_.end(), static_cast<std::size_t>(Change::kProxy),
-                              time);
-  }
+  return count;
 }
 
 }  // namespace sigedge::simulator

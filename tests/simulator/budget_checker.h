@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "simulator/packet.h"
 
 namespace sigedge::simulator {
@@ -13,7 +15,8 @@ class BudgetChecker {
   // The value is the number of datagrams that it allows a phone to add.
   enum class Change : std::uint8_t {
     kNewChallenge = 1,  // A proxy validates a new route or address, or has a notice confirmed.
-    kProxy = 7,         // A route list and an epoch.
+    kNewEpoch = 3,
+    kNewRoutes = 4,  // A proxy changes its list or its minority flag.
     kNewFlow = 16,
     kNewNetwork = 16,
   };
@@ -24,6 +27,8 @@ class BudgetChecker {
   void ignore_past_changes();
   void record_change(const Host& phone, Change change);
   void record_new_address(const Host& phone) { ++phones_[phone.index].address_change_count; }
+  // Call for every datagram that a proxy sends.
+  void record_downlink(const Host& proxy, const Datagram& datagram);
   // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
   // Call for every datagram that a proxy sends without any input.
@@ -41,15 +46,22 @@ class BudgetChecker {
     Times uplink_datagrams;
   };
 
-  // Records the changes of proxies and gateways. For a phone, simultaneous ones count as one.
-  void poll_nodes();
+  // What one proxy has last told one flow.
+  struct RouteHistory {
+    std::optional<Epoch> epoch;
+    decltype(RouteList::entries) entries;
+    bool is_minority = false;
+    std::optional<std::uint64_t> open_token;  // Of a challenge, until a keepalive reply.
+    std::size_t unprompted_count = 0;
+  };
+
+  // Of all proxies and gateways.
+  [[nodiscard]] std::size_t count_node_changes() const;
 
   World& world_;
   std::map<std::size_t, PhoneHistory> phones_;  // By index.
-  Duration latest_change_time_{};
-  std::size_t node_change_count_ = 0;
-  Times common_allowances_;
-  std::map<std::pair<const Host*, FlowId>, std::size_t> unprompted_counts_;
+  absl::flat_hash_map<std::pair<const Host*, FlowId>, RouteHistory> routes_;
+  std::size_t initial_change_count_ = 0;
   std::size_t uplink_count_ = 0;
 };
 

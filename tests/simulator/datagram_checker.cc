@@ -91,15 +91,6 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
     throw Violation("P4", "{} answers a replayed or forged keepalive", describe_packet(packet));
   }
   PathHistory& path = get_path_history(packet);
-  std::optional<std::uint64_t>& open_token =
-      flows_.at(datagram.header.flow_id).open_tokens[packet.proxy];
-  if (const auto* challenge = find_frame<PathChallengeFrame>(datagram.frames)) {
-    if (std::exchange(open_token, challenge->token) != challenge->token) {
-      world_.budget_checker.record_change(*datagram.phone, BudgetChecker::Change::kNewChallenge);
-    }
-  } else if (reply != nullptr) {
-    open_token.reset();
-  }
   if (path.is_validated) return;
   const bool is_prompt = datagram.echo == 0 && datagram.frames.size() == 1 &&
                          find_frame<RouteAlertFrame>(datagram.frames) != nullptr;

@@ -41,8 +41,6 @@ class DatagramChecker {
     absl::flat_hash_map<std::pair<Direction, Epoch>, AeadKey> keys;
     absl::flat_hash_set<std::tuple<Direction, Epoch, std::uint64_t>> used_nonces;
     absl::flat_hash_map<std::tuple<ProcessId, SocketAddress, Transport>, PathHistory> paths;
-    // By proxy: the token of its latest challenge, until its next keepalive reply.
-    absl::flat_hash_map<const Host*, std::optional<std::uint64_t>> open_tokens;
     // By timestamp: the distinct keepalives that reached any proxy, minus the replies.
     absl::flat_hash_map<std::uint32_t, int> unanswered_keepalive_counts;
   };

@@ -70,6 +70,16 @@ RouteLoss FaultInjector::fail_proxy() {
   }
 }
 
+void FaultInjector::restart_proxies() {
+  constexpr Duration kMaxDowntime = 500ms;
+  world_.message_checker.record_gateway_fault(kMaxDowntime);
+  for (Host& proxy : world_.get_hosts(Role::kProxy)) {
+    proxy.kill_process();
+    world_.scheduler.schedule_task(random_.generate_duration(0s, kMaxDowntime),
+                                   [this, &proxy] { world_.start_host(proxy); });
+  }
+}
+
 void FaultInjector::run_random_action(std::initializer_list<Action> actions) {
   disk_snapshots_.push_back(world_.store_hardware[unreliable_store_.index].disk);
   const Action action = random_.choose_value(actions);

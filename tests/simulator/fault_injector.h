@@ -20,6 +20,8 @@ class FaultInjector {
   void start_radio_gap();
   // No phone reaches any proxy for `duration`, regardless of `end_time`.
   void isolate_phones(Duration duration);
+  // Each is back within 500 ms.
+  void restart_proxies();
   // Each affects a proxy that serves a phone, most of the time.
   RouteLoss fail_proxy();
   void cut_trunk();

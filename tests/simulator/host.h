@@ -51,7 +51,10 @@ class Host {
   // Nothing that it sends reaches `destination` for `duration`.
   void block_traffic(const Host& destination, Duration duration);
   // A fault of this host has started or ended, or its epoch or registration has changed.
-  void record_change() { changed_at_ = scheduler_.get_time(); }
+  // Simultaneous calls count as one.
+  void record_change() {
+    if (std::exchange(changed_at_, scheduler_.get_time()) != scheduler_.get_time()) ++change_count_;
+  }
 
   // Runs `task` in the current process after `delay`, or when the process resumes after that.
   void post_task(Duration delay, Task task);
@@ -67,7 +70,7 @@ class Host {
   }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  [[nodiscard]] Duration get_change_time() const { return changed_at_; }
+  [[nodiscard]] std::size_t get_change_count() const { return change_count_; }
   [[nodiscard]] Duration get_stable_time() const { return scheduler_.get_time() - changed_at_; }
   [[nodiscard]] ProcessId get_process_id() const { return {this, process_number_}; }
   [[nodiscard]] MonotonicTime read_clock() const {
@@ -101,6 +104,7 @@ class Host {
   std::uint32_t process_number_ = 0;
   Duration clock_offset_{};
   Duration changed_at_{};
+  std::size_t change_count_ = 0;
   std::map<const Host*, Duration> unblocked_at_;
   bool is_paused_ = false;
   std::vector<Task> deferred_tasks_;

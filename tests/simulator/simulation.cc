@@ -73,14 +73,18 @@ const Host* find_failing_phone(World& world, Direction direction) {
   return pending_messages.empty() ? nullptr : pending_messages.front().second;
 }
 
-// An idle phone tries TCP or a handshake only after the silence timeout and several unanswered
-// rounds.
+// An idle phone tries TCP, a discovery or a handshake only after the silence timeout and several
+// unanswered rounds.
 Duration compute_recovery_timeout(World& world, const Host& phone) {
   const Parameters& parameters = world.parameters;
   const AccessLink& link = world.access_network.get_link(phone);
   const bool is_udp_blocked =
       link.get_impairment(world.scheduler.get_time(), Direction::kUplink).loss_percent == 100;
-  if (!is_udp_blocked && !world.store_checker.may_have_lost_records()) return kRecoveryTimeout;
+  const bool may_lack_routes =
+      std::ranges::count_if(world.get_hosts(Role::kProxy), &Host::is_retired) >=
+      (parameters.issuer.keepalive.has_standby ? 2 : 1);
+  if (!is_udp_blocked && !may_lack_routes && !world.store_checker.may_have_lost_records())
+    return kRecoveryTimeout;
   return kRecoveryTimeout +
          std::max(parameters.silence_timeout, 6 * parameters.issuer.keepalive.interval);
 }

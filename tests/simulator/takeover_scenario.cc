@@ -38,6 +38,18 @@ void fail_proxies(World& world, FaultInjector& injector, std::size_t failure_cou
   });
 }
 
+// Phones stay reachable through the address hints.
+void restart_proxies(World& world, FaultInjector& injector) {
+  world.record_fault("fault: restart of all proxies");
+  world.delay_checker.set_hitless(false);
+  injector.restart_proxies();
+  const Duration repair_time = world.route_checker.compute_repair_time(RouteLoss::kZone);
+  world.route_checker.expect_repair(repair_time, /*may_lose_all_routes=*/false);
+  if (repair_time + 1s >= injector.get_remaining_time()) return;
+  schedule_failure(world, injector, repair_time,
+                   [&world, &injector] { restart_proxies(world, injector); });
+}
+
 }  // namespace
 
 // With a standby, the first failure and its end must delay no message.
@@ -59,6 +71,8 @@ void schedule_takeovers(World& world, FaultInjector& injector) {
       expect_repair(world, RouteLoss::kZone);
     } else if (has_standby && world.random.generate_bool(25)) {
       injector.cut_trunk();
+    } else if (world.random.generate_bool(15)) {
+      restart_proxies(world, injector);
     } else {
       fail_proxies(world, injector, world.parameters.proxy_count - 1);
     }
