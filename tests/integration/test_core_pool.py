@@ -119,6 +119,7 @@ def test_requests_leave_a_gateway_that_is_cut_off_from_the_core(start_cluster, p
         agent = Peer(cluster.start_agent().address, "tcp")
         phone = cleanup.enter_context(SipSocket(ports.allocate_address(), agent))
         time.sleep(3)  # The choice of a gateway is stable once both have joined.
+        find_serving_node(phone, nodes)  # Replaces an offer from before that.
         drop_packets(f"{transport} dport {find_serving_node(phone, nodes).address.port}")
         request = phone.make_request()
         other_node = find_serving_node(phone, nodes, request)
