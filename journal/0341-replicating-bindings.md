@@ -41,8 +41,8 @@ It costs up to 50 ms of delay, and (N - 1) copies of each change at each of N no
 
 ## What went wrong
 
-- The first 60 s partition never converged in our 50 s, although a 2 s one did. TCP's backoff had reached
-  51 s. We had foreseen that and closed the connection in `dispatcher:dst-down`, but `$rd` there is
+- The first 60 s partition never converged in our 50 s, although a 2 s one did. The connection was in
+  TCP's backoff. We had foreseen that and closed the connection in `dispatcher:dst-down`, but `$rd` there is
   cached from an earlier event. A slow test now cuts the links for 28 s.
 - An unmatched CANCEL reached only the first of two peers, because `{s.count, }` does not count spaces
   although `{s.select,0, }` splits at them. Our CANCEL test had two nodes; an independent check had three.

@@ -194,8 +194,9 @@ def test_callee_cannot_identify_an_anonymous_caller_by_a_token(network, start_ph
     for suspect in (caller, bystander):
         options = callee.send_request("OPTIONS", suspect.uri)
         suspect.send_response(suspect.receive_request(options), 200)
-        token = re.search(r"edge=([\w-]+)", callee.receive_response(options).get_value("Contact"))[1]
-        invite = caller.send_request("INVITE", callee.uri, from_uri="sip:anonymous@anonymous.invalid")
+        contact = callee.receive_response(options).get_value("Contact")
+        token = re.search(r"edge=([\w-]+)", contact)[1]
+        invite = caller.send_request("INVITE", callee.uri, [], "sip:anonymous@anonymous.invalid")
         received_invite = callee.receive_request(invite)
         *_, gateway_route, agent_route = received_invite.get_elements("Record-Route")
         callee.send_response(

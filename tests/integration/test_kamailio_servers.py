@@ -84,7 +84,7 @@ def test_call_that_no_server_handles_is_refused(phone, uri, expected_status):
     "first_status, second_status",
     [(503, 200), (503, 503), pytest.param(None, 200, marks=pytest.mark.slow)],
 )
-def test_other_carrier_gets_a_call_that_one_cannot_take(network, phone, first_status, second_status):
+def test_other_carrier_gets_a_call_that_one_fails(network, phone, first_status, second_status):
     invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
     carrier, received_invite = receive_at_carrier(network, invite)
     if first_status:
@@ -156,7 +156,8 @@ def test_probe_with_a_user_part_is_answered(network):
 
 @pytest.mark.slow
 def test_calls_that_report_progress_are_answered_after_200_s(network, phone):
-    invites = [phone.send_request("INVITE", f"sip:{user}@{DOMAIN}") for user in ("+15550100", "pbx")]
+    users = ["+15550100", "pbx"]
+    invites = [phone.send_request("INVITE", f"sip:{user}@{DOMAIN}") for user in users]
     calls = [
         receive_at_carrier(network, invites[0]),
         (network.voicemail, network.voicemail.receive_request(invites[1])),
