@@ -13,6 +13,8 @@ constexpr Duration kSurgeDuration = 5s;
 // From the end of the cause until messages must be timely, and from the end of the repair until the
 // rate of control datagrams must be normal.
 constexpr Duration kSettlingTime = 15s;
+// If a tenth of the phones use TCP, their reconnections prolong the congestion.
+constexpr Duration kSettlingTimeWithStreams = 30s;
 constexpr std::size_t kMaxControlRatePercent = 110;
 
 // Returns the number of control datagrams that phones sent meanwhile.
@@ -63,6 +65,7 @@ void run_congestion(World& world, FaultInjector& injector) {
   const std::vector<Capacity*> capacities = choose_bottleneck(world);
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
 
+  const Duration settling_time = world.parameters.small_mtu_percent == 0 ? kSettlingTime : kSettlingTimeWithStreams;
   const bool is_surge = world.random.generate_bool(50);
   const Duration duration =
       is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
@@ -70,13 +73,13 @@ void run_congestion(World& world, FaultInjector& injector) {
   // SIP offers the requests of that time again, until their transactions end.
   const Duration repetition_time =
       world.parameters.has_transactions ? sip::kTransactionTimeout : 0s;
-  world.delay_checker.suspend_bound(duration + repetition_time + kSettlingTime);
+  world.delay_checker.suspend_bound(duration + repetition_time + settling_time);
   if (!is_surge) injector.isolate_phones(duration);
   run_traffic(world, duration, is_surge ? kSurgeFactor : 1);
   run_traffic(world, repetition_time);
   world.scheduler.write_trace("the cause of the congestion has ended");
   const Duration cause_end = world.scheduler.get_time();
-  run_traffic(world, kSettlingTime);
+  run_traffic(world, settling_time);
 
   RouteChecker& checker = world.route_checker;
   const Duration overload_end = std::max(
@@ -87,9 +90,9 @@ void run_congestion(World& world, FaultInjector& injector) {
     deadline = std::max(deadline, cause_end - repetition_time +
                                       checker.compute_repair_time(RouteLoss::kIsolationFromPhones));
   }
-  const Duration repair_time = deadline - world.scheduler.get_time();
+  const Duration repair_time = std::max(deadline - world.scheduler.get_time(), Duration::zero());
   checker.expect_repair(repair_time, /*may_lose_all_routes=*/true);
-  run_traffic(world, repair_time + kSettlingTime);
+  run_traffic(world, repair_time + settling_time);
   const std::size_t final_count = run_traffic(world, measurement_time);
   if (100 * final_count > kMaxControlRatePercent * normal_count) {
     throw Violation("P8", "after the congestion, phones send {}% of their normal control datagrams",
