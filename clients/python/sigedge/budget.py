@@ -9,7 +9,6 @@ MAX_EXCESS_LIFETIME_S = 10
 NEW_NETWORK_TOKENS = 16
 ROUTE_CHANGE_TOKENS = 4
 NEW_EPOCH_TOKENS = 3
-NEW_ADDRESS_TOKENS = 2
 MAX_ROUTE_CHANGES_PER_ROUND = 4
 
 
@@ -19,6 +18,7 @@ class Budget:
         self._excess_lifetime_s = min(interval_s, MAX_EXCESS_LIFETIME_S)
         self._excess_expiry_time = 0.0
         self._route_change_count = 0
+        self._known_epochs: set[bytes] = set()
 
     def expire_excess(self, now: float) -> None:
         if now >= self._excess_expiry_time:
@@ -40,6 +40,12 @@ class Budget:
         self.expire_excess(now)
         self.token_count = min(self.token_count + token_count, CAPACITY_AFTER_CHANGE)
         self._excess_expiry_time = now + self._excess_lifetime_s
+
+    def record_epoch(self, now: float, epoch: bytes) -> None:
+        """Add tokens only once for each epoch, so that replays add none."""
+        if epoch not in self._known_epochs:
+            self._known_epochs.add(epoch)
+            self.record_change(now, NEW_EPOCH_TOKENS)
 
     def record_route_change(self, now: float) -> None:
         self._route_change_count += 1

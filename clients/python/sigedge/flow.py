@@ -144,6 +144,8 @@ class Flow:
             is_accepted = self._handle_resync(resync.proxy_id, datagram.epoch, echo, is_ipv6)
         elif route is None or echo < epoch.min_echo:
             is_accepted = False
+            if route is None and echo == 0:
+                self.schedule.budget.record_epoch(_get_time_s(), datagram.epoch)
             self._recorder.record_prompt(route, echo, frames)
         elif is_accepted := epoch.window.accept_sequence_number(datagram.sequence_number):
             route.has_accepted_datagram = True

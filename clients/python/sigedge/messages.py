@@ -80,11 +80,12 @@ class _OutgoingMessage:
         self.send_copy(flow, route, quorum=int(may_divert), is_retransmission=True)
 
 
-def _select_gateway(routes: Sequence[Route]) -> int | None:
+def _select_gateway(routes: Sequence[Route], ranked_routes: Sequence[Route]) -> int | None:
     evidences = [route.evidence for route in routes]
     if any(evidence.has_replied_to_keepalive and not evidence.offer for evidence in evidences):
         return None
-    first_ids, last_ids = evidences[0].gateway_ids, evidences[-1].gateway_ids
+    first_ids = next(filter(None, (route.evidence.gateway_ids for route in ranked_routes)), ())
+    last_ids = evidences[-1].gateway_ids
     return min(first_ids, key=lambda gateway_id: gateway_id not in last_ids, default=0)
 
 
@@ -183,7 +184,7 @@ class MessageSender:
         overdue_count = sum(other.timeout_count > 0 for other in self._messages.values())
         is_congested = overdue_count >= max(2, len(self._messages) / 4)
         routes = flow.table.select_first_routes()[:1 if is_congested else 2]
-        message.gateway_id = _select_gateway(routes)
+        message.gateway_id = _select_gateway(routes, flow.table.rank_routes())
         # A single copy may have been diverted, and its repair could reach the named gateway (I13).
         message.may_repair = len(routes) == 2 or message.gateway_id is None
         for route in routes:

@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from sigedge.budget import NEW_ADDRESS_TOKENS, NEW_EPOCH_TOKENS, NEW_NETWORK_TOKENS
+from sigedge.budget import NEW_NETWORK_TOKENS
 from sigedge.frames import (
     Ack,
     AlternateRoutes,
@@ -56,7 +56,6 @@ class EvidenceRecorder:
         self._schedule = schedule
         self._idle_start_time: float | None = None  # None after a timeout or a network change.
         self._other_carrier_challenge: tuple[Route, bytes] | None = None
-        self._moving_routes: set[Route] = set()  # Not validated since the carrier changed.
 
     def get_next_deadline(self) -> float:
         search = self._schedule.search
@@ -114,7 +113,7 @@ class EvidenceRecorder:
 
     def record_resync(self, now: float, route: Route, is_ipv6: bool, is_new_epoch: bool) -> None:
         if is_new_epoch:
-            self._schedule.budget.record_change(now, NEW_EPOCH_TOKENS)
+            self._schedule.budget.record_epoch(now, route.epoch.value)
             self.has_changed_paths = True
         if self._is_current_carrier(route, is_ipv6):
             self._record_reply(route)
@@ -183,8 +182,12 @@ class EvidenceRecorder:
             evidence.busy_end_time = now + (busy.duration_ms / 1000 if busy else 0)
         if not find_frame(frames, PathChallenge):
             evidence.keepalive_deadline = math.inf
-        if find_frame(frames, Ack) or (reply and reply.path_validated):
-            self._record_validation(now, route)
+            if reply:
+                evidence.answered_token = None
+        is_valid = find_frame(frames, Ack) is not None or bool(reply and reply.path_validated)
+        # A reply that no keepalive has asked for may have crossed a CLOSE.
+        if is_valid and (evidence.is_validated or evidence.keepalive_count):
+            self._record_validation(route)
         if find_frame(frames, Unavailable):
             evidence.is_unavailable = True
             evidence.unavailable_reply_count += reply is not None
@@ -193,15 +196,12 @@ class EvidenceRecorder:
             evidence.unavailable_reply_count = 0
             self.has_changed_paths |= not had_answering_route
 
-    def _record_validation(self, now: float, route: Route) -> None:
+    def _record_validation(self, route: Route) -> None:
         evidence = route.evidence
-        if evidence.is_validating_new_address and route not in self._moving_routes:
-            self._schedule.budget.record_change(now, NEW_ADDRESS_TOKENS)
-        self._moving_routes.discard(route)
         self._schedule.is_new_network = False
         route.validated_epoch = route.epoch
         evidence.is_validated = True
-        evidence.needs_validation = evidence.is_validating_new_address = False
+        evidence.needs_validation = False
         evidence.is_unavailable = False
         evidence.keepalive_count = 0
 
@@ -213,7 +213,6 @@ class EvidenceRecorder:
         evidence.challenge_token = challenge.token
         evidence.needs_validation = True
         if challenge.address_changed:
-            evidence.is_validating_new_address = True
             for other in self._table.routes:
                 other.evidence.needs_validation = True
             if self._idle_start_time is not None:
@@ -228,6 +227,8 @@ class EvidenceRecorder:
             for entry in alternates.route_list.entries:
                 if listed_route := self._table.find_route(entry.proxy_id):
                     listed_route.set_address(entry.address)
+        if alert and not route.evidence.is_responsive:
+            route.evidence.is_prompted = True
         lost_route = self._table.find_route(alert.proxy_id) if alert else None
         if lost_route and lost_route.evidence.is_open:
             lost_route.evidence.has_failed |= is_trusted and not (
@@ -247,7 +248,6 @@ class EvidenceRecorder:
 
     def _change_carrier(self, route: Route, token: bytes) -> None:
         self._schedule.is_ipv6 = not self._schedule.is_ipv6
-        self._moving_routes = set(self._table.routes)
         self.has_changed_paths = True
         self._record_reply(route)
         self._restart_validation()

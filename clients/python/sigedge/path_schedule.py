@@ -17,7 +17,7 @@ from sigedge.frames import (
     encode_policy_request,
 )
 from sigedge.interval import AdaptiveInterval
-from sigedge.route import MIN_KEEPALIVE_TIMEOUT_S, Evidence, Route
+from sigedge.route import MIN_KEEPALIVE_TIMEOUT_S, Evidence, Rank, Route
 from sigedge.route_table import RouteTable
 from sigedge.wire import Address
 
@@ -94,6 +94,8 @@ class PathSchedule:
 
         active_routes = self._table.get_active_routes()
         for route in self._table.routes:
+            if route.evidence.challenge_token not in (None, route.evidence.answered_token):
+                self._send_keepalive(now, route)  # A new token shows a real change, so it is free.
             min_token_count = self._get_required_budget(now, route, route in active_routes)
             if min_token_count and self.budget.spend_token(min_token_count):
                 self._send_keepalive(now, route)
@@ -124,6 +126,8 @@ class PathSchedule:
             return VALIDATION_BUDGET
         if self.search or not is_active:
             return None
+        if route.rank is Rank.DOUBTFUL and evidence.is_unavailable and not self._table.has_standby:
+            return RETRY_BUDGET
         if evidence.has_failed:
             backoff_s = _get_backoff_s(evidence.keepalive_count, IMMEDIATE_KEEPALIVE_COUNT)
             is_due = self._check_time(now, evidence.last_timeout_time + backoff_s)
@@ -143,11 +147,8 @@ class PathSchedule:
             route for route in table.routes if route.is_listed or route.evidence.is_open
         ]
         routes = list(filter(_accepts_keepalive, table.get_used_routes()))
-        unvalidated_routes = [route for route in routes if route.evidence.needs_validation]
         includes_attempt = False
-        if self.budget.token_count < RESPONSE_BUDGET and (search or unvalidated_routes):
-            routes = (unvalidated_routes or routes)[:1]
-        elif search and now >= search.start_time + 2.5 * self.period_s:
+        if search and now >= search.start_time + 2.5 * self.period_s:
             includes_attempt = self.budget.token_count < attempt_budget
             routes = routes[:1] if includes_attempt else routes
         for route in routes:
@@ -233,7 +234,7 @@ class PathSchedule:
 
     def _send_keepalive(self, now: float, route: Route) -> None:
         evidence = route.evidence
-        token = evidence.answered_token = evidence.challenge_token
+        token = evidence.answered_token = evidence.challenge_token or evidence.answered_token
         evidence.challenge_token = None
         evidence.needs_validation = evidence.is_prompted = False
         evidence.is_open = True

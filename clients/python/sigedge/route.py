@@ -40,7 +40,6 @@ class Evidence:
     offer: GatewayOffer | None = None
     has_policy: bool = False
     busy_end_time: float = 0.0  # Until then, the proxy may drop keepalives.
-    is_validating_new_address: bool = False
 
     # What is due.
     needs_validation: bool = True
@@ -52,7 +51,7 @@ class Evidence:
     keepalive_deadline: float = math.inf
     fragment_deadline: float = math.inf
     last_timeout_time: float = 0.0
-    answered_token: bytes | None = None  # Of the latest keepalive.
+    answered_token: bytes | None = None  # Each keepalive repeats it, until a reply.
     reported_proxy_id: int = 0
 
     @property

@@ -17,6 +17,7 @@ class RouteTable:
         self.routes: list[Route] = []  # Unlisted ones are last.
         self.configured_addresses = configured_addresses
         self.membership_digest = 0
+        self.has_standby = has_standby
         self._cipher = cipher
         self._used_route_count = 2 if has_standby else 1
         self._nat64_prefix: bytes | None = None
@@ -110,7 +111,9 @@ class RouteTable:
         if gateway_id in evidence.gateway_ids or (evidence.offer and not evidence.is_minority):
             return True
         return not any(
-            other.rank <= Rank.MINORITY and gateway_id in other.evidence.gateway_ids
+            gateway_id in other.evidence.gateway_ids
+            and other.evidence.timeout_count < 2
+            and not (other.evidence.has_failed or other.evidence.is_unavailable)
             for other in self.routes
         )
 
@@ -119,13 +122,20 @@ class RouteTable:
         if route is None:
             route = Route(entry.proxy_id, OpenEpoch(self._cipher, entry.epoch))
         has_other_epoch = route.epoch.value != entry.epoch
-        is_new_entry = not route.is_listed or entry.address not in route.addresses.values()
-        if (route.evidence.has_failed or route.evidence.is_unavailable) and (
-            is_new_entry or has_other_epoch
-        ):
+        evidence = route.evidence
+        # An outdated list may still have a proxy that is draining.
+        has_returned = (
+            has_other_epoch
+            or entry.address not in route.addresses.values()
+            or (evidence.has_failed and not route.is_listed)
+        )
+        if has_returned and (evidence.has_failed or evidence.is_unavailable):
             route.evidence = Evidence()
-        # A list can be older than what the proxy itself said.
-        if has_other_epoch and not route.has_accepted_datagram:
+        elif evidence.is_unavailable and not route.is_listed:
+            evidence.unavailable_reply_count = 2
+        # A list can be older than what the proxy itself said. An epoch starts with its generation.
+        is_newer = evidence.has_failed and entry.epoch > route.epoch.value
+        if is_newer or (has_other_epoch and not route.has_accepted_datagram):
             route.epoch = OpenEpoch(self._cipher, entry.epoch)
         route.set_address(entry.address)
         if self._nat64_prefix and not is_ipv6_address(entry.address):
