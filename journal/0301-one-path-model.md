@@ -32,3 +32,5 @@ Its congestion profile runs 300 to 600 phones at 85% of a limit. 701cdaf failed 
 - An idle phone whose UDP becomes blocked needs two to three intervals to reach TCP; one with a message needs about 5 s.
 - A phone on TCP tries UDP every 2.5 rounds at best.
 - An attacker on the path whose copy arrives first has changed the phone's address, as far as proxy and phone can tell. Each time earns the 2 datagrams that it costs.
+
+The credit for a new address, and the keepalive that gives way to an answer, were later replaced (0382).

@@ -65,7 +65,8 @@ void run_congestion(World& world, FaultInjector& injector) {
   const std::vector<Capacity*> capacities = choose_bottleneck(world);
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
 
-  const Duration settling_time = world.parameters.small_mtu_percent == 0 ? kSettlingTime : kSettlingTimeWithStreams;
+  const Duration settling_time =
+      world.parameters.small_mtu_percent == 0 ? kSettlingTime : kSettlingTimeWithStreams;
   const bool is_surge = world.random.generate_bool(50);
   const Duration duration =
       is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
