@@ -91,15 +91,11 @@ void FlowTable::withdraw_endpoint_flow(Flow& flow) {
 std::vector<Flow*> FlowTable::list_segment(std::size_t segment_index) const {
   std::vector<Flow*> flows;
   flows.reserve(flows_[segment_index].size());
-  for (const FlowHandle handle : flows_[segment_index]) flows.push_back(&arena_.get_flow(handle));
+  for (const FlowHandle handle : flows_[segment_index]) {
+    flows.push_back(&arena_.get_flow(handle));
+    prefetch_memory(flows.back(), sizeof(Flow));
+  }
   return flows;
-}
-
-std::vector<FlowId> FlowTable::list_segment_ids(std::size_t segment_index) const {
-  const std::vector<Flow*> flows = list_segment(segment_index);
-  std::vector<FlowId> flow_ids(flows.size());
-  std::ranges::transform(flows, flow_ids.begin(), &Flow::id);
-  return flow_ids;
 }
 
 // Bytes 4 to 7 are uniformly distributed in both a flow ID and an endpoint ID.

@@ -42,7 +42,6 @@ class FlowTable {
 
   [[nodiscard]] std::size_t get_segment_count() const { return flows_.size(); }
   [[nodiscard]] std::vector<Flow*> list_segment(std::size_t segment_index) const;
-  [[nodiscard]] std::vector<FlowId> list_segment_ids(std::size_t segment_index) const;
 
  private:
   // A lookup key that equals nothing. Comparing a flow with it prefetches the flow, whereas

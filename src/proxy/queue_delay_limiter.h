@@ -25,7 +25,7 @@ class QueueDelayLimiter {
   void record_read(MonotonicTime now, bool has_backlog) {
     if (should_discard(now)) {
       standing_until_ = now + kMaxBurstDelay;
-      resume_at_ = std::min(resume_at_, now + kMaxStandingDelay);
+      resume_at_ = std::min(resume_at_, now + kMaxBurstDelay);
     }
     // A flood may arrive faster than it can be discarded.
     if (!has_backlog || now >= resume_at_) discard_at_ = resume_at_ = kNoDeadline;

@@ -117,7 +117,7 @@ TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
     return (now - start) / 1ms;
   };
   EXPECT_EQ(measure_phase(), 1500);
-  EXPECT_EQ(measure_phase(), 101);  // It discards, but the socket never empties.
+  EXPECT_EQ(measure_phase(), 1501);  // It discards, but the socket never empties.
   EXPECT_EQ(measure_phase(), 99);
   limiter.record_read(now, /*has_backlog=*/false);
   EXPECT_EQ(measure_phase(), 100);
