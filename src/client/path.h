@@ -47,6 +47,7 @@ struct Path {
   Priority request = Priority::kNone;  // Of a keepalive that some evidence calls for.
   bool is_round_due = false;           // It has yet to get this round's keepalive.
   bool is_close_due = false;
+  bool is_awaited = false;       // The next keepalive answers a prompt or a resync.
   bool is_probing = false;       // A keepalive is in flight.
   std::uint8_t probe_count = 0;  // Keepalives since it last answered.
   // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.

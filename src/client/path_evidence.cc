@@ -94,6 +94,7 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
   route.path.is_open = true;
   route.path.is_unavailable = false;
   route.path.validation = Path::Validation::kPending;
+  route.path.is_awaited |= is_new_epoch;
   route.path.request_keepalive(Priority::kRepair);
 }
 
@@ -132,6 +133,7 @@ void PathModel::record_prompt(MonotonicTime now, const Route* sender, const Epoc
   for (Route& route : routes_) {
     if ((sender == nullptr ? route.path.was_contacted() : sender == &route) &&
         (echo == 0 || echo >= route.latest_echo)) {
+      route.path.is_awaited |= sender != nullptr;
       route.path.request_keepalive(priority);
     }
   }

@@ -176,8 +176,10 @@ void PathModel::check_size(const Pass& pass, Route& route) {
 }
 
 void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier) {
-  pass.output.send_keepalive(pass.now, route, make_keepalive(pass, route, carrier));
   Path& path = route.path;
+  PathOutput::Keepalive keepalive = make_keepalive(pass, route, carrier);
+  keepalive.status.is_urgent = std::exchange(path.is_awaited, false) && !keepalive.challenge_token;
+  pass.output.send_keepalive(pass.now, route, keepalive);
   path.request = Priority::kNone;
   path.is_probing = true;
   path.probe_count = std::min(path.probe_count + 1, UINT8_MAX);

@@ -59,6 +59,7 @@ struct FrameBodyWriter {
   void operator()(const PhoneStatusFrame& frame) const {
     writer.write_u32(static_cast<std::uint32_t>(frame.other_proxy));
     write_flag(writer, frame.is_quiet);
+    if (frame.is_urgent) writer.write_bytes(ByteArray<PathResponseFrame::kEncodedSize>{});
   }
   void operator()(const GatewayOfferFrame& frame) const {
     write_flag(writer, frame.is_minority);
@@ -151,8 +152,9 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
       frames.emplace_back(BusyFrame{read_milliseconds(body)});
       break;
     case PhoneStatusFrame::kType:
-      frames.emplace_back(PhoneStatusFrame{ProxyTag{body.read_u32()}, read_flag(body)});
-      body.read_remaining();
+      frames.emplace_back(
+          PhoneStatusFrame{ProxyTag{body.read_u32()}, read_flag(body),
+                           body.read_remaining().size() == PathResponseFrame::kEncodedSize});
       break;
     case GatewayOfferFrame::kType:
       frames.emplace_back(read_gateway_offer(body));

@@ -83,6 +83,7 @@ struct PathChallengeFrame {
 // Uplink.
 struct PathResponseFrame {
   static constexpr std::uint8_t kType = 0x09;
+  static constexpr std::size_t kEncodedSize = kFrameHeaderSize + 8;
 
   std::uint64_t token = 0;
 };
@@ -152,6 +153,9 @@ struct PhoneStatusFrame {
 
   ProxyTag other_proxy{};  // Of the phone's other route; 0 if it has none.
   bool is_quiet = false;   // The proxy omits a reply that would have only the reply and the offer.
+  // Pads the frame by the size of a PathResponseFrame. A proxy selects a queue by the datagram's
+  // size, and drops path responses last.
+  bool is_urgent = false;
 };
 
 // Identifies a gateway process. Never 0.

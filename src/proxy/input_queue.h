@@ -21,7 +21,7 @@ inline constexpr auto kControlDatagramSizes = [] {
   using enum InputQueue;
   constexpr std::size_t kStatusSize = PhoneStatusFrame::kEncodedSize;
   constexpr std::size_t kPolicySize = kFrameHeaderSize + sizeof(std::uint32_t);
-  constexpr std::size_t kResponseSize = kFrameHeaderSize + sizeof(std::uint64_t);
+  constexpr std::size_t kResponseSize = PathResponseFrame::kEncodedSize;
   return std::to_array<std::pair<std::size_t, InputQueue>>({
       {kDatagramOverhead + kFrameHeaderSize, kKeepalives},  // A close.
       {kMinKeepaliveSize, kKeepalives},

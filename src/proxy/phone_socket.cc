@@ -117,7 +117,8 @@ void PhoneSocket::read_input(Input& input) {
   const MonotonicTime now = net::read_monotonic_time();
   const bool has_messages = input.queue == InputQueue::kMessages;
   const bool is_stale = input.delay_limiter.should_discard(now);
-  std::size_t max_count = has_messages ? kMaxMessagesPerIteration : kMaxControlDatagramsPerIteration;
+  std::size_t max_count =
+      has_messages ? kMaxMessagesPerIteration : kMaxControlDatagramsPerIteration;
   if (is_stale) {
     max_count = kMaxDiscardsPerIteration;
   } else if (input.queue == InputQueue::kNewRoutes) {
