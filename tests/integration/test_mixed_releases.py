@@ -11,6 +11,10 @@ from promise_audit import network_faults as faults
 from promise_audit.network_recorder import NetworkCase, audit_case
 from promise_audit.record import CRASH_REPAIR_S, Effect
 
+# These stand for the documented minute and hour, since no call of the audit rings that long.
+MAINTENANCE_S = 15
+REGISTRATION_INTERVAL_S = 45
+
 pytestmark = [
     pytest.mark.slow,
     pytest.mark.usefixtures("disable_garbage_collection"),
@@ -28,25 +32,43 @@ def test_phones_of_both_releases_survive_takeover_among_new_nodes(tmp_path):
     audit_case(case, tmp_path)
 
 
+def upgrade_edge_nodes(deployment, injector, roles):
+    deployment.executable = SIGEDGE
+    for name in deployment.list_names(*roles):
+        node = deployment.nodes[name]
+        effects = [Effect.PROXY_FAILURE] if node.role == "proxy" else []
+        with injector.record_fault("upgrade", [name], *effects):
+            node.send_signal(signal.SIGTERM)
+            node.wait_for_exit(timeout_s=90)
+            node.command[node.command.index(str(RELEASED_SIGEDGE))] = str(SIGEDGE)
+            node.restart()
+            deployment.wait_until_healthy()
+        time.sleep(CRASH_REPAIR_S)  # Each mix of versions carries traffic.
+
+
+def upgrade_core_nodes(deployment, injector):
+    """Follow "Upgrading" in docs/kamailio.md."""
+    deployment.run_admin_command("cluster", "upgrade")
+    for core in deployment.cores:
+        path = core.node.directory / "kamailio.cfg"
+        path.write_text(path.read_text().replace("unsigned_dialogs=0", "unsigned_dialogs=1"))
+        with injector.record_fault("upgrade", [core.name]):
+            core.node.run_rpc("cfg.set", "sigedge", "maintenance", 1)
+            time.sleep(MAINTENANCE_S + (core is deployment.cores[-1]) * REGISTRATION_INTERVAL_S)
+            core.node.stop()
+            core.restart(wait=False)
+            deployment.wait_until_healthy()
+        time.sleep(CRASH_REPAIR_S)
+
+
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
 def test_calls_of_both_releases_survive_rolling_upgrade(tmp_path, order):
     def upgrade_nodes(deployment, injector):
-        deployment.executable = SIGEDGE
-        for name in deployment.list_names(*order.split("-")):
-            node = deployment.nodes[name]
-            effects = [Effect.PROXY_FAILURE] if node.role == "proxy" else []
-            with injector.record_fault("upgrade", [name], *effects):
-                node.send_signal(signal.SIGTERM)
-                node.wait_for_exit(timeout_s=90)
-                node.command[node.command.index(str(RELEASED_SIGEDGE))] = str(SIGEDGE)
-                node.restart()
-                deployment.wait_until_healthy()
-            time.sleep(CRASH_REPAIR_S)  # Each mix of versions carries traffic.
-        deployment.run_admin_command("cluster", "upgrade")
-        deployment.wait_until_healthy()
+        upgrade_edge_nodes(deployment, injector, order.split("-"))
+        upgrade_core_nodes(deployment, injector)
 
     case = NetworkCase(
-        upgrade_nodes, node_executable=RELEASED_SIGEDGE,
-        phone_executables=[RELEASED_SIGEDGE, SIGEDGE],
+        upgrade_nodes, registration_interval_s=REGISTRATION_INTERVAL_S,
+        node_executable=RELEASED_SIGEDGE, phone_executables=[RELEASED_SIGEDGE, SIGEDGE],
     )
     audit_case(case, tmp_path)

@@ -1,6 +1,7 @@
 """Calls between phones behind agents, and from those phones to a carrier."""
 
 import asyncio
+import itertools
 import random
 import socket
 import time
@@ -42,10 +43,14 @@ class CallTraffic:
             self.carrier.send_bytes = lambda request: udp_socket.sendto(request, core_address)
             await _receive_datagrams(self.carrier, udp_socket)
 
-    async def register_phones(self) -> None:
-        """No phone registers again, so every later call depends on these bindings."""
-        await asyncio.gather(*map(_register_phone, self.phones.values()))
-        self._record.transactions.clear()
+    async def register_phones(self, cseq_number: int = 1) -> None:
+        await asyncio.gather(*(_register_phone(item, cseq_number) for item in self.phones.values()))
+
+    async def renew_registrations(self, interval_s: float) -> None:
+        """Without this, every call depends on the first bindings."""
+        for cseq_number in itertools.count(2):
+            await asyncio.sleep(interval_s)
+            await self.register_phones(cseq_number)
 
     async def place_calls(
         self,
@@ -121,9 +126,9 @@ async def run_agent_phone(phone: UserAgent, phone_socket: socket.socket) -> None
         raise ConnectionError(f"the agent of {phone.uri} has closed its connection")
 
 
-async def _register_phone(phone: UserAgent) -> None:
+async def _register_phone(phone: UserAgent, cseq_number: int) -> None:
     dialog = Dialog(phone.uri, f"<{phone.uri}>;tag=1", f"<{phone.uri}>", f"sip:{DOMAIN}")
-    client = ClientTransaction(dialog, "1 REGISTER")
+    client = ClientTransaction(dialog, f"{cseq_number} REGISTER")
     await phone.run_transaction(client)
     assert client.status_code == 200, f"REGISTER of {phone.uri} got {client.status_code}"
 

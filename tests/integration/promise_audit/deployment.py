@@ -136,7 +136,6 @@ class Deployment(contextlib.ExitStack):
         directory = self.plan_directory / "kamailio" / f"core-{index}"
         with (directory / "dispatcher.list").open("a") as list_file:
             list_file.write(f"5 sip:{CARRIER_ADDRESS}\n")
-        prefix = [*MOUNT_COMMAND, str(directory)]
-        with self.hosts[f"core:{index}"].enter_thread():
-            self.cores.append(CoreProcess(self.plan_directory, index, address, prefix))
+        prefix = [*self.hosts[f"core:{index}"].command_prefix, *MOUNT_COMMAND, str(directory)]
+        self.cores.append(CoreProcess(self.plan_directory, index, address, prefix))
         self.callback(self.cores[-1].kill)

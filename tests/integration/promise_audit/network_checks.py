@@ -102,8 +102,10 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
     """Return the largest excess over P8's bound in any period, and that period's start and end."""
     credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
     for fault in record.get_faults(Effect.ZONE_CUT, Effect.PROXY_FAILURE):
-        credits.append((fault.start_time, NEW_ROUTE_CREDIT))
-        credits.append((fault.end_time, NEW_ROUTE_CREDIT + NEW_EPOCH_CREDIT))
+        # A zone's cut changes both the listed proxies and a route's minority flag.
+        route_credit = NEW_ROUTE_CREDIT * (2 if Effect.ZONE_CUT in fault.effects else 1)
+        credits.append((fault.start_time, route_credit))
+        credits.append((fault.end_time, route_credit + NEW_EPOCH_CREDIT))
     times = list_control_times(link)
     periods = []
     for index, start_time in enumerate(times):

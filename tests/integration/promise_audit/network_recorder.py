@@ -41,6 +41,7 @@ class NetworkCase:
     proxy_count: int = 3
     core_zones: Sequence[int] = (0, 1, 2)
     has_radio_gaps: bool = False
+    registration_interval_s: float = 3600
     node_executable: Path = SIGEDGE
     phone_executables: Sequence[Path] = (SIGEDGE,)
 
@@ -77,6 +78,7 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
             phones = _create_phones(case, deployment, record, network, traffic)
             for coroutine in (
                 traffic.run_carrier(CARRIER_ADDRESS, deployment.cores[1].address),
+                traffic.renew_registrations(case.registration_interval_s),
                 *(phone.run_client(kind) for phone, kind in phones.items()),
                 *(_capture_ids(deployment.hosts[core.name], record) for core in deployment.cores),
             ):

@@ -115,10 +115,11 @@ class UserAgent:
             TRANSACTION_TIMEOUT_S if is_invite else TIMER_T2_S,
         ):
             await wait_for_event(client.is_complete, RINGING_TIMEOUT_S)
-        self._record.transactions.append(Transaction(
-            client.dialog.call_id, client.cseq, start_time, time.monotonic(), client.status_code,
-            expected_status, client.reason,
-        ))
+        if client.dialog.call_id in self._calls:
+            self._record.transactions.append(Transaction(
+                client.dialog.call_id, client.cseq, start_time, time.monotonic(),
+                client.status_code, expected_status, client.reason,
+            ))
 
     def handle_message(self, message: bytes, send_response: SendBytes) -> None:
         call_id, cseq = get_header(message, "Call-ID"), get_header(message, "CSeq")
