@@ -168,7 +168,11 @@ void Call::handle_response(Party receiver, const sip::Message& response) {
 
   const bool is_first = pending_requests_.erase(key) > 0;
   const sip::Status expected = is_initial && has_cancelled_ ? kRequestTerminated : kCallOk;
-  if (is_first && response.status_code != expected.code) {
+  // The core has not seen the CANCEL yet, so the call is judged like any that voicemail answers.
+  const bool crosses_cancel = is_initial && response.status_code == kCallOk.code &&
+                              sip::get_to_tag(response) == kVoicemailTag &&
+                              pending_requests_.contains({receiver, "CANCEL", kInitialCseqNumber});
+  if (is_first && response.status_code != expected.code && !crosses_cancel) {
     const sip::Header* const reason = response.find_header("Sigedge-Reason");
     if (is_not_sent_response(response)) refused_requests_.insert(key);
     record_failure(key, fmt::format("{} got {} {}", key.format_description(), response.status_code,
