@@ -21,9 +21,10 @@ std::size_t count_fragments(const Bytes& content) {
 // queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
 Duration compute_timeout(const PeerRoutes& routes, int timeout_count) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
-  // By now the bound of P2 has passed, and congestion or an outage is the likely cause.
-  constexpr int kTimeoutCountBeforeBackoff = 6;
-  if (timeout_count >= kTimeoutCountBeforeBackoff) return 2 * timing::kMaxRetransmissionTimeout;
+  // A failed node has been replaced by now, so congestion or an outage is the likely cause
+  // (journal/0302-saturated-links.md).
+  constexpr int kTimeoutCountBeforeBackoff = 5;
+  if (timeout_count >= kTimeoutCountBeforeBackoff) return 4 * timing::kMaxRetransmissionTimeout;
   return std::max(routes.rtt.get_timeout(timeout_count),
                   timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
 }

@@ -34,11 +34,9 @@ void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership)
 
 void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                                 std::span<const ProxyId> proxy_ids) {
-  Reporter& reporter =
-      reporters_
-          .try_emplace(trunk_id, Reporter{now + timing::kJoinPropagationTime,
-                                          is_link_unreliable_ ? now + kTrunkProbationTime : now})
-          .first->second;
+  const MonotonicTime reliable_at = is_link_unreliable_ ? now + kTrunkProbationTime : now;
+  const Reporter new_reporter{now + timing::kJoinPropagationTime, reliable_at, reliable_at};
+  Reporter& reporter = reporters_.try_emplace(trunk_id, new_reporter).first->second;
   for (const ProxyId proxy_id : proxy_ids) {
     if (is_live) {
       if (reporter.live_proxies.insert(proxy_id).second) ++peers_[proxy_id].live_report_count;
@@ -53,7 +51,13 @@ void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_liv
 
 void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id) {
   const auto entry = reporters_.find(trunk_id);
-  if (entry != reporters_.end()) entry->second.heartbeat_deadline = now + timing::kMaxHeartbeatGap;
+  if (entry == reporters_.end()) return;
+  Reporter& reporter = entry->second;
+  if (std::exchange(reporter.heartbeat_deadline, now + timing::kMaxHeartbeatGap) >= now) return;
+  // One late heartbeat may only show a pause of either process.
+  if (std::exchange(reporter.late_until, now + kTrunkProbationTime) > now) {
+    reporter.reliable_at = now + kTrunkProbationTime;
+  }
 }
 
 void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed) {
@@ -69,8 +73,7 @@ std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool h
   bool has_complete_report = false;
   is_link_unreliable_ |= !reporters_.empty();
   for (auto& [trunk_id, reporter] : reporters_) {
-    if (now > reporter.heartbeat_deadline) reporter.reliable_at = now + kTrunkProbationTime;
-    if (reporter.reliable_at > now) continue;
+    if (reporter.reliable_at > now || reporter.heartbeat_deadline < now) continue;
     is_link_unreliable_ = false;
     has_complete_report |= reporter.complete_at <= now;
   }

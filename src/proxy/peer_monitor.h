@@ -56,6 +56,7 @@ class PeerMonitor {
     // A trunk that misses heartbeats shows congestion, which also closes the trunks of proxies that
     // are running. Moving their phones would prolong it (journal/0302-saturated-links.md).
     MonotonicTime reliable_at;
+    MonotonicTime late_until;  // Until then, a late heartbeat is not the first.
     MonotonicTime heartbeat_deadline = kNoDeadline;
     absl::flat_hash_set<ProxyId> live_proxies;
   };
@@ -84,7 +85,8 @@ class PeerMonitor {
   const Duration settling_time_;
   std::shared_ptr<const RoutePlanner> membership_;
   std::map<TrunkId, Reporter> reporters_;
-  bool is_link_unreliable_ = false;  // Every trunk has missed a heartbeat, and none has recovered.
+  bool is_link_unreliable_ =
+      false;  // Trunks have been late or have timed out, and none is reliable.
   std::map<ProxyId, Peer> peers_;
 
   std::set<ProxyId> unlisted_;                         // The lost or flapping members.

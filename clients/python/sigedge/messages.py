@@ -25,7 +25,7 @@ from sigedge.route_table import RouteTable
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
 MIN_REPEATED_TIMEOUT_S = 0.7
-TIMEOUT_COUNT_BEFORE_BACKOFF = 6
+TIMEOUT_COUNT_BEFORE_BACKOFF = 5
 MAX_DEADLINE_DISTANCE_S = 30
 MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
 MAX_INCOMPLETE_MESSAGES = 64
@@ -93,7 +93,7 @@ def _get_timeout_s(best_route: Route, timeout_count: int) -> float:
     if timeout_count == 0:
         return best_route.message_timeout_s
     if timeout_count >= TIMEOUT_COUNT_BEFORE_BACKOFF:
-        return 2 * MAX_MESSAGE_TIMEOUT_S
+        return 4 * MAX_MESSAGE_TIMEOUT_S
     timeout_s = best_route.message_timeout_s * (1 << timeout_count)
     return max(MIN_REPEATED_TIMEOUT_S, min(timeout_s, MAX_MESSAGE_TIMEOUT_S))
 

@@ -24,6 +24,32 @@ std::vector<ProxyId> list_proxy_ids(const RouteList& routes) {
   return proxy_ids;
 }
 
+// Returns how long proxy 0 needs to accept the loss of proxy 1 after late heartbeats.
+Duration measure_loss_delay(int late_heartbeat_count) {
+  PeerMonitor monitor(get_proxy_id(0), 60s);
+  monitor.set_membership(make_membership(3));
+  MonotonicTime now(1h);
+  const auto run_heartbeat = [&](Duration gap) {
+    now += gap;
+    monitor.update_peers(now, /*has_flows=*/true);
+    monitor.handle_heartbeat(now, kTestTrunkId);
+  };
+  monitor.handle_report(now, kTestTrunkId, true, std::array{get_proxy_id(1), get_proxy_id(2)});
+  run_heartbeat(5s);
+  for (int count = 0; count < late_heartbeat_count; ++count) run_heartbeat(1s);
+
+  const MonotonicTime start = now;
+  monitor.handle_report(now, kTestTrunkId, false, std::array{get_proxy_id(1)});
+  while (!monitor.is_lost(get_proxy_id(1)) && now < start + 1min) run_heartbeat(500ms);
+  return now - start;
+}
+
+TEST(PeerMonitorTest, DefersALossOnlyWhileItsOwnTrunkIsRepeatedlyLate) {
+  EXPECT_EQ(measure_loss_delay(0), 500ms);
+  EXPECT_EQ(measure_loss_delay(1), 500ms);
+  EXPECT_EQ(measure_loss_delay(2), 8s);
+}
+
 // The worker belongs to the phone's first proxy of nine.
 class RouteRepairTest : public WorkerTest {
  protected:
