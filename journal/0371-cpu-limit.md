@@ -24,6 +24,7 @@ Single runs on 2 or 3 cores of a busy machine:
 | Signals from a real-time thread | 13 to 18 ms |
 | The same, for proxies | 3,500 datagrams/s overloaded a proxy at 6%: each period wakes all its threads twice |
 | 1 ms of CPU time in each period, however long | 2,400 datagrams/s need between 3 and 4% |
+| One unused quota is kept | Without that, nine proxies on three cores got two thirds of their limit; with it, on four cores, all of it |
 
 The gateway carried 6,000 messages/s at 10% and fell behind at 8,000, which agrees with 60,000 for a whole core.
 
@@ -34,5 +35,12 @@ The gateway carried 6,000 messages/s at 10% and fell behind at 8,000, which agre
 - After a 10x surge, the message socket held over 10 s of datagrams. For the rest of the run the worker relayed 6,700 fragments a second
   that had all expired, and retransmissions kept the socket full.
 
+- The small takeover scenarios repeat the full-size results, misses included. `overloaded-takeover` (82e2ff6) lost nothing, but 8,275 of
+  60,000 phones repaired late. `successive-faults` (47e9159) lost 70 downlink messages after the restart of all proxies, repaired 1,243
+  phones late, and was 27% above its normal datagram rate 18 to 33 s after the pause. Its first limit, 3%, was wrong: the proxies needed
+  2.3% without a fault, not half.
+
 **Limits.** Buffers are not scaled with the CPU time, so queues last longer than at full size. All threads share the limit, so handshakes
-compete with the worker. A takeover delay below the period cannot be measured.
+compete with the worker.
+Every batch of work takes 20 times as long at 5%, so the takeover p99.9 was 77 to 207 ms, and both scenarios miss their limits for it,
+which allow only for the period.

@@ -26,8 +26,8 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
 }
 
 // The process gets kCpuQuota in each period. An excess, because several threads ran or the signal
-// was late, is deducted from the next periods. It keeps one unused quota, because it may have waited
-// for a core.
+// was late, is deducted from the next periods. It keeps one unused quota, because it may have
+// waited for a core.
 void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
   // Without the privilege for this, signals are later, and the process is stopped for longer at a
   // time.
