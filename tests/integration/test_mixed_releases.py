@@ -46,18 +46,29 @@ def upgrade_edge_nodes(deployment, injector, roles):
         time.sleep(CRASH_REPAIR_S)  # Each mix of versions carries traffic.
 
 
+def set_peer_state(cores, peer, state):
+    for core in cores:
+        core.node.run_rpc("dispatcher.set_state", state, 3, f"sip:{peer.address};transport=tcp")
+
+
 def upgrade_core_nodes(deployment, injector):
     """Follow "Upgrading" in docs/kamailio.md."""
     deployment.run_admin_command("cluster", "upgrade")
-    for core in deployment.cores:
+    for index, core in enumerate(deployment.cores):
         path = core.node.directory / "kamailio.cfg"
         path.write_text(path.read_text().replace("unsigned_dialogs=0", "unsigned_dialogs=1"))
-        with injector.record_fault("upgrade", [core.name]):
+        is_last = core is deployment.cores[-1]
+        avoiding_cores = [] if is_last else deployment.cores[:index]
+        deployment.carrier_core = deployment.cores[index - 1]
+        set_peer_state(avoiding_cores, core, "d")
+        with injector.record_fault("maintain", [core.name], Effect.CORE_REFUSAL):
             core.node.run_rpc("cfg.set", "sigedge", "maintenance", 1)
-            time.sleep(MAINTENANCE_S + (core is deployment.cores[-1]) * REGISTRATION_INTERVAL_S)
+            time.sleep(MAINTENANCE_S + is_last * REGISTRATION_INTERVAL_S)
+        with injector.record_fault("upgrade", [core.name], Effect.CORE_FAILURE):
             core.node.stop()
             core.restart(wait=False)
             deployment.wait_until_healthy()
+        set_peer_state(avoiding_cores, core, "ap")
         time.sleep(CRASH_REPAIR_S)
 
 

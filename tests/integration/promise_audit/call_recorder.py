@@ -62,7 +62,7 @@ async def _record_events(
     async with asyncio.TaskGroup() as receivers:
         async with asyncio.TaskGroup() as calls:
             traffic = CallTraffic(record, calls)
-            coroutines = [traffic.run_carrier(carrier_address, core_address)]
+            coroutines = [traffic.run_carrier(carrier_address, lambda: core_address)]
             for index, (uri, address) in enumerate(agent_addresses.items()):
                 phone = traffic.add_phone(uri, ("udp", "tcp")[index % 2])
                 phone_socket = connect_to_agent(address, phone.transport)

@@ -1,18 +1,19 @@
 """Calls between phones behind agents, and from those phones to a carrier."""
 
 import asyncio
+import collections
 import itertools
 import random
 import socket
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from harness.kamailio import DOMAIN
 from harness.ports import Address
 from promise_audit.call_record import CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Outcome
 from promise_audit.sip_wire import CoreConnection
 from promise_audit.user_agent import (
-    TRANSACTION_TIMEOUT_S, ClientTransaction, Dialog, UserAgent, wait_for_event,
+    TRANSACTION_TIMEOUT_S, ClientTransaction, Dialog, UserAgent, get_branch, wait_for_event,
 )
 
 CALLS_PER_S = 40
@@ -36,11 +37,14 @@ class CallTraffic:
         self.phones[uri] = UserAgent(uri, transport, self._record, self._calls, self._tasks)
         return self.phones[uri]
 
-    async def run_carrier(self, address: Address, core_address: Address) -> None:
+    async def run_carrier(self, address: Address, select_core: Callable[[], Address]) -> None:
+        cores_by_branch: dict[str, Address] = collections.defaultdict(select_core)
         with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
             udp_socket.bind(address)
             self.carrier.host_port = str(address)
-            self.carrier.send_bytes = lambda request: udp_socket.sendto(request, core_address)
+            self.carrier.send_bytes = lambda request: udp_socket.sendto(
+                request, cores_by_branch[get_branch(request)]
+            )
             await _receive_datagrams(self.carrier, udp_socket)
 
     async def register_phones(self, cseq_number: int = 1) -> None:

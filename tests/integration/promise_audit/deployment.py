@@ -75,6 +75,7 @@ class Deployment(contextlib.ExitStack):
         supervisors = [self._start_host(name) for name in names]
         for index, address in enumerate(core_addresses):
             self._start_core(index, address)
+        self.carrier_core = self.cores[1]  # It gets the carrier's new requests.
         for name, supervisor in zip(names, supervisors):
             supervisor.wait_until_started()
             self.nodes[name] = supervisor.nodes[name]

@@ -17,6 +17,7 @@ NetworkCheck = Callable[[NetworkRecord], Iterator[str]]
 
 # A call that is placed this long after a link or a gateway has fallen silent must succeed.
 RECOVERY_S = 5
+MAX_PROBE_DELAY_S = 0.6
 SILENT_FAULTS = (Effect.ZONE_CUT, Effect.LINK_CUT, Effect.SILENT_GATEWAY)
 # Every other Sigedge-Reason says that the request was not sent.
 UNCERTAIN_REASONS = ("", "timeout", "phone-silent")
@@ -61,8 +62,16 @@ def list_unexcused_failures(record: NetworkRecord) -> list[Transaction]:
     def is_exempt(entry: Transaction) -> bool:
         call = calls[entry.call_id]
         if not entry.cseq.startswith("1 "):  # The call is established.
-            # A zone takes the transactions in progress on its core node with it.
-            return overlaps_recovery(record, entry.start_time, entry.end_time, Effect.ZONE_CUT)
+            # A transaction in progress on a core node fails with that node or its zone.
+            return overlaps_recovery(
+                record, entry.start_time, entry.end_time, Effect.ZONE_CUT, Effect.CORE_FAILURE
+            )
+        # A core node of release 0.2.0 refuses phones until a probe has noticed its maintenance.
+        if entry.status_code == 503 and any(
+            abs(call.start_time - fault.start_time) <= MAX_PROBE_DELAY_S
+            for fault in record.get_faults(Effect.CORE_REFUSAL)
+        ):
+            return True
         interval = call.start_time, entry.end_time
         return overlaps_recovery(record, *interval, *SILENT_FAULTS) or overlaps_gap(
             record, call, *interval

@@ -77,7 +77,7 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
             traffic = CallTraffic(record, calls)
             phones = _create_phones(case, deployment, record, network, traffic)
             for coroutine in (
-                traffic.run_carrier(CARRIER_ADDRESS, deployment.cores[1].address),
+                traffic.run_carrier(CARRIER_ADDRESS, lambda: deployment.carrier_core.address),
                 traffic.renew_registrations(case.registration_interval_s),
                 *(phone.run_client(kind) for phone, kind in phones.items()),
                 *(_capture_ids(deployment.hosts[core.name], record) for core in deployment.cores),
@@ -97,6 +97,7 @@ async def _record_events(case: NetworkCase, deployment: Deployment, record: Netw
             await asyncio.to_thread(case.run_fault, deployment, injector)
             await asyncio.sleep(CHECKED_AFTER_FAULT_S)
             caller_task.cancel()
+        await asyncio.sleep(TIMESTAMP_ERROR_S)  # The captures read the last segments.
         injector.record_exits(list(targets))
 
 
