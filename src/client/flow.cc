@@ -40,7 +40,7 @@ Flow::Flow(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret,
   if (previous != nullptr && previous->is_connected()) {
     cluster_time_offset_ = std::max(cluster_time_offset_, previous->cluster_time_offset_);
   }
-  apply_route_list(now, grant.routes);
+  apply_route_list(grant.routes);
   paths_.record_network_change(now, random);
 }
 
@@ -217,7 +217,9 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   // A carrier that has needed TCP's retransmissions is no better than the current one.
   if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected())
     return;
-  const bool is_sample = reply != nullptr && carrier == paths_.get_carrier();
+  // The first keepalive on a stream has waited for the connection.
+  const bool is_sample = reply != nullptr && carrier == paths_.get_carrier() &&
+                         (carrier.transport == Transport::kUdp || reply->is_path_validated);
   paths_.record_datagram(now, route, carrier, frames);
   if (is_sample) {
     route.path.rtt.add_sample(rtt);
@@ -228,7 +230,12 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   const bool is_trusted = paths_.is_trusted(route);
   // The other frames refer to the new list, whatever their order.
   const auto* list = find_frame<RoutesFrame>(frames);
-  if (list != nullptr && is_trusted) apply_route_list(now, list->routes);
+  if (list != nullptr && is_trusted) {
+    // Two proxies whose views differ can alternate their lists, which is no change.
+    const std::uint32_t digest = list->routes.membership_digest;
+    const bool is_new_view = std::exchange(route.membership_digest, digest) != digest;
+    if (apply_route_list(list->routes) && is_new_view) paths_.record_change(now, Change::kRoute);
+  }
   for (const Frame& frame : frames) {
     if (const auto* alert = std::get_if<RouteAlertFrame>(&frame)) {
       const bool has_returned =
@@ -245,14 +252,15 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   }
 }
 
-void Flow::apply_route_list(MonotonicTime now, const RouteList& routes) {
+bool Flow::apply_route_list(const RouteList& routes) {
   membership_digest_ = routes.membership_digest;
-  if (routes.entries.empty()) return;
-  if (routes_.apply_route_list(routes)) paths_.record_change(now, Change::kRoute);
+  if (routes.entries.empty()) return false;
+  const bool has_changed = routes_.apply_route_list(routes);
   infer_nat64_prefix();
   for (Route& route : routes_) {
     if (route.min_echo == 0) open_epoch(route, route.entry.epoch);
   }
+  return has_changed;
 }
 
 void Flow::open_epoch(Route& route, const Epoch& epoch) {

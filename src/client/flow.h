@@ -66,7 +66,8 @@ class Flow final : private PathOutput {
 
   // flow.cc: epochs, addresses and datagrams.
   void handle_frames(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
-  void apply_route_list(MonotonicTime now, const RouteList& routes);
+  // Returns whether the listed proxies have changed.
+  bool apply_route_list(const RouteList& routes);
   void open_epoch(Route& route, const Epoch& epoch);
   bool apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoch& epoch,
                     std::uint64_t trigger, ArrivalPath path);

@@ -254,7 +254,8 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
   const bool is_better =
       carrier.transport == best_transport && carrier_.transport != best_transport;
   if (is_better && (challenge != nullptr || is_udp_too_small_)) return change_carrier(carrier);
-  if (count_answering_paths() != 0) return;
+  if (count_answering_paths() != 0 || (route.path.is_unavailable && route.path.is_responsive()))
+    return;
   if (!is_carrier_confirmed_ || challenge == nullptr) return change_carrier(carrier);
   // An outage may just have ended, so a carrier that has worked gets one more attempt.
   deferred_challenge_ = {route.entry.proxy_id, challenge->token, carrier};

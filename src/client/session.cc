@@ -69,6 +69,7 @@ void Session::handle_stream_data(MonotonicTime now, StreamId stream_id, ByteView
   ByteWriter(stream.input).write_bytes(data);
   const std::size_t consumed_size = consume_framed_datagrams(stream.input, [&](ByteView datagram) {
     stream.has_received = true;
+    stream.unanswered_datagram = Bytes();
     receive_datagram(datagram, {Transport::kTcp, get_ip_version(stream.destination)});
   });
   stream.input = copy_bytes(ByteView(stream.input).subspan(consumed_size));
@@ -82,9 +83,14 @@ void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::st
   const auto stream = streams_.extract(stream_id);
   if (stream.empty()) return;
   driver_events_.emplace_back(CloseStream{stream_id});
-  // Its proxy cannot reach the phone any more.
-  if (stream.mapped().has_received && get_status().transport == Transport::kTcp) {
+  if (get_status().transport != Transport::kTcp) return;
+  if (const DatagramStream& closed = stream.mapped(); closed.has_received) {
+    // Its proxy cannot reach the phone any more. After a longer outage, the next round is soon
+    // enough (P2).
+    reconnect_deadline_ = now + keepalive_interval_ / 2;
     client_->handle_stream_loss(now);
+  } else if (now < reconnect_deadline_ && now - closed.opened_at > kStreamStallTimeout / 2) {
+    send_datagram(closed.destination, Transport::kTcp, closed.unanswered_datagram);
   }
 }
 
@@ -194,7 +200,9 @@ void Session::send_datagram(const SocketAddress& destination, Transport transpor
   }
   const FlowId flow_id{copy_prefix<FlowId::kSize>(datagram.subspan(kDatagramFlowIdOffset))};
   const StreamId stream_id = find_or_open_stream(destination, flow_id);
-  streams_.at(stream_id).last_sent_at = now_;
+  DatagramStream& stream = streams_.at(stream_id);
+  stream.last_sent_at = now_;
+  if (!stream.has_received) stream.unanswered_datagram = copy_bytes(datagram);
   FramedDatagramBuffer buffer;
   driver_events_.emplace_back(WriteStream{stream_id, copy_bytes(frame_datagram(datagram, buffer))});
 }
@@ -249,7 +257,7 @@ StreamId Session::find_or_open_stream(const SocketAddress& destination, const Fl
     if (stream.destination == destination && stream.flow_id == flow_id) return stream_id;
   }
   const StreamId stream_id = ++last_stream_id_;
-  streams_.emplace(stream_id, DatagramStream{destination, flow_id});
+  streams_.emplace(stream_id, DatagramStream{destination, flow_id, now_});
   const Preamble preamble{.purpose = ConnectionPurpose::kDatagramStream, .flow_id = flow_id};
   driver_events_.emplace_back(
       OpenStream{stream_id, destination, kSafeSegmentSize, kStreamStallTimeout});

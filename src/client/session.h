@@ -89,9 +89,11 @@ class Session final : private ClientOutput {
   struct DatagramStream {
     SocketAddress destination;
     FlowId flow_id;
+    MonotonicTime opened_at;
     MonotonicTime last_sent_at;
     bool has_received = false;
-    Bytes input;  // The start of the next datagram.
+    Bytes unanswered_datagram;  // The latest one sent, until has_received.
+    Bytes input;                // The start of the next datagram.
   };
 
   void send_datagram(const SocketAddress& destination, Transport transport,
@@ -132,6 +134,7 @@ class Session final : private ClientOutput {
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;
   std::map<StreamId, DatagramStream> streams_;
+  MonotonicTime reconnect_deadline_;  // Until then, a connection that times out is made again.
   Duration keepalive_interval_{};
   MonotonicTime expiry_report_deadline_ = kNoDeadline;
   bool has_reported_expiry_ = false;

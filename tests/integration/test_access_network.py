@@ -167,6 +167,27 @@ def test_idle_phone_without_a_standby_reconnects_when_its_tcp_connection_closes(
         assert phone.get_status().handshake_count == 1
 
 
+@pytest.mark.slow
+@run_in_network_namespace
+def test_idle_phone_reconnects_after_its_connection_attempts_time_out(start_cluster):
+    cluster = start_cluster(core_transport="tcp")
+    block_udp(cluster)
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        binding = register_phone(phone, core)
+        time.sleep(10)  # The additional control budget of a new flow expires.
+
+        block_udp(cluster, f"tcp dport {format_proxy_ports(cluster)} tcp flags syn")
+        blocked_at = time.monotonic()
+        for proxy in cluster.proxies:
+            proxy.kill()
+            proxy.restart()
+        time.sleep(max(0, blocked_at + 12 - time.monotonic()))
+        block_udp(cluster)
+
+        check_transaction("downlink after the outage", core, phone, binding.make_request(core))
+        assert phone.get_status().handshake_count == 1
+
+
 @run_in_network_namespace
 def test_phone_resolves_its_proxy_name_again_after_a_failure(start_cluster, tmp_path):
     hosts_path = tmp_path / "hosts"

@@ -61,13 +61,7 @@ void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, T
   if (transport == Transport::kTcp) {
     if (std::ranges::any_of(datagram->frames, is_relayed_frame))
       world_.delay_checker.check_tcp_fallback(phone);
-    PhoneStream*& stream = current_streams_[phone.index][{datagram->header.flow_id, proxy.index}];
-    if (stream == nullptr || stream->is_closed()) {
-      const SocketAddress source = link.nat.allocate_tcp_source();
-      stream = &streams_.try_emplace(source, world_, phone, proxy, source).first->second;
-    }
-    packet.path.address = stream->get_source();
-    return stream->send_packet(packet);
+    return write_to_stream(phone, packet);
   }
   if (link.has_outage(now, now)) return world_.trace_packet("lost in an outage", packet);
 
@@ -78,6 +72,18 @@ void AccessNetwork::send_uplink(Host& phone, const SocketAddress& destination, T
   }
   observed_addresses_[{phone.index, proxy.index}] = packet.path.address;
   transmit_datagram(packet);
+}
+
+void AccessNetwork::write_to_stream(Host& phone, Packet packet) {
+  Host& proxy = *packet.proxy;
+  PhoneStream*& stream =
+      current_streams_[phone.index][{packet.datagram->header.flow_id, proxy.index}];
+  if (stream == nullptr || stream->is_closed()) {
+    const SocketAddress source = get_link(phone).nat.allocate_tcp_source();
+    stream = &streams_.try_emplace(source, world_, phone, proxy, source).first->second;
+  }
+  packet.path.address = stream->get_source();
+  stream->send_packet(packet);
 }
 
 void AccessNetwork::send_downlink(Host& proxy, const proxy::PhonePath& path,

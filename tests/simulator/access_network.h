@@ -51,6 +51,8 @@ class AccessNetwork {
 
   void send_uplink(Host& phone, const SocketAddress& destination, Transport transport,
                    const std::shared_ptr<Datagram>& datagram);
+  // Opens a stream to the packet's proxy if there is none.
+  void write_to_stream(Host& phone, Packet packet);
   void send_downlink(Host& proxy, const proxy::PhonePath& path,
                      const std::shared_ptr<Datagram>& datagram);
 

@@ -37,7 +37,14 @@ bool PhoneStream::is_usable() const {
 }
 
 void PhoneStream::send_syn(Duration elapsed) {
-  if (elapsed >= kPhoneStallTimeout) return close_stream(0s);
+  if (elapsed >= kPhoneStallTimeout) {
+    close_stream(0s);
+    if (!phone_.is_running()) return;
+    return phone_.post_task(0s, [this] {
+      phone_.get_process<PhoneProcess>().handle_connect_timeout(
+          senders_[Direction::kUplink].packets.back());
+    });
+  }
   if (try_transmit(Direction::kUplink) && try_transmit(Direction::kDownlink)) {
     return world_.scheduler.schedule_task(2 * one_way_delay_, [this] { accept_connection(); });
   }

@@ -221,8 +221,12 @@ class EvidenceRecorder:
     def _record_membership(self, now: float, route: Route, frames: Sequence[DownlinkFrame]) -> None:
         route_list, alert = find_frame(frames, RouteList), find_frame(frames, RouteAlert)
         is_trusted = bool(route_list or alert) and self._table.is_trusted(route)
-        if route_list and is_trusted and self._table.apply_route_list(route_list):
-            self._schedule.budget.record_route_change(now)
+        if route_list and is_trusted:
+            # Two proxies whose views differ can alternate their lists, which is no change.
+            is_new_view = route.membership_digest != route_list.membership_digest
+            route.membership_digest = route_list.membership_digest
+            if self._table.apply_route_list(route_list) and is_new_view:
+                self._schedule.budget.record_route_change(now)
         if alternates := find_frame(frames, AlternateRoutes):
             for entry in alternates.route_list.entries:
                 if listed_route := self._table.find_route(entry.proxy_id):
@@ -238,7 +242,8 @@ class EvidenceRecorder:
             lost_route.evidence.needs_validation |= not find_frame(frames, KeepaliveReply)
 
     def _record_other_carrier(self, route: Route, token: bytes) -> None:
-        if self._has_answering_route():
+        evidence = route.evidence
+        if self._has_answering_route() or (evidence.is_unavailable and evidence.is_responsive):
             return
         if self._schedule.is_new_network:
             self._change_carrier(route, token)

@@ -84,6 +84,7 @@ class Route:
         self.is_listed = False
         self.has_accepted_datagram = False
         self.highest_echo = 0
+        self.membership_digest = 0  # Of the latest route list from this proxy.
         self.round_trip_s: float | None = None
         self.evidence = Evidence()
 

@@ -75,6 +75,7 @@ RouteList FakeCluster::make_route_list(IpVersion ip_version) const {
   RouteList routes{.membership_digest = 1};
   for (const int index : listed_indexes) {
     const Proxy& proxy = proxies[index];
+    routes.membership_digest = 31 * routes.membership_digest + index;
     const bool is_ipv6 = is_dual_stack && ip_version == IpVersion::kIpv6;
     routes.entries.push_back(
         {proxy.id, is_ipv6 ? proxy.ipv6_address : proxy.ipv4_address, proxy.epoch});
