@@ -8,7 +8,9 @@ from collections.abc import Callable, Iterator
 from promise_audit.call_checks import (
     MAX_SEND_LAG_S, check_handshakes, check_parties, compute_ring_delays,
 )
-from promise_audit.call_record import CARRIER_URI, Call, Execution, Outcome, Transaction
+from promise_audit.call_record import (
+    CARRIER_URI, INITIAL_CSEQ, Call, Execution, Outcome, Transaction,
+)
 from promise_audit.checks import check_exits
 from promise_audit.network_record import AccessRecord, NetworkRecord
 from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
@@ -160,12 +162,14 @@ def check_calls(record: NetworkRecord) -> Iterator[str]:
 
 
 def check_ring_delay(record: NetworkRecord) -> Iterator[str]:
-    """P2."""
+    """P2. A call whose INVITE has failed is left to check_calls."""
+    failed_ids = {entry.call_id for entry in list_failures(record) if entry.cseq == INITIAL_CSEQ}
     for call, delay_s in compute_ring_delays(record).items():
         interval = call.start_time, call.start_time + MAX_DELAY_S
         if (
             delay_s > MAX_DELAY_S
             and call.outcome != Outcome.ACCEPTED
+            and call.call_id not in failed_ids
             and not overlaps_recovery(record, *interval, *SILENT_FAULTS)
             and not overlaps_gap(record, call, *interval)
         ):
