@@ -141,9 +141,14 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   }
 
   bool needs_other_copy = lacks_named_gateway && name->diversion_quorum > 1;
-  // A phone that has not chosen this side of a partition must first fail on the other one.
-  if (!needs_other_copy && (!relayed.is_named || lacks_named_gateway) && choice->is_recent &&
-      is_minority()) {
+  // A phone that has not chosen this side of a partition must first fail on the other one. Its
+  // retransmissions also come here while both sides still wait for their trunks to time out.
+  const bool may_prefer_other_side =
+      (relayed.is_named && name->is_retransmission)
+          ? is_minority() || (selector_.has_partial_silence() &&
+                              !selector_.has_majority_gateway(fragment.deadline))
+          : (!relayed.is_named || lacks_named_gateway) && is_minority();
+  if (!needs_other_copy && choice->is_recent && may_prefer_other_side) {
     needs_other_copy = true;
     relayed.is_named = false;
   }

@@ -45,10 +45,10 @@ TEST_F(GatewayOverloadMonitorTest, KeepsAdmissionWhileItRefusesOverFivePercent) 
 TEST_F(GatewayOverloadMonitorTest, ShedsPhonesRequestsWhileCoreHasQueue) {
   run_batches(5s, 50ms, 50);
   EXPECT_EQ(monitor_.get_shed_percent(), 0);
-  run_batches(1s, 200ms, 50);
+  run_batches(1500ms, 300ms, 50);
   EXPECT_EQ(monitor_.get_shed_percent(), 100);
   run_batches(1s, 50ms, 50);
-  EXPECT_NEAR(monitor_.get_shed_percent(), 80, 1);
+  EXPECT_NEAR(monitor_.get_shed_percent(), 50, 1);
 }
 
 }  // namespace

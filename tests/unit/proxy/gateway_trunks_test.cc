@@ -153,6 +153,16 @@ TEST_F(ZonedGatewayTrunksTest, MinorityDivertsEveryCopyThatDoesNotNameItsGateway
   }
 }
 
+TEST_F(ZonedGatewayTrunksTest, DivertsRetransmissionBeforeTrunksToOtherZonesTimeOut) {
+  statuses_[zones_[2]].proxy_zone_count = 1;
+  trunks_.update_status(MonotonicTime(1s), zones_[2], statuses_[zones_[2]]);
+  trunks_.handle_tick(MonotonicTime(1s), {.worker_count = 1});
+  for (const bool is_retransmission : {false, true}) {
+    relay_fragment(GatewayNameFrame{make_name(1).gateway_id, 1, is_retransmission});
+    EXPECT_EQ(is_diverted_, is_retransmission);
+  }
+}
+
 TEST_F(ZonedGatewayTrunksTest, ReportsDetourOnlyThroughGatewayThatAnswersHeartbeats) {
   for (const TrunkId id : {0, 1}) {
     statuses_[id].core_nodes.clear();
