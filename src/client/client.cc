@@ -24,6 +24,8 @@ constexpr Duration kMaxHandshakeBackoff = 20s;
 constexpr Duration kMaxRetryHint = 60s;
 // Allows several attempts of a silent flow, and a slow read of its record.
 constexpr Duration kSilentFlowRetryTime = 4s;
+// A SIP stack repeats a request for this long (timers B and F of RFC 3261).
+constexpr Duration kMessageRepetitionPeriod = 32s;
 
 }  // namespace
 
@@ -133,6 +135,10 @@ void Client::handle_timeout(MonotonicTime now) {
     send_due_datagrams(now);
   }
   if (current_flow_) receiver_.forget_expired(current_flow_->get_cluster_time(now));
+  if (gateway_ids_by_message_hash_) {
+    gateway_ids_by_message_hash_->remove_expired(now);
+    if (gateway_ids_by_message_hash_->get_size() == 0) gateway_ids_by_message_hash_.reset();
+  }
 }
 
 MonotonicTime Client::get_next_deadline() const {
@@ -177,6 +183,24 @@ const RouteTable* Client::find_route_table() const {
 PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
   transmission_time_ = now;
   return current_flow_ ? current_flow_->get_routes(now) : PeerRoutes{};
+}
+
+// Only the gateway that forwarded a SIP request knows which core node has it, so its SIP
+// retransmissions must not follow a new offer (journal/0346-retransmissions-and-new-offers.md).
+std::optional<GatewayId> Client::select_gateway(ByteView message, const PeerRoutes& routes) {
+  if (!routes.gateway_id || *routes.gateway_id == GatewayId{}) return routes.gateway_id;
+  auto& gateway_ids = gateway_ids_by_message_hash_;
+  if (!gateway_ids) {
+    gateway_ids = std::make_unique<ExpiringMap<std::size_t, GatewayId>>(kMessageRepetitionPeriod);
+  }
+  const std::size_t hash = std::hash<std::string_view>()(to_string_view(message));
+  const GatewayId* previous_id = gateway_ids->find_value(hash);
+  if (previous_id != nullptr &&
+      may_reach_gateway(current_flow_->get_route_table(), routes, *previous_id)) {
+    return *previous_id;
+  }
+  gateway_ids->set_value(hash, *routes.gateway_id);
+  return routes.gateway_id;
 }
 
 // Every copy of a message names the gateway of its first transmission (I13).

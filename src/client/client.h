@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "client/client_types.h"
+#include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/drop_reason.h"
@@ -72,6 +73,7 @@ class Client final : private SenderLink {
 
  private:
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
+  std::optional<GatewayId> select_gateway(ByteView message, const PeerRoutes& routes) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
@@ -109,6 +111,8 @@ class Client final : private SenderLink {
   // Of the fragments that `sender_` is sending.
   std::optional<GatewayNameFrame> gateway_name_;
   MonotonicTime transmission_time_;
+  // Of recent messages. It is null in an idle client.
+  std::unique_ptr<ExpiringMap<std::size_t, GatewayId>> gateway_ids_by_message_hash_;
 
   MessageSender sender_;
   MessageReceiver receiver_;

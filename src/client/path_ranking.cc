@@ -134,6 +134,18 @@ PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ra
           .gateway_id = gateway_id};
 }
 
+bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id) {
+  return std::ranges::any_of(routes, [&](const Route& route) {
+    const Path& path = route.path;
+    const ProxyId proxy_id = route.entry.proxy_id;
+    const bool carries_copy =
+        proxy_id == selected.proxies[0] ||
+        (selected.is_redundant && proxy_id == selected.proxies[1] && !path.is_minority());
+    const bool may_omit_gateways = path.offer && path.offer->gateway_ids.back() != GatewayId{};
+    return carries_copy && (path.offers_gateway(gateway_id) || may_omit_gateways);
+  });
+}
+
 // A proxy that may be on the smaller side of a partition lacks gateways that are still running.
 bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id) {
   bool has_better_route = false;

@@ -28,6 +28,9 @@ PathRanking rank_paths(const RouteTable& routes, std::size_t path_count);
 // Leaves `cluster_time` unset.
 PeerRoutes select_message_routes(const RouteTable& routes, const PathRanking& ranking);
 
+// Returns false if the offers show that no first copy on `selected` can reach `gateway_id`.
+bool may_reach_gateway(const RouteTable& routes, const PeerRoutes& selected, GatewayId gateway_id);
+
 // Returns whether `proxy_id` may give a retransmission to another gateway than `gateway_id`, which
 // may have delivered the message.
 bool may_divert_retransmission(const RouteTable& routes, ProxyId proxy_id, GatewayId gateway_id);

@@ -3,7 +3,7 @@
 #include <string_view>
 #include <variant>
 
-#include "gateway/expiring_map.h"
+#include "messaging/expiring_map.h"
 
 namespace sigedge::gateway {
 

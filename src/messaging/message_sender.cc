@@ -291,7 +291,7 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
     message.first_sent_at = now;
     message.deadline = routes.cluster_time + (message.expires_at - now);
     message.has_rtt_estimate = routes.rtt.has_estimate();
-    message.gateway_id = routes.gateway_id;
+    message.gateway_id = link_.select_gateway(message.content, routes);
   }
   if (first_proxy) {
     message.repair_state = RepairState::kNone;

@@ -42,7 +42,7 @@ struct Transmission {
   int timeout_count = 0;  // 0 for a repair.
   bool has_timed_out = false;
   std::uint8_t copy_count = 1;  // Of the copies in flight, once this one and its twin are sent.
-  std::optional<GatewayId> gateway_id;  // Of the routes of the first transmission.
+  std::optional<GatewayId> gateway_id;  // From SenderLink::select_gateway().
   MessagePriority priority{};
 };
 
@@ -52,6 +52,10 @@ class SenderLink {
   virtual ~SenderLink() = default;
 
   virtual PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) = 0;
+  // Returns the gateway that all transmissions of `message` name. It precedes the first.
+  virtual std::optional<GatewayId> select_gateway(ByteView /*message*/, const PeerRoutes& routes) {
+    return routes.gateway_id;
+  }
   virtual void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) = 0;
   virtual void handle_route_timeout(MonotonicTime /*now*/, const EndpointId& /*peer*/,
                                     ProxyId /*proxy_id*/) {}

@@ -24,6 +24,8 @@ from sigedge.route_table import RouteTable
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
+MESSAGE_REPETITION_PERIOD_S = 32
+MAX_OFFERED_GATEWAYS = 3
 MIN_REPEATED_TIMEOUT_S = 0.7
 TIMEOUT_COUNT_BEFORE_BACKOFF = 5
 MAX_DEADLINE_DISTANCE_S = 30
@@ -51,6 +53,7 @@ class MessageFlow(Protocol):
 class _OutgoingMessage:
     frames: list[bytes]
     priority: Priority
+    content_hash: int
     missing_bitmap: int = -1  # Every bit is set until an ACK arrives.
     gateway_id: int | None = None  # None if a proxy lacks the path extension.
     copy_count: int = 0
@@ -89,6 +92,14 @@ def _select_gateway(routes: Sequence[Route], ranked_routes: Sequence[Route]) -> 
     return min(first_ids, key=lambda gateway_id: gateway_id not in last_ids, default=0)
 
 
+def _may_reach_gateway(routes: Sequence[Route], gateway_id: int) -> bool:
+    return any(
+        gateway_id in offer.gateway_ids or len(offer.gateway_ids) == MAX_OFFERED_GATEWAYS
+        for route in routes
+        if (offer := route.evidence.offer) and (route is routes[0] or not offer.is_minority)
+    )
+
+
 def _get_timeout_s(best_route: Route, timeout_count: int) -> float:
     if timeout_count == 0:
         return best_route.message_timeout_s
@@ -105,6 +116,7 @@ class MessageSender:
         self._instance = secrets.randbits(64)
         self._message_numbers = itertools.count(1)
         self._messages: dict[MessageId, _OutgoingMessage] = {}
+        self._gateway_ids_by_hash: dict[int, int | None] = {}
         self._semaphore = asyncio.Semaphore(MAX_OUTGOING_MESSAGES)
         self._is_closed = False
 
@@ -124,7 +136,7 @@ class MessageSender:
         try:
             async with asyncio.timeout(MESSAGE_LIFETIME_S), self._semaphore:
                 frames = _split_message(message_id, deadline, content)
-                self._messages[message_id] = _OutgoingMessage(frames, priority)
+                self._messages[message_id] = _OutgoingMessage(frames, priority, hash(content))
                 await self._transmit_message(self._messages[message_id])
         except MessageRefusedError:
             raise
@@ -185,10 +197,21 @@ class MessageSender:
         is_congested = overdue_count >= max(2, len(self._messages) / 4)
         routes = flow.table.select_first_routes()[:1 if is_congested else 2]
         message.gateway_id = _select_gateway(routes, flow.table.rank_routes())
+        self._keep_previous_gateway(message, routes)
         # A single copy may have been diverted, and its repair could reach the named gateway (I13).
         message.may_repair = len(routes) == 2 or message.gateway_id is None
         for route in routes:
             message.send_copy(flow, route, quorum=len(routes), is_retransmission=False)
+
+    def _keep_previous_gateway(self, message: _OutgoingMessage, routes: Sequence[Route]) -> None:
+        """Only the gateway that forwarded a SIP request knows which core node has it."""
+        gateway_ids, key = self._gateway_ids_by_hash, message.content_hash
+        if key not in gateway_ids:
+            asyncio.get_running_loop().call_later(MESSAGE_REPETITION_PERIOD_S, gateway_ids.pop, key)
+        previous_id = gateway_ids.get(key)
+        if message.gateway_id and previous_id and _may_reach_gateway(routes, previous_id):
+            message.gateway_id = previous_id
+        gateway_ids[key] = message.gateway_id
 
     def _retransmit_message(self, message: _OutgoingMessage, flow: MessageFlow) -> None:
         routes = flow.table.select_retransmission_routes(message.timeout_count)

@@ -168,6 +168,20 @@ def run_send(flow, check_send, fragment_count=1):
     asyncio.run(send_message())
 
 
+@pytest.mark.parametrize("gateway_ids, expected_id", [((8, 7), 7), ((8, 9, 10), 7), ((8,), 8)])
+def test_repeated_message_keeps_its_gateway_while_that_may_be_reachable(gateway_ids, expected_id):
+    async def check_send(sender, _):
+        for proxy_id in (1, 2):
+            flow.table.find_route(proxy_id).evidence.offer = frames.GatewayOffer(False, gateway_ids)
+        for content in (bytes(frames.FRAGMENT_SIZE), b"new"):
+            asyncio.create_task(sender.send_message(content))
+        await asyncio.sleep(0)
+        assert [fragment[2] for fragment in flow.fragments[::2]] == [7, expected_id, 8]
+
+    flow = SimulatedFlow()
+    run_send(flow, check_send)
+
+
 @pytest.mark.parametrize("second_offer, expected_name", [
     (OFFER, (7, 2, False)),
     (frames.GatewayOffer(False, (9, 8)), (8, 2, False)),

@@ -16,7 +16,43 @@ class GatewayNameTest : public testing::Test, public FakeCluster {
     send_unprompted(proxies[0], {RouteAlertFrame{proxies[1].id}, *proxies[0].offer,
                                  RoutesFrame{make_route_list(IpVersion::kIpv4)}});
   }
+
+  void send_offers(const std::array<GatewayId, 3>& gateway_ids) {
+    for (const int index : {0, 1}) {
+      proxies[index].offer = {false, gateway_ids};
+      send_unprompted(proxies[index], {*proxies[index].offer});
+    }
+    run_for(kRtt);
+  }
+
+  // Messages of one size are equal.
+  GatewayId get_named_gateway(std::size_t message_size) {
+    send_message(message_size);
+    return proxies[0].gateway_name.value().gateway_id;
+  }
 };
+
+TEST_F(GatewayNameTest, RepeatedMessageKeepsItsGatewayAfterABetterOffer) {
+  connect_phone();
+  EXPECT_EQ(get_named_gateway(100), GatewayId{1});
+  send_offers({GatewayId{2}, GatewayId{1}});
+  EXPECT_EQ(get_named_gateway(200), GatewayId{2});
+  EXPECT_EQ(get_named_gateway(100), GatewayId{1});
+  send_offers({GatewayId{2}, GatewayId{3}, GatewayId{4}});
+  run_for(30s);
+  EXPECT_EQ(get_named_gateway(100), GatewayId{1});
+  run_for(3min);
+  EXPECT_EQ(get_named_gateway(100), GatewayId{2});
+}
+
+TEST_F(GatewayNameTest, RepeatedMessageLeavesAGatewayThatIsNoLongerOffered) {
+  connect_phone();
+  EXPECT_EQ(get_named_gateway(100), GatewayId{1});
+  send_offers({GatewayId{2}});
+  EXPECT_EQ(get_named_gateway(100), GatewayId{2});
+  send_offers({GatewayId{1}, GatewayId{2}});
+  EXPECT_EQ(get_named_gateway(100), GatewayId{2});
+}
 
 TEST_F(GatewayNameTest, BothCopiesNameAGatewayThatBothProxiesOffer) {
   proxies[1].offer = {false, {GatewayId{3}, GatewayId{2}}};

@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace sigedge::gateway {
+namespace sigedge {
 
 // Forgets an entry one to two times `min_lifetime` after its insertion, without storing times.
 template <typename Key, typename Value>
@@ -50,4 +50,4 @@ class ExpiringMap {
   MonotonicTime next_rotation_at_;
 };
 
-}  // namespace sigedge::gateway
+}  // namespace sigedge
