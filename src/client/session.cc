@@ -32,6 +32,7 @@ auto get_reported_fields(const ClientStatus& status) {
 Session::Session(ClientOptions options, HandshakeOptions handshake_options, RandomSource& random)
     : options_(std::move(options)),
       handshake_options_(std::move(handshake_options)),
+      call_isolator_(random),
       client_(std::make_unique<Client>(options_, random, static_cast<ClientOutput&>(*this))) {}
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
@@ -43,7 +44,9 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
     application_events_.emplace_back(SendCompleted{message_number, SendOutcome::kRefused});
     return message_number;
   }
-  const auto message_number = client_->send_message(now, Bytes(message), *priority);
+  call_isolator_.record_sent_message(parsed);
+  const auto message_number =
+      client_->send_message(now, call_isolator_.restore_message(message), *priority);
   if (message_number && priority != MessagePriority::kNormal) {
     refusable_requests_.record_sent_request(now, *message_number, parsed);
   }
@@ -219,13 +222,14 @@ void Session::start_handshake(const HandshakeRequest& request) {
   driver_events_.emplace_back(WriteStream{last_stream_id_, handshake_->state.take_output()});
 }
 
-void Session::deliver_message(ByteView message) {
+void Session::deliver_message(ByteView content) {
+  Bytes message = call_isolator_.isolate_message(content);
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   if (sip::RegistrationRenewer::is_renewal_response(parsed)) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
   counters_.requests = request_filter_.get_statistics();
-  if (is_delivered) application_events_.emplace_back(MessageReceived{copy_bytes(message)});
+  if (is_delivered) application_events_.emplace_back(MessageReceived{std::move(message)});
   if (!response.empty()) internal_messages_.push_back(std::move(response));
 }
 
@@ -240,8 +244,9 @@ void Session::complete_send(std::uint64_t message_number, SendOutcome outcome) {
 
 // A message that the flow refuses is made again for the request's next copy or repetition.
 void Session::send_internal_messages() {
-  for (Bytes& message : std::exchange(internal_messages_, {})) {
-    const auto message_number = client_->send_message(now_, std::move(message));
+  for (const Bytes& message : std::exchange(internal_messages_, {})) {
+    const auto message_number =
+        client_->send_message(now_, call_isolator_.restore_message(message));
     if (message_number) internal_message_numbers_.insert(*message_number);
   }
 }

@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/session_events.h"
+#include "sip/call_isolator.h"
 #include "sip/registration_renewer.h"
 #include "sip/request_filter.h"
 #include "sip/request_priority.h"
@@ -123,6 +124,7 @@ class Session final : private ClientOutput {
   std::deque<SessionEvent> application_events_;
   std::deque<SessionEvent> driver_events_;
 
+  sip::CallIsolator call_isolator_;
   sip::RefusableRequests refusable_requests_;
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;

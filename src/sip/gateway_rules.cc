@@ -12,9 +12,10 @@ namespace sigedge::sip {
 namespace {
 
 constexpr Status kForbidden = {403, "Invalid Route Token"};
-// Parameters of the gateway's Via toward the phone, which return in the phone's responses.
+constexpr Status kUnknownDialog = {481, "Call/Transaction Does Not Exist"};
+// A parameter of the gateway's Via toward the phone, which returns in the phone's responses.
 constexpr std::string_view kListTagParameter = "list";
-constexpr std::string_view kPrivateParameter = "private";
+constexpr std::size_t kPrivateTokenIdLength = 16;
 // How many Route entries may precede the gateway's own, and so the decryptions for one request.
 constexpr std::size_t kMaxSkippedRouteCount = 3;
 // Over three times SIP's timer C, for which a call may ring without another response.
@@ -217,8 +218,7 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
 
   MessageEditor& editor = response.get_editor();
   replace_misleading_status(editor);
-  const bool is_private = find_parameter(message.top_via.parameters, kPrivateParameter) ||
-                          is_privacy_requested(message);
+  const bool is_private = is_private_response(message);
   edit_sender_headers(endpoint, editor, is_private);
   if (is_private) {
     // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
@@ -278,13 +278,14 @@ std::optional<ReturnPath> GatewayRules::authenticate_response(const EndpointId& 
 std::string GatewayRules::make_token(const EndpointId& endpoint, const Message& message,
                                      bool is_private) const {
   return is_private && !is_legacy_gateway_present_
-             ? make_private_token(*key_ring_, endpoint, message.get_value(HeaderType::kCallId))
+             ? make_private_token(*key_ring_, endpoint,
+                                  {message.get_value(HeaderType::kCallId), get_sender_tag(message)})
              : make_endpoint_token(*key_ring_, endpoint);
 }
 
 void GatewayRules::edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
                                        bool is_private) const {
-  if (is_private) add_identity_privacy(editor);
+  if (is_private || is_privacy_requested(editor.get_message())) add_identity_privacy(editor);
   const std::string_view contact = find_dialog_contact(editor.get_message());
   if (contact.empty()) return;
   if (is_private && !is_legacy_gateway_present_) {
@@ -311,6 +312,8 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
     return {is_probe ? request.answer_message(Outcome::kLocal, probe_status_)
                      : request.answer_message(Outcome::kInvalidRoute, kForbidden)};
   }
+  const std::optional<std::string> scope_parameter = make_scope_parameter(*recipient, message);
+  if (!scope_parameter) return {request.answer_message(Outcome::kInvalidRoute, kUnknownDialog)};
   if (recipient->binding_route) {
     if (revocations_ && has_revoked_owner(*recipient->binding_route, *revocations_)) {
       return {request.answer_message(Outcome::kUnreachable, {430, "Flow Failed"},
@@ -328,14 +331,13 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
     request.record_source(return_path.source.address);
   }
   const EndpointId& endpoint = recipient->content.endpoint;
-  const bool is_private = recipient->content.is_private;
   const auto vias = request.get_vias();
   const ReturnToken token = make_return_token(
       *key_ring_, {endpoint, vias, message.get_value(HeaderType::kCallId), message.cseq_number},
       return_path);
   request.add_via(Transport::kUdp, options_.advertised_address,
-                  {";", kViaTokenParameter, "=", token.token, ";", kListTagParameter, "=",
-                   token.list_tag, is_private ? ";" : "", is_private ? kPrivateParameter : ""});
+                  {*scope_parameter, ";", kViaTokenParameter, "=", token.token, ";",
+                   kListTagParameter, "=", token.list_tag});
   return {request.forward_message(), endpoint};
 }
 
@@ -362,7 +364,7 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
   auto recipient = verify_recipient(get_uri_token(route));
   if (recipient) {
     routes.remove_first_entries(1);
-    if (is_binding_route(*route)) {
+    if (is_binding_route(*route) && !recipient->content.is_private) {
       // The phone wrote this target, so a token in it selects nothing.
       recipient->binding_route = route;
       return recipient;
@@ -381,6 +383,30 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
   if (contact_owner && routes.set_target(contact_owner->content.contact_uri)) return contact_owner;
   remove_target_token(routes);
   return recipient ? recipient : contact_owner;
+}
+
+// The phone's response would show the holder of a private token whether it has another dialog.
+std::optional<std::string> GatewayRules::make_scope_parameter(const Recipient& recipient,
+                                                              const Message& request) const {
+  const std::string_view to_tag = get_to_tag(request);
+  if (!recipient.content.is_private) {
+    // Anonymous calls then have the permanent token too.
+    if (is_legacy_gateway_present_) return "";
+    if (to_tag.empty()) return fmt::format(";{}", kPublicParameter);
+    return fmt::format(";{}={}", kPublicParameter, kPublicDialogValue);
+  }
+  const auto is_own_dialog = [&](const DialogReference& dialog) {
+    return is_token_of_dialog(*key_ring_, recipient.token, recipient.content, dialog);
+  };
+  if (!std::ranges::all_of(list_dialog_references(request), is_own_dialog)) return std::nullopt;
+  if (!to_tag.empty()) {
+    if (is_own_dialog({request.get_value(HeaderType::kCallId), to_tag})) {
+      return fmt::format(";{}", kPrivateParameter);
+    }
+    // The ACK of a failure has a To tag, but the token of its INVITE.
+    if (request.method != "ACK") return std::nullopt;
+  }
+  return fmt::format(";{}={}", kPrivateParameter, recipient.token.substr(0, kPrivateTokenIdLength));
 }
 
 bool GatewayRules::is_advertised_address(const HostPort& host_port) const {

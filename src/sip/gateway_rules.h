@@ -113,6 +113,10 @@ class GatewayRules {
   DownlinkDecision route_downlink_response(ProxiedMessage& response) const;
   // Removes the tokens that select the phone from `routes`.
   std::optional<Recipient> consume_recipient(RouteSet& routes) const;
+  // Returns the Via parameter that says how `request` addresses `recipient`, or nothing if it names
+  // a dialog for which its private token was not issued.
+  [[nodiscard]] std::optional<std::string> make_scope_parameter(const Recipient& recipient,
+                                                                const Message& request) const;
   [[nodiscard]] bool is_advertised_address(const HostPort& host_port) const;
 
   GatewayOptions options_;

@@ -33,6 +33,13 @@ bool is_privacy_requested(const Message& message) {
          (!is_declined && has_anonymous_sender(message));
 }
 
+bool is_private_response(const Message& response) {
+  const std::string_view parameters = response.top_via.parameters;
+  return find_parameter(parameters, kPrivateParameter) ||
+         (is_privacy_requested(response) &&
+          get_parameter_value(parameters, kPublicParameter) != kPublicDialogValue);
+}
+
 void add_identity_privacy(MessageEditor& editor) {
   // "id" comes first, because "critical" must be last.
   std::string values = "id";

@@ -31,4 +31,10 @@ std::string_view get_to_tag(const Message& message) {
                              "tag");
 }
 
+std::string_view get_sender_tag(const Message& message) {
+  if (!message.is_request()) return get_to_tag(message);
+  return get_parameter_value(parse_name_address(message.get_value(HeaderType::kFrom)).parameters,
+                             "tag");
+}
+
 }  // namespace sigedge::sip

@@ -18,5 +18,7 @@ Bytes make_response(const Message& request, Status status, std::string_view to_t
 
 // Returns an empty view if the To header has no tag.
 std::string_view get_to_tag(const Message& message);
+// Returns the From tag of a request, or the To tag of a response.
+std::string_view get_sender_tag(const Message& message);
 
 }  // namespace sigedge::sip

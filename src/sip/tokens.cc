@@ -97,6 +97,18 @@ AeadKey derive_private_token_key(const KeyRing& key_ring, KeyId key_id, ByteView
                              salt);
 }
 
+Bytes encode_private_content(const EndpointId& endpoint, std::string_view contact_uri) {
+  const std::size_t block_count = (contact_uri.size() + kContactBlockSize - 1) / kContactBlockSize;
+  Bytes plaintext(EndpointId::kSize + block_count * kContactBlockSize);
+  std::ranges::copy(contact_uri, std::ranges::copy(endpoint.bytes, plaintext.begin()).out);
+  return plaintext;
+}
+
+Digest hash_dialog(const DialogReference& dialog) {
+  return compute_sha256({to_byte_view(find_call_id(dialog.call_id)), to_byte_view(kCrlf),
+                         to_byte_view(dialog.recipient_tag)});
+}
+
 std::optional<TokenContent> open_private_token(const KeyRing& key_ring, std::string_view token) {
   const auto decoded = decode_base64url(token);
   if (!decoded || decoded->size() < kMinPrivateTokenSize) return std::nullopt;
@@ -185,14 +197,12 @@ std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpo
 }
 
 std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                               std::string_view call_id, std::string_view contact_uri) {
-  const std::size_t block_count = (contact_uri.size() + kContactBlockSize - 1) / kContactBlockSize;
-  Bytes plaintext(EndpointId::kSize + block_count * kContactBlockSize);
-  std::ranges::copy(contact_uri, std::ranges::copy(endpoint.bytes, plaintext.begin()).out);
+                               const DialogReference& dialog, std::string_view contact_uri) {
+  const Bytes plaintext = encode_private_content(endpoint, contact_uri);
   // The salt is a MAC of the plaintext: a retransmission gets the same token, and no derived key
   // seals two different plaintexts.
-  const auto salt = copy_prefix<kSaltSize>(key_ring.compute_tag(
-      KeyPurpose::kSipToken, {kSaltDomain, compute_sha256({to_byte_view(call_id)}), plaintext}));
+  const auto salt = copy_prefix<kSaltSize>(
+      key_ring.compute_tag(KeyPurpose::kSipToken, {kSaltDomain, hash_dialog(dialog), plaintext}));
   Bytes token(kSaltSize + plaintext.size() + kAeadTagSize);
   std::ranges::copy(salt, token.begin());
   seal_aead(derive_private_token_key(key_ring, key_ring.get_active_key_id(), salt), 0, {},
@@ -209,6 +219,18 @@ std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_vi
     return std::nullopt;
   }
   return TokenContent{EndpointId{decoded->payload}};
+}
+
+bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
+                        const TokenContent& content, const DialogReference& dialog) {
+  const std::string salt = decode_base64url(token).value_or("").substr(0, kSaltSize);
+  const Bytes plaintext = encode_private_content(content.endpoint, content.contact_uri);
+  const auto has_salt = [&](const Digest& dialog_hash) {
+    return key_ring.verify_tag(KeyPurpose::kSipToken, {kSaltDomain, dialog_hash, plaintext},
+                               to_byte_view(salt));
+  };
+  return salt.size() == kSaltSize && (has_salt(hash_dialog(dialog)) ||
+                                      has_salt(compute_sha256({to_byte_view(dialog.call_id)})));
 }
 
 std::optional<EndpointId> decode_endpoint_token(std::string_view token) {

@@ -10,6 +10,7 @@
 
 #include "crypto/key_ring.h"
 #include "protocol/identifiers.h"
+#include "sip/dialog_reference.h"
 #include "sip/peer.h"
 
 namespace sigedge::sip {
@@ -22,9 +23,9 @@ std::string encode_base64url(ByteView bytes);
 // An endpoint token selects the phone for a message from the core. It is the same in all calls.
 std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint);
 // A private token does the same for an anonymous call. It is encrypted, and the tokens of two
-// Call-IDs cannot be linked without the key.
+// dialogs cannot be linked without the key.
 std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                               std::string_view call_id, std::string_view contact_uri = {});
+                               const DialogReference& dialog, std::string_view contact_uri = {});
 
 struct TokenContent {
   EndpointId endpoint;
@@ -34,6 +35,10 @@ struct TokenContent {
 
 // Accepts endpoint tokens and private tokens.
 std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token);
+// Returns whether a private `token`, for which verify_token() returned `content`, was issued for
+// `dialog`. A token of release 0.2.0 covers only the Call-ID.
+bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
+                        const TokenContent& content, const DialogReference& dialog);
 // Does not authenticate `token`.
 std::optional<EndpointId> decode_endpoint_token(std::string_view token);
 

@@ -1,6 +1,7 @@
 """Isolation, privacy and routing between scripted phones, with Kamailio as the core."""
 
 import contextlib
+import dataclasses
 import re
 
 import pytest
@@ -102,6 +103,25 @@ def test_callee_cannot_identify_or_link_anonymous_calls(start_phones, headers):
         assert "P-Asserted-Identity" not in text
         assert not find_long_words(text) & caller_words
         caller_words |= find_long_words(text) - callee_words
+
+
+def test_callee_cannot_probe_a_suspect_with_the_identifiers_of_a_dialog(start_phones):
+    caller, callee = start_phones(2)
+    _, public_dialog = establish_call(caller, callee)
+    invite = caller.make_own_request("INVITE", callee.uri, sender=ANONYMOUS_ADDRESS)
+    _, private_dialog = establish_call(caller, callee, invite)
+
+    probe = dataclasses.replace(public_dialog, call_id=private_dialog.call_id).make_request("INFO")
+    callee.send_message(probe)
+    while not (received := caller.receive_message()).start_line.startswith("INFO "):
+        pass
+    assert received.get_value("Call-ID") != private_dialog.call_id
+    caller.send_message(received.make_response(481))
+    assert callee.receive_final_message(probe).status_code == 481
+
+    probe = dataclasses.replace(private_dialog, call_id=public_dialog.call_id).make_request("INFO")
+    assert callee.request_response(probe).status_code == 481
+    callee.exchange_request(caller, private_dialog.make_request("BYE"))
 
 
 def test_privacy_of_a_dialog_survives_an_agent_restart(start_phones):

@@ -263,11 +263,11 @@ class _ForgottenMessages:
 
 class MessageReceiver:
     def __init__(
-        self, clock: ClusterClock, accept_message: Callable[[bytes], bool] = lambda _: True
+        self, clock: ClusterClock, accept_message: Callable[[bytes], bytes | None] = bytes
     ) -> None:
-        """A message for which `accept_message` returns False is acknowledged, but not queued.
+        """The result of `accept_message` is queued. None only acknowledges the message.
 
-        If it raises BufferError, the message is not acknowledged either.
+        If it raises BufferError, the message is not acknowledged.
         """
         self.dropped_fragment_count = 0
         self._accept_message = accept_message
@@ -319,7 +319,7 @@ class MessageReceiver:
 
         del self._incomplete_messages[message_id]
         try:
-            if self._accept_message(content := b"".join(chunks)):
+            if content := self._accept_message(b"".join(chunks)):
                 self.queue_message(content)
         except BufferError:
             return None

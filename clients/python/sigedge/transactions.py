@@ -5,6 +5,8 @@ import contextlib
 import re
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+
+from sigedge.call_isolator import CallIsolator
 from sigedge.clock import SECOND, get_local_time
 from sigedge.frames import Priority
 from sigedge.messages import MessageRefusedError
@@ -40,9 +42,10 @@ class TransactionLayer:
         send_on_flow: Callable[[bytes, Priority], Awaitable[None]],
         deliver_message: Callable[[bytes], None],
     ) -> None:
-        self._send_on_flow = send_on_flow
+        self._transmit_message = send_on_flow
         self._deliver_message = deliver_message
         self._registrations = Registrations()
+        self._isolator = CallIsolator()
         self._filter = RequestFilter()
         self._sent_requests: dict[bytes, _SentRequest] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -56,6 +59,8 @@ class TransactionLayer:
             message = parse_message(content)
         except ValueError:
             message = None
+        if message:
+            self._isolator.record_sent_message(message)
         if message and message.status_code:
             for response in self._filter.record_response(get_local_time(), message):
                 self._start_task(self._send_copy(response))
@@ -69,20 +74,25 @@ class TransactionLayer:
         for request in self._registrations.make_renewals(get_local_time()):
             self._start_task(self._send_copy(request))
 
-    def accept_message(self, content: bytes) -> bool:
-        """Take a message from the flow, and return whether the application gets it."""
+    def accept_message(self, content: bytes) -> bytes | None:
+        """Take a message from the flow, and return what the application gets, if anything."""
         try:
             message = parse_message(content)
         except ValueError:
-            return True
+            return content
         if message.status_code:
             if sent_request := self._sent_requests.get(make_request_key(message)):
                 sent_request.is_answered |= message.status_code >= 200 or message.method == "INVITE"
-            return not is_renewal_response(message)
+            return None if is_renewal_response(message) else content
+        if (isolated_content := self._isolator.isolate_request(message)) != message.content:
+            content, message = isolated_content, parse_message(isolated_content)
         verdict = self._filter.receive_request(get_local_time(), message)
         if verdict.response:
             self._start_task(self._send_copy(verdict.response))
-        return verdict.is_delivered
+        return content if verdict.is_delivered else None
+
+    async def _send_on_flow(self, content: bytes, priority: Priority) -> None:
+        await self._transmit_message(self._isolator.restore_message(content), priority)
 
     async def _send_request(self, request: SipMessage) -> None:
         is_ack = request.method == "ACK"

@@ -428,7 +428,7 @@ TEST_F(GatewayRulesTest, AnonymousRequestDoesNotShowWhoseTokenIsInItsRoute) {
   const Bytes expected_ack = send_ack(make_endpoint_token(*key_ring_, alice_));
   EXPECT_THAT(expected_ack, Not(IsEmpty()));
   EXPECT_EQ(send_ack(make_endpoint_token(*key_ring_, bob_)), expected_ack);
-  EXPECT_EQ(send_ack(make_private_token(*key_ring_, bob_, "earlier call")), expected_ack);
+  EXPECT_EQ(send_ack(make_private_token(*key_ring_, bob_, {"earlier call"})), expected_ack);
 }
 
 TEST_F(GatewayRulesTest, AnonymousResponseDoesNotShowWhoseTokenIsInItsRecordRoute) {
@@ -441,7 +441,8 @@ TEST_F(GatewayRulesTest, AnonymousResponseDoesNotShowWhoseTokenIsInItsRecordRout
 }
 
 TEST_F(GatewayRulesTest, BindingCannotSelectAnotherPhone) {
-  const std::string uri = "sip:a@h;edge=" + make_private_token(*key_ring_, bob_, "1", "sip:bob@h");
+  const std::string uri =
+      "sip:a@h;edge=" + make_private_token(*key_ring_, bob_, {"1"}, "sip:bob@h");
   EXPECT_EQ(
       get_status_code(send_uplink(make_request(
           {.method = "REGISTER", .headers = "m: <" + replace_once(uri, ";e", ";%45") + ">\r\n"}))),
