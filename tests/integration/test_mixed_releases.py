@@ -11,6 +11,7 @@ from promise_audit import network_faults as faults
 from promise_audit.network_recorder import NetworkCase, audit_case
 from promise_audit.record import CRASH_REPAIR_S, Effect
 
+BOTH_RELEASES = [RELEASED_SIGEDGE, SIGEDGE]
 # These stand for the documented minute and hour, since no call of the audit rings that long.
 MAINTENANCE_S = 15
 REGISTRATION_INTERVAL_S = 45
@@ -27,14 +28,18 @@ def test_new_phones_survive_takeover_among_released_nodes(tmp_path, run_fault):
     audit_case(NetworkCase(run_fault, node_executable=RELEASED_SIGEDGE), tmp_path)
 
 
-def test_phones_of_both_releases_survive_takeover_among_new_nodes(tmp_path):
-    case = NetworkCase(faults.fail_proxies, phone_executables=[RELEASED_SIGEDGE, SIGEDGE])
-    audit_case(case, tmp_path)
+@pytest.mark.parametrize(
+    "run_fault",
+    [faults.fail_proxies, faults.make_zone_cut(0, faults.Direction.BOTH)],
+    ids=["takeover", "partition"],
+)
+def test_phones_of_both_releases_survive_fault_among_new_nodes(tmp_path, run_fault):
+    audit_case(NetworkCase(run_fault, phone_executables=BOTH_RELEASES), tmp_path)
 
 
-def upgrade_edge_nodes(deployment, injector, roles):
+def upgrade_edge_nodes(deployment, injector, names):
     deployment.executable = SIGEDGE
-    for name in deployment.list_names(*roles):
+    for name in names:
         node = deployment.nodes[name]
         effects = [Effect.PROXY_FAILURE] if node.role == "proxy" else []
         with injector.record_fault("upgrade", [name], *effects):
@@ -75,11 +80,22 @@ def upgrade_core_nodes(deployment, injector):
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
 def test_calls_of_both_releases_survive_rolling_upgrade(tmp_path, order):
     def upgrade_nodes(deployment, injector):
-        upgrade_edge_nodes(deployment, injector, order.split("-"))
+        upgrade_edge_nodes(deployment, injector, deployment.list_names(*order.split("-")))
         upgrade_core_nodes(deployment, injector)
 
     case = NetworkCase(
         upgrade_nodes, registration_interval_s=REGISTRATION_INTERVAL_S,
-        node_executable=RELEASED_SIGEDGE, phone_executables=[RELEASED_SIGEDGE, SIGEDGE],
+        node_executable=RELEASED_SIGEDGE, phone_executables=BOTH_RELEASES,
+    )
+    audit_case(case, tmp_path)
+
+
+def test_phones_of_both_releases_survive_takeover_during_upgrade(tmp_path):
+    def upgrade_and_fail_nodes(deployment, injector):
+        upgrade_edge_nodes(deployment, injector, ["store:0", "gateway:1", "proxy:1", "proxy:2"])
+        faults.fail_proxies(deployment, injector)
+
+    case = NetworkCase(
+        upgrade_and_fail_nodes, node_executable=RELEASED_SIGEDGE, phone_executables=BOTH_RELEASES
     )
     audit_case(case, tmp_path)

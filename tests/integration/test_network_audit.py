@@ -1,6 +1,6 @@
 """Checks P2, P5, P8 and the promises about calls behind delay, loss and cut links.
 
-Usage: scripts/test -m slow -rP tests/integration/test_network_audit.py
+Usage: scripts/test -m slow -rP -n "$(nproc)" tests/integration/test_network_audit.py
 """
 
 import pytest

@@ -177,9 +177,9 @@ def check_ring_delay(record: NetworkRecord) -> Iterator[str]:
 
 
 def check_phone_executions(record: NetworkRecord) -> Iterator[str]:
-    """P5: an application gets a request at most once, unless its client is 0.2.0 or older."""
+    """P5: an application gets a request at most once, unless its library is 0.2.0 or older."""
     for entry in list_repeated_executions(record):
-        if entry.receiver not in (CARRIER_URI, *record.released_phones):
+        if entry.receiver not in (CARRIER_URI, *record.released_libraries):
             yield f"{entry} repeats a request"
 
 

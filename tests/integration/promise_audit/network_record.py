@@ -33,6 +33,7 @@ class NetworkRecord(CallRecord):
     links: dict[str, AccessRecord] = field(default_factory=dict)  # By the phone's URI.
     idle_phones: list[str] = field(default_factory=list)
     released_phones: list[str] = field(default_factory=list)  # They run an earlier release.
+    released_libraries: list[str] = field(default_factory=list)  # Of those, all but agents.
     # Values of the Audit-Id header, which library phones put in every message.
     acknowledged_ids: list[str] = field(default_factory=list)
     core_received_ids: list[str] = field(default_factory=list)

@@ -116,6 +116,8 @@ def _create_phones(
             record.idle_phones.append(uri)
         if executable != SIGEDGE and kind != ClientKind.PYTHON:
             record.released_phones.append(uri)
+            if kind == ClientKind.C_LIBRARY:
+                record.released_libraries.append(uri)
     return phones
 
 
