@@ -105,7 +105,8 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
   // An ambiguous sample is too high at worst. Without any, a peer whose round trip exceeds the
   // initial timeout would be sent every message twice.
   std::optional<Duration> rtt;
-  if (!message->has_rtt_estimate || absl::c_linear_search(message->sampled_proxies, proxy_id)) {
+  if (absl::c_linear_search(message->sampled_proxies, proxy_id) ||
+      (!message->has_rtt_estimate && !link_.get_routes(now, peer).rtt.has_estimate())) {
     rtt = now - *message->first_sent_at;
   }
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);

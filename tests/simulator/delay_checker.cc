@@ -91,6 +91,8 @@ void DelayChecker::check_hitless_delivery(std::size_t index) const {
   constexpr std::size_t kMaxBurstSize = 4 * kFragmentSize;
   constexpr Duration kGatewayFirstTimeout = 500ms;
   const Duration round_trip_time = 2 * world_.access_network.get_link(*message.phone).one_way_delay;
+  // SIP repeats a request whose response takes longer than T1.
+  const Duration repetition_age = round_trip_time > 500ms ? 500ms : 0ms;
   std::size_t burst_size = 0;
   bool follows_timeout = false;
   for (const Message& other : messages_) {
@@ -98,7 +100,8 @@ void DelayChecker::check_hitless_delivery(std::size_t index) const {
     const Duration age = message.sent_at - other.sent_at;
     follows_timeout |= other.direction == Direction::kDownlink && age > kGatewayFirstTimeout &&
                        age < round_trip_time;
-    if (std::chrono::abs(age) < 50ms) burst_size += other.size;
+    if (std::chrono::abs(age) < 50ms || std::chrono::abs(age - repetition_age) < 50ms)
+      burst_size += other.size;
   }
   if (burst_size > kMaxBurstSize) return;
 
