@@ -10,8 +10,8 @@ namespace {
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
 // Of flows without a waiting message. Records arrive in batches, for which messages have to wait.
-constexpr std::size_t kMaxRoutineReads = 512;
-constexpr std::size_t kMaxRoutineReadsDuringBacklog = 128;
+constexpr std::size_t kMaxRoutineReads = 256;
+constexpr std::size_t kMaxRoutineReadsDuringBacklog = 64;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;
@@ -316,11 +316,13 @@ void Worker::evict_idle_flows() {
 void Worker::update_peers() {
   trunks_.set_link_unreliable(peers_.is_link_unreliable());
   peers_.remove_trunks_if([&](TrunkId trunk_id) { return !trunks_.has_trunk(trunk_id); });
-  std::erase_if(failures_, [&](const auto& entry) { return entry.second.expires_at <= now_; });
+  // After an interval, every phone has noticed a failure by itself.
+  std::erase_if(failures_, [&](const auto& entry) {
+    return now_ - entry.second.detected_at >= options_.keepalive.interval + timing::kSendTimeout;
+  });
   for (const Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
     latest_failure_at_ = now_;
-    failures_[proxy.proxy_id] = {proxy, notices_.add_cause(),
-                                 now_ + options_.keepalive.interval + timing::kSendTimeout};
+    failures_[proxy.proxy_id] = {proxy, notices_.add_cause(), now_};
   }
   trunks_.set_route_planner(peers_.get_route_planner());
 }

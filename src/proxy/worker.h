@@ -78,7 +78,7 @@ class Worker {
   struct Failure {
     Placement::Node proxy;
     CauseNumber cause = 0;
-    MonotonicTime expires_at;  // By then, every phone has noticed it by itself.
+    MonotonicTime detected_at;
   };
   // Leaves room for two more frames.
   static constexpr std::size_t kMaxAlertCount = kMaxFrameCount - 2;

@@ -90,6 +90,11 @@ Worker::FailedProxies Worker::find_failed_routes(const Flow& flow, bool includes
     const auto& [proxy_id, failure] = *entry;
     if (is_route_known && to_proxy_tag(proxy_id) != flow.other_proxy) break;
     if (flow.knows_cause(failure.cause) && !includes_confirmed) continue;
+    // Its remaining phones return with their next keepalives, which spreads them over an interval.
+    if (flow.notice_count == 0 && now_ - failure.detected_at > timing::kMaxTakeoverDelay &&
+        !peers_.is_lost(proxy_id)) {
+      continue;
+    }
     if (lacks_standby(flow) && (!options_.keepalive.has_standby || peers_.is_lost(proxy_id))) {
       continue;
     }

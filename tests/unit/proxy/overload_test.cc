@@ -172,7 +172,7 @@ TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
     send_datagrams(1, kMessageSize);
     ASSERT_TRUE(receive_all_datagrams());
     const auto first = sizes_.begin() + first_index;
-    EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 128) << size;
+    EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 64) << size;
   }
 }
 
@@ -192,7 +192,7 @@ TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
   send_datagrams(200, kMinKeepaliveSize);
   send_datagrams(130, kMessageSize);
   ASSERT_TRUE(receive_all_datagrams());
-  EXPECT_EQ(std::ranges::count(sizes_, kMinKeepaliveSize), 128);
+  EXPECT_EQ(std::ranges::count(sizes_, kMinKeepaliveSize), 64);
   EXPECT_EQ(std::ranges::count(sizes_, kMessageSize), 130);
 }
 

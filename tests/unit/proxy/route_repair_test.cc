@@ -324,6 +324,15 @@ TEST_F(RouteRepairTest, ExpiryOfLeasesDoesNotRaiseRateOfAlerts) {
               AllOf(testing::Gt(0), testing::Le(previous_count + 32)));
 }
 
+TEST_F(RouteRepairTest, SendsNoLateAlertAboutProxyThatHasReturned) {
+  worker_->set_backlog(now_, InputQueue::kKeepalives, true);
+  lose_proxies({routes_[1]});
+  advance_time(7s);
+  report_proxies(true, {routes_[1]});
+  advance_time(50ms);
+  EXPECT_EQ(count_notices(1min), 0);
+}
+
 TEST_F(RouteRepairTest, SendsPhonesSlowlyToProxyThatHasReturned) {
   add_flows(16'000);
   lose_proxies({routes_[1]});
