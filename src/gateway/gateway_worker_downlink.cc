@@ -44,7 +44,7 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
 bool GatewayWorker::try_refuse_core_request(const sip::Peer& source, const sip::Frame& frame) {
   if (overload_.get_level() < OverloadLevel::kMessages) return false;
   // A proxy's refusal costs the gateway nothing, so the core's requests may wait longer.
-  constexpr int kDelayDivisor = 10;
+  constexpr int kDelayDivisor = 20;
   const sip::Message request = sip::parse_message(frame.text);
   const MessagePriority priority = sip::get_message_priority(request);
   // A refused probe would move this gateway's whole load to the others.

@@ -14,9 +14,9 @@ constexpr Duration kBurstTolerance = timing::kMaxTakeoverDelay - 1s;
 // Admission keeps queues short, so its own refusals must show whether it is still needed.
 constexpr Duration kAdmissionReviewInterval = 1s;
 constexpr std::size_t kMaxInputsPerRefusal = 20;
-// The shed percentage settles where the core's delay exceeds the target for a third of the time.
+// The shed percentage settles where the core's delay exceeds the target for a quarter of the time.
 constexpr Duration kTargetCoreDelay = 250ms;
-constexpr double kShedIncreasePerSecond = 100;
+constexpr double kShedIncreasePerSecond = 150;
 constexpr double kShedDecreasePerSecond = 50;
 // The core's share during a backlog, so that phones can be called during an uplink burst.
 constexpr std::int64_t kTrunkMessagesPerCoreRequest = 8;
