@@ -52,8 +52,6 @@ struct Path {
   std::uint8_t probe_count = 0;  // Keepalives since it last answered.
   // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.
   std::optional<std::uint64_t> challenge_token;
-  // The same, but never reset, since a copy of the challenge can arrive after the reply.
-  std::optional<std::uint64_t> answered_token;
   Carrier challenge_carrier;
   MonotonicTime reply_deadline = kNoDeadline;
   MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.

@@ -43,9 +43,8 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
     // A new token shows a real change, so its answer is free.
     Route* route = routes_.find_route(challenge->proxy_id);
     if (route != nullptr &&
-        (std::exchange(route->path.answered_token, challenge->token) != challenge->token ||
+        (std::exchange(route->path.challenge_token, challenge->token) != challenge->token ||
          budget_.try_spend(Priority::kAnswer))) {
-      route->path.challenge_token = challenge->token;
       route->path.challenge_carrier = carrier_;
       send_probe(pass, *route, carrier_);
     }

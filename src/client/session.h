@@ -104,7 +104,7 @@ class Session final : private ClientOutput {
   bool can_accept_message(ByteView message) override {
     return request_filter_.can_accept_message(now_, to_string_view(message));
   }
-  void deliver_message(ByteView message) override;
+  void deliver_message(ByteView content) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
   void send_internal_messages();

@@ -94,7 +94,7 @@ class PathSchedule:
 
         active_routes = self._table.get_active_routes()
         for route in self._table.routes:
-            if route.evidence.challenge_token not in (None, route.evidence.latest_token):
+            if route.evidence.challenge_token not in (None, route.evidence.answered_token):
                 self._send_keepalive(now, route)  # A new token shows a real change, so it is free.
             min_token_count = self._get_required_budget(now, route, route in active_routes)
             if min_token_count and self.budget.spend_token(min_token_count):
@@ -235,7 +235,6 @@ class PathSchedule:
     def _send_keepalive(self, now: float, route: Route) -> None:
         evidence = route.evidence
         token = evidence.answered_token = evidence.challenge_token or evidence.answered_token
-        evidence.latest_token = token or evidence.latest_token
         evidence.challenge_token = None
         evidence.needs_validation = evidence.is_prompted = False
         evidence.is_open = True

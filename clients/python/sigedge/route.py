@@ -52,7 +52,6 @@ class Evidence:
     fragment_deadline: float = math.inf
     last_timeout_time: float = 0.0
     answered_token: bytes | None = None  # Each keepalive repeats it, until a reply.
-    latest_token: bytes | None = None  # The same, but kept: a challenge can arrive after the reply.
     reported_proxy_id: int = 0
 
     @property
