@@ -17,7 +17,7 @@ token would also cover old agents, but no released gateway could restore them. T
 `agent.invalid`, and restores only the last entry of a response, since the callee could add others.
 
 Two things remain. A callee can send a suspect a request with the dialog's identifiers, which only the
-true caller's phone knows. And an application without an agent, whose From is not anonymous, must repeat
+true caller's phone knows (see journal 0347). And an application without an agent, whose From is not anonymous, must repeat
 Privacy in each request.
 
 ## Bindings of a revoked device

@@ -129,6 +129,37 @@ def test_requests_leave_a_gateway_that_is_cut_off_from_the_core(start_cluster, p
         assert [node for node in nodes if node.count_copies(request)] == [other_node]
 
 
+@pytest.mark.slow
+def test_retransmission_does_not_follow_the_phone_to_a_returning_gateway(start_cluster, ports):
+    addresses = [ports.allocate_address() for _ in range(2)]
+    with contextlib.ExitStack() as cleanup:
+        nodes = [cleanup.enter_context(CoreNode(address)) for address in addresses]
+        cluster = start_cluster(
+            proxies=1, gateways=2, core=addresses[0], core_transport="tcp",
+            overrides={"gateway:1.core.address": str(addresses[1])},
+        )
+        cluster.gateways[1].kill()
+        phones = [cleanup.enter_context(open_phone(cluster, ports)) for _ in range(20)]
+        nodes[0].is_hung = True
+        invites = {phone: phone.make_request("INVITE") for phone in phones}
+        for phone, invite in invites.items():
+            phone.send_message(invite)
+        cluster.gateways[1].restart()
+
+        def find_moved_phone():
+            for phone in phones:
+                phone.send_message(request := phone.make_request())
+                with contextlib.suppress(TimeoutError):
+                    phone.receive_message(like=request, timeout_s=0.05)
+                    return phone
+
+        phone = wait_until(find_moved_phone, "a phone prefers gateway:1", timeout_s=20)
+        phone.send_message(invites[phone])
+        assert find_serving_node(phone, nodes) is nodes[1]
+        time.sleep(0.2)  # The two requests can take different connections.
+        assert nodes[1].count_copies(invites[phone]) == 0
+
+
 @pytest.fixture(scope="module")
 def tcp_cluster(start_module_cluster):
     return start_module_cluster(proxies=1, core_transport="tcp")
