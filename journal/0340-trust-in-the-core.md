@@ -61,7 +61,7 @@ send initial requests too. HMAC needs `crypto.so`, which Debian has in `kamailio
 Kamailio's parsers quote the rest of a message in their errors. The script now parses each message
 once with the log level lowered, and refuses it on failure. Errors in the headers up to CSeq precede the
 script. The gateway keeps phones from causing those, but a server still can. Silencing the whole core
-module would also hide out-of-memory and connection errors, so we left that.
+module would also hide out-of-memory and connection errors, so we left that to journal 0348.
 
 ## Fuzzing
 

@@ -38,7 +38,7 @@ def wait_for_probes(network):
 
 
 def test_plan_has_the_shipped_files_unchanged(network):
-    for path in (REPOSITORY_ROOT / "deploy/kamailio").glob("*.cfg"):
+    for path in (REPOSITORY_ROOT / "deploy/kamailio").iterdir():
         assert (network.cores[1].directory / path.name).read_text() == path.read_text()
 
 
@@ -165,6 +165,8 @@ def test_call_to_unavailable_phone_reaches_voicemail(network, start_phone, calle
 
     received_invite = voicemail.receive_request(invite)
     assert time.monotonic() - start_time < (9 if callee_state == "silent" else 4)
+    if callee_state == "silent":
+        callee.agent.kill()  # The phone's teardown would wait for it to close the connection.
     reason = "user-busy" if callee_state == "busy" else "unavailable"
     assert received_invite.get_value("Diversion") == f"<{uri}>;reason={reason}"
     assert received_invite.get_values("Route") == []

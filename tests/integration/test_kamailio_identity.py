@@ -8,7 +8,9 @@ import re
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import KamailioNetwork, UserAgent, answer_call, start_call
+from harness.kamailio_network import (
+    KamailioNetwork, UserAgent, answer_call, get_status_code, start_call,
+)
 from harness.sip_message import SipMessage
 from harness.sip_mutator import mutate_message
 from harness.sip_socket import Peer
@@ -89,12 +91,6 @@ def call_server(phone, server, user):
     answer = answer_call(phone, server, invite, server.receive_request(invite))
     assert server.receive_message(like=invite).start_line.startswith("ACK ")
     return answer
-
-
-def get_status_code(sender, request):
-    while (status_code := sender.receive_message(request, timeout_s=5).status_code) == 100:
-        pass
-    return status_code
 
 
 def test_request_reaches_a_server_only_in_its_own_dialog(network, start_phone):
@@ -207,6 +203,21 @@ def test_callee_cannot_identify_an_anonymous_caller_by_a_token(network, start_ph
     assert str(caller.agent.address) not in agent_route
 
 
+@pytest.mark.parametrize("host", ["127.0.0.2", "127.0.0.1"], ids=["unlisted", "listed"])
+@pytest.mark.parametrize(
+    "transport, old_text",
+    [("udp", " SIP/2.0\r"), ("udp", "Via: "), ("udp", "To: "), ("tcp", "Content-Length: ")],
+)
+def test_malformed_message_is_escaped_in_the_log(network, ports, host, transport, old_text):
+    core = network.cores[0]
+    log_size = len(core.read_log())
+    with UserAgent(ports.allocate_address(host), Peer(core.address, transport), "") as sender:
+        new_text = f'{old_text.lstrip()}"<\x1b[2J\nforged log line\n'
+        sender.send_message(sender.make_request().replace_text(old_text, new_text))
+        wait_until(lambda: "[2J" in core.read_log()[log_size:], "the error is logged", timeout_s=5)
+    assert not re.search("\x1b|\nforged", core.read_log()[log_size:])
+
+
 def receive_pending_messages(receiver):
     with contextlib.suppress(TimeoutError):
         while True:
@@ -273,5 +284,6 @@ def test_mutated_message_affects_no_other(network, start_phone, is_from_phone, k
             lambda: "sip:last@" in core.run_rpc("ul.lookup", "location", phone.uri[4:]),
             "the nodes still replicate",
         )
-        # Kamailio logs a server's malformed first headers before the script runs.
+        assert "\x1b" not in core.read_log()
+        # Kamailio logs a server's malformed first headers, escaped, before the script runs.
         assert not is_from_phone or "forged log line" not in core.read_log()[log_size:]

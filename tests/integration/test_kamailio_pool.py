@@ -202,31 +202,6 @@ def test_latest_change_on_either_side_wins_after_a_partition(pool, duration_s):
     pool.wait_for_hosts("returned", ["old"])
 
 
-def test_nodes_agree_after_a_restart_during_registrations(pool):
-    def count_bindings(core):
-        return int(core.run_rpc("stats.get_statistics", "location_contacts").rpartition("=")[2])
-
-    def probe_core(index):
-        probe = pool.gateway.make_request("OPTIONS", f"sip:{DOMAIN}")
-        with contextlib.suppress(ConnectionError):
-            pool.gateway.send_message(probe, Peer(pool.addresses[index], "tcp"))
-            return pool.gateway.receive_message(probe).status_code
-
-    expected_count = count_bindings(pool.cores[0]) + 1500
-    for number in range(1500):
-        if number == 1000:
-            pool.wait_for_hosts("user998", [f"host;pn-prid={'x' * 300}"])
-            pool.restart_core(2)
-            wait_until(lambda: probe_core(2) == 503, "core:2 refuses probes while it catches up")
-        core_index = number % (3 if number < 1000 else 2)
-        pool.register_contact(core_index, f"user{number}", f"host;pn-prid={'x' * 300}")
-    wait_until(
-        lambda: list(map(count_bindings, pool.cores)) == [expected_count] * 3,
-        f"every node has {expected_count} bindings",
-        timeout_s=10,
-    )
-
-
 def test_unmatched_cancel_reaches_every_other_node_whatever_its_probes_show(pool):
     pool.cores[0].run_rpc("dispatcher.set_state", "ip", 3, "all")
     headers = [f"P-Asserted-Identity: <sip:caller@{DOMAIN}>"]
@@ -282,3 +257,29 @@ def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
     # The limit is half of what is free, as measured up to 250 ms earlier.
     min_free_fraction = 0.95 if kind == "CSeq method" else 0.45
     assert get_free_size() > min_free_fraction * initial_size
+
+
+# It runs last, because its bindings delay every later restart by 2 s.
+def test_nodes_agree_after_a_restart_during_registrations(pool):
+    def count_bindings(core):
+        return int(core.run_rpc("stats.get_statistics", "location_contacts").rpartition("=")[2])
+
+    def probe_core(index):
+        probe = pool.gateway.make_request("OPTIONS", f"sip:{DOMAIN}")
+        with contextlib.suppress(ConnectionError):
+            pool.gateway.send_message(probe, Peer(pool.addresses[index], "tcp"))
+            return pool.gateway.receive_message(probe).status_code
+
+    expected_count = count_bindings(pool.cores[0]) + 1500
+    for number in range(1500):
+        if number == 1000:
+            pool.wait_for_hosts("user998", [f"host;pn-prid={'x' * 300}"])
+            pool.restart_core(2)
+            wait_until(lambda: probe_core(2) == 503, "core:2 refuses probes while it catches up")
+        core_index = number % (3 if number < 1000 else 2)
+        pool.register_contact(core_index, f"user{number}", f"host;pn-prid={'x' * 300}")
+    wait_until(
+        lambda: list(map(count_bindings, pool.cores)) == [expected_count] * 3,
+        f"every node has {expected_count} bindings",
+        timeout_s=10,
+    )

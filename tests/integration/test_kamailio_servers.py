@@ -1,12 +1,15 @@
 """Carriers and voicemail servers behind the configuration in deploy/kamailio."""
 
 import contextlib
+import re
 import time
 
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import KamailioNetwork, UserAgent, answer_call, end_call
+from harness.kamailio_network import (
+    KamailioNetwork, UserAgent, answer_call, end_call, get_status_code,
+)
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
 
@@ -27,6 +30,20 @@ def network(start_module_cluster, module_ports):
 def phone(network, module_ports):
     with network.open_phone_factory(module_ports) as start_phone:
         yield start_phone(user="+15550111")
+
+
+@contextlib.contextmanager
+def edit_dispatcher_lists(network, pattern, replacement):
+    def load_list(core, text):
+        (core.directory / "dispatcher.list").write_text(text)
+        assert "error" not in core.run_rpc("dispatcher.reload")
+
+    with contextlib.ExitStack() as cleanup:
+        for core in network.cores:
+            original_text = (core.directory / "dispatcher.list").read_text()
+            cleanup.callback(load_list, core, original_text)
+            load_list(core, re.sub(pattern, replacement, original_text))
+        yield
 
 
 def receive_at_carrier(network, request):
@@ -78,6 +95,79 @@ def test_call_gets_503_while_every_carrier_is_down(network, phone, user):
 @pytest.mark.parametrize("uri, expected_status", [("tel:5550100", 404), ("urn:service:x", 416)])
 def test_call_that_no_server_handles_is_refused(phone, uri, expected_status):
     assert phone.receive_response(phone.send_request("INVITE", uri)).status_code == expected_status
+
+
+@pytest.mark.parametrize(
+    "uri",
+    [
+        *(f"sip:{user}@{DOMAIN}" for user in ("5550100", "110", "%35550100", "*31%23112", "555p1")),
+        "sip:bob@other.test",
+        f"sip:{DOMAIN}",
+    ],
+)
+def test_call_for_no_local_subscriber_gets_404(network, phone, uri):
+    for caller in (phone, network.carrier):
+        assert get_status_code(caller, caller.send_request("INVITE", uri)) == 404
+
+
+def test_outside_number_gets_404_if_no_carrier_is_listed(network, phone):
+    with edit_dispatcher_lists(network, r"(?m)^5 .*", ""):
+        assert get_status_code(phone, phone.send_request("INVITE", f"sip:+1555@{DOMAIN}")) == 404
+
+
+def test_subscriber_without_a_binding_has_a_mailbox(network, phone):
+    for core in network.cores:
+        core.run_rpc("cfg.set", "sigedge", "mailbox_users", "^([a-z]|7[0-9]{3}$)")
+    for caller, user in [(phone, "7001"), (network.carrier, "bob"), (network.carrier, "+15550122")]:
+        invite = caller.send_request("INVITE", f"sip:{user}@{DOMAIN.upper()}")
+        network.voicemail.send_response(network.voicemail.receive_message(invite, 3), 603)
+        assert get_status_code(caller, invite) == 603
+
+
+def test_named_voicemail_server_gets_no_other_call_and_no_parameter(network, phone):
+    voicemail = network.voicemail
+    invite = phone.send_request("INVITE", f"sip:bob@{voicemail.address};target=bank")
+    received_invite = voicemail.receive_message(invite, timeout_s=3)
+    voicemail.send_response(received_invite, 603)
+    assert received_invite.start_line == f"INVITE sip:bob@{voicemail.address} SIP/2.0"
+    invite = phone.send_request("INVITE", f"sip:5550100@{voicemail.address}")
+    assert get_status_code(phone, invite) == 404
+
+
+@pytest.mark.parametrize("set_id, is_relayed", [(4, False), (5, True)])
+def test_carrier_relays_only_to_the_contact_of_a_carrier(network, phone, ports, set_id, is_relayed):
+    address, carrier = ports.allocate_address("127.0.0.2"), network.carrier
+    with (
+        UserAgent(address, carrier.default_peer, "*72") as server,
+        edit_dispatcher_lists(network, r"\Z", f"{set_id} sip:{address}\n"),
+    ):
+        user = "+15550100" if is_relayed else "bob"
+        invite = phone.send_request("INVITE", f"sip:{user}@{address}")
+        answer = answer_call(phone, server, invite, server.receive_message(invite, timeout_s=3))
+        route = f"Record-Route: <sip:{carrier.address};lr>"
+        bye = phone.send_in_dialog("BYE", answer.replace_text("Test\r\n", f"Test\r\n{route}\r\n"))
+        if is_relayed:
+            carrier.send_response(carrier.receive_request(bye), 200)
+        assert get_status_code(phone, bye) == (200 if is_relayed else 403)
+
+
+def test_server_that_answers_probes_with_404_is_available(network, ports):
+    def answer_probe():
+        server.send_response(server.receive_message(), 404)
+        return re.search(rf"{server.address}\s+FLAGS: AP", core.run_rpc("dispatcher.list"))
+
+    core = network.cores[0]
+    with UserAgent(ports.allocate_address(), Peer(core.address), "pbx") as server:
+        with edit_dispatcher_lists(network, r"\Z", f"5 sip:{server.address} 9\n"):  # Inactive.
+            wait_until(answer_probe, "core:0 uses the server", timeout_s=3, interval_s=0)
+
+
+def test_other_carrier_gets_a_call_if_one_refuses_connections(network, phone, ports):
+    with edit_dispatcher_lists(network, r"(?m)^5 .*;", f"5 sip:{ports.allocate_address()};"):
+        for number in range(8):
+            invite = phone.send_request("INVITE", f"sip:+1555020{number}@{DOMAIN}")
+            network.carrier.send_response(network.carrier.receive_message(invite, 6), 486)
+            assert get_status_code(phone, invite) == 486
 
 
 @pytest.mark.parametrize(

@@ -76,7 +76,7 @@ Result<> KamailioPool::start_node(std::size_t core_index) {
   command.insert(command.end(),
                  {"/usr/sbin/kamailio", "-DD", "-E", "-f" + directory + "/kamailio.cfg",
                   "-Y" + directory, fmt::format("-n{}", settings_.core_process_count),
-                  fmt::format("-m{}", settings_.core_memory_mb), "-xtlsf"});
+                  fmt::format("-m{}", settings_.core_memory_mb), "-xtlsf", "--log-engine=json:M"});
   const Result<pid_t> pid = cluster::spawn_process(std::move(command), get_log_path(core_index));
   if (!pid) return pid.error();
   pids_[core_index] = *pid;

@@ -25,13 +25,17 @@ class KamailioProcess(ChildProcess):
     """Runs the kamailio.cfg in `directory`. It uses the port of `address` and the next two."""
 
     def __init__(
-        self, directory: Path, address: Address, command_prefix: Sequence[str] = ()
+        self,
+        directory: Path,
+        address: Address,
+        command_prefix: Sequence[str] = (),
+        options: Sequence[str] = (),
     ) -> None:
         self.directory = directory
         self.address = address
         super().__init__(
             [*command_prefix, "/usr/sbin/kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E",
-             "-n", 1, "-m", 256, "-Y", directory, "-w", directory],
+             "-n", 1, "-m", 256, "-Y", directory, "-w", directory, *options],
             directory / "kamailio.log",
         )
 
@@ -57,7 +61,10 @@ class CoreNode(KamailioProcess):
     def __init__(
         self, plan_directory: Path, index: int, address: Address, command_prefix: Sequence[str] = ()
     ) -> None:
-        super().__init__(plan_directory / "kamailio" / f"core-{index}", address, command_prefix)
+        directory = plan_directory / "kamailio" / f"core-{index}"
+        # The plan of an earlier release has no systemd drop-in.
+        drop_in_text = "".join(path.read_text() for path in directory.glob("*.conf"))
+        super().__init__(directory, address, command_prefix, re.findall(r"--\S+", drop_in_text))
 
     def run_rpc(self, *arguments: object) -> str:
         socket_name = f"unix:{self.directory}/kamailio_ctl"

@@ -95,6 +95,8 @@ class KamailioNetwork(contextlib.ExitStack):
             with path.open("a") as list_file:
                 for name, set_id in SERVER_SETS.items():
                     list_file.write(f"{set_id} sip:{getattr(self, name).address}\n")
+            with path.with_name("node.cfg").open("a") as node_file:
+                node_file.write('modparam("dispatcher", "reload_delta", 0)\n')  # Instead of 5 s.
         self.cores = [self.start_core(index) for index in range(2)]
 
     def start_core(self, index: int) -> CoreNode:
@@ -118,6 +120,12 @@ class KamailioNetwork(contextlib.ExitStack):
                 return phone
 
             yield start_registered_phone
+
+
+def get_status_code(sender: UserAgent, request: SipMessage) -> int | None:
+    while (status_code := sender.receive_message(request, timeout_s=5).status_code) == 100:
+        pass
+    return status_code
 
 
 def start_call(caller: UserAgent, callee: UserAgent) -> tuple[SipMessage, SipMessage]:
