@@ -118,6 +118,10 @@ def test_outside_number_gets_404_if_no_carrier_is_listed(network, phone):
 def test_subscriber_without_a_binding_has_a_mailbox(network, phone):
     for core in network.cores:
         core.run_rpc("cfg.set", "sigedge", "mailbox_users", "^([a-z]|7[0-9]{3}$)")
+        wait_until(
+            lambda: "Path:" in core.run_rpc("ul.lookup", "location", f"s:{phone.uri[4:]}"),
+            "the node has the first registration of the domain",
+        )
     for caller, user in [(phone, "7001"), (network.carrier, "bob"), (network.carrier, "+15550122")]:
         invite = caller.send_request("INVITE", f"sip:{user}@{DOMAIN.upper()}")
         network.voicemail.send_response(network.voicemail.receive_message(invite, 3), 603)
