@@ -50,4 +50,13 @@ Nothing beyond the chosen row is outside the runs' spread, and each costs someth
 
 We also ran an outage of 75 s, which no goal asks for. **The link had not recovered 90 s later:** 979 messages were lost, and 815 phones handshook.
 After 60 s of silence every phone makes an admission check on TCP, and after 100 s the proxies evict their flows, so that each keepalive needs a store read over the
-same link. Two changes look promising, and neither is built: no eviction while most phones are silent, and no admission while the trunks are late.
+same link.
+
+| Variant, one run each | Lost from 15 s after it | Handshakes |
+|---|---|---|
+| Unchanged | 979 | 815 |
+| No eviction while all phones are silent or the trunks are late | 411 | 195 |
+| That, and no admission check at all | 0 | 0 |
+
+The checks that are pending when the outage ends are 40 s of spare capacity. Spreading them over six rounds would fit, but an idle phone whose record is
+lost would then be unreachable for up to 5 minutes instead of 2. We kept the 2 minutes; the variants are in `alternatives/0302-long-outages.patch`.
