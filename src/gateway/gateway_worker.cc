@@ -223,7 +223,8 @@ void GatewayWorker::handle_tick() {
   }
   rules_.advance_time(now_);
   pool_.handle_tick(now_);
-  relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes());
+  relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
+                        pool_.has_unreachable_node());
   release_stalled_deliveries();
   detours_.remove_expired(now_);
   if (has_other_gateway_ || !relay_.is_only_gateway()) only_gateway_since_ = now_;

@@ -146,7 +146,8 @@ void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
   trunks_.set_revocation_version(revocations_->version);
 }
 
-void Relay::set_core_nodes(std::vector<CoreNodeId> nodes) {
+void Relay::set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node) {
+  has_unreachable_node_ = has_unreachable_node;
   nodes.resize(std::min(nodes.size(), kMaxReportedCoreNodeCount));
   if (nodes == status_.core_nodes) return;
   status_.core_nodes = std::move(nodes);

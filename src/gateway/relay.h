@@ -106,8 +106,8 @@ class Relay final : private SenderLink {
   void set_core_reachable(MonotonicTime now, bool is_reachable);
   // Sends nothing to a revoked flow, also through a proxy that has missed the revocation.
   void set_revocations(std::shared_ptr<const Revocations> revocations);
-  // The nodes to which this worker can be a detour.
-  void set_core_nodes(std::vector<CoreNodeId> nodes);
+  // This worker can be a detour to `nodes`.
+  void set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
   void set_overload_level(OverloadLevel level, std::uint8_t shed_percent = 0) {
@@ -167,12 +167,14 @@ class Relay final : private SenderLink {
   CongestionDetector congestion_;
   std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
-  // The first proxy that has diverted the last fragment of a message.
-  ExpiringMap<PeerMessageId, ProxyId> diversions_{timing::kMaxTakeoverDelay};
+  // The first proxy that has diverted the last fragment of a message, and when.
+  ExpiringMap<PeerMessageId, std::pair<ProxyId, MonotonicTime>> diversions_{
+      timing::kMaxTakeoverDelay};
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
+  bool has_unreachable_node_ = false;
   OverloadLevel overload_level_ = OverloadLevel::kNone;
   std::uint8_t shed_percent_ = 0;
   RelayStatistics statistics_;

@@ -69,10 +69,14 @@ bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relaye
     return true;
   }
   const PeerMessageId id{relayed.endpoint, fragment.message_id};
-  if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
-    return *first_proxy_id != proxy_id || !relayed.is_named;
+  if (const auto* first = diversions_.find_value(id)) {
+    // A sooner repetition follows the validation of a new route, and not a timeout.
+    constexpr Duration kMinRepetitionDelay = 600ms;
+    const auto& [first_proxy_id, diverted_at] = *first;
+    return first_proxy_id != proxy_id ||
+           (!relayed.is_named && now_ - diverted_at >= kMinRepetitionDelay);
   }
-  diversions_.set_value(id, proxy_id);
+  diversions_.set_value(id, {proxy_id, now_});
   return false;
 }
 
@@ -87,6 +91,13 @@ void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
   // The phone would send the missing fragments without the other copy that a diversion needs.
   if (result.ack && (result.ack->missing_fragments == 0 || !is_diverted || !relayed.is_named)) {
     send_frame(relayed.endpoint, proxy_id, *result.ack);
+  }
+  // A message for an unreachable core node times out on every route. Acknowledging number 0, which
+  // no message has, keeps the phone from abandoning routes that work.
+  if (has_unreachable_node_ && is_core_reachable_ && !result.ack &&
+      fragment.index + 1 == fragment.count &&
+      fragment.deadline - cluster_time < timing::kSendTimeout - timing::kMaxRetransmissionTimeout) {
+    send_frame(relayed.endpoint, proxy_id, AckFrame{{fragment.message_id.sender_instance, 0}});
   }
   const auto* detoured = std::get_if<DetouredFrame>(&message);
   switch (result.status) {

@@ -213,6 +213,17 @@ TEST_F(GatewayWorkerTest, DialogKeepsItsNodeWhileAnyGatewayReachesIt) {
               ElementsAre("INVITE from gateway 1 at node 0", "BYE from gateway 0 at node 1"));
 }
 
+TEST_F(GatewayWorkerTest, ConfirmsRouteButNotResponseForUnreachableNode) {
+  start_gateways(1);
+  EXPECT_TRUE(send_from_phone(make_test_request("REGISTER")));
+  send_from_node(0, "MESSAGE");
+  advance_time(50ms);
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  EXPECT_FALSE(send_from_phone(
+      to_string_view(sip::make_response(sip::parse_message(phone_input_), {200, "OK"}, "2"))));
+  EXPECT_EQ(acknowledged_number_, 0);
+}
+
 TEST_F(GatewayWorkerTest, OnlyGatewayReportsUnsentRequestAndNeverSendsItLater) {
   start_gateways(1);
   gateways_[0].cut_nodes = {get_node_address(0), get_node_address(1)};
