@@ -120,11 +120,17 @@ def check_ringing_ends(record: CallRecord) -> Iterator[str]:
 
 
 def check_executions(record: CallRecord) -> Iterator[str]:
-    """Nothing executes twice, whatever has failed."""
+    """Nothing executes twice, except a BYE that is repeated because its core node has failed."""
     counts = collections.Counter((entry.call_id, entry.cseq) for entry in record.executions)
+    interrupted_byes = {
+        (entry.call_id, entry.cseq)
+        for entry in set(record.transactions) - set(list_transactions_of_live_cores(record))
+        if entry.cseq.endswith("BYE")
+    }
     for entry in record.executions:
-        if counts[entry.call_id, entry.cseq] > 1:
-            yield f"{entry} is one of {counts[entry.call_id, entry.cseq]}"
+        key = entry.call_id, entry.cseq
+        if counts[key] > 1 + (entry.receiver == CARRIER_URI and key in interrupted_byes):
+            yield f"{entry} is one of {counts[key]}"
 
 
 def check_parties(record: CallRecord) -> Iterator[str]:

@@ -4,7 +4,7 @@ import dataclasses
 from collections.abc import Iterator
 
 from promise_audit import call_checks, checks
-from promise_audit.call_record import CallRecord
+from promise_audit.call_record import CARRIER_URI, CallRecord
 from promise_audit.mutations import append_entry
 from promise_audit.record import Effect
 
@@ -33,8 +33,12 @@ def generate_call_mutations(
     yield call_checks.check_ringing_ends, dataclasses.replace(record, ringing_end_times=end_times)
 
     execution = record.executions[0]
+    carrier_bye = next(
+        item for item in record.executions if (item.receiver, item.cseq) == (CARRIER_URI, bye.cseq)
+    )
     for check, extra_execution in (
         (call_checks.check_executions, execution),
+        (call_checks.check_executions, carrier_bye),
         (call_checks.check_parties, execution._replace(asserted_identity=execution.receiver)),
         (call_checks.check_parties, execution._replace(cseq="4 BYE", receiver="other")),
     ):

@@ -11,7 +11,7 @@ from typing import Self
 
 def get_header_lines(message: bytes, name_pattern: str) -> list[str]:
     header_section = message.partition(b"\r\n\r\n")[0].decode()
-    return re.findall(rf"(?m)^(?:{name_pattern}): [^\r]*", header_section)
+    return re.findall(rf"\n((?:{name_pattern}): [^\r]*)", header_section)
 
 
 def get_header(message: bytes, name: str) -> str:
