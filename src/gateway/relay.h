@@ -167,9 +167,8 @@ class Relay final : private SenderLink {
   CongestionDetector congestion_;
   std::set<EndpointId> endpoints_without_trunks_;  // They have a message, and no proxy to ask.
   MessageReceiver receiver_;
-  // The first proxy that has diverted the last fragment of a message, and when.
-  ExpiringMap<PeerMessageId, std::pair<ProxyId, MonotonicTime>> diversions_{
-      timing::kMaxTakeoverDelay};
+  // The first proxy that has diverted the last fragment of a message.
+  ExpiringMap<PeerMessageId, ProxyId> diversions_{timing::kMaxTakeoverDelay};
   ClusterClock clock_;  // Set before any trunk is identified.
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();

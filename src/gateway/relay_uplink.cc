@@ -69,14 +69,10 @@ bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relaye
     return true;
   }
   const PeerMessageId id{relayed.endpoint, fragment.message_id};
-  if (const auto* first = diversions_.find_value(id)) {
-    // A sooner repetition follows the validation of a new route, and not a timeout.
-    constexpr Duration kMinRepetitionDelay = 600ms;
-    const auto& [first_proxy_id, diverted_at] = *first;
-    return first_proxy_id != proxy_id ||
-           (!relayed.is_named && now_ - diverted_at >= kMinRepetitionDelay);
+  if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
+    return *first_proxy_id != proxy_id || !relayed.is_named;
   }
-  diversions_.set_value(id, {proxy_id, now_});
+  diversions_.set_value(id, proxy_id);
   return false;
 }
 

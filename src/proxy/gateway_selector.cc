@@ -124,12 +124,6 @@ bool GatewaySelector::has_majority_gateway(ClusterTime deadline) const {
   });
 }
 
-bool GatewaySelector::has_partial_silence() const {
-  const std::size_t count = std::ranges::count_if(
-      statuses_, [](const LiveTrunk& trunk) { return trunk.second.proxy_zone_count == 0; });
-  return count != 0 && count != statuses_.size();
-}
-
 GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& endpoint,
                                                              ClusterTime deadline) const {
   Candidates candidates;

@@ -53,8 +53,6 @@ class GatewaySelector {
   // Returns whether any gateway accepts `deadline`, and hears proxies of at least half of the
   // zones.
   [[nodiscard]] bool has_majority_gateway(ClusterTime deadline) const;
-  // Returns whether some gateway workers are unresponsive, and others are not.
-  [[nodiscard]] bool has_partial_silence() const;
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {
     return has_complete_gateway_ || select_by_hash(endpoint, {});
   }

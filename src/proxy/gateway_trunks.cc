@@ -140,18 +140,9 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
     return result;
   }
 
-  bool needs_other_copy = lacks_named_gateway && name->diversion_quorum > 1;
-  // A phone that has not chosen this side of a partition must first fail on the other one. Its
-  // retransmissions also come here while both sides still wait for their trunks to time out.
-  const bool may_prefer_other_side =
-      (relayed.is_named && name->is_retransmission)
-          ? is_minority() || (selector_.has_partial_silence() &&
-                              !selector_.has_majority_gateway(fragment.deadline))
-          : (!relayed.is_named || lacks_named_gateway) && is_minority();
-  if (!needs_other_copy && choice->is_recent && may_prefer_other_side) {
-    needs_other_copy = true;
-    relayed.is_named = false;
-  }
+  // A phone that names no gateway must first fail on the other side of a partition.
+  const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
+                                                 : choice->is_recent && is_minority();
   const bool is_sent = needs_other_copy ? send_message(choice->trunk_id, DivertedFrame{relayed})
                                         : send_message(choice->trunk_id, relayed);
   if (!is_sent) result.drop_reason = DropReason::kOverload;

@@ -297,8 +297,6 @@ TEST_F(RelayTest, DeliversDivertedMessageOnlyAfterItsSecondCopy) {
   EXPECT_EQ(divert_fragment(1, 1, /*is_named=*/true), 0);
 
   EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 0);
-  EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 0);
-  advance_time(700ms);
   EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 1);
 }
 

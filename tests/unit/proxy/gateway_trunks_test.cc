@@ -136,7 +136,7 @@ TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
   EXPECT_FALSE(fragment_trunk_id_);
 }
 
-TEST_F(ZonedGatewayTrunksTest, MinorityDivertsEveryCopyThatDoesNotNameItsGateway) {
+TEST_F(ZonedGatewayTrunksTest, MinorityDivertsFragmentWithoutName) {
   trunks_.remove_trunk(zones_[1]);
   trunks_.remove_trunk(zones_[2]);
   EXPECT_FALSE(trunks_.make_offer(endpoint_).is_minority);
@@ -145,22 +145,10 @@ TEST_F(ZonedGatewayTrunksTest, MinorityDivertsEveryCopyThatDoesNotNameItsGateway
   const GatewayOfferFrame offer = trunks_.make_offer(endpoint_);
   EXPECT_TRUE(offer.is_minority);
 
-  for (const auto& name : {std::optional(make_name(1)), std::optional<GatewayNameFrame>()}) {
-    relay_fragment(name);
-    EXPECT_TRUE(is_diverted_);
-    relay_fragment(GatewayNameFrame{offer.gateway_ids[0], 1});
-    EXPECT_FALSE(is_diverted_);
-  }
-}
-
-TEST_F(ZonedGatewayTrunksTest, DivertsRetransmissionBeforeTrunksToOtherZonesTimeOut) {
-  statuses_[zones_[2]].proxy_zone_count = 1;
-  trunks_.update_status(MonotonicTime(1s), zones_[2], statuses_[zones_[2]]);
-  trunks_.handle_tick(MonotonicTime(1s), {.worker_count = 1});
-  for (const bool is_retransmission : {false, true}) {
-    relay_fragment(GatewayNameFrame{make_name(1).gateway_id, 1, is_retransmission});
-    EXPECT_EQ(is_diverted_, is_retransmission);
-  }
+  relay_fragment(std::nullopt);
+  EXPECT_TRUE(is_diverted_);
+  relay_fragment(GatewayNameFrame{offer.gateway_ids[0], 1});
+  EXPECT_FALSE(is_diverted_);
 }
 
 TEST_F(ZonedGatewayTrunksTest, ReportsDetourOnlyThroughGatewayThatAnswersHeartbeats) {
