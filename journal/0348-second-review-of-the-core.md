@@ -37,3 +37,12 @@ Each has a test that failed before its fix.
 | A call to a voicemail server's own address kept parameters such as `target`. | They are removed, and the mailbox rule applies. |
 | A server that answered probes with 404 counted as down. | 401, 404, 405, 407 and 501 count as available. 403 does not, because a node gives it to an unlisted peer. |
 | A carrier whose TCP refused the connection at once failed the call, because no failure route runs then. | The next server gets it. |
+
+## The tests' time
+
+We took a 4.5 s memory test for Python's slowness. Its profile showed it waiting for Kamailio: 400 requests with 3,840 Via
+parameters each took 10 ms apiece with the default allocator. With `-xtlsf`, which `sigedge-load` always used, the test takes
+0.8 s, so the drop-in now selects that. A teardown also waited 2 s for a paused agent, and three restarts waited for the
+bindings of an earlier test. Most of the rest is SIP's and the probes' real timers.
+
+The same tests now take 53 s in total instead of 63, in one run each on shared CPUs. The new ones add 0.5 s.

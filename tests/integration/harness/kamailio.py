@@ -64,7 +64,8 @@ class CoreNode(KamailioProcess):
         directory = plan_directory / "kamailio" / f"core-{index}"
         # The plan of an earlier release has no systemd drop-in.
         drop_in_text = "".join(path.read_text() for path in directory.glob("*.conf"))
-        super().__init__(directory, address, command_prefix, re.findall(r"--\S+", drop_in_text))
+        options = drop_in_text.partition("\\\n")[2].split()
+        super().__init__(directory, address, command_prefix, options)
 
     def run_rpc(self, *arguments: object) -> str:
         socket_name = f"unix:{self.directory}/kamailio_ctl"
