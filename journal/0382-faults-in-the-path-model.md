@@ -34,11 +34,23 @@ validation states and the rule above.
 | A restarted proxy's only prompt was lost in a radio gap | It repeats like every other notice |
 | An epoch was credited at its resync, which an empty budget could not trigger (found by the promise audit) | It is credited at its prompt, once. The simulator now restarts all proxies repeatedly |
 | The search replaced the standby's keepalive even when the other was answered, so its mapping expired | It waits for that keepalive's timeout |
+| Two proxies with different views alternated their lists, and each list refilled the budget (P8) | Only a list with a new digest for its sender does |
+| With unavailable proxies and a 700 ms round trip, late replies moved a flow between UDP and TCP without end (P8) | UNAVAILABLE shows that the carrier works |
+| Proxies restarted during a radio gap. The new connections timed out, and the phone had no route until its next round (P2) | For half an interval, a connection that times out is made again with its latest datagram |
+| A message that had waited for the TCP fallback gave a round trip of 1.5 s, and the next cold takeover took 6 s (found by `test_access_network.py`) | An ambiguous sample never replaces an estimate |
 
 Most of these failed fewer than 1 in 1,000 seeds of their profile.
 
+Charging the budget for a token that had been answered before failed 15 of 100,000 seeds: the budget was empty, and challenges stayed unanswered.
+
 ## What remains
 
+At 713c5d1, 3 of seeds 1 to 100,000 fail.
+
+- 64781 and 88105: links still drop packets 15 to 20 s after a surge. Without the search's TCP attempts, five such seeds recovered in 12 to 21 s
+  instead of 16 to 25 s, but a phone must reach TCP within 5 s of a UDP block. Probing both routes on UDP before moving to TCP changed nothing.
+- 57244: all records and three of four proxies are gone. The idle phone's first two connections go to dead addresses, and it has a new flow after 236 s.
+  More frequent connections would add load at the end of every outage.
 - An idle phone that needs TCP, a discovery or a handshake takes up to several intervals longer than 0.2.0's. The simulator's limit for that was 60 s, and is now 60 s plus six intervals.
 - While a phone's proxy is of 0.2.0, tokens change after 3 s. If all its path responses are lost, a round costs it two more datagrams.
 - The Python client still makes a search attempt without waiting for the other keepalive's timeout.
