@@ -153,3 +153,4 @@ async def _receive_datagrams(party: UserAgent, udp_socket: socket.socket) -> Non
 
     while True:
         handle_datagram(*await asyncio.get_running_loop().sock_recvfrom(udp_socket, 65536))
+        await asyncio.sleep(0)  # Otherwise, a burst of input delays the scheduled sends.

@@ -61,6 +61,7 @@ class CoreConnection:
                         break
                     handle_message(buffer[:size], self)
                     buffer = buffer[size:]
+                await asyncio.sleep(0)  # Otherwise, a burst of input delays the scheduled sends.
         except ConnectionError:
             return
         finally:
