@@ -8,7 +8,7 @@ target_include_directories(sigedge-simulator PRIVATE ${PROJECT_SOURCE_DIR}/tests
 target_link_libraries(sigedge-simulator PRIVATE
   sigedge_client sigedge_gateway sigedge_proxy sigedge_store absl::flags_parse)
 
-add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 300)
+add_test(NAME simulator_seeds COMMAND sigedge-simulator --count 500)
 # Abseil's hash order differs between processes, so this fails if any behaviour depends on it.
 add_test(NAME simulator_determinism
-  COMMAND bash -c "diff <($0 --count 100) <($0 --count 100)" $<TARGET_FILE:sigedge-simulator>)
+  COMMAND bash -c "diff <($0 --count 200) <($0 --count 200)" $<TARGET_FILE:sigedge-simulator>)

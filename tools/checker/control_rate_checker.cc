@@ -8,7 +8,7 @@ namespace {
 // The constants of P8 in docs/guarantees.md.
 constexpr double kDatagramsPerInterval = 2.5;
 constexpr float kDatagramsPerHandshake = 16;
-constexpr float kDatagramsPerPath = 2;
+constexpr float kDatagramsPerPath = 1;
 constexpr int kDatagramsPerNodeChange = 4 + 3;  // A changed route list and a new epoch.
 constexpr int kMaxIntervalDivisor = 3;
 

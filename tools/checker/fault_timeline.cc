@@ -91,15 +91,16 @@ bool FaultTimeline::has_failure(const NodeId& node, const Interval& interval) co
   });
 }
 
-bool FaultTimeline::can_duplicate_messages(const Interval& interval) const {
+bool FaultTimeline::can_duplicate_messages(const Interval& interval, bool is_downlink) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     // A trunk that a fault silenced times out only later.
     const Interval extended{interval.start - kTrunkSilenceTimeout, interval.end};
     if (fault.kind == FaultKind::kOverload) {
-      return interval.overlaps({fault.interval.start, fault.interval.end + kOverloadRecoveryTime});
+      const Duration recovery_time = is_downlink ? kTrunkSilenceTimeout : kOverloadRecoveryTime;
+      return interval.overlaps({fault.interval.start, fault.interval.end + recovery_time});
     }
     if (fault.node.role != Role::kGateway || fault.kind == FaultKind::kAbsence ||
-        fault.lost_peers == kControlPeers) {
+        fault.lost_peers == kControlPeers || (is_downlink && !fault.stops_service())) {
       return false;
     }
     // Phones change their gateway when a fault starts or ends, and not while it lasts.

@@ -82,8 +82,9 @@ class FaultTimeline {
   FaultTimeline(const Topology& topology, std::vector<Fault> faults);
 
   [[nodiscard]] bool has_failure(const NodeId& node, const Interval& interval) const;
-  // Returns whether a gateway's failure explains two deliveries of one message within `interval`.
-  [[nodiscard]] bool can_duplicate_messages(const Interval& interval) const;
+  // Returns whether a fault explains two deliveries of one message within `interval`. A partial cut
+  // and the recovery from an overload explain only a phone's retransmission.
+  [[nodiscard]] bool can_duplicate_messages(const Interval& interval, bool is_downlink) const;
   [[nodiscard]] bool has_any_fault(const Interval& interval) const;
 
   // Returns why P2 covers no phone's message that was scheduled at `time`.

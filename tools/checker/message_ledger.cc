@@ -146,7 +146,8 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
   for (; !duplicates_.empty() && duplicates_.front().interval.end < time; duplicates_.pop_front()) {
     ++record_.counters[Counter::kMessagesDuplicated];
     const auto& [interval, category] = duplicates_.front();
-    if (timeline.can_duplicate_messages(interval)) continue;
+    const bool is_downlink = category == get_direction_name(Direction::kDownlink);
+    if (timeline.can_duplicate_messages(interval, is_downlink)) continue;
     record_.add_violation(
         fmt::format("I8: a message was delivered twice although no gateway failed ({})", category),
         fmt::format("at {:.3f} s", to_seconds(interval.end)));

@@ -49,6 +49,16 @@ TEST(FaultTimelineTest, LossOfOneZoneExemptsNothing) {
   EXPECT_FALSE(timeline.lacks_store_quorum({60s, 61s}));
 }
 
+TEST(FaultTimelineTest, PartialCutAndOverloadRecoveryExcuseNoDownlinkDuplicate) {
+  for (const Fault& fault :
+       {Fault{{Role::kGateway, 0}, FaultKind::kIsolation, {20s, 60s}, /*lost_peers=*/0},
+        Fault{{Role::kProxy, 0}, FaultKind::kOverload, {5s, 10s}, /*lost_peers=*/0}}) {
+    const FaultTimeline timeline(make_topology(), {fault});
+    EXPECT_TRUE(timeline.can_duplicate_messages({20s, 21s}, /*is_downlink=*/false));
+    EXPECT_FALSE(timeline.can_duplicate_messages({20s, 21s}, /*is_downlink=*/true));
+  }
+}
+
 TEST(FaultTimelineTest, OutageNeedsAllGatewaysDownAtOnce) {
   const FaultTimeline timeline(make_topology(), {make_fault(Role::kGateway, 0, {10s, 11s}),
                                                  make_fault(Role::kGateway, 1, {12s}),

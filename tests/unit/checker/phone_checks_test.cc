@@ -59,7 +59,7 @@ TEST(ControlRateCheckerTest, AllowsBurstRateAndConstantPerChangeAndNoMore) {
   checker.set_node_change_count(1);
   EXPECT_EQ(count_allowed_datagrams(1h), 7);
   checker.record_new_path(0);
-  EXPECT_EQ(count_allowed_datagrams(1h), 2);
+  EXPECT_EQ(count_allowed_datagrams(1h), 1);
   checker.record_lost_mapping(0);
   EXPECT_EQ(count_allowed_datagrams(1h + 20s), 5);
 }

@@ -404,7 +404,7 @@ TEST_F(ClientTest, UsesTcpWhileThePathMtuIsTooSmall) {
   const auto is_on_udp = [&] { return proxies[0].validated_path->transport == Transport::kUdp; };
   EXPECT_EQ(run_until(is_on_udp, 2min), 2min);
   max_downlink_size = kMaxDatagramSize;
-  EXPECT_LT(run_until_both_routes_use(Transport::kUdp), 4 * 30s);
+  EXPECT_LT(run_until_both_routes_use(Transport::kUdp), 2 * 30s);
 }
 
 TEST_F(ClientTest, ChecksThePathMtuAfterALossNotice) {
