@@ -69,8 +69,10 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
     // A prompt names its sender in an alert. Under a validated epoch, it can only be old.
     const auto* alert = echo == 0 ? find_frame<RouteAlertFrame>(received.frames) : nullptr;
     if (route == nullptr) {
-      paths_.record_prompt(now, alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr,
-                           header.epoch, echo);
+      const Route* sender = alert != nullptr ? routes_.find_route(alert->proxy_id) : nullptr;
+      const bool is_replaced =
+          alert != nullptr && sender == nullptr && paths_.count_answering_paths() >= 2;
+      if (!is_replaced) paths_.record_prompt(now, sender, header.epoch, echo);
     } else if (route->path.validation != Path::Validation::kComplete) {
       paths_.record_prompt(now, route, header.epoch, echo);
     }

@@ -19,12 +19,13 @@ std::size_t count_fragments(const Bytes& content) {
 
 // One timeout suggests a failed proxy. A second one more likely means that the next proxy has a
 // queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
-Duration compute_timeout(const PeerRoutes& routes, int timeout_count) {
+Duration compute_timeout(const PeerRoutes& routes, int timeout_count, Duration age) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
-  // A failed node has been replaced by now, so congestion or an outage is the likely cause
+  // No further attempt can meet the bound of P2, so congestion or an outage is the likely cause
   // (journal/0302-saturated-links.md).
-  constexpr int kTimeoutCountBeforeBackoff = 5;
-  if (timeout_count >= kTimeoutCountBeforeBackoff) return 4 * timing::kMaxRetransmissionTimeout;
+  if (age + timing::kMaxRetransmissionTimeout >= timing::kMaxTakeoverDelay) {
+    return 4 * timing::kMaxRetransmissionTimeout;
+  }
   return std::max(routes.rtt.get_timeout(timeout_count),
                   timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
 }
@@ -224,7 +225,8 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
     ++retransmission_count_;
     ++message.forwarded_copy_count;
     set_timer(message,
-              now + compute_timeout(link_.get_routes(now, message.peer), message.timeout_count));
+              now + compute_timeout(link_.get_routes(now, message.peer), message.timeout_count,
+                                    now - message.first_sent_at.value_or(now)));
     link_.handle_transmission(message.peer, {.kind = TransmissionKind::kRepair,
                                              .proxy_id = message.repair_proxy,
                                              .message_number = message.number,
@@ -296,7 +298,8 @@ bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
   }
   if (first_proxy) {
     message.repair_state = RepairState::kNone;
-    set_timer(message, now + compute_timeout(routes, message.timeout_count));
+    set_timer(message, now + compute_timeout(routes, message.timeout_count,
+                                             now - message.first_sent_at.value_or(now)));
     send_copy(message, *first_proxy,
               is_first ? TransmissionKind::kFirst : TransmissionKind::kRetransmission,
               second_proxy ? 2 : 1);

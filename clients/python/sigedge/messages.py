@@ -27,7 +27,7 @@ MESSAGE_LIFETIME_S = 10
 MESSAGE_REPETITION_PERIOD_S = 32
 MAX_OFFERED_GATEWAYS = 3
 MIN_REPEATED_TIMEOUT_S = 0.7
-TIMEOUT_COUNT_BEFORE_BACKOFF = 5
+BACKOFF_AGE_S = 4
 MAX_DEADLINE_DISTANCE_S = 30
 MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
 MAX_INCOMPLETE_MESSAGES = 64
@@ -100,10 +100,10 @@ def _may_reach_gateway(routes: Sequence[Route], gateway_id: int) -> bool:
     )
 
 
-def _get_timeout_s(best_route: Route, timeout_count: int) -> float:
+def _get_timeout_s(best_route: Route, timeout_count: int, age_s: float) -> float:
     if timeout_count == 0:
         return best_route.message_timeout_s
-    if timeout_count >= TIMEOUT_COUNT_BEFORE_BACKOFF:
+    if age_s >= BACKOFF_AGE_S:
         return 4 * MAX_MESSAGE_TIMEOUT_S
     timeout_s = best_route.message_timeout_s * (1 << timeout_count)
     return max(MIN_REPEATED_TIMEOUT_S, min(timeout_s, MAX_MESSAGE_TIMEOUT_S))
@@ -171,6 +171,7 @@ class MessageSender:
                 message.wakeup.set()
 
     async def _transmit_message(self, message: _OutgoingMessage) -> None:
+        age_s = 0.0
         while message.missing_bitmap:
             if self._is_closed:
                 raise ConnectionError("cannot send a message: the client is closed")
@@ -181,7 +182,8 @@ class MessageSender:
                 await asyncio.sleep(INITIAL_MESSAGE_TIMEOUT_S)
                 continue
             message.wakeup.clear()
-            timeout_s = _get_timeout_s(flow.table.rank_routes()[0], message.timeout_count)
+            timeout_s = _get_timeout_s(flow.table.rank_routes()[0], message.timeout_count, age_s)
+            age_s += timeout_s
             if message.copy_count == 0:
                 self._send_first_copies(message, flow)
             else:

@@ -79,7 +79,7 @@ TEST_F(ClientTest, RetransmitsThroughTheOnlyResponsiveRoute) {
   proxies[0].is_running = proxies[1].is_running = false;
   is_gateway_acknowledging = false;
   send_message();
-  EXPECT_GE(proxies[2].fragment_count, 5);  // Once per second, and after 4 s from the fifth.
+  EXPECT_GE(proxies[2].fragment_count, 5);  // Once per second, until the message is 4 s old.
   EXPECT_LE(proxies[0].fragment_count + proxies[1].fragment_count, 3);
 }
 
