@@ -45,6 +45,7 @@ struct Fault {
   PeerMask lost_peers = kAllPeers;
   // From the completed injection to the start of the repair: the node certainly did not work.
   Interval confirmed_interval{kNever, kNever};
+  bool is_zone_partition = false;  // The node may work, but the other zones report it as lost.
 
   friend bool operator==(const Fault&, const Fault&) = default;
 
@@ -110,8 +111,8 @@ class FaultTimeline {
   // Returns the first end of an overload of proxies after `time`, or kNever.
   // Retransmissions prolong an overload beyond its cause.
   [[nodiscard]] RunTime find_overload_end(RunTime time) const;
-  // Counts the failures, returns, drains and additions of nodes up to `time`. Each can change a
-  // phone's epoch or routes.
+  // Counts the failures, returns, drains and additions of nodes, and the partitions of proxies, up
+  // to `time`. Each can change a phone's epoch or routes.
   [[nodiscard]] std::size_t count_node_changes(RunTime time) const;
 
   // Returns whether fewer than 2 stores worked throughout `interval`.

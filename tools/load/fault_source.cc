@@ -27,7 +27,11 @@ void FaultSource::add_timed_faults(const Event& event, const checker::Interval& 
                                    const checker::Interval& confirmed_interval) {
   if (event.action == Action::kIsolate) {
     for (const auto& [node, peers] : list_lost_peers(event, topology_)) {
-      add_fault({node, FaultKind::kIsolation, interval, peers, confirmed_interval});
+      const bool is_zone_partition =
+          event.target.starts_with("zone:") && absl::c_linear_search(event.nodes, node) &&
+          std::ranges::count(event.peer_nodes, checker::Role::kGateway, &NodeId::role) != 0;
+      add_fault(
+          {node, FaultKind::kIsolation, interval, peers, confirmed_interval, is_zone_partition});
     }
   }
   if (!event.is_overload) return;
