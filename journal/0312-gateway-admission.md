@@ -32,7 +32,9 @@ depending on the machine's other load, is offered 12,000. Those are single runs 
 - **Ending the overload when queues are short** never ended it, because short queues also occur below capacity. It now ends when under 5%
   is refused.
 
-Refusals took 98 to 131 ms at p99 in the full runs. With calls at twice the capacity (`small/gateway-call-overload.toml`), only new calls failed.
+Refusals took 98 to 131 ms at p99 in the full runs. In `small/gateway-call-overload.toml`, only new calls failed at 300 calls/s. **At its
+400 calls/s it fails:** a few callees get no CANCEL. The calls of the first 4 s alone overload the worker for about 12 s, so that messages
+of the highest priority are dropped too.
 
 ## What remains
 

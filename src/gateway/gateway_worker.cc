@@ -228,6 +228,7 @@ void GatewayWorker::handle_tick() {
   release_stalled_deliveries();
   detours_.remove_expired(now_);
   if (has_other_gateway_ || !relay_.is_only_gateway()) only_gateway_since_ = now_;
+  minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;
   transactions_.handle_timeout(now_);
   connection_selector_.handle_tick(now_);
   update_probe_status();

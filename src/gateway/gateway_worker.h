@@ -100,6 +100,9 @@ class GatewayWorker final : private RelayOutput,
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
+  [[nodiscard]] bool should_leave_to_majority(const EndpointId& endpoint,
+                                              const sip::Message& request,
+                                              const sip::UplinkDecision& decision);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
   void report_refusals(std::size_t count) override { overload_.count_refusals(count); }
   void report_response(const sip::FirstResponse& response) override;
@@ -167,6 +170,7 @@ class GatewayWorker final : private RelayOutput,
   MonotonicTime next_tick_at_;
   MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
   MonotonicTime only_gateway_since_;
+  MonotonicTime minority_since_ = kNoDeadline;
   MonotonicTime last_busy_time_;
 };
 

@@ -147,6 +147,9 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
                                     Delivery delivery) {
   const EndpointId& endpoint = message.key.peer;
   const sip::Message request = sip::parse_message(to_string_view(message.content));
+  if (should_leave_to_majority(endpoint, request, decision)) {
+    return queued_cancellations_.push_back(message.key);
+  }
   const sip::NextHop next_hop = select_next_hop(message, request, decision);
   const sip::Reception reception =
       transactions_.receive_request(now_, endpoint, request, next_hop, delivery.identity);
@@ -168,6 +171,21 @@ void GatewayWorker::send_ready_requests() {
   connection_selector_.send_ready_requests([this](CoreRequest request) {
     output_.send_to_core(request.destination, request.connection_index, std::move(request.message));
   });
+}
+
+// Until phones have found the larger side of a partition, their retransmissions also come here. A
+// substitute for their call's node would never get the responses, which take the other side.
+bool GatewayWorker::should_leave_to_majority(const EndpointId& endpoint,
+                                             const sip::Message& request,
+                                             const sip::UplinkDecision& decision) {
+  constexpr Duration kHoldTime = timing::kMaxTakeoverDelay - 2 * timing::kMaxRetransmissionTimeout;
+  if (minority_since_ == kNoDeadline || now_ - minority_since_ >= kHoldTime ||
+      !pool_.has_unreachable_node()) {
+    return false;
+  }
+  if (request.method == "CANCEL") return !transactions_.find_transaction_peer(endpoint, request);
+  const auto node = pool_.find_named_node(get_dialog_next_hop(request, decision));
+  return sip::is_in_dialog(request) && node && pool_.find_unreachable_node(*node);
 }
 
 sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,

@@ -20,6 +20,12 @@ bool ProxyTrunks::Proxy::is_live() const {
   return !trunks_by_worker.empty() && std::ranges::count(trunks_by_worker, nullptr) == 0;
 }
 
+bool ProxyTrunks::Proxy::is_responsive() const {
+  return std::ranges::any_of(trunks_by_worker, [](const Trunk* trunk) {
+    return trunk != nullptr && !trunk->is_unresponsive;
+  });
+}
+
 void ProxyTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id,
                             std::optional<ProxyId> certified_id) {
   trunks_.emplace(trunk_id, Trunk{TrunkWriter(output_, trunk_id), now, certified_id});
@@ -186,6 +192,12 @@ std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const Endpoi
   return detour == trunk->detours.end() ? std::nullopt : std::optional(detour->gateway_id);
 }
 
+bool ProxyTrunks::is_minority() const {
+  const std::size_t count = std::ranges::count_if(
+      proxies_, [](const auto& entry) { return entry.second.is_responsive(); });
+  return cluster_ && 2 * count < cluster_->proxy_count;
+}
+
 bool ProxyTrunks::is_only_gateway(std::size_t worker_count) const {
   return cluster_ && !may_lack_proxy() && std::ranges::all_of(trunks_, [&](const auto& entry) {
            return !entry.second.is_identified ||
@@ -257,12 +269,9 @@ void ProxyTrunks::detach_trunk(MonotonicTime now, const Trunk& trunk) {
 }
 
 std::size_t ProxyTrunks::count_responsive_zones() const {
-  const auto is_responsive = [](const Trunk* trunk) {
-    return trunk != nullptr && !trunk->is_unresponsive;
-  };
   std::set<std::string_view> zones;
   for (const auto& [proxy_id, proxy] : proxies_) {
-    if (std::ranges::any_of(proxy.trunks_by_worker, is_responsive)) zones.insert(proxy.zone);
+    if (proxy.is_responsive()) zones.insert(proxy.zone);
   }
   return zones.size();
 }

@@ -81,6 +81,8 @@ class ProxyTrunks {
                                                      CoreNodeId node) const;
   // Returns whether every proxy has a trunk, and none has more than this gateway's `worker_count`.
   [[nodiscard]] bool is_only_gateway(std::size_t worker_count) const;
+  // Returns whether the heartbeats of fewer than half of the proxies arrive.
+  [[nodiscard]] bool is_minority() const;
   // Returns whether the proxies report more members than have a trunk.
   [[nodiscard]] bool may_lack_proxy() const {
     return cluster_ && proxies_.size() < cluster_->proxy_count;
@@ -113,6 +115,7 @@ class ProxyTrunks {
   };
   struct Proxy {
     [[nodiscard]] bool is_live() const;
+    [[nodiscard]] bool is_responsive() const;
 
     std::string zone;
     std::vector<Trunk*> trunks_by_worker;  // Null for a worker without a trunk.
