@@ -65,18 +65,23 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   PartitionMap draining{.version = 2, .nodes = initial.nodes};
   draining.nodes[1].state = StoreState::kDraining;
   const PartitionMap drained{.version = 3, .nodes = {{"a"}}};
-  const auto check_map = [&](const PartitionMap& map) { return records_.get_store_list()->check_map(map); };
-  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({1, initial.nodes})), Succeeds());
+  const auto check_map = [&](const PartitionMap& map) {
+    return records_.get_store_list()->check_map(map);
+  };
+  ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({1, initial.nodes})),
+              Succeeds());
   EXPECT_THAT(check_map(draining), FailsWith("changes b"));
   EXPECT_THAT(check_map(drained), FailsWith("removes b"));
 
   ASSERT_THAT(merge_signed(kStoreListName, encode_store_list_record({2, draining.nodes})),
               Succeeds());
-  for (const PartitionMap& map : {initial, draining, drained}) EXPECT_THAT(check_map(map), Succeeds());
+  for (const PartitionMap& map : {initial, draining, drained})
+    EXPECT_THAT(check_map(map), Succeeds());
   EXPECT_THAT(check_map({.version = 3}), FailsWith("removes a"));
   EXPECT_THAT(check_map({.version = 3, .nodes = initial.nodes}), FailsWith("changes b"));
   for (const std::uint64_t version : {3 + StoreList::kMaxVersionsByStores, UINT64_MAX}) {
-    EXPECT_THAT(check_map({.version = version, .nodes = drained.nodes}), FailsWith("map version is"));
+    EXPECT_THAT(check_map({.version = version, .nodes = drained.nodes}),
+                FailsWith("map version is"));
   }
 }
 
@@ -86,7 +91,8 @@ TEST_F(AdminRecordsTest, RestartedStoreAnswersOnlyStoresUntilItIsCurrent) {
   RecordServer server;
   server.set_records(records_, /*is_current=*/false);
   EXPECT_FALSE(server.answer_request(request, kStore).empty());
-  for (const net::NodeRole role : {kProxy, kGateway, kAdmin}) EXPECT_TRUE(server.answer_request(request, role).empty());
+  for (const net::NodeRole role : {kProxy, kGateway, kAdmin})
+    EXPECT_TRUE(server.answer_request(request, role).empty());
   server.set_records(records_, /*is_current=*/true);
   EXPECT_FALSE(server.answer_request(request, kProxy).empty());
 }
