@@ -9,6 +9,8 @@ constexpr Duration kTargetDelay = 5ms;
 constexpr Duration kOverloadDelay = 100ms;
 // More waiting loads mean that the stores are not keeping up.
 constexpr std::size_t kTargetLoadCount = 2048;
+// Their keepalives then wait longer than a phone does.
+constexpr std::size_t kOverloadLoadCount = 16 * kTargetLoadCount;
 // Longer than a round trip, in which shedding takes effect. kNotices is not held, because
 // NoticeScan integrates it.
 constexpr Duration kLevelHoldTime = 500ms;
@@ -26,6 +28,7 @@ void OverloadMonitor::set_backlog(MonotonicTime now, InputQueue queue, bool has_
 void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
   using enum ShedLevel;
   ShedLevel level = load_count > kTargetLoadCount ? kNotices : kNothing;
+  if (load_count > kOverloadLoadCount) level = kKeepalives;
   for (Queue& queue : queues_) {
     // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
     const bool has_messages = &queue == &get_queue(InputQueue::kMessages);

@@ -10,8 +10,8 @@ namespace {
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
 // Of flows without a waiting message. Records arrive in batches, for which messages have to wait.
-constexpr std::size_t kMaxRoutineReads = 256;
-constexpr std::size_t kMaxRoutineReadsDuringBacklog = 64;
+constexpr std::size_t kMaxRoutineReads = 512;
+constexpr std::size_t kMaxRoutineReadsDuringBacklog = 128;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;

@@ -42,9 +42,11 @@ TEST_F(OverloadMonitorTest, IgnoresDropsWithoutBacklog) {
   EXPECT_EQ(run_tick(kMessages, 1ms, /*has_dropped=*/true), ShedLevel::kSecondCopies);
 }
 
-TEST_F(OverloadMonitorTest, SlowStoreShedsOnlyNotices) {
-  monitor_.update_level(now_, /*load_count=*/100'000);
+TEST_F(OverloadMonitorTest, WaitingLoadsShedNoSecondCopies) {
+  monitor_.update_level(now_, /*load_count=*/10'000);
   EXPECT_EQ(monitor_.get_level(), ShedLevel::kNotices);
+  monitor_.update_level(now_, /*load_count=*/100'000);
+  EXPECT_EQ(monitor_.get_level(), ShedLevel::kKeepalives);
 }
 
 class WorkerOverloadTest : public WorkerTest {

@@ -93,11 +93,11 @@ TEST_F(WorkerTest, BacklogPostponesMostReadsButNotThoseForMessages) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
     worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
   }
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 64);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
   worker_->handle_datagram(now_, kFirstPath, seal_frame());
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 65);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 129);
   worker_->set_backlog(now_, InputQueue::kKeepalives, false);
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 256);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 512);
 }
 
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
