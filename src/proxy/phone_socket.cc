@@ -25,10 +25,6 @@ constexpr std::size_t kIterationsPerNewRouteBatch = 16;
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
 constexpr Duration kMaxKeepaliveDelay = 8ms;
-// Of the sockets other than that for messages. It holds about 10,000 keepalives, which a worker
-// with a core of its own reads in 100 ms. The kernel drops the excess at no cost to the worker.
-constexpr int kMaxControlBufferSize = 4 << 20;
-
 // The program is select_input_queue(size) * worker_count + select_worker(shard, worker_count).
 Result<> attach_steering_program(const net::UdpSocket& socket, std::uint32_t worker_count) {
   std::vector<sock_filter> instructions = {BPF_STMT(BPF_LDX | BPF_IMM, 0),
@@ -74,7 +70,8 @@ Result<std::vector<WorkerSockets>> bind_worker_sockets(const SocketAddress& addr
       setsockopt(socket->get_descriptor(), SOL_UDP, UDP_GRO, &merges_datagrams, sizeof(int));
       sockets.push_back(*std::move(socket));
     }
-    options.receive_buffer_size = std::min(options.receive_buffer_size, kMaxControlBufferSize);
+    options.receive_buffer_size =
+        std::min(options.receive_buffer_size, QueueDelayLimiter::kMaxControlBufferSize);
   }
   const Result<> attached = attach_steering_program(workers.front().front(), worker_count);
   if (!attached) return attached.error();
@@ -133,7 +130,7 @@ void PhoneSocket::read_input(Input& input) {
     if (!is_stale) handle_batch(batch);
   }
   if (is_stale) input.discarded_count += count;
-  input.delay_limiter.record_read(now, has_backlog);
+  input.delay_limiter.record_read(now, has_backlog, count);
   input.has_backlog = has_backlog;
   callbacks_.on_read(now, input.queue, has_backlog);
 

@@ -11,8 +11,12 @@ namespace sigedge::proxy {
 // wait until its sender has repeated it, and the copies would sustain the queue.
 class QueueDelayLimiter {
  public:
-  // A phone repeats a keepalive after 750 ms.
-  static constexpr Duration kMaxControlDelay = 250ms;
+  // A phone repeats a keepalive after 750 ms, which includes its round trip.
+  static constexpr Duration kMaxControlDelay = 400ms;
+  // Of the sockets other than that for messages. The kernel doubles it, charges at least 768 bytes
+  // per datagram, and drops the excess at no cost to the worker.
+  static constexpr int kMaxControlBufferSize = 4 << 20;
+  static constexpr std::size_t kMaxControlQueueLength = 2 * kMaxControlBufferSize / 768;
   // Of messages: in a burst, and once the queue has proved to be a standing one.
   static constexpr Duration kMaxBurstDelay = 1500ms;
   static constexpr Duration kMaxStandingDelay = 100ms;
@@ -22,13 +26,17 @@ class QueueDelayLimiter {
   [[nodiscard]] bool should_discard(MonotonicTime now) const { return now >= discard_at_; }
 
   // Call after each read, with the `now` of should_discard().
-  void record_read(MonotonicTime now, bool has_backlog) {
+  void record_read(MonotonicTime now, bool has_backlog, std::size_t datagram_count = 0) {
     if (should_discard(now)) {
       standing_until_ = now + kMaxBurstDelay;
       resume_at_ = std::min(resume_at_, now + kMaxBurstDelay);
     }
-    // A flood may arrive faster than it can be discarded.
-    if (!has_backlog || now >= resume_at_) discard_at_ = resume_at_ = kNoDeadline;
+    if (queue_ != InputQueue::kMessages) read_count_ += datagram_count;
+    // `resume_at_` applies if a flood arrives faster than it can be discarded.
+    if (!has_backlog || read_count_ >= kMaxControlQueueLength || now >= resume_at_) {
+      discard_at_ = resume_at_ = kNoDeadline;
+      read_count_ = 0;
+    }
     if (!has_backlog) return;
     const Duration message_delay = now < standing_until_ ? kMaxStandingDelay : kMaxBurstDelay;
     discard_at_ = std::min(
@@ -40,6 +48,7 @@ class QueueDelayLimiter {
   MonotonicTime discard_at_ = kNoDeadline;
   MonotonicTime resume_at_ = kNoDeadline;
   MonotonicTime standing_until_;
+  std::size_t read_count_ = 0;  // Since `discard_at_` was set.
 };
 
 }  // namespace sigedge::proxy

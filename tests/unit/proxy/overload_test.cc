@@ -128,6 +128,14 @@ TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
   EXPECT_EQ(measure_phase(), 1500);
 }
 
+TEST(QueueDelayLimiterTest, KeepsKeepalivesOfQueueThatIsReadQuickly) {
+  QueueDelayLimiter limiter(kKeepalives);
+  for (MonotonicTime now{1h}; now < MonotonicTime(1h + 5s); now += 1ms) {
+    ASSERT_FALSE(limiter.should_discard(now));
+    limiter.record_read(now, /*has_backlog=*/true, /*datagram_count=*/64);
+  }
+}
+
 class PhoneSocketTest : public testing::Test {
  protected:
   static constexpr std::size_t kMessageSize = 500;
