@@ -127,7 +127,7 @@ void Flow::record_admission(std::size_t address_index) {
 
 void Flow::close_routes() {
   for (const Route& route : routes_) {
-    if (route.path.is_open) send_close(route);
+    if (route.path.was_contacted()) send_close(route);
   }
 }
 

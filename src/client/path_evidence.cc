@@ -260,6 +260,7 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
   // An outage may just have ended, so a carrier that has worked gets one more attempt.
   deferred_challenge_ = {route.entry.proxy_id, challenge->token, carrier};
   route.path.is_probing = false;
+  route.path.reply_deadline = kNoDeadline;
   route.path.request_keepalive(Priority::kRepair);
 }
 
@@ -321,8 +322,9 @@ void PathModel::record_timeouts(MonotonicTime now) {
       routes_[index].configured_address_number = 0;
     }
   }
-  if (deferred_challenge_ && !timed_out.empty() &&
-      std::ranges::none_of(routes_, &Path::is_probing, &Route::path)) {
+  if (deferred_challenge_ && std::ranges::any_of(timed_out, [&](std::uint8_t index) {
+        return routes_[index].entry.proxy_id == deferred_challenge_->proxy_id;
+      })) {
     challenge_ = std::exchange(deferred_challenge_, {});
     change_carrier(challenge_->carrier);
   }

@@ -100,7 +100,8 @@ void PathModel::start_round(MonotonicTime now) {
   if (!ranking.is_silent) return;
   // The round takes the place of the first steps of the search.
   search_count_ = std::max<std::uint16_t>(search_count_, is_carrier_confirmed_ ? path_count_ : 0);
-  search_at_ = now + compute_probe_timeout({});
+  search_at_ =
+      std::min(search_at_ > now ? search_at_ : kNoDeadline, now + compute_probe_timeout({}));
 }
 
 void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
@@ -183,7 +184,7 @@ void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier) {
   path.request = Priority::kNone;
   path.is_probing = true;
   path.probe_count = std::min(path.probe_count + 1, UINT8_MAX);
-  path.reply_deadline = pass.now + compute_probe_timeout(path);
+  path.reply_deadline = std::min(path.reply_deadline, pass.now + compute_probe_timeout(path));
 }
 
 bool PathModel::try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority) {

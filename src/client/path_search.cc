@@ -61,7 +61,9 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
   if (is_suspicious) priority = Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
-  for (std::size_t rank = 0; rank <= path_count_; ++rank) {
+  // A message must reach another carrier within the bound of P2.
+  const std::size_t max_rank = priority == Priority::kSearch ? 1 : path_count_;
+  for (std::size_t rank = 0; rank <= max_rank; ++rank) {
     if (priority == Priority::kSearch) {
       // One keepalive tells a stalled gateway from a silent path.
       add_step(rank, carrier_, rank == 0 ? Priority::kRoutine : Priority::kNone,

@@ -423,6 +423,18 @@ TEST_F(ClientTest, DeliversALargeMessageAfterTheUplinkMtuShrinks) {
   EXPECT_LT(send_message(1100), 5s);
 }
 
+TEST_F(ClientTest, DeliversOnTcpSoonAfterUdpIsBlockedAtAnyPhaseOfItsRounds) {
+  keepalive_policy.interval = 2s;
+  connect_phone();
+  for (int count = 0; count < 20; ++count) {
+    run_for(1min + count * 100ms);
+    ASSERT_EQ(get_status().transport, Transport::kUdp);
+    is_udp_port_blocked = true;
+    EXPECT_LT(send_message(100), 5s);
+    is_udp_port_blocked = false;
+  }
+}
+
 TEST_F(ClientTest, KeepsUdpForSmallMessagesWhenTcpIsBlocked) {
   max_downlink_size = 1000;
   connect_phone();
