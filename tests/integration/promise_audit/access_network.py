@@ -12,7 +12,7 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from harness.network_namespace import NetworkNamespace
@@ -32,6 +32,32 @@ IFF_NO_PI = 0x1000
 HEADERS = struct.Struct("!9xB2x4s4sHH")
 IP_HEADER_SIZE = 20
 UDP_HEADER_SIZE = 8
+TCP_SYN = 0x02
+STREAM_PREAMBLE_START = b"SGED\x01\x02"
+PREAMBLE_SIZE = 46
+
+
+class StreamParser:
+    """Finds the datagrams in a phone's TCP segments, which it gets before any is lost."""
+
+    def __init__(self) -> None:
+        self._first_sequence_number = 0
+        self._data = bytearray()
+        self._offset = PREAMBLE_SIZE
+
+    def parse_segment(self, segment: bytes) -> Iterator[bytes]:
+        sequence_number = int.from_bytes(segment[4:8], "big")
+        if segment[13] & TCP_SYN:
+            self._first_sequence_number = sequence_number + 1
+        position = (sequence_number - self._first_sequence_number) % 2**32
+        self._data += segment[4 * (segment[12] >> 4):][len(self._data) - position:]
+        while self._data.startswith(STREAM_PREAMBLE_START):
+            start = self._offset + 2
+            end = start + int.from_bytes(self._data[self._offset:start], "big")
+            if end > len(self._data):
+                return
+            self._offset = end
+            yield bytes(self._data[start:end])
 
 
 @dataclass
@@ -42,6 +68,7 @@ class AccessLink:
     record: AccessRecord
     # When the phone last sent, by its port, the proxy's IP address and the proxy's port.
     mapping_times: dict[tuple[int, bytes, int], float] = field(default_factory=dict)
+    streams: dict[tuple[int, bytes], StreamParser] = field(default_factory=dict)
 
 
 class AccessNetwork(contextlib.ExitStack):
@@ -106,22 +133,24 @@ class AccessNetwork(contextlib.ExitStack):
             start_time <= now < end_time for start_time, end_time in link.record.gaps
         )
         if protocol == socket.IPPROTO_UDP:
-            payload = data[IP_HEADER_SIZE + UDP_HEADER_SIZE:]
-            flow_id = sys.intern(payload[1:17].hex())
+            datagrams = [data[IP_HEADER_SIZE + UDP_HEADER_SIZE:]]
             if is_downlink:
                 send_time = link.mapping_times.get((destination_port, source_ip, source_port))
                 is_dropped |= send_time is None or now - send_time > link.record.nat_timeout_s
             elif not is_dropped:
                 link.mapping_times[source_port, destination_ip, destination_port] = now
         elif protocol == socket.IPPROTO_TCP:
-            payload, flow_id = data[IP_HEADER_SIZE + 4 * (data[IP_HEADER_SIZE + 12] >> 4):], ""
+            stream = link.streams.setdefault((source_port, destination_ip), StreamParser())
+            datagrams = [] if is_downlink else list(stream.parse_segment(data[IP_HEADER_SIZE:]))
         else:  # Like many NATs, this one passes no ICMP.
             return
         proxy_ip = sys.intern(socket.inet_ntoa(source_ip if is_downlink else destination_ip))
         is_tcp = protocol == socket.IPPROTO_TCP
-        link.record.packets.append(
-            Packet(now, proxy_ip, is_downlink, is_tcp, len(payload), flow_id, is_dropped)
-        )
+        for datagram in datagrams:
+            flow_id = sys.intern(datagram[1:17].hex())
+            link.record.packets.append(
+                Packet(now, proxy_ip, is_downlink, is_tcp, len(datagram), flow_id, is_dropped)
+            )
         if not is_dropped:
             descriptor = link.descriptor if is_downlink else self._router_descriptor
             self._loop.call_at(now + link.record.rtt_s / 2, self._write_packet, descriptor, data)

@@ -37,7 +37,6 @@ MAX_KEEPALIVE_SIZE = 90
 MTU_PROBE_SIZE = 1200
 MIN_FULL_FRAGMENT_SIZE = 1186
 MAX_NOTICE_SIZE = 300
-STREAM_PREFIX_SIZE = 2
 MAX_REPLY_DELAY_S = 0.5
 
 
@@ -96,8 +95,8 @@ def list_control_times(link: AccessRecord) -> list[float]:
     times = []
     previous_sizes: dict[str, int] = collections.defaultdict(int)
     for packet in link.packets:
-        size = packet.size - packet.is_tcp * STREAM_PREFIX_SIZE
-        if packet.is_downlink or size <= 0:
+        size = packet.size
+        if packet.is_downlink:
             continue
         # The last fragment of a message can have any size.
         is_fragment = MIN_FULL_FRAGMENT_SIZE <= previous_sizes[packet.proxy_ip] < MTU_PROBE_SIZE
@@ -145,8 +144,7 @@ def count_notices(record: NetworkRecord) -> collections.Counter[tuple[str, str]]
             if not packet.is_downlink:
                 reply_deadlines[packet.proxy_ip] = packet.time + link.rtt_s + MAX_REPLY_DELAY_S
             elif (
-                not packet.is_tcp
-                and packet.size <= MAX_NOTICE_SIZE
+                packet.size <= MAX_NOTICE_SIZE
                 and packet.time > reply_deadlines[packet.proxy_ip]
                 and not any(item.start_time <= packet.time < item.end_time for item in transactions)
             ):
@@ -266,6 +264,9 @@ def format_network_summary(record: NetworkRecord) -> str:
         ),
         "acknowledgements": len(record.acknowledged_ids),
         "radio gaps": sum(len(link.gaps) for link in record.links.values()),
+        "phones that used TCP": sum(
+            any(packet.is_tcp for packet in link.packets) for link in record.links.values()
+        ),
         "smallest margin to P8's bound": -max(
             compute_control_excess(record, link)[0]
             for uri, link in record.links.items()

@@ -7,14 +7,14 @@ from promise_audit.call_record import CallRecord
 
 
 class Packet(NamedTuple):
-    """A UDP datagram or a TCP segment, at the time at which it entered the access network."""
+    """A datagram, when it entered the access network. Those on TCP are recorded only uplink."""
 
     time: float
     proxy_ip: str
     is_downlink: bool
     is_tcp: bool
-    size: int  # Of the payload.
-    flow_id: str  # Empty on TCP.
+    size: int
+    flow_id: str
     is_dropped: bool
 
 

@@ -59,7 +59,7 @@ def record_case(case: NetworkCase, directory: Path) -> NetworkRecord:
         nodes.start_nodes()
         asyncio.run(_record_events(case, nodes, record))
     record.extra_handshake_count = sum(
-        len({packet.flow_id for packet in link.packets if not packet.is_tcp}) - 1
+        len({packet.flow_id for packet in link.packets}) - 1
         for link in record.links.values()
     )
     record.write_json(directory / "record.json")
