@@ -143,16 +143,22 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
-  const bool was_paused = overload_.should_pause_core_reads();
+  const bool was_core_paused = overload_.should_pause_core_reads();
+  const bool were_trunks_paused = overload_.should_pause_trunk_reads();
   overload_.finish_batch(now);
   relay_.set_overload_level(overload_.get_level(), overload_.get_shed_percent());
-  if (overload_.should_pause_core_reads() != was_paused) output_.set_core_reads_paused(!was_paused);
+  if (overload_.should_pause_core_reads() != was_core_paused) {
+    output_.set_core_reads_paused(!was_core_paused);
+  }
+  if (overload_.should_pause_trunk_reads() != were_trunks_paused) {
+    output_.set_trunk_reads_paused(!were_trunks_paused);
+  }
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
   // Reading resumes only after a next batch, even if no trunk has more input.
-  return overload_.should_pause_core_reads() ? now_
-                                             : std::min(next_tick_at_, relay_.get_next_deadline());
+  if (overload_.should_pause_core_reads() || overload_.should_pause_trunk_reads()) return now_;
+  return std::min(next_tick_at_, relay_.get_next_deadline());
 }
 
 bool GatewayWorker::send_trunk_message(TrunkId trunk_id, ByteView message) {

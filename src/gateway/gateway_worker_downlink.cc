@@ -49,8 +49,9 @@ bool GatewayWorker::try_refuse_core_request(const sip::Peer& source, const sip::
   const MessagePriority priority = sip::get_message_priority(request);
   // A refused probe would move this gateway's whole load to the others.
   if (priority == MessagePriority::kNormal || request.method == "OPTIONS" ||
-      admission_.admit_message(now_, overload_.get_core_delay(now_) / kDelayDivisor, priority,
-                               hash_identity(request.request_uri))) {
+      (!overload_.has_initial_backlog(now_) &&
+       admission_.admit_message(now_, overload_.get_core_delay(now_) / kDelayDivisor, priority,
+                                hash_identity(request.request_uri)))) {
     return false;
   }
   overload_.count_refusals(1);

@@ -28,7 +28,7 @@ class OverloadMonitor {
   void count_refusals(std::size_t count) { refusal_count_ += count; }
   void finish_batch(MonotonicTime now);
 
-  // These three change only in finish_batch().
+  // These four change only in finish_batch().
   [[nodiscard]] OverloadLevel get_level() const { return level_; }
   // Of phones' new requests. Refusing those costs the worker nothing, unlike the core's.
   [[nodiscard]] std::uint8_t get_shed_percent() const {
@@ -37,6 +37,14 @@ class OverloadMonitor {
   // In a burst, input that waits on a trunk causes retransmissions in both directions, whereas
   // input that waits at the core causes none (journal/0067-gateway-overload.md).
   [[nodiscard]] bool should_pause_core_reads() const { return is_core_paused_; }
+  // A core whose probe times out closes its connection, and loses the CANCELs that wait there.
+  [[nodiscard]] bool should_pause_trunk_reads() const { return are_trunks_paused_; }
+
+  // Returns whether a trunk still has input from before admission started. The acknowledgement of
+  // a new request would wait behind it for seconds.
+  [[nodiscard]] bool has_initial_backlog(MonotonicTime now) const {
+    return now < initial_backlog_deadline_;
+  }
 
   // Returns an upper bound of how long the latest message of the core has waited.
   [[nodiscard]] Duration get_core_delay(MonotonicTime now) const {
@@ -66,6 +74,8 @@ class OverloadMonitor {
 
   std::optional<MonotonicTime> batch_started_at_;
   MonotonicTime last_batch_at_;
+  MonotonicTime trunks_read_at_;
+  MonotonicTime initial_backlog_deadline_;
   ReadMeter<TrunkId> trunk_reads_;
   ReadMeter<sip::Peer> core_reads_;
   std::int64_t trunk_deficit_ = 0;  // The trunk messages to read before the core's next turn.
@@ -74,11 +84,13 @@ class OverloadMonitor {
   Duration core_delay_{};
   OverloadLevel level_ = OverloadLevel::kNone;
   MonotonicTime level_expires_at_;
+  MonotonicTime recurrence_deadline_;
   // These two count since `level_expires_at_` was set.
   std::size_t input_count_ = 0;
   std::size_t refusal_count_ = 0;
   double shed_percent_ = 0;
   bool is_core_paused_ = false;
+  bool are_trunks_paused_ = false;
 };
 
 }  // namespace sigedge::gateway

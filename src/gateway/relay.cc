@@ -174,16 +174,20 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   if (!clock_.is_set()) return {};
   // With a standby, no takeover waits for the first timeout, which can exceed a mobile round trip.
   constexpr Duration kTimeoutWithoutEstimate = 500ms;
+  // Acknowledgements then wait in this worker's own queue, which retransmissions would lengthen.
+  constexpr Duration kTimeoutInOverload = 3 * timing::kMaxRetransmissionTimeout;
   RankedProxies ranked = locator_.rank_proxies(now, peer);
   const RttEstimator rtt = locator_.get_state(now, peer).rtt;
   const bool has_standby = trunks_.has_standby();
+  Duration min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms;
+  if (overload_level_ == OverloadLevel::kMessages) min_timeout = kTimeoutInOverload;
   return {.proxies = std::move(ranked.proxies),
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
           .is_redundant = has_standby && overload_level_ < OverloadLevel::kSecondCopies &&
                           !congestion_.is_congested(now),
           .silent_count = ranked.last_resort_count,
-          .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
+          .min_timeout = min_timeout};
 }
 
 void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) {
@@ -275,7 +279,8 @@ void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
   trunks_.send_reply(trunk_id,
                      DelayProbe{.number = probe.number,
                                 .is_overloaded = overload_level_ == OverloadLevel::kMessages,
-                                .shed_percent = shed_percent_});
+                                .shed_percent = shed_percent_,
+                                .has_queue = overload_level_ != OverloadLevel::kNone});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

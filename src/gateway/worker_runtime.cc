@@ -139,6 +139,8 @@ void WorkerRuntime::reset_connections(Duration min_stall_duration, const Error& 
 
 void WorkerRuntime::set_core_reads_paused(bool is_paused) { transport_.set_read_paused(is_paused); }
 
+void WorkerRuntime::set_trunk_reads_paused(bool is_paused) { trunks_.set_read_paused(is_paused); }
+
 void WorkerRuntime::share_probe_response(const ProbeResponse& response) {
   for (const auto& runtime : context_.workers) {
     if (runtime.get() == this) continue;

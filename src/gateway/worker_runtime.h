@@ -70,6 +70,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
   void set_core_reads_paused(bool is_paused) override;
+  void set_trunk_reads_paused(bool is_paused) override;
   void share_probe_response(const ProbeResponse& response) override;
 
   void report_node_state(const SocketAddress& node, CoreNodeState state) override;

@@ -82,6 +82,7 @@ struct TrunkBodyWriter {
     writer.write_u8(probe.refused_count);
     write_flag(writer, probe.is_overloaded);
     writer.write_u8(probe.shed_percent);
+    write_flag(writer, probe.has_queue);
   }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
@@ -266,7 +267,8 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return report;
     }
     case DelayProbe::kType:
-      return DelayProbe{reader.read_u32(), reader.read_u8(), read_flag(reader), reader.read_u8()};
+      return DelayProbe{reader.read_u32(), reader.read_u8(), read_flag(reader), reader.read_u8(),
+                        read_flag(reader)};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:

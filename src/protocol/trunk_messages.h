@@ -195,9 +195,10 @@ struct DelayProbe {
 
   std::uint32_t number = 0;
   std::uint8_t refused_count = 0;  // Of the fragments since the previous probe.
-  // These two are set by the gateway.
+  // These three are set by the gateway.
   bool is_overloaded = false;     // The proxy should keep the delay short.
   std::uint8_t shed_percent = 0;  // Of new requests, to leave time for the core's.
+  bool has_queue = false;         // A standing one, as in a burst or an overload.
 };
 
 // A message of a later version, which the receiver ignores.

@@ -1,5 +1,7 @@
 #include "proxy/gateway_trunks.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -130,22 +132,36 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   result.has_backlog = meter.is_gateway_overloaded() || trunk.writer.has_backlog();
   const auto priority = relayed.is_named ? std::optional(name->priority) : std::nullopt;
   const bool is_new_request = priority > MessagePriority::kNormal;
-  if (meter.is_gateway_overloaded() &&
+  // A surge could otherwise queue more than P2 allows before the gateway reports an overload.
+  const bool would_be_late = is_new_request && meter.predict_delay(now) > timing::kMaxTakeoverDelay;
+  const bool is_excess =
+      meter.is_gateway_overloaded() &&
       ((is_new_request && is_shed(fragment.message_id, *priority, meter.get_shed_percent())) ||
        !admission_.admit_message(now, meter.get_delay(now), priority,
-                                 hash_identity(relayed.identity)))) {
+                                 hash_identity(relayed.identity)));
+  if (would_be_late || is_excess) {
     meter.count_refusal();
     result.drop_reason = DropReason::kGatewayOverload;
     result.needs_refusal = is_last_fragment && is_new_request;
     return result;
   }
 
+  const auto compute_hash = [&] {
+    return absl::HashOf(relayed.endpoint, fragment.message_id.sender_instance,
+                        fragment.message_id.number, fragment.index);
+  };
+  if (meter.has_standing_queue() && meter.is_fragment_queued(compute_hash())) return result;
+
   // A phone that names no gateway must first fail on the other side of a partition.
   const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
                                                  : choice->is_recent && is_minority();
   const bool is_sent = needs_other_copy ? send_message(choice->trunk_id, DivertedFrame{relayed})
                                         : send_message(choice->trunk_id, relayed);
-  if (!is_sent) result.drop_reason = DropReason::kOverload;
+  if (is_sent) {
+    meter.record_sent_fragment(now, compute_hash);
+  } else {
+    result.drop_reason = DropReason::kOverload;
+  }
   return result;
 }
 

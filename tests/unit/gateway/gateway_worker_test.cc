@@ -65,6 +65,7 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
     void fail_unsent_messages(const SocketAddress&) override {}
     void reset_connections(Duration, const Error&) override {}
     void set_core_reads_paused(bool) override {}
+    void set_trunk_reads_paused(bool) override {}
     void share_probe_response(const ProbeResponse&) override {}
 
     GatewayWorkerTest& test;

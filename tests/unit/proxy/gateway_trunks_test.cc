@@ -178,6 +178,40 @@ TEST_F(ZonedGatewayTrunksTest, RefusesByPriorityOnceGatewayReportsOverload) {
   EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 200ms).drop_reason);
 }
 
+TEST_F(ZonedGatewayTrunksTest, SuppressesRetransmissionOnlyWhileOriginalIsInStandingQueue) {
+  const auto try_retransmit_latest_fragment = [&] {
+    --message_count_;
+    EXPECT_FALSE(relay_fragment(make_name(2)).needs_refusal);
+    return fragment_trunk_id_.has_value();
+  };
+  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
+  EXPECT_TRUE(try_retransmit_latest_fragment());
+
+  trunks_.handle_probe_reply(zones_[2], {.number = 1, .has_queue = true});
+  relay_fragment(make_name(2));
+  for (int count = 0; count < 16; ++count) EXPECT_FALSE(try_retransmit_latest_fragment());
+
+  trunks_.handle_probe_reply(zones_[2], {.number = 2, .has_queue = true});
+  EXPECT_TRUE(try_retransmit_latest_fragment());
+}
+
+TEST_F(ZonedGatewayTrunksTest, RefusesNewRequestWhosePredictedDelayExceedsFiveSeconds) {
+  using enum MessagePriority;
+  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
+  trunks_.handle_probe_reply(zones_[2], {.number = 1, .has_queue = true});
+  for (int count = 0; count < 900; ++count) relay_fragment(make_name(2));
+
+  // The gateway has read 160 fragments in 1 s, and about 740 remain.
+  trunks_.handle_probe_reply(zones_[2], {.number = 11, .has_queue = true});
+  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 1s).drop_reason);
+  for (int count = 0; count < 100; ++count)
+    EXPECT_FALSE(relay_fragment(make_name(2), 1s).drop_reason);
+  EXPECT_TRUE(relay_fragment(make_name(2, kNewCall), 1s).needs_refusal);
+
+  trunks_.handle_probe_reply(zones_[2], {.number = latest_probe_.number, .has_queue = true});
+  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 6s).drop_reason);
+}
+
 TEST_F(ZonedGatewayTrunksTest, RefusesHeavyIdentityBeforeOthers) {
   for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
   trunks_.handle_probe_reply(zones_[2], {.number = 1, .is_overloaded = true});
