@@ -78,3 +78,9 @@ def disable_garbage_collection():
     gc.disable()
     yield
     gc.enable()
+
+
+@pytest.fixture
+def run_path(tmp_path_factory):
+    """Like tmp_path, but short enough for the path of Kamailio's control socket."""
+    return tmp_path_factory.mktemp("run")

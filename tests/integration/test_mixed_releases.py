@@ -24,8 +24,8 @@ pytestmark = [
 
 
 @pytest.mark.parametrize("run_fault", [faults.fail_proxies, faults.kill_gateway])
-def test_new_phones_survive_takeover_among_released_nodes(tmp_path, run_fault):
-    audit_case(NetworkCase(run_fault, node_executable=RELEASED_SIGEDGE), tmp_path)
+def test_new_phones_survive_takeover_among_released_nodes(run_path, run_fault):
+    audit_case(NetworkCase(run_fault, node_executable=RELEASED_SIGEDGE), run_path)
 
 
 @pytest.mark.parametrize(
@@ -33,8 +33,8 @@ def test_new_phones_survive_takeover_among_released_nodes(tmp_path, run_fault):
     [faults.fail_proxies, faults.make_zone_cut(0, faults.Direction.BOTH)],
     ids=["takeover", "partition"],
 )
-def test_phones_of_both_releases_survive_fault_among_new_nodes(tmp_path, run_fault):
-    audit_case(NetworkCase(run_fault, phone_executables=BOTH_RELEASES), tmp_path)
+def test_phones_of_both_releases_survive_fault_among_new_nodes(run_path, run_fault):
+    audit_case(NetworkCase(run_fault, phone_executables=BOTH_RELEASES), run_path)
 
 
 def upgrade_edge_nodes(deployment, injector, names):
@@ -78,7 +78,7 @@ def upgrade_core_nodes(deployment, injector):
 
 
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
-def test_calls_of_both_releases_survive_rolling_upgrade(tmp_path, order):
+def test_calls_of_both_releases_survive_rolling_upgrade(run_path, order):
     def upgrade_nodes(deployment, injector):
         upgrade_edge_nodes(deployment, injector, deployment.list_names(*order.split("-")))
         upgrade_core_nodes(deployment, injector)
@@ -87,10 +87,10 @@ def test_calls_of_both_releases_survive_rolling_upgrade(tmp_path, order):
         upgrade_nodes, registration_interval_s=REGISTRATION_INTERVAL_S,
         node_executable=RELEASED_SIGEDGE, phone_executables=BOTH_RELEASES,
     )
-    audit_case(case, tmp_path)
+    audit_case(case, run_path)
 
 
-def test_phones_of_both_releases_survive_takeover_during_upgrade(tmp_path):
+def test_phones_of_both_releases_survive_takeover_during_upgrade(run_path):
     def upgrade_and_fail_nodes(deployment, injector):
         upgrade_edge_nodes(deployment, injector, ["store:0", "gateway:1", "proxy:1", "proxy:2"])
         faults.fail_proxies(deployment, injector)
@@ -98,4 +98,4 @@ def test_phones_of_both_releases_survive_takeover_during_upgrade(tmp_path):
     case = NetworkCase(
         upgrade_and_fail_nodes, node_executable=RELEASED_SIGEDGE, phone_executables=BOTH_RELEASES
     )
-    audit_case(case, tmp_path)
+    audit_case(case, run_path)

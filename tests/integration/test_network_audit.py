@@ -43,15 +43,15 @@ GATEWAY_FAULTS = {
 @pytest.mark.parametrize("direction", Direction)
 @pytest.mark.parametrize("core_zones", [(0, 1, 2), (2, 1, 2)], ids=["with-core", "without-core"])
 @pytest.mark.parametrize("proxy_count", [3, 9])
-def test_promises_hold_in_zone_partition(tmp_path, proxy_count, core_zones, direction):
-    audit_case(NetworkCase(faults.make_zone_cut(0, direction), proxy_count, core_zones), tmp_path)
+def test_promises_hold_in_zone_partition(run_path, proxy_count, core_zones, direction):
+    audit_case(NetworkCase(faults.make_zone_cut(0, direction), proxy_count, core_zones), run_path)
 
 
 @pytest.mark.parametrize("name", LINK_CUTS)
-def test_promises_hold_with_cut_link(tmp_path, name):
-    audit_case(NetworkCase(LINK_CUTS[name]), tmp_path)
+def test_promises_hold_with_cut_link(run_path, name):
+    audit_case(NetworkCase(LINK_CUTS[name]), run_path)
 
 
 @pytest.mark.parametrize("name", GATEWAY_FAULTS)
-def test_promises_hold_with_radio_gaps_and_gateway_fault(tmp_path, name):
-    audit_case(NetworkCase(GATEWAY_FAULTS[name], has_radio_gaps=True), tmp_path)
+def test_promises_hold_with_radio_gaps_and_gateway_fault(run_path, name):
+    audit_case(NetworkCase(GATEWAY_FAULTS[name], has_radio_gaps=True), run_path)
