@@ -69,7 +69,7 @@ The first four were fixed, and have not recurred.
 ## Results
 
 One 32-core VM that also ran other tests, with one worker per proxy and two per gateway. A case has about 1,660 calls and
-MESSAGEs. The code changed between runs: 8832b82 and 7d4a2a4, then 1861e7c, then 41cc6c4 for the zones and 01f57f6 for two gap cases.
+MESSAGEs. The code changed between runs: 0dffeba and 7d4a2a4, then 1861e7c, then 41cc6c4 for the zones and 01f57f6 for two gap cases.
 
 | Cases | Runs | Repeated executions | Failed without exemption | Failed, exempt | Slowest ring after the recovery |
 |---|---|---|---|---|---|
