@@ -48,8 +48,13 @@ measured gain was (0020).
 ## Standing queues
 
 A slow worker's message socket held over 10 s of datagrams, so it relayed only expired fragments, whose retransmissions kept the socket full.
-A socket is now emptied unread after 250 ms of backlog. That for messages allows a burst 1.5 s, and then 100 ms: in the simulator, standing
+A socket is now emptied unread after 400 ms of backlog. That for messages allows a burst 1.5 s, and then 100 ms: in the simulator, standing
 delays of 1.5, 0.5 and 0.1 s failed 13, 3 and 0 of 18 seeds. The first version stopped discarding after 100 ms, which never emptied the socket.
+
+**Second wrong guess.** We first emptied the keepalive socket after any 250 ms of backlog. But a saturated worker reads a full socket in 100 ms, so
+those keepalives were not late, and their loss made phones doubt working routes. The limit now restarts once a socket's capacity has been read. In
+`overloaded-takeover.toml`, uplink takeover p99.9 went from 285 to 9.0 ms and the slowest message from 539 to 15 ms, together with the restored read
+limit of 0332, and on another VM.
 
 **Not kept:** the same rule for frames that wait in a trunk (`alternatives/0330-discard-trunk-queue.patch`). We built it because
 `congestion/small/worker-surge-10x-messages.toml` never recovered, with acknowledgements apparently waiting there. It still did not
