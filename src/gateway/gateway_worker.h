@@ -156,7 +156,11 @@ class GatewayWorker final : private RelayOutput,
   FairPool uplink_bytes_{sip_transport::kQueuedByteLimits};  // Of `deliveries_`.
   absl::flat_hash_map<std::uint64_t, sip::TransactionKey> keys_by_message_number_;
   // All copies of a message take one way, so that one gateway can suppress duplicates (I8).
-  ExpiringMap<PeerMessageId, Detour> detours_{timing::kSendTimeout};
+  struct MessageDetour {
+    Detour detour;
+    bool has_stalled_copy = false;  // This worker's kernel may still deliver one.
+  };
+  ExpiringMap<PeerMessageId, MessageDetour> detours_{timing::kSendTimeout};
   // For the Relay, which its own output must not call.
   std::vector<sip::FlowMessage> queued_messages_;
   std::vector<MessageKey> queued_confirmations_;

@@ -76,11 +76,14 @@ bool GatewayWorker::try_detour(const UplinkMessage& message, const sip::UplinkDe
   if (message.detour) return false;
   const PeerMessageId id{message.key.peer, message.key.id};
   if (pool_.has_unreachable_node() && detours_.find_value(id) == nullptr) {
-    if (const auto detour = select_detour(message, decision)) detours_.set_value(id, *detour);
+    if (const auto detour = select_detour(message, decision)) detours_.set_value(id, {*detour});
   }
-  const Detour* detour = detours_.find_value(id);
-  if (detour == nullptr) return false;
-  relay_.send_on_detour(message, *detour);
+  const MessageDetour* entry = detours_.find_value(id);
+  if (entry == nullptr) return false;
+  // A trunk can delay the second copy beyond the phone's timeout (P5).
+  if (!entry->has_stalled_copy || !message.is_first_transmission) {
+    relay_.send_on_detour(message, entry->detour);
+  }
   queued_cancellations_.push_back(message.key);
   return true;
 }
@@ -115,14 +118,14 @@ void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
   for (const auto& [id, delivery] : deliveries_) {
     const std::optional<CoreNodeId> node = pool_.find_unreachable_node(delivery.node);
-    // Until the phone's timeout, the next copy to arrive may be the second one (P5).
+    // A phone of release 0.2.0 does not mark its second copy, which arrives before its timeout.
     const MonotonicTime timed_out_at =
         delivery.deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
     if (!node || !delivery.key || now_ < timed_out_at) continue;
     const MessageKey& key = *delivery.key;
     const auto gateway_id = relay_.find_detour(delivery.proxy_id, key.peer, *node);
     if (!gateway_id || detours_.find_value({key.peer, key.id}) != nullptr) continue;
-    detours_.set_value({key.peer, key.id}, {*gateway_id, *node});
+    detours_.set_value({key.peer, key.id}, {{*gateway_id, *node}, /*has_stalled_copy=*/true});
     queued_cancellations_.push_back(key);
   }
 }

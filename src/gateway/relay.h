@@ -29,7 +29,8 @@ struct UplinkMessage {
   std::optional<SocketAddress> phone_address;  // Also absent before the proxy has validated one.
   std::optional<std::uint32_t> certificate_tag;
   ProxyId proxy_id{};
-  std::optional<Detour> detour;  // Set if another gateway has passed the message on.
+  std::optional<Detour> detour;        // Set if another gateway has passed the message on.
+  bool is_first_transmission = false;  // Of the latest fragment, if the phone says so.
 };
 
 using PeerMessageId = std::pair<EndpointId, MessageId>;

@@ -98,16 +98,16 @@ void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
   const auto* detoured = std::get_if<DetouredFrame>(&message);
   switch (result.status) {
     case FragmentResult::Status::kComplete:
-      output_.deliver_message(
-          {{relayed.endpoint, fragment.message_id, fragment.deadline},
-           relayed.identity,
-           result.get_message(),
-           fragment.deadline - cluster_time,
-           relayed.flow_created_at,
-           relayed.phone_address,
-           relayed.certificate_tag,
-           proxy_id,
-           detoured != nullptr ? std::optional(detoured->detour) : std::nullopt});
+      output_.deliver_message({{relayed.endpoint, fragment.message_id, fragment.deadline},
+                               relayed.identity,
+                               result.get_message(),
+                               fragment.deadline - cluster_time,
+                               relayed.flow_created_at,
+                               relayed.phone_address,
+                               relayed.certificate_tag,
+                               proxy_id,
+                               detoured != nullptr ? std::optional(detoured->detour) : std::nullopt,
+                               relayed.is_first_transmission});
       break;
     case FragmentResult::Status::kDuplicate:
       ++statistics_.duplicate_fragment_count;

@@ -27,6 +27,7 @@ enum class ExtensionType : std::uint8_t {
   kNamed = 0x0a,
   kNeedsLivePath = 0x0b,
   kProxyZoneCount = 0x0c,
+  kFirstTransmission = 0x0d,
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
 };
@@ -142,6 +143,7 @@ struct TrunkExtensionWriter {
   }
   void operator()(const RelayedFrame& relayed) const {
     if (relayed.is_named) write_header(ExtensionType::kNamed, 0);
+    if (relayed.is_first_transmission) write_header(ExtensionType::kFirstTransmission, 0);
     if (relayed.needs_live_path) write_header(ExtensionType::kNeedsLivePath, 0);
     if (relayed.phone_address) {
       write_header(ExtensionType::kPhoneAddress, 18);
@@ -194,6 +196,7 @@ struct TrunkExtensionReader {
   }
   void operator()(RelayedFrame& relayed) const {
     relayed.is_named |= type == ExtensionType::kNamed;
+    relayed.is_first_transmission |= type == ExtensionType::kFirstTransmission;
     relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
     if (type == ExtensionType::kPhoneAddress) {

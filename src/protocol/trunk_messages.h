@@ -104,6 +104,7 @@ struct RelayedFrame {
   std::optional<SocketAddress> phone_address;  // Only a validated one.
   std::optional<std::uint32_t> certificate_tag;
   bool is_named = false;  // The fragment had a GatewayNameFrame, and must not be redirected.
+  bool is_first_transmission = false;  // According to that frame.
 
   // Version 2, from gateway to proxy. A proxy that has only an address hint discards the frame
   // instead of holding it, so that the gateway can know that the message was not sent.

@@ -110,6 +110,7 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
                                             const FragmentFrame& fragment,
                                             const GatewayNameFrame* name) {
   relayed.is_named = name != nullptr;
+  relayed.is_first_transmission = name != nullptr && !name->is_retransmission;
   const std::optional<GatewayChoice> choice =
       relayed.is_named
           ? selector_.select_by_name(relayed.endpoint, fragment.deadline, name->gateway_id)

@@ -109,13 +109,13 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
   }
 
   // Names gateway 0, and retransmits every second. Returns whether the message was acknowledged.
-  bool send_from_phone(std::string_view text) {
+  bool send_from_phone(std::string_view text, bool marks_retransmissions = true) {
     FragmentFrame fragment{
         .message_id = {1, ++message_count_},
         .deadline = make_proxy_status().cluster_time + kSendTimeout,
         .count = static_cast<std::uint8_t>((text.size() - 1) / kFragmentSize + 1)};
-    const GatewayNameFrame name{make_gateway_id(1), 1};
     for (int attempt = 0; attempt < 11 && acknowledged_number_ != message_count_; ++attempt) {
+      const GatewayNameFrame name{make_gateway_id(1), 1, marks_retransmissions && attempt != 0};
       for (fragment.index = 0; fragment.index < fragment.count; ++fragment.index) {
         fragment.content = to_byte_view(text.substr(fragment.index * kFragmentSize, kFragmentSize));
         Bytes encoding;
@@ -200,6 +200,14 @@ TEST_F(GatewayWorkerTest, ResponseThatStallsOnCutLinkTakesDetour) {
       to_string_view(sip::make_response(sip::parse_message(phone_input_), {200, "OK"}, "2"))));
   EXPECT_LE(now_ - cut_at, 4s);
   EXPECT_THAT(core_input_, ElementsAre("200 from gateway 1 at node 0"));
+}
+
+TEST_F(GatewayWorkerTest, LateCopyOfAStalledFirstTransmissionTakesNoDetour) {
+  start_gateways(2);
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  EXPECT_FALSE(
+      send_from_phone(make_test_request("INVITE", ";tag=2"), /*marks_retransmissions=*/false));
+  EXPECT_THAT(core_input_, ElementsAre());
 }
 
 TEST_F(GatewayWorkerTest, DialogKeepsItsNodeWhileAnyGatewayReachesIt) {
