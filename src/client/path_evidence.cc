@@ -41,7 +41,14 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     const bool was_minority = path.is_minority();
     path.offer = offer != nullptr ? std::optional(*offer) : std::nullopt;
     path.lacks_extension = offer == nullptr;
-    if (path.has_answered && path.is_minority() != was_minority) record_change(now, Change::kRoute);
+    if (path.is_minority() != was_minority && (path.has_answered || count_answering_paths() == 0)) {
+      record_change(now, Change::kRoute);
+      // Lost zones explain the other paths' timeouts better than congestion does.
+      for (Route& other : routes_) {
+        if (other.path.unanswered_count != 0)
+          other.path.require_validation(Path::Validation::kPending);
+      }
+    }
   }
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
     path.has_policy = true;
