@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include "net/tls_credentials.h"
 
@@ -111,6 +112,9 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
   if (!is_accepted)
     return make_error("cannot load {}: {}", names.certificate, take_openssl_error());
   for (const CertificatePointer& authority : *authorities) {
+    // Purpose -1 only fills the extension cache, which the first verifying thread would do
+    // otherwise.
+    X509_check_purpose(authority.get(), -1, 0);
     SIGEDGE_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1);
   }
   return std::make_shared<Credentials>(Credentials{std::move(context), *std::move(info),
