@@ -138,6 +138,9 @@ class EvidenceRecorder:
         if offer := find_frame(frames, GatewayOffer):
             if offer.is_minority != route.evidence.is_minority:
                 self._schedule.budget.record_route_change(now)
+                # Lost zones explain the other paths' timeouts better than congestion does.
+                for other in self._table.routes:
+                    other.evidence.needs_validation |= other.evidence.timeout_count > 0
             route.evidence.offer = offer
         self._record_membership(now, route, frames)
         self._idle_start_time = now
