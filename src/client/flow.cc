@@ -286,7 +286,7 @@ bool Flow::apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoc
   if (route == nullptr || trigger < route->min_echo) return false;
   // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
   // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.
-  const bool is_new_epoch = route->entry.epoch != epoch;
+  const bool is_new_epoch = route->min_echo == 0 || route->entry.epoch != epoch;
   if (!is_discovery && !is_new_epoch) return false;
 
   if (is_discovery && !route->path.is_responsive()) {

@@ -9,14 +9,16 @@ namespace {
 
 struct TransportRecorder final : ClientOutput {
   void send_datagram(const SocketAddress& /*destination*/, Transport transport,
-                     ByteView /*datagram*/) override {
+                     ByteView datagram) override {
     has_used_tcp |= transport == Transport::kTcp;
+    datagrams.emplace_back(datagram.begin(), datagram.end());
   }
   void start_handshake(const HandshakeRequest& /*request*/) override {}
   void deliver_message(ByteView /*message*/) override {}
   void complete_send(std::uint64_t /*message_number*/, SendOutcome /*outcome*/) override {}
 
   bool has_used_tcp = false;
+  std::vector<Bytes> datagrams;
 };
 
 TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
@@ -43,6 +45,42 @@ TEST(FlowTest, FallsBackToTcpWhileOnlyDownlinkWorks) {
     flow.send_due_datagrams(now, false);
   }
   EXPECT_TRUE(output.has_used_tcp);
+}
+
+TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
+  const ClientOptions options{.proxy_addresses = {{.port = 2}}};
+  const FlowGrant grant{.expires_at = ClusterTime(6h),
+                        .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
+  simulator::SeededRandom random(1);
+  TransportRecorder output;
+  Flow flow({}, grant, {}, options, random, output);
+  MonotonicTime now;
+  std::uint64_t discovery_sequence_number = 0;
+  for (; discovery_sequence_number == 0; now += 100ms) {
+    ASSERT_LT(now, MonotonicTime(5min));
+    flow.send_due_datagrams(now, true);
+    for (const Bytes& datagram : std::exchange(output.datagrams, {})) {
+      const DatagramHeader header = decode_datagram_header(datagram).value();
+      if (header.epoch == Epoch{}) discovery_sequence_number = header.sequence_number;
+    }
+  }
+
+  Bytes plaintext;
+  ByteWriter writer(plaintext);
+  writer.write_u64(discovery_sequence_number);
+  write_frame(writer, ResyncFrame{ProxyId{2}});
+  DatagramSealer sealer(Direction::kDownlink, 1);
+  DatagramBuffer datagram_buffer;
+  const ByteView resync = sealer.seal_datagram(derive_traffic_key({}, Direction::kDownlink, {}, {}),
+                                               {}, {}, plaintext, datagram_buffer);
+  PlaintextBuffer buffer;
+  ASSERT_TRUE(
+      flow.receive_datagram(now, decode_datagram_header(resync).value(), resync, {}, buffer));
+
+  flow.send_ack(ProxyId{2}, {});
+  ASSERT_EQ(output.datagrams.size(), 1);
+  EXPECT_TRUE(open_datagram(derive_traffic_key({}, Direction::kUplink, {}, {}), output.datagrams[0],
+                            buffer));
 }
 
 }  // namespace
