@@ -281,6 +281,13 @@ TEST(EtcdResponseTest, ReadsErrorsOfEveryEtcdVersion) {
   }
 }
 
+TEST(EtcdResponseTest, QuotesPlainTextThatEndsInAnyTwoBytes) {
+  for (int suffix = 0; suffix <= UINT16_MAX; ++suffix) {
+    const std::string text{'x', static_cast<char>(suffix >> 8), static_cast<char>(suffix)};
+    ASSERT_THAT(parse_etcd_response(text), FailsWith("etcd answered \"x"));
+  }
+}
+
 TEST_F(ControlTest, ConvergesAfterBurstOfChanges) {
   std::vector<std::unique_ptr<ControlClient>> clients;
   for (int index = 0; index < 60; ++index) {
