@@ -11,7 +11,7 @@ INVITEs reached the carrier twice. Entry 0153's redirection needs a proxy that r
 | That, with a successor's name, used once the first is known to be dead | "Sent after the crash" needs the phone's clock, and a silent failure is never known. Not built |
 | **The copy names a gateway and says how many copies exist. Another gateway delivers once it has all of them** | Chosen. Whoever has every copy knows that the named gateway has none |
 
-Entry 0311 has the measurements of the last three rows' surviving designs, and of what phones of 0.2.0 get.
+Entries 0310 and 0311 have the cluster's side, with the measurements of refusal, diversion and what phones of 0.2.0 get.
 
 ## What made it small
 

@@ -34,3 +34,6 @@ Its congestion profile runs 300 to 600 phones at 85% of a limit. 701cdaf failed 
 - An attacker on the path whose copy arrives first has changed the phone's address, as far as proxy and phone can tell. Each time earns the 2 datagrams that it costs.
 
 The credit for a new address, and the keepalive that gives way to an answer, were later replaced (0382).
+- The code is not shorter, as we had hoped: `src/client` grew from 3,500 to 4,300 lines, with the gateway names and the session's SIP layer.
+
+Entry 0382 replaced the credit for an address, and the keepalive that gave way to an answer.

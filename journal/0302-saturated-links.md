@@ -16,7 +16,8 @@ about 1,500, or 15,000 with ten times the messages.
 | It does again | 0 | | 38 | |
 | Messages wait 4 s from their fifth timeout | 0 | 0 | 1 | 0 |
 
-Entry 0303 has the runs of the final code.
+That last step was wrong for a phone with a short RTT, whose fifth timeout comes early: the independent audit saw a delivery take 7.15 s, over P2's 5.
+A message now waits 4 s only once it is 4 s old, and the surge with ten times the messages recovers more slowly for it. Entry 0303 has the runs of the final code.
 
 ## The loops
 

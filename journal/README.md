@@ -169,3 +169,72 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 
 - [0240](0240-saturated-links.md) Links at 85% of their limit still collapse
 - [0241](0241-gateway-admission.md) Refusing a gateway's excess load
+
+## Path model and gateway names
+
+- [0300](0300-naming-the-gateway.md) The phone names the gateway
+- [0301](0301-one-path-model.md) One path model and one budget in the phone
+- [0302](0302-saturated-links.md) Making a saturated link recover
+- [0303](0303-final-checks-of-release-0.3.0.md) The final checks of release 0.3.0
+- [0304](0304-review-of-changed-tests.md) Review of the tests that changed after 0.2.0
+
+## Gateways in partitions and overload
+
+- [0310](0310-gateway-worker-and-unsent-requests.md) One gateway worker, "not sent", and a cut link to the core
+- [0311](0311-zone-partitions.md) A zone partition: one execution, on the right side
+- [0312](0312-gateway-admission.md) Gateway admission
+
+## Requests and their copies
+
+- [0320](0320-one-request-per-application.md) One request per application
+- [0321](0321-requests-that-the-core-never-read.md) Requests that the core never read
+- [0322](0322-order-of-a-call.md) The order of a call's requests, and many busy identities
+- [0323](0323-checking-the-path-extension.md) Checking the path extension twice more
+
+## Overload and repair at proxies
+
+- [0330](0330-one-overload-level.md) One overload level per worker
+- [0331](0331-one-scan-for-notices.md) One scan for alerts, prompts and drain notices
+- [0332](0332-workers-under-repair-load.md) Workers under the load of a repair
+
+## The shipped core
+
+- [0340](0340-trust-in-the-core.md) What the core copies, follows and passes on
+- [0341](0341-replicating-bindings.md) Replicating bindings
+- [0342](0342-core-memory.md) The core's memory
+- [0343](0343-tokens-as-oracles.md) Tokens that identify a caller or outlive a revocation
+- [0344](0344-workers-refusals-and-maintenance.md) Between the core and the gateways: workers, refusals and maintenance
+- [0345](0345-call-figures-of-release-0.2.0.md) Calls at 2,000 a second with the core of release 0.2.0
+- [0346](0346-retransmissions-and-new-offers.md) A SIP retransmission that followed a new offer
+- [0347](0347-probing-for-a-dialog.md) Probing a suspect for an anonymous dialog
+- [0348](0348-second-review-of-the-core.md) A second review of the Kamailio configuration
+
+## Revocation and stolen nodes
+
+- [0350](0350-bounded-partition-maps.md) Bounded partition maps
+- [0351](0351-records-without-etcd.md) Revocations and exclusions without etcd
+- [0352](0352-replacing-a-cluster-key.md) Replacing a cluster key
+
+## Operations and CI
+
+- [0360](0360-test-network-namespaces.md) One network namespace for each test module
+- [0361](0361-testing-under-systemd.md) Testing the package under systemd
+- [0362](0362-default-thread-counts.md) Default thread counts, and the capacity warning
+- [0363](0363-status-addresses-and-etcd-members.md) What `status` missed, public addresses and etcd members
+- [0364](0364-ci-time.md) Shortening CI without checking less
+
+## The stricter checker
+
+- [0370](0370-narrow-exemptions.md) A fault excuses only what it interrupts
+- [0371](0371-cpu-limit.md) Overload on a small machine
+- [0372](0372-mixed-fleet.md) A fleet that is half release 0.2.0
+
+## Congestion and partitions in the simulator
+
+- [0380](0380-congestion-in-the-simulator.md) Congestion in the simulator
+- [0381](0381-partitions-in-the-simulator.md) Partitions and SIP in the simulator
+- [0382](0382-faults-in-the-path-model.md) Rare faults in the path model
+
+## The promise check behind a network
+
+- [0390](0390-audit-behind-a-network.md) The promise audit behind delay, loss and cut links
