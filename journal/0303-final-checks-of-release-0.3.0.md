@@ -12,9 +12,10 @@ Each part had passed its own tests. Running everything on the merged code found 
 | The property test, in one of its random runs | A discovered proxy that claimed the zero epoch got datagrams under an empty key. Only a holder of the flow's secret can claim it. | A new route always derives its keys. |
 | The same with 30,000 inputs for each target | fmt 9's `{:?}` aborts on some invalid UTF-8, as in a plain-text answer of etcd. | That text is escaped by Abseil. Errors about command-line arguments still use `{:?}`. |
 
-**Open: old phones when a partition heals.** In one run of `test_mixed_releases.py`, within 0.6 s of the end of a zone's cut, the carrier got two requests of
-0.1.0 phones twice, 120 ms apart, and two of their calls failed with 480. New phones were not affected. We have not traced it. Probably the proxies
-regain their gateways and clear the minority flag at different moments, and an old phone names no gateway.
+**Open: old phones when a partition heals.** `scripts/test-upgrade` fails its `partition` case with both releases, and passes the others. Within 0.6 s of the
+end of a zone's cut, the carrier got two requests of 0.1.0 phones twice, 120 ms apart, and two of their calls failed with 480. With 0.2.0, one call failed
+with 482. No request of a new phone was affected. We have not traced it. Probably the proxies regain their gateways and clear the minority flag at different
+moments, so that the two copies, which name no gateway, take different ones.
 
 ## Results
 
