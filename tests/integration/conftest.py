@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from harness.cluster import Cluster
+from harness.kamailio_network import KamailioNetwork
 from harness.network_namespace import enter_network_namespace, enter_user_namespace
 from harness.ports import PortAllocator
 
@@ -70,6 +71,19 @@ def start_module_cluster(tmp_path_factory, module_ports):
 def cluster(start_cluster):
     """3 proxies, 3 stores, a gateway and etcd. The test may listen on cluster.core_address."""
     return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def network(start_module_cluster, module_ports):
+    """Two Kamailio nodes behind two gateways, which the tests of a module share."""
+    with KamailioNetwork(start_module_cluster, module_ports) as started_network:
+        yield started_network
+
+
+@pytest.fixture
+def start_phone(network, ports):
+    with network.open_phone_factory(ports) as factory:
+        yield factory
 
 
 @pytest.fixture

@@ -9,24 +9,10 @@ import time
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import (
-    KamailioNetwork, UserAgent, answer_call, cancel_call, end_call, start_call,
-)
+from harness.kamailio_network import UserAgent, answer_call, cancel_call, end_call, start_call
 from harness.processes import REPOSITORY_ROOT, run_sigedge
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
-
-
-@pytest.fixture(scope="module")
-def network(start_module_cluster, module_ports):
-    with KamailioNetwork(start_module_cluster, module_ports) as started_network:
-        yield started_network
-
-
-@pytest.fixture
-def start_phone(network, ports):
-    with network.open_phone_factory(ports) as factory:
-        yield factory
 
 
 def wait_for_probes(network):

@@ -8,25 +8,11 @@ import re
 import pytest
 
 from harness.kamailio import DOMAIN
-from harness.kamailio_network import (
-    KamailioNetwork, UserAgent, answer_call, get_status_code, start_call,
-)
+from harness.kamailio_network import UserAgent, answer_call, get_status_code, start_call
 from harness.sip_message import SipMessage
 from harness.sip_mutator import mutate_message
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
-
-
-@pytest.fixture(scope="module")
-def network(start_module_cluster, module_ports):
-    with KamailioNetwork(start_module_cluster, module_ports) as started_network:
-        yield started_network
-
-
-@pytest.fixture
-def start_phone(network, ports):
-    with network.open_phone_factory(ports) as factory:
-        yield factory
 
 
 def assert_only_next_messages_arrive(sender, receiver):
