@@ -53,6 +53,13 @@ struct HandshakeRequest {
   HandshakeReason reason{};
 };
 
+// Returns how long a TCP connection stays open after the latest datagram that was sent on it. After
+// a return to UDP, downlink datagrams still arrive over TCP until the new path is validated.
+constexpr Duration compute_stream_idle_timeout(Transport current_transport,
+                                               Duration keepalive_interval) {
+  return 3s + (current_transport == Transport::kTcp ? keepalive_interval : 0s);
+}
+
 // The effects of a Client. No method may call back into the Client. Views are valid during the
 // call.
 class ClientOutput {

@@ -12,8 +12,6 @@
 namespace sigedge::client {
 namespace {
 
-// After a return to UDP, downlink datagrams still arrive over TCP until the new path is validated.
-constexpr Duration kUnusedStreamTimeout = 3s;
 // TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers
 // as soon as the network does.
 constexpr Duration kStreamStallTimeout = 3s;
@@ -332,8 +330,7 @@ void Session::update_status() {
 }
 
 Duration Session::get_stream_idle_timeout() const {
-  return kUnusedStreamTimeout +
-         (reported_status_.transport == Transport::kTcp ? keepalive_interval_ : 0s);
+  return compute_stream_idle_timeout(reported_status_.transport, keepalive_interval_);
 }
 
 MonotonicTime Session::get_handshake_deadline() const {
