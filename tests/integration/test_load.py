@@ -33,7 +33,8 @@ def run_scenario(scenario, expected_status=0, command=(SIGEDGE_LOAD,)):
     report_path = scenario.with_suffix(".json")
     run_command(
         "env", f"TMPDIR={scenario.parent}", *command, "run", scenario, "--report", report_path,
-        "--html", scenario.with_suffix(".html"), expected_status=expected_status,
+        "--html", scenario.with_suffix(".html"), "--histories", scenario.with_suffix(".txt"),
+        expected_status=expected_status,
     )
     return json.loads(report_path.read_text())
 
@@ -129,6 +130,10 @@ def test_outage_that_never_ends_is_violation(tmp_path):
     assert report["messages"]["undelivered"] > 0
     assert report["violations"][0].startswith("P2")
     assert any("every proxy had failed" in text for text in report["exemptions"])
+    sections = (tmp_path / "scenario.txt").read_text().split("== ")
+    history = next(text for text in sections if text.startswith("every proxy had failed"))
+    assert "-> proxy:0 Keepalive PhoneStatus" in history or "-> proxy:1 Keepalive" in history
+    assert "timeouts=1" in history
 
 
 def test_failure_in_every_zone_does_not_excuse_total_outage(tmp_path):

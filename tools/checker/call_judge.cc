@@ -82,12 +82,24 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
   return group;
 }
 
+void add_call_violation(const CallHistory& call, const std::string& rule,
+                        std::string_view description, RunRecord& record) {
+  const std::string example = fmt::format("{}, placed at {:.3f} s: {}", call.call_id,
+                                          to_seconds(call.placed_at), description);
+  record.add_violation(rule, example);
+  const Interval interval =
+      call.failed_later_transaction.value_or(Interval{call.placed_at, call.final_response_at});
+  const auto [caller_index, callee_index] = call.phone_indexes;
+  record.incidents.add_incident(rule + ", caller", {caller_index, interval, example});
+  record.incidents.add_incident(rule + ", callee", {callee_index, interval, example});
+}
+
 void check_delay(const CallHistory& call, std::string_view name, Duration delay,
                  std::optional<Duration> limit, RunRecord& record) {
   if (!limit || delay <= *limit) return;
-  record.add_violation(fmt::format("a call's {} is over {:g} ms", name, to_milliseconds(*limit)),
-                       fmt::format("{}, placed at {:.3f} s: {:.0f} ms", call.call_id,
-                                   to_seconds(call.placed_at), to_milliseconds(delay)));
+  add_call_violation(call,
+                     fmt::format("a call's {} is over {:g} ms", name, to_milliseconds(*limit)),
+                     fmt::format("{:.0f} ms", to_milliseconds(delay)), record);
 }
 
 }  // namespace
@@ -103,9 +115,7 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
     if (description.empty()) return;
     ++count;
     if (is_excused) return;
-    record.add_violation(fmt::format("{} ({})", rule, group.name),
-                         fmt::format("{}, placed at {:.3f} s: {}", call.call_id,
-                                     to_seconds(call.placed_at), description));
+    add_call_violation(call, fmt::format("{} ({})", rule, group.name), description, record);
   };
   std::string_view failure = call.failure.empty() ? call.unanswered_request : call.failure;
   if (failure.empty() && call.has_reached_voicemail != group.max_voicemail_delay.has_value()) {
@@ -129,9 +139,8 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   count_defect(statistics.left_ringing_count, "a phone was left ringing",
                call.is_callee_ringing ? "the callee got no CANCEL" : "", group.may_stay_open);
   if (!call.falsely_refused_request.empty()) {
-    record.add_violation("P5: a request that was reported as not sent was delivered",
-                         fmt::format("{}, placed at {:.3f} s: {}", call.call_id,
-                                     to_seconds(call.placed_at), call.falsely_refused_request));
+    add_call_violation(call, "P5: a request that was reported as not sent was delivered",
+                       call.falsely_refused_request, record);
   }
 
   if (call.rang_at != kNever) {

@@ -16,6 +16,7 @@ enum class CalleeState : std::uint8_t { kOnline, kClosed, kPoweredOff };
 
 struct CallHistory {
   std::string call_id;
+  std::array<std::uint32_t, 2> phone_indexes{};  // Of the caller and the callee.
   CalleeState callee_state = CalleeState::kOnline;
   std::vector<Interval> link_outages;  // Of either party, unless it is never online.
   Duration caller_delay{};             // One way, as is `callee_delay`.

@@ -28,10 +28,12 @@ void ConnectionLedger::judge_wait(std::uint32_t phone_index, const Interval& wai
   const RunTime deadline = routes_.extend_by_link_outages(
       phone_index, {wait.start, routes_.get_timeline().compute_connect_deadline(wait.start)});
   if (wait.end <= deadline) return;
-  record_.add_violation(
+  record_.add_phone_violation(
       "P6: a phone got no working flow in time",
-      fmt::format("phone {} waited from {:.1f} to {:.1f} s, expected at most {:.1f} s", phone_index,
-                  to_seconds(wait.start), to_seconds(wait.end), to_seconds(deadline - wait.start)));
+      {phone_index, wait,
+       fmt::format("phone {} waited from {:.1f} to {:.1f} s, expected at most {:.1f} s",
+                   phone_index, to_seconds(wait.start), to_seconds(wait.end),
+                   to_seconds(deadline - wait.start))});
 }
 
 }  // namespace sigedge::checker

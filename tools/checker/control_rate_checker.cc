@@ -42,9 +42,11 @@ void ControlRateChecker::record_control_datagram(std::uint32_t phone_index, Mono
     --phone.token_count;
     return;
   }
-  record_.add_violation("P8: a phone sent too many control datagrams",
-                        fmt::format("phone {} at {:.3f} s", phone_index,
-                                    to_seconds(std::max<RunTime>(run_time, 0s))));
+  record_.add_phone_violation("P8: a phone sent too many control datagrams",
+                              {phone_index,
+                               {run_time - 2 * keepalive_interval_, run_time},
+                               fmt::format("phone {} at {:.3f} s", phone_index,
+                                           to_seconds(std::max<RunTime>(run_time, 0s)))});
 }
 
 }  // namespace sigedge::checker

@@ -5,8 +5,14 @@ namespace sigedge::checker {
 FrameList decrypt_frames(const SecretKey& flow_secret, ByteView datagram, PlaintextBuffer& buffer) {
   const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
   if (!header) return {};
-  const AeadKey key =
-      derive_traffic_key(flow_secret, header->direction, header->flow_id, header->epoch);
+  return decrypt_frames(
+      derive_traffic_key(flow_secret, header->direction, header->flow_id, header->epoch), datagram,
+      buffer);
+}
+
+FrameList decrypt_frames(const AeadKey& key, ByteView datagram, PlaintextBuffer& buffer) {
+  const std::optional<DatagramHeader> header = decode_datagram_header(datagram);
+  if (!header) return {};
   const std::optional<ByteView> plaintext = open_datagram(key, datagram, buffer);
   if (!plaintext) return {};
   ByteReader reader(*plaintext);

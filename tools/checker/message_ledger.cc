@@ -11,9 +11,13 @@ constexpr Duration kMaxRedundantCopyDelay = 50ms;
 constexpr const char* kUnreportedLossRule =
     "P5: a message was neither delivered nor reported as failed";
 
-std::string describe_message(const SentMessage& message) {
-  return fmt::format("{} message of phone {} at {:.3f} s", get_direction_name(message.direction),
-                     message.phone_index, to_seconds(message.scheduled_at));
+Incident make_incident(const SentMessage& message, RunTime delivered_at = kNever,
+                       std::string_view suffix = "") {
+  return {message.phone_index,
+          {message.scheduled_at,
+           std::min(delivered_at, message.scheduled_at + MessageLedger::kRetention)},
+          fmt::format("{} message of phone {} at {:.3f} s{}", get_direction_name(message.direction),
+                      message.phone_index, to_seconds(message.scheduled_at), suffix)};
 }
 
 }  // namespace
@@ -154,7 +158,7 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
   }
   if (time != kNever) return;
   for (const auto& [index, entry] : std::exchange(unreported_, {})) {
-    record_.add_violation(kUnreportedLossRule, describe_message(entry.message));
+    record_.add_phone_violation(kUnreportedLossRule, make_incident(entry.message));
   }
 }
 
@@ -186,15 +190,15 @@ void MessageLedger::record_duplicate(const Entry& entry, RunTime now) {
   duplicates_.push_back({{message.scheduled_at, now}, get_direction_name(message.direction)});
   if (message.direction == Direction::kUplink && untraced_until_ < message.scheduled_at &&
       entry.transmission_count == (entry.has_redundant_copy ? 2 : 1)) {
-    record_.add_violation("P5: a message reached the core twice without a retransmission",
-                          describe_message(message));
+    record_.add_phone_violation("P5: a message reached the core twice without a retransmission",
+                                make_incident(message));
   }
 }
 
 void MessageLedger::check_rejection(const Entry& entry) {
   if (!entry.is_not_sent || entry.delivered_at == kNever) return;
-  record_.add_violation("P5: a message that was reported as not sent was delivered",
-                        describe_message(entry.message));
+  record_.add_phone_violation("P5: a message that was reported as not sent was delivered",
+                              make_incident(entry.message));
 }
 
 void MessageLedger::sample_first_message(Entry& entry) {
@@ -260,6 +264,12 @@ void MessageLedger::measure_delay(const Entry& entry) {
   const Duration added_delay = latency - message.network_delay;
   record_.unfiltered_added_delay.add_value(added_delay);
   if (entry.is_excluded) return;
+  if (added_delay > record_.added_delay.maximum) {
+    record_.incidents.add_incident(
+        "the slowest message so far",
+        make_incident(message, entry.delivered_at,
+                      fmt::format(", by {:.0f} ms", to_milliseconds(added_delay))));
+  }
   record_.latency.add_value(latency);
   record_.added_delay.add_value(added_delay);
   get_bin(entry).added_delay.add_value(added_delay, kTimeSeriesPrecisionBits);
@@ -279,8 +289,8 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
 
   const bool is_lost = entry.delivered_at == kNever;
   if (is_lost && entry.acknowledged_at != kNever) {
-    record_.add_violation("P5: an acknowledged message was not delivered",
-                          describe_message(message));
+    record_.add_phone_violation("P5: an acknowledged message was not delivered",
+                                make_incident(message));
   }
   const auto cluster_exemption = timeline.find_cluster_exemption(message.scheduled_at);
   const bool is_in_outage = cluster_exemption && cluster_exemption != Exemption::kOverload;
@@ -294,7 +304,7 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
     if (cluster_exemption == Exemption::kOverload) {
       unreported_.emplace(first_index_, entry);
     } else {
-      record_.add_violation(kUnreportedLossRule, describe_message(message));
+      record_.add_phone_violation(kUnreportedLossRule, make_incident(message));
     }
   }
 
@@ -306,16 +316,17 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
     add_message_record(entry, exemption);
 
   if (entry.is_excluded) return;
+  const char* const loss_suffix = entry.rejected_at != kNever ? ", rejected" : "";
+  const Incident incident =
+      make_incident(message, entry.delivered_at,
+                    is_lost ? loss_suffix : fmt::format(", by {:.0f} ms", to_milliseconds(delay)));
   if (exemption) {
     count_exemption(message, *exemption);
-  } else if (is_lost) {
-    record_.add_violation(
-        "P2: a message was not delivered within 12 s",
-        describe_message(message) + (entry.rejected_at != kNever ? ", rejected" : ""));
+    record_.incidents.add_incident(describe_exemption(*exemption), incident);
   } else {
-    record_.add_violation(
-        "P2: a message was delayed by more than 5 s",
-        fmt::format("{}, by {:.0f} ms", describe_message(message), to_milliseconds(delay)));
+    record_.add_phone_violation(is_lost ? "P2: a message was not delivered within 12 s"
+                                        : "P2: a message was delayed by more than 5 s",
+                                incident);
   }
 }
 

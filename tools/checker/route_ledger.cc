@@ -179,8 +179,11 @@ void RouteLedger::check_overload_recovery(RunTime now) {
     if (!phone.is_recovering || phone.is_repairing() ||
         extend_by_link_outages(phone_index, recovery) > now)
       continue;
-    record_.add_violation("P2: a phone's routes did not recover in time after an overload",
-                          fmt::format("phone {} at {:.1f} s", phone_index, to_seconds(now)));
+    record_.add_phone_violation(
+        "P2: a phone's routes did not recover in time after an overload",
+        {phone_index,
+         {overload_end_, now},
+         fmt::format("phone {} at {:.1f} s", phone_index, to_seconds(now))});
   }
 }
 
@@ -204,11 +207,14 @@ void RouteLedger::judge_repair(std::uint32_t phone_index, RunTime now) {
   const RunTime deadline =
       extend_repair(phone_index, phone, compute_history(phone_index).repair_deadline);
   if (now <= deadline) return;
-  record_.add_violation("P2: a phone's routes were not repaired in time",
-                        fmt::format("phone {} took {:.1f} s or more after proxy:{} failed at "
-                                    "{:.3f} s, expected at most {:.1f} s",
-                                    phone_index, to_seconds(now - change.time), change.proxy_index,
-                                    to_seconds(change.time), to_seconds(deadline - change.time)));
+  record_.add_phone_violation(
+      "P2: a phone's routes were not repaired in time",
+      {phone_index,
+       {change.time, now},
+       fmt::format("phone {} took {:.1f} s or more after proxy:{} failed at "
+                   "{:.3f} s, expected at most {:.1f} s",
+                   phone_index, to_seconds(now - change.time), change.proxy_index,
+                   to_seconds(change.time), to_seconds(deadline - change.time))});
 }
 
 std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {

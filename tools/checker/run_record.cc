@@ -68,6 +68,11 @@ void RunRecord::add_violation(const std::string& rule, std::string example, std:
   violation.count += count;
 }
 
+void RunRecord::add_phone_violation(const std::string& rule, const Incident& incident) {
+  add_violation(rule, incident.description);
+  incidents.add_incident(rule, incident);
+}
+
 void RunRecord::add_invalid_reason(std::string reason) {
   if (std::ranges::count(invalid_reasons, reason) == 0)
     invalid_reasons.push_back(std::move(reason));
@@ -96,6 +101,7 @@ void RunRecord::merge_from(RunRecord other) {
   }
   for (const auto& [reason, exempt] : other.exemptions) exemptions[reason].merge_from(exempt);
   append_elements(messages, other.messages);
+  histories += other.histories;
 
   add_counters(counters, other.counters);
   connect_duration = std::max(connect_duration, other.connect_duration);

@@ -13,6 +13,7 @@
 #include "checker/exemption.h"
 #include "checker/fingerprints.h"
 #include "checker/histogram.h"
+#include "checker/incident_sample.h"
 #include "checker/run_time.h"
 #include "protocol/datagram.h"
 
@@ -156,6 +157,8 @@ struct RunRecord {
 
   // `rule` starts with the promise or invariant. Only its first `example` is kept.
   void add_violation(const std::string& rule, std::string example, std::uint64_t count = 1);
+  // The description of `incident` is the example.
+  void add_phone_violation(const std::string& rule, const Incident& incident);
   // Ignores a reason that the record already has.
   void add_invalid_reason(std::string reason);
   // Returns nullptr outside the timed part of the run.
@@ -173,6 +176,8 @@ struct RunRecord {
   std::map<std::string, Violation> violations;
   std::map<std::string, ExemptMessages> exemptions;  // By describe_exemption().
   std::vector<MessageRecord> messages;
+  IncidentSample incidents;  // Of one thread, so it is neither merged nor encoded.
+  std::string histories;     // Of the incidents' phones. Not encoded.
 
   Counters counters;
   Duration connect_duration{};

@@ -44,15 +44,11 @@ AccessNetwork::Socket::Socket(AccessNetwork& network, net::EventLoop& loop,
               }) {}
 
 AccessNetwork::AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets,
-                             ReceiveCallback on_receive)
+                             ReceiveCallback on_receive,
+                             FallbackStreams::Callbacks stream_callbacks)
     : state_(state),
       on_receive_(std::move(on_receive)),
-      streams_(state, [this](std::uint16_t proxy_index, ByteView payload) {
-        Bytes content = copy_bytes(payload);
-        const net::ReceivedDatagram datagram{.source = context_.proxy_addresses[proxy_index],
-                                             .payload = content};
-        on_receive_(kStreamSocketIndex, {&datagram, 1});
-      }) {
+      streams_(state, std::move(stream_callbacks)) {
   for (net::UdpSocket& socket : sockets) {
     sockets_.push_back(std::make_unique<Socket>(*this, state.loop, std::move(socket)));
   }

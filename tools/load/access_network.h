@@ -21,12 +21,16 @@ class AccessNetwork {
   using ReceiveCallback =
       std::function<void(std::size_t socket_index, std::span<const net::ReceivedDatagram>)>;
 
+  static Transport get_transport(const Transit& transit) {
+    return transit.socket_index == kStreamSocketIndex ? Transport::kTcp : Transport::kUdp;
+  }
   static Result<std::vector<net::UdpSocket>> bind_sockets(const GeneratorContext& context,
                                                           std::size_t thread_index);
 
   // `on_receive` gets datagrams as they arrive, before any simulated delay. With a batch interval,
   // it gets them in poll_sockets().
-  AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets, ReceiveCallback on_receive);
+  AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets, ReceiveCallback on_receive,
+                FallbackStreams::Callbacks stream_callbacks);
 
   // Returns whether the phone's link loses a datagram that enters it at `now`, and records that in
   // the route ledger.

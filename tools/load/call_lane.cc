@@ -214,6 +214,7 @@ void CallLane::place_call(RunTime scheduled_at, std::uint32_t callee_index) {
       .bye_sender = select_party()};
   checker::CallHistory history{
       .call_id = fmt::format("{}@{}", calls_.size(), get_device_host(caller_index)),
+      .phone_indexes = {caller_index, callee_index},
       .callee_state = callee_state,
       .caller_delay = fleet_.get_one_way_delay(caller_index),
       .callee_delay = fleet_.get_one_way_delay(callee_index),

@@ -12,7 +12,8 @@ namespace {
 
 // Fails before a long run whose results could not be saved.
 Result<> check_output_paths(const CommandOptions& options) {
-  for (const std::string& path : {options.report_path, options.html_path, options.output_path}) {
+  for (const std::string& path :
+       {options.report_path, options.html_path, options.histories_path, options.output_path}) {
     if (!path.empty() && access(std::filesystem::absolute(path).parent_path().c_str(), W_OK) != 0) {
       return make_error("cannot write {}: {}", path, net::describe_errno(errno));
     }
@@ -37,6 +38,7 @@ Result<ExitStatus> report_result(const Scenario& scenario, const CommandOptions&
       write_report_file(options.report_path, format_json_report(description, result));
   if (written)
     written = write_report_file(options.html_path, format_html_report(description, result));
+  if (written) written = write_report_file(options.histories_path, result.record.histories);
   if (!written) return written.error();
   if (!result.is_valid()) return ExitStatus::kInvalid;
   return result.has_passed() ? ExitStatus::kPassed : ExitStatus::kViolation;

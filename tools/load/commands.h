@@ -11,8 +11,9 @@ enum class ExitStatus : std::uint8_t { kPassed = 0, kViolation = 1, kInvalid = 2
 struct CommandOptions {
   std::string scenario_path;
   bool uses_default_keepalive = false;
-  std::string report_path;  // Empty for no file, as is `html_path`.
+  std::string report_path;  // Empty for no file, as are the next two.
   std::string html_path;
+  std::string histories_path;
   LocalRunOptions local;  // An empty directory selects a temporary one.
   DistributedRunOptions distributed;
   std::string output_path;

@@ -1,30 +1,19 @@
 #include "load/fallback_streams.h"
 
-#include <unistd.h>
-
 #include "protocol/datagram_stream.h"
 #include "protocol/flow_id.h"
-#include "protocol/timing.h"
 
 namespace sigedge::load {
-
-FallbackStreams::FallbackStreams(LaneState& state, ReceiveCallback on_receive)
-    : state_(state),
-      on_receive_(std::move(on_receive)),
-      max_stream_count_(sysconf(_SC_OPEN_MAX) / 3 / state.scenario.generator.phone_thread_count),
-      idle_timer_(state.loop, [this] { close_idle_streams(); }) {
-  idle_timer_.start_periodic(state.scenario.topology.keepalive_interval);
-}
 
 void FallbackStreams::send_datagram(const Transit& transit) {
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   const StreamKey key{get_random_bits(flow_id), transit.proxy_index};
   if (!streams_.contains(key)) {
-    if (streams_.size() >= max_stream_count_) {
+    if (!state_.context.descriptors->try_acquire()) {
       return state_.record.add_invalid_reason(
           "the phones' TCP fallback used up the generator's file descriptors");
     }
-    open_stream(key, flow_id);
+    open_stream(key, flow_id, transit.phone_index);
   }
   Stream& stream = streams_[key];
   stream.last_sent_at = net::read_monotonic_time();
@@ -32,27 +21,50 @@ void FallbackStreams::send_datagram(const Transit& transit) {
   stream.connection->write(frame_datagram(transit.datagram, buffer));
 }
 
-void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id) {
-  const auto handle_data = [this, key](ByteView data) {
-    return consume_framed_datagrams(data,
-                                    [&](ByteView datagram) { on_receive_(key.second, datagram); });
+void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
+                                  std::uint32_t phone_index) {
+  Stream& stream = streams_[key];
+  stream.phone_index = phone_index;
+  const auto handle_data = [this, key, &stream](ByteView data) {
+    stream.has_received = true;
+    return consume_framed_datagrams(
+        data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });
   };
   const GeneratorContext& context = state_.context;
-  net::TcpStream& connection = streams_[key].connection.emplace(
+  stream.connection.emplace(
       state_.loop, context.proxy_addresses[key.second],
       net::TcpStreamCallbacks{.on_data = handle_data,
-                              .on_close = [this, key](const Error&) { streams_.erase(key); }},
+                              .on_close = [this, key](const Error&) { handle_close(key); }},
       net::TcpStreamOptions{.source_ip = context.shard.phone_addresses.get_address(key.first)});
-  connection.write(encode_preamble({ConnectionPurpose::kDatagramStream, flow_id}));
+  stream.connection->write(encode_preamble({ConnectionPurpose::kDatagramStream, flow_id}));
+  stream.idle_timer.emplace(state_.loop, [this, key] { close_stream_if_idle(key); })
+      .start_after(0s);
   ++state_.record.get_nearest_bin(net::read_monotonic_time() - state_.origin).fallback_stream_count;
 }
 
-void FallbackStreams::close_idle_streams() {
-  const MonotonicTime idle_since =
-      net::read_monotonic_time() -
-      timing::compute_idle_timeout(state_.scenario.topology.keepalive_interval);
-  std::erase_if(streams_,
-                [&](const auto& entry) { return entry.second.last_sent_at < idle_since; });
+void FallbackStreams::close_stream_if_idle(StreamKey key) {
+  const auto compute_timeout = [&](Transport transport) {
+    return client::compute_stream_idle_timeout(transport,
+                                               state_.scenario.topology.keepalive_interval);
+  };
+  Stream& stream = streams_[key];
+  const Duration remaining_time = stream.last_sent_at - net::read_monotonic_time() +
+                                  compute_timeout(callbacks_.get_transport(stream.phone_index));
+  if (remaining_time <= 0s) return erase_stream(key);
+  // The phone may return to UDP meanwhile.
+  stream.idle_timer->start_after(std::min(remaining_time, compute_timeout(Transport::kUdp)));
+}
+
+void FallbackStreams::handle_close(StreamKey key) {
+  if (const Stream& stream = streams_[key]; stream.has_received) {
+    callbacks_.on_loss(stream.phone_index);
+  }
+  erase_stream(key);
+}
+
+void FallbackStreams::erase_stream(StreamKey key) {
+  streams_.erase(key);
+  state_.context.descriptors->release();
 }
 
 }  // namespace sigedge::load

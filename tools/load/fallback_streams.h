@@ -1,19 +1,27 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include "load/delay_line.h"
 #include "load/lane_state.h"
 #include "net/tcp.h"
 
 namespace sigedge::load {
 
-// The TCP connections on which one thread's phones carry datagrams after they have given up UDP.
-// The rules in net/event_loop.h apply.
+// The TCP connections on which one thread's phones try or use the fallback transport. They open and
+// close as in a client::Session. The rules in net/event_loop.h apply.
 class FallbackStreams {
  public:
-  using ReceiveCallback = std::function<void(std::uint16_t proxy_index, ByteView datagram)>;
+  struct Callbacks {
+    std::function<void(std::uint16_t proxy_index, ByteView datagram)> on_datagram;
+    // A connection that had received a datagram was closed by its proxy, or failed.
+    std::function<void(std::uint32_t phone_index)> on_loss;
+    std::function<Transport(std::uint32_t phone_index)> get_transport;
+  };
 
   // `state` must outlive the streams.
-  FallbackStreams(LaneState& state, ReceiveCallback on_receive);
+  FallbackStreams(LaneState& state, Callbacks callbacks)
+      : state_(state), callbacks_(std::move(callbacks)) {}
 
   // Uses or opens the connection for the datagram's flow and proxy.
   void send_datagram(const Transit& transit);
@@ -21,19 +29,22 @@ class FallbackStreams {
  private:
   struct Stream {
     std::optional<net::TcpStream> connection;
+    std::optional<net::Timer> idle_timer;
     MonotonicTime last_sent_at;
+    std::uint32_t phone_index = 0;
+    bool has_received = false;
   };
   // The random bits of the flow ID, and the proxy index.
   using StreamKey = std::pair<std::uint64_t, std::uint16_t>;
 
-  void open_stream(const StreamKey& key, const FlowId& flow_id);
-  void close_idle_streams();
+  void open_stream(const StreamKey& key, const FlowId& flow_id, std::uint32_t phone_index);
+  void close_stream_if_idle(StreamKey key);
+  void handle_close(StreamKey key);
+  void erase_stream(StreamKey key);
 
   LaneState& state_;
-  ReceiveCallback on_receive_;
-  const std::size_t max_stream_count_;
-  std::map<StreamKey, Stream> streams_;
-  net::Timer idle_timer_;
+  Callbacks callbacks_;
+  absl::node_hash_map<StreamKey, Stream> streams_;
 };
 
 }  // namespace sigedge::load

@@ -47,16 +47,15 @@ std::size_t select_flood_target(SeededRandom& random, const std::vector<NodeId>&
 
 void send_flood_handshake(LaneState& state, HandshakeQueue& handshakes,
                           const std::vector<NodeId>& proxies) {
-  if (handshakes.is_full()) {
+  HandshakeJob job{
+      .proxy_address = state.context.proxy_addresses[state.random.select_element(proxies).index],
+      .identity = fmt::format("sip:flood-{:x}@load.test", state.random.generate_u64()),
+      .options = {.instance = {state.random.generate_array<InstanceId::kSize>()},
+                  .waits_for_verdict = true}};
+  if (!handshakes.try_start_job(job)) {
     state.record.add_invalid_reason(
         "the generator fell behind: a handshake flood used up its file descriptors");
-    return;
   }
-  handshakes.submit_job(
-      {.proxy_address = state.context.proxy_addresses[state.random.select_element(proxies).index],
-       .identity = fmt::format("sip:flood-{:x}@load.test", state.random.generate_u64()),
-       .options = {.instance = {state.random.generate_array<InstanceId::kSize>()},
-                   .waits_for_verdict = true}});
 }
 
 void send_replay(LaneState& state, PhoneFleet& fleet, const std::vector<NodeId>& proxies) {

@@ -1,5 +1,7 @@
 #include "load/generator_context.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -38,6 +40,19 @@ void apply_generator_defaults(Scenario& scenario, std::size_t shard_count) {
   set_default(settings.connect_concurrency,
               std::min(kHandshakesPerGeneratorThread * settings.handshake_thread_count,
                        kHandshakesPerProxyThread * proxy_thread_count / shard_count));
+}
+
+std::ptrdiff_t count_available_descriptors(const Scenario& scenario) {
+  // For the core's connections, event loops and files.
+  constexpr std::size_t kReservedDescriptorCount = 256;
+  constexpr std::size_t kDescriptorsPerThread = 2 * kMaxPhoneSocketCount;
+  std::size_t reserved_count =
+      kReservedDescriptorCount + kDescriptorsPerThread * scenario.generator.phone_thread_count;
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::kStallConnections || event.action == Action::kStreamReplay)
+      reserved_count += event.count;
+  }
+  return std::max<std::ptrdiff_t>(sysconf(_SC_OPEN_MAX) - reserved_count, 0);
 }
 
 Result<PhoneCredentials> issue_phone_credentials(const cluster::Plan& plan) {
@@ -86,6 +101,8 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
                            .service_name = plan.options.service_name,
                            .client_options = {.proxy_addresses = plan.get_addresses(Role::kProxy)}};
   apply_generator_defaults(context.scenario, context.shard.get_count());
+  context.descriptors =
+      std::make_unique<std::counting_semaphore<>>(count_available_descriptors(context.scenario));
 
   for (const cluster::Node& node : plan.nodes) {
     if (node.role == Role::kGateway) context.gateway_addresses.push_back(node.address);

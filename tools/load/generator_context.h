@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <semaphore>
+
 #include "client/client.h"
 #include "client/handshake.h"
 #include "crypto/key_ring.h"
@@ -30,7 +32,7 @@ struct ShardLayout {
   [[nodiscard]] const SocketAddress& get_core_address() const { return core_addresses[index]; }
 };
 
-// What all threads of a generator read. Immutable, and therefore thread-safe.
+// What all threads of a generator share. Thread-safe.
 struct GeneratorContext {
   Scenario scenario;  // Its generator settings have no defaults left.
   ShardLayout shard;
@@ -42,6 +44,8 @@ struct GeneratorContext {
   std::vector<SocketAddress> proxy_addresses;
   std::vector<SocketAddress> gateway_addresses;
   absl::flat_hash_map<SocketAddress, std::uint16_t> proxy_indexes;
+  // Counts the file descriptors that are left for handshakes and fallback streams.
+  std::unique_ptr<std::counting_semaphore<>> descriptors;
 
   [[nodiscard]] Lane get_lane(std::size_t thread_index) const;
   [[nodiscard]] std::optional<std::uint16_t> find_proxy_index(const SocketAddress& address) const;

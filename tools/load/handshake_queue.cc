@@ -17,28 +17,36 @@ HandshakeQueue::HandshakeQueue(LaneState& state, HandshakePool& pool)
           state.scenario.generator.phone_thread_count) {}
 
 void HandshakeQueue::submit_job(HandshakeJob job) {
-  job.source_ip = state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
-  job.options.tls_context = state_.context.phone_credentials.tls_context;
-  job.options.service_name = state_.context.service_name;
-  if (is_full()) {
-    waiting_jobs_.push_back(std::move(job));
-  } else {
-    start_job(std::move(job));
+  waiting_jobs_.push_back(std::move(job));
+  start_waiting_jobs();
+}
+
+void HandshakeQueue::start_waiting_jobs() {
+  while (!waiting_jobs_.empty() && running_count_ < max_running_count_ &&
+         try_start_job(waiting_jobs_.front())) {
+    waiting_jobs_.pop_front();
   }
 }
 
-void HandshakeQueue::start_job(HandshakeJob job) {
+bool HandshakeQueue::try_start_job(HandshakeJob& job) {
+  if (!state_.context.descriptors->try_acquire()) return false;
+  job.source_ip = state_.context.shard.phone_addresses.get_address(state_.random.generate_u64());
+  job.options.tls_context = state_.context.phone_credentials.tls_context;
+  job.options.service_name = state_.context.service_name;
   ++running_count_;
   job.on_result = [this, started_at = net::read_monotonic_time(),
                    stops_at_verdict = job.options.stops_at_verdict,
                    on_result = std::move(job.on_result)](const client::HandshakeResult& result) {
     state_.loop.post([=, this] {
       if (!stops_at_verdict || !result.error().was_admitted) record_result(started_at, result);
-      finish_job();
+      --running_count_;
+      state_.context.descriptors->release();
+      start_waiting_jobs();
       if (on_result) on_result(result);
     });
   };
   pool_.start_handshake(std::move(job));
+  return true;
 }
 
 void HandshakeQueue::record_result(MonotonicTime started_at,
@@ -52,13 +60,6 @@ void HandshakeQueue::record_result(MonotonicTime started_at,
   } else {
     state_.flows.record_failure(started_at, now, result.error().message);
   }
-}
-
-void HandshakeQueue::finish_job() {
-  --running_count_;
-  if (waiting_jobs_.empty()) return;
-  start_job(std::move(waiting_jobs_.front()));
-  waiting_jobs_.pop_front();
 }
 
 }  // namespace sigedge::load

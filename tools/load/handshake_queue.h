@@ -7,24 +7,26 @@
 
 namespace sigedge::load {
 
-// Passes one lane's handshakes to the pool, within the lane's share of the file descriptors, and
-// records their outcomes. Not thread-safe.
+// Passes one lane's handshakes to the pool, and records their outcomes. Not thread-safe.
 class HandshakeQueue {
  public:
   // The pool's threads must be stopped before the queue is destroyed.
   HandshakeQueue(LaneState& state, HandshakePool& pool);
 
-  // Sets the source address, TLS context and service name of `job`. Invokes `job.on_result`, if it
-  // is set, on the lane's loop.
+  // Returns false if no file descriptor is free. Otherwise moves from `job`, sets its source
+  // address, TLS context and service name, and later invokes `job.on_result`, if it is set, on the
+  // lane's loop.
+  bool try_start_job(HandshakeJob& job);
+  // The same, but `job` waits while the lane's handshakes have their share of half of the
+  // descriptors.
   void submit_job(HandshakeJob job);
+  // Call it regularly, because other threads free descriptors too.
+  void start_waiting_jobs();
 
   [[nodiscard]] std::size_t get_running_count() const { return running_count_; }
-  [[nodiscard]] bool is_full() const { return running_count_ >= max_running_count_; }
 
  private:
-  void start_job(HandshakeJob job);
   void record_result(MonotonicTime started_at, const client::HandshakeResult& result);
-  void finish_job();
 
   LaneState& state_;
   HandshakePool& pool_;

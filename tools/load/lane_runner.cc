@@ -144,6 +144,9 @@ checker::RunRecord LaneRunner::finish_run(RunTime listed_at) {
   counters[kHandshakesInconclusive] += handshakes_.get_running_count();
   counters[kDisconnectedPhones] = state_.phone_count - fleet_.get_ready_count();
   count_overflows(next_lag_sample_time_);
+  if (const auto& history = fleet_.get_history()) {
+    state_.record.histories = history->format_incidents(state_.record.incidents.list_incidents());
+  }
   return std::move(state_.record);
 }
 
@@ -156,6 +159,7 @@ MonotonicTime LaneRunner::run_step(MonotonicTime now) {
         state_.routes.get_timeline().count_node_changes(now - state_.origin));
   }
 
+  handshakes_.start_waiting_jobs();
   fleet_.run_due_work(now);
   if (calls_) calls_->run_due_work(now);
   if (has_started) {

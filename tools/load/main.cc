@@ -52,6 +52,8 @@ void define_subcommands(CLI::App& app, CommandOptions& options, Subcommand& sele
 
   CLI::App& run = add_subcommand("run", execute_run, "Run a scenario on a new local cluster");
   add_report_options(run, options);
+  run.add_option("--histories", options.histories_path,
+                 "Write the datagrams and route changes of phones with a violation to this file");
   run.add_option("--dir", options.local.directory, "Keep the cluster's files in this directory");
   run.add_option("--sigedge", options.local.sigedge_path, "The sigedge executable under test");
   run.add_flag("--default-keepalive", options.uses_default_keepalive,
@@ -106,9 +108,10 @@ Result<ExitStatus> run_command_line(int argc, char** argv) {
   define_subcommands(app, options, subcommand);
   try {
     app.parse(argc, argv);
-    const Result<Scenario> scenario =
+    Result<Scenario> scenario =
         load_scenario(options.scenario_path, options.uses_default_keepalive);
     if (!scenario) return scenario.error();
+    scenario->records_histories = !options.histories_path.empty();
     prepare_process();
     return subcommand(*scenario, options);
   } catch (const CLI::ParseError& error) {

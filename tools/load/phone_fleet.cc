@@ -49,11 +49,13 @@ PhoneFleet::PhoneFleet(LaneState& state, HandshakeQueue& handshakes,
       keeps_latest_uplink_(state.scenario.has_action(Action::kForgeryFlood) ||
                            state.scenario.has_action(Action::kStreamReplay)),
       traces_during_faults_(traces_during_faults(state.scenario)),
-      network_(state, std::move(sockets), std::bind_front(&PhoneFleet::receive_batch, this)),
+      network_(state, std::move(sockets), std::bind_front(&PhoneFleet::receive_batch, this),
+               make_stream_callbacks()),
       timers_(state.phone_count, created_at_),
       phones_(state.phone_count),
       serving_proxies_(state.phone_count, kNotReady) {
   owners_by_flow_.reserve(state.phone_count * 9 / 8);
+  if (state.scenario.records_histories) history_.emplace(state.context, state.phone_count);
 }
 
 template <typename Function>
@@ -64,6 +66,9 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   call(client);
   timers_.set_deadline(phone_index, client.get_next_deadline());
   state_.routes.record_routes(phone_index, now_ - state_.origin, get_routes(client));
+  if (history_ && client.find_route_table() != nullptr) {
+    history_->record_routes(phone_index, now_ - state_.origin, *client.find_route_table());
+  }
 
   const client::ClientStatus status = client.get_status();
   if (is_ready(phone_index) &&
@@ -79,6 +84,24 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
     state_.connections.stop_waiting(phone_index, now_ - state_.origin);
   }
   serving_proxies_[phone_index] = *proxy_index;
+}
+
+FallbackStreams::Callbacks PhoneFleet::make_stream_callbacks() {
+  const auto handle_datagram = [this](std::uint16_t proxy_index, ByteView datagram) {
+    receive_datagram(net::read_monotonic_time(), AccessNetwork::kStreamSocketIndex, proxy_index,
+                     datagram);
+  };
+  const auto get_transport = [this](std::uint32_t phone_index) {
+    return phones_[phone_index].client->get_status().transport;
+  };
+  const auto handle_loss = [=, this](std::uint32_t phone_index) {
+    if (get_transport(phone_index) != Transport::kTcp) return;
+    call_client(phone_index, [&](client::Client& client) {
+      record_note("TCP connection lost");
+      client.handle_stream_loss(now_);
+    });
+  };
+  return {handle_datagram, handle_loss, get_transport};
 }
 
 void PhoneFleet::prefetch_endpoint(std::uint32_t phone_index) const {
@@ -264,11 +287,15 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
                                   phone.client_generation](const client::HandshakeResult& result) {
     if (phones_[index].client_generation != generation) return;
     if (is_admission_check && result.error().was_admitted) {
-      call_client(index, [&](client::Client& client) { client.handle_admission(now_); });
+      call_client(index, [&](client::Client& client) {
+        record_note("admitted");
+        client.handle_admission(now_);
+      });
     } else {
       handle_handshake_result(index, result);
     }
   };
+  record_note(is_admission_check ? "admission check started" : "handshake started");
   if (is_offline(now_, current_index_)) {
     state_.loop.post([=] { handle_result(client::HandshakeFailure{"the phone is offline"}); });
     return;
@@ -316,6 +343,9 @@ void PhoneFleet::deliver_message(ByteView message) {
 }
 
 void PhoneFleet::complete_send(std::uint64_t message_number, SendOutcome outcome) {
+  if (outcome != SendOutcome::kAcknowledged) {
+    record_note(outcome == SendOutcome::kTimedOut ? "message timed out" : "message not sent");
+  }
   const auto entry = pending_sends_.extract(std::pair(current_index_, message_number));
   if (!entry && on_untracked_send_complete) {
     on_untracked_send_complete(current_index_, message_number, outcome);
@@ -350,6 +380,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   has_latest_handshake_failed_ = !result;
   if (!result) {
     call_client(phone_index, [&](client::Client& client) {
+      record_note(result.error().retry_after ? "handshake refused" : "handshake failed");
       client.handle_handshake_failure(now_, result.error().retry_after);
     });
     state_.connections.record_refusal(
@@ -364,6 +395,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   state_.control_rates.record_handshake(phone_index);
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
+    record_note("handshake succeeded");
     client.handle_handshake_success(now_, result->grant, result->secret);
   });
 }
@@ -372,22 +404,23 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
   Phone& phone = phones_[transit.phone_index];
   if (is_offline(now, transit.phone_index)) return record_loss(now, transit);
   if (phone.ignores_fragments && has_fragment(transit)) return;
-  const Transport transport =
-      transit.socket_index == AccessNetwork::kStreamSocketIndex ? Transport::kTcp : Transport::kUdp;
+  const Transport transport = AccessNetwork::get_transport(transit);
   if (transport == Transport::kUdp) {
     const NatDecision decision =
         phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
     if (decision == NatDecision::kLostMapping) {
       state_.routes.record_datagram_loss(transit.phone_index);
-      record_loss(now, transit);
+      return record_loss(now, transit);
     }
-    if (decision != NatDecision::kPass) return;
+    if (decision != NatDecision::kPass) return record_datagram(now, transit, /*is_lost=*/true);
   }
-  bool is_accepted = false;
+  std::optional<DropReason> drop_reason;
   call_client(transit.phone_index, [&](client::Client& client) {
-    is_accepted = !client.handle_datagram(now_, transit.datagram, transport);
+    record_datagram(now_, transit, /*is_lost=*/false);
+    drop_reason = client.handle_datagram(now_, transit.datagram, transport);
+    if (drop_reason) record_note("dropped: ", kDropReasonNames[static_cast<int>(*drop_reason)]);
   });
-  if (is_accepted &&
+  if (!drop_reason &&
       has_answered(*phone.client, state_.context.proxy_addresses[transit.proxy_index])) {
     const RunTime time = now_ - state_.origin;
     state_.routes.record_answer(transit.phone_index, time, transit.proxy_index,

@@ -4,6 +4,7 @@
 
 #include "load/access_network.h"
 #include "load/handshake_queue.h"
+#include "load/phone_history.h"
 #include "load/timer_wheel.h"
 
 namespace sigedge::load {
@@ -65,6 +66,7 @@ class PhoneFleet final : private client::ClientOutput {
   void replace_phone(std::uint32_t phone_index, bool closes_flow);
 
   [[nodiscard]] AccessNetwork& get_network() { return network_; }
+  [[nodiscard]] const std::optional<PhoneHistory>& get_history() const { return history_; }
   // The uplink datagram that a phone sent last, if the scenario has a forgery flood.
   [[nodiscard]] const checker::CapturedDatagram& get_latest_uplink() const {
     return latest_uplink_;
@@ -120,6 +122,7 @@ class PhoneFleet final : private client::ClientOutput {
   void start_client(std::uint32_t phone_index);
   void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
 
+  FallbackStreams::Callbacks make_stream_callbacks();
   void prefetch_batch(std::span<const net::ReceivedDatagram> batch) const;
   void receive_batch(std::size_t socket_index, std::span<const net::ReceivedDatagram> batch);
   void receive_datagram(MonotonicTime now, std::size_t socket_index, std::uint16_t proxy_index,
@@ -128,6 +131,9 @@ class PhoneFleet final : private client::ClientOutput {
   void deliver_datagram(MonotonicTime now, const Transit& transit);
   void trace_transmission(MonotonicTime now, const Transit& transit);
   void record_loss(MonotonicTime now, const Transit& transit);
+  // These add to the history, if there is one. A note is of the current phone.
+  void record_datagram(MonotonicTime now, const Transit& transit, bool is_lost);
+  void record_note(std::string_view text, std::string_view detail = {});
 
   // Returns the index of the socket from which the current phone's datagram leaves.
   std::uint8_t select_socket(std::uint16_t proxy_index, Transport transport);
@@ -148,6 +154,7 @@ class PhoneFleet final : private client::ClientOutput {
   bool has_latest_handshake_failed_ = false;
   AccessNetwork network_;
   TimerWheel timers_;
+  std::optional<PhoneHistory> history_;
 
   std::vector<Phone> phones_;
   std::size_t started_count_ = 0;

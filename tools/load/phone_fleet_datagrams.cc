@@ -110,6 +110,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
     record_loss(now, transit);
     return;
   }
+  if (transit.direction == Direction::kUplink) record_datagram(now, transit, /*is_lost=*/false);
   network_.delay_datagram(now, delay, transit);
 }
 
@@ -122,11 +123,27 @@ void PhoneFleet::trace_transmission(MonotonicTime now, const Transit& transit) {
 }
 
 void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
+  record_datagram(now, transit, /*is_lost=*/true);
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
     state_.inspector.trace_loss(flow->secret, transit.datagram);
   }
+}
+
+void PhoneFleet::record_datagram(MonotonicTime now, const Transit& transit, bool is_lost) {
+  if (!history_) return;
+  const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
+  if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
+    history_->record_datagram(transit.phone_index, now - state_.origin,
+                              {transit.proxy_index, AccessNetwork::get_transport(transit), is_lost},
+                              transit.datagram, flow->secret,
+                              phones_[transit.phone_index].client->find_route_table());
+  }
+}
+
+void PhoneFleet::record_note(std::string_view text, std::string_view detail) {
+  if (history_) history_->record_note(current_index_, now_ - state_.origin, text, detail);
 }
 
 std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport transport) {

@@ -147,6 +147,9 @@ struct Scenario {
   Duration duration{};
   Duration max_generator_lag = 100ms;
   bool records_all_messages = false;
+  // Off by default, because it takes 48 bytes for each datagram and route change. Turn it on to
+  // explain a violation (journal/0450-generator-descriptors-and-histories.md).
+  bool records_histories = false;
   checker::Topology topology;
   ClusterSettings cluster;
   PhoneSettings phones;
