@@ -62,9 +62,9 @@ void GatewayWorker::set_gateways(std::span<const GatewayMember> gateways) {
   has_other_gateway_ = std::ranges::any_of(gateways, [&](const GatewayMember& gateway) {
     return gateway.name != options_.gateway_name;
   });
-  rules_.set_legacy_gateway_present(std::ranges::any_of(gateways, [](const GatewayMember& gateway) {
-    return gateway.sip_token_version < sip::kTokenVersion;
-  }));
+  std::uint8_t version = sip::kTokenVersion;
+  for (const auto& gateway : gateways) version = std::min(version, gateway.sip_token_version);
+  rules_.set_token_version(version);
 }
 
 void GatewayWorker::start_drain(MonotonicTime now) {

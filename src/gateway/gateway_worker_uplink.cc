@@ -234,9 +234,8 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
   const auto answer_request = [&](sip::Status status, std::string_view reason) {
     output_.report_phone_event({}, key.peer,
                                fmt::format("message not sent to the core: {}", reason));
-    send_to_phone(key.peer, sip::answer_undelivered_request(
-                                sip::parse_message(to_string_view(unsent_message)), status,
-                                sip::make_reason_header(reason)));
+    send_to_phone(key.peer, rules_.answer_undelivered_uplink(unsent_message, status,
+                                                             sip::make_reason_header(reason)));
   };
   if (delivery.transaction && options_.sip.core_transport == Transport::kUdp &&
       unsent_message.size() > sip::kMaxUdpMessageSize) {

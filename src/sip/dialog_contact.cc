@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "sip/response.h"
-#include "sip/tokens.h"
-
 namespace sigedge::sip {
 namespace {
 
@@ -62,13 +59,8 @@ void add_contact_token(MessageEditor& editor, std::string_view contact, std::str
                              text.substr(address.size()), has_brackets ? "" : ">"});
 }
 
-void conceal_contact(MessageEditor& editor, std::string_view contact, const KeyRing& key_ring,
-                     const EndpointId& endpoint) {
+void conceal_contact(MessageEditor& editor, std::string_view contact, std::string_view token) {
   NameAddress address = parse_name_address(contact);
-  const Message& message = editor.get_message();
-  const std::string token = make_private_token(
-      key_ring, endpoint, {message.get_value(HeaderType::kCallId), get_sender_tag(message)},
-      address.uri);
   std::string parameters;
   while (const auto parameter = consume_parameter(address.parameters)) {
     if (!is_any_ignoring_case(parameter->name, {"+sip.instance", "pub-gruu", "temp-gruu"})) {

@@ -8,8 +8,6 @@
 
 #include <string>
 
-#include "crypto/key_ring.h"
-#include "protocol/identifiers.h"
 #include "sip/route_set.h"
 
 namespace sigedge::sip {
@@ -20,9 +18,8 @@ std::string_view find_dialog_contact(const Message& message);
 bool has_contact_token(const Message& message);
 // Changes `contact` only if its host is under .invalid.
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token);
-// Replaces `contact` with an anonymous URI, whose private token contains the original one.
-void conceal_contact(MessageEditor& editor, std::string_view contact, const KeyRing& key_ring,
-                     const EndpointId& endpoint);
+// Replaces `contact` with an anonymous URI, whose private `token` contains the original one.
+void conceal_contact(MessageEditor& editor, std::string_view contact, std::string_view token);
 
 // Returns an empty string if `target` has no token.
 std::string get_target_token(const Uri& target);

@@ -1,6 +1,7 @@
 #include "sip/dialog_reference.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace sigedge::sip {
 namespace {
@@ -18,22 +19,38 @@ std::vector<std::string_view> list_parameter_values(std::string_view text, TextP
   return values;
 }
 
+std::string_view get_single_value(std::string_view text, TextParts names) {
+  const auto values = list_parameter_values(text, names);
+  return values.size() == 1 ? values.front() : "";
+}
+
+bool is_event_header(std::string_view name) { return is_any_ignoring_case(name, {"Event", "o"}); }
+
 }  // namespace
 
 std::vector<DialogReference> list_dialog_references(const Message& request) {
   std::vector<DialogReference> references;
   for (const Header& header : request.headers) {
-    std::vector<std::string_view> call_ids;
-    if (is_any_ignoring_case(header.name, {"Replaces", "Join", "Target-Dialog"})) {
-      call_ids = {header.value};
-    } else if (request.method == "SUBSCRIBE" && is_any_ignoring_case(header.name, {"Event", "o"})) {
-      call_ids = list_parameter_values(header.value, {"call-id"});
-    }
-    if (call_ids.empty()) continue;
-    const auto tags = list_parameter_values(header.value, {"to-tag", "local-tag"});
-    for (const std::string_view call_id : call_ids) {
-      references.push_back({find_call_id(call_id), tags.size() == 1 ? tags.front() : ""});
-    }
+    if (request.method != "SUBSCRIBE" && is_event_header(header.name)) continue;
+    std::ranges::copy(list_header_references(header.name, header.value),
+                      std::back_inserter(references));
+  }
+  return references;
+}
+
+std::vector<DialogReference> list_header_references(std::string_view name, std::string_view value) {
+  std::vector<std::string_view> call_ids;
+  if (is_any_ignoring_case(name, {"Replaces", "Join", "Target-Dialog"})) {
+    call_ids = {value};
+  } else if (is_event_header(name)) {
+    call_ids = list_parameter_values(value, {"call-id"});
+  }
+  if (call_ids.empty()) return {};
+  std::vector<DialogReference> references(
+      call_ids.size(), {.recipient_tag = get_single_value(value, {"to-tag", "local-tag"}),
+                        .sender_tag = get_single_value(value, {"from-tag", "remote-tag"})});
+  for (std::size_t index = 0; index < call_ids.size(); ++index) {
+    references[index].call_id = find_call_id(call_ids[index]);
   }
   return references;
 }

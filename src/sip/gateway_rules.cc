@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "sip/binding_owner.h"
+#include "sip/call_alias.h"
 #include "sip/dialog_contact.h"
 #include "sip/phone_syntax.h"
 #include "sip/privacy.h"
+#include "sip/sender_editor.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
@@ -72,7 +74,7 @@ GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing
 void GatewayRules::advance_time(MonotonicTime now) {
   invite_recipients_.advance_time(now);
   // At the first call, this process may have just replaced such a gateway.
-  if (!legacy_deadline_ || is_legacy_gateway_present_) {
+  if (!legacy_deadline_ || token_version_ < kPrivateTokenVersion) {
     legacy_deadline_ = now + kLegacyTransactionLifetime;
   }
   accepts_legacy_return_tokens_ = now < *legacy_deadline_;
@@ -82,7 +84,8 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
                                           std::string_view text, const FlowDetails& flow) const {
   ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
   const Message& message = proxied.get_message();
-  if (message.is_request() && !is_legacy_gateway_present_ && has_anonymous_sender(message)) {
+  if (message.is_request() && token_version_ >= kPrivateTokenVersion &&
+      has_anonymous_sender(message)) {
     // A callee who knows the endpoint from another call could otherwise recompute the branch.
     proxied.set_sender_id(derive_endpoint_secret(*key_ring_, endpoint));
   }
@@ -151,8 +154,23 @@ std::optional<UplinkDecision> GatewayRules::answer_undelivered_downlink(
   const Message request = parse_message(to_string_view(forwarded_message));
   Bytes response = answer_undelivered_request(request, status, header_lines);
   if (response.empty()) return std::nullopt;
+  if (find_parameter(request.top_via.parameters, kPrivateParameter)) {
+    const Message message = parse_message(to_string_view(response));
+    MessageEditor editor(message);
+    if (const auto call_id = find_core_call_id(message)) translate_for_core(editor, *call_id);
+    response = editor.apply_edits();
+  }
   return UplinkDecision{{Outcome::kForwarded, std::move(response)},
                         decode_return_token(get_via_token(request))};
+}
+
+Bytes GatewayRules::answer_undelivered_uplink(ByteView forwarded_message, Status status,
+                                              std::string_view header_lines) const {
+  const Message request = parse_message(to_string_view(forwarded_message));
+  const Bytes text = answer_forwarded_request(request, status, header_lines);
+  if (text.empty()) return {};
+  ProxiedMessage response({FrameType::kMessage, to_string_view(text)});
+  return route_downlink_response(response).message;
 }
 
 // RFC 3261 section 16.3, step 5.
@@ -176,7 +194,7 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   RouteSet& routes = request.get_routes();
   const Message& message = request.get_message();
-  const bool requests_privacy = is_privacy_requested(message);
+  const bool requests_privacy = is_privacy_requested(message) || find_core_call_id(message);
   // The callee writes an anonymous caller's route set. If the token's owner mattered, it could
   // insert a suspect's token, and see whether the ACK arrives.
   const auto dialog =
@@ -195,16 +213,17 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   }
 
   const bool is_private = requests_privacy || (dialog && dialog->is_private);
-  edit_sender_headers(endpoint, request.get_editor(), is_private);
-  const std::string token =
-      make_token(endpoint, message, is_private && message.method != "REGISTER");
+  SenderEditor sender(*key_ring_, token_version_, endpoint, request.get_editor(), is_private);
+  sender.edit_headers();
+  translate_references_for_core(request.get_editor());
   if (request.can_create_dialog()) {
-    request.add_record_route(token, options_.advertised_address, options_.core_transport);
+    request.add_record_route(sender.conceal_request_routes(), options_.advertised_address,
+                             options_.core_transport);
   }
   // Gateways share the advertised address, so only the source port identifies this one.
   const bool needs_rport = options_.core_transport == Transport::kUdp;
   request.add_via(options_.core_transport, options_.advertised_address,
-                  {needs_rport ? ";rport;" : ";", kViaTokenParameter, "=", token});
+                  {needs_rport ? ";rport;" : ";", kViaTokenParameter, "=", sender.conceal_vias()});
   return {request.forward_message(options_.max_core_message_size), std::nullopt,
           std::move(next_hop)};
 }
@@ -219,17 +238,16 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
   MessageEditor& editor = response.get_editor();
   replace_misleading_status(editor);
   const bool is_private = is_private_response(message);
-  edit_sender_headers(endpoint, editor, is_private);
+  SenderEditor sender(*key_ring_, token_version_, endpoint, editor, is_private);
+  sender.edit_headers();
   if (is_private) {
     // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
     // This gateway's entry is the first with a token. As in a request, its owner must not matter.
     const auto entries = message.get_elements(HeaderType::kRecordRoute, kMaxSkippedRouteCount + 1);
-    for (const std::string_view entry : entries) {
-      const auto uri = parse_uri(parse_name_address(entry).uri);
-      if (!read_uri_token(*key_ring_, uri)) continue;
-      editor.replace_text(uri->user, {make_token(endpoint, message, is_private)});
-      break;
-    }
+    const auto* own_entry = std::ranges::find_if(entries, [this](std::string_view entry) {
+      return read_uri_token(*key_ring_, parse_uri(parse_name_address(entry).uri)).has_value();
+    });
+    if (own_entry != entries.end()) sender.conceal_response_routes(own_entry - entries.begin());
   }
   Decision decision = response.forward_message(SIZE_MAX);
   if (decision.message.size() > options_.max_core_message_size && message.status_code >= 200) {
@@ -263,8 +281,10 @@ std::optional<TokenContent> GatewayRules::consume_dialog_route(
 std::optional<ReturnPath> GatewayRules::authenticate_response(const EndpointId& endpoint,
                                                               const Message& response) const {
   const auto vias = response.get_elements(HeaderType::kVia);
+  const auto alias = is_private_response(response) ? find_core_call_id(response) : std::nullopt;
   const RequestBinding request{endpoint, std::span(vias).subspan(1),
-                               response.get_value(HeaderType::kCallId), response.cseq_number};
+                               alias ? *alias : response.get_value(HeaderType::kCallId),
+                               response.cseq_number};
   const std::string_view token = get_via_token(response);
   if (const auto list_tag = find_parameter(response.top_via.parameters, kListTagParameter)) {
     return verify_return_token(*key_ring_, request, token, list_tag->value);
@@ -273,26 +293,6 @@ std::optional<ReturnPath> GatewayRules::authenticate_response(const EndpointId& 
     return std::nullopt;
   }
   return verify_legacy_return_token(*key_ring_, request, token);
-}
-
-std::string GatewayRules::make_token(const EndpointId& endpoint, const Message& message,
-                                     bool is_private) const {
-  return is_private && !is_legacy_gateway_present_
-             ? make_private_token(*key_ring_, endpoint,
-                                  {message.get_value(HeaderType::kCallId), get_sender_tag(message)})
-             : make_endpoint_token(*key_ring_, endpoint);
-}
-
-void GatewayRules::edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
-                                       bool is_private) const {
-  if (is_private || is_privacy_requested(editor.get_message())) add_identity_privacy(editor);
-  const std::string_view contact = find_dialog_contact(editor.get_message());
-  if (contact.empty()) return;
-  if (is_private && !is_legacy_gateway_present_) {
-    conceal_contact(editor, contact, *key_ring_, endpoint);
-  } else {
-    add_contact_token(editor, contact, make_endpoint_token(*key_ring_, endpoint));
-  }
 }
 
 DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_path,
@@ -323,6 +323,11 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
       invite_recipients_.add_invite(message, recipient->content.endpoint);
   }
 
+  if (!recipient->content.call_id.empty()) {
+    translate_for_phone(request.get_editor(), recipient->content,
+                        get_parameter_value(*scope_parameter, kPrivateParameter).empty());
+    request.get_routes().append_entries(recipient->routes);
+  }
   if (request.can_create_dialog()) {
     request.add_record_route(recipient->token, options_.advertised_address,
                              options_.core_transport);
@@ -344,17 +349,33 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
 DownlinkDecision GatewayRules::route_downlink_response(ProxiedMessage& response) const {
   const Message& message = response.get_message();
   const auto content = verify_token(*key_ring_, get_via_token(message));
-  if (!content || !response.remove_top_via()) return {{Outcome::kInvalidRoute}};
+  if (!content || (!response.remove_top_via() && content->vias.empty())) {
+    return {{Outcome::kInvalidRoute}};
+  }
+  if (!content->vias.empty()) restore_concealed_headers(response.get_editor(), *content);
   if (message.cseq_method != "INVITE") return {response.forward_message(), content->endpoint};
   return {response.forward_message(), content->endpoint, std::string(message.top_via.branch),
           message.status_code};
+}
+
+void GatewayRules::restore_concealed_headers(MessageEditor& response,
+                                             const TokenContent& via_token) const {
+  response.prepend_header(HeaderType::kVia, {via_token.vias});
+  translate_for_phone(response, via_token, /*is_in_token_dialog=*/true);
+  const auto entries = response.get_message().get_elements(HeaderType::kRecordRoute);
+  if (entries.empty()) return;
+  const auto route_token =
+      verify_token(*key_ring_, get_uri_token(parse_uri(parse_name_address(entries.back()).uri)));
+  if (route_token && route_token->has_same_call(via_token) && !route_token->routes.empty()) {
+    response.insert_after(entries.back(), {", ", route_token->routes});
+  }
 }
 
 std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet& routes) const {
   const auto verify_recipient = [this](std::string token) -> std::optional<Recipient> {
     auto content = verify_token(*key_ring_, token);
     if (!content) return std::nullopt;
-    return Recipient{std::move(token), *std::move(content)};
+    return Recipient{std::move(token), content->routes, *std::move(content)};
   };
   auto route = routes.get_entry(0);
   if (route && route->user.empty() && is_advertised_address(route->host_port)) {
@@ -380,7 +401,12 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
   if (contact_token.empty()) return recipient;
   auto contact_owner = verify_recipient(std::move(contact_token));
   // Whatever the Route names, only its owner may receive a concealed Contact.
-  if (contact_owner && routes.set_target(contact_owner->content.contact_uri)) return contact_owner;
+  if (contact_owner && routes.set_target(contact_owner->content.contact_uri)) {
+    if (recipient && recipient->content.has_same_call(contact_owner->content)) {
+      contact_owner->routes = recipient->routes;
+    }
+    return contact_owner;
+  }
   remove_target_token(routes);
   return recipient ? recipient : contact_owner;
 }
@@ -391,7 +417,7 @@ std::optional<std::string> GatewayRules::make_scope_parameter(const Recipient& r
   const std::string_view to_tag = get_to_tag(request);
   if (!recipient.content.is_private) {
     // Anonymous calls then have the permanent token too.
-    if (is_legacy_gateway_present_) return "";
+    if (token_version_ < kPrivateTokenVersion) return "";
     if (to_tag.empty()) return fmt::format(";{}", kPublicParameter);
     return fmt::format(";{}={}", kPublicParameter, kPublicDialogValue);
   }

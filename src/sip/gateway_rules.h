@@ -67,8 +67,8 @@ class GatewayRules {
   // Selects the response to the core's OPTIONS probes.
   void set_probe_status(Status status) { probe_status_ = status; }
 
-  // While a gateway of token version 1 runs, this one issues only tokens that both can read.
-  void set_legacy_gateway_present(bool is_present) { is_legacy_gateway_present_ = is_present; }
+  // The lowest version among the cluster's gateways. New calls get only tokens that all can read.
+  void set_token_version(std::uint8_t version) { token_version_ = version; }
   // Call it periodically. Return tokens of version 1 are accepted only for as long as a transaction
   // of such a gateway can be in progress.
   void advance_time(MonotonicTime now);
@@ -85,10 +85,14 @@ class GatewayRules {
   // Returns the response, if any, to a message that route_downlink() forwarded.
   static std::optional<UplinkDecision> answer_undelivered_downlink(
       ByteView forwarded_message, Status status = kUnavailable, std::string_view header_lines = {});
+  // The same for route_uplink(). Returns no bytes if there is no response.
+  [[nodiscard]] Bytes answer_undelivered_uplink(ByteView forwarded_message, Status status,
+                                                std::string_view header_lines) const;
 
  private:
   struct Recipient {
     std::string token;
+    std::string routes;  // The concealed entries that follow the gateway's.
     TokenContent content;
     std::optional<Uri> binding_route;  // Set if the token is from a Path.
   };
@@ -103,14 +107,10 @@ class GatewayRules {
                                                    RouteSet& routes) const;
   [[nodiscard]] std::optional<ReturnPath> authenticate_response(const EndpointId& endpoint,
                                                                 const Message& response) const;
-  [[nodiscard]] std::string make_token(const EndpointId& endpoint, const Message& message,
-                                       bool is_private) const;
-  // Edits Privacy and Contact, which describe the sender.
-  void edit_sender_headers(const EndpointId& endpoint, MessageEditor& editor,
-                           bool is_private) const;
 
   DownlinkDecision route_downlink_request(const ReturnPath& return_path, ProxiedMessage& request);
   DownlinkDecision route_downlink_response(ProxiedMessage& response) const;
+  void restore_concealed_headers(MessageEditor& response, const TokenContent& via_token) const;
   // Removes the tokens that select the phone from `routes`.
   std::optional<Recipient> consume_recipient(RouteSet& routes) const;
   // Returns the Via parameter that says how `request` addresses `recipient`, or nothing if it names
@@ -125,7 +125,7 @@ class GatewayRules {
   InviteRecipients invite_recipients_;
   std::uint8_t worker_index_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
-  bool is_legacy_gateway_present_ = false;
+  std::uint8_t token_version_ = kTokenVersion;
   bool accepts_legacy_return_tokens_ = true;
   std::optional<MonotonicTime> legacy_deadline_;
   Status probe_status_ = {200, "OK"};

@@ -67,7 +67,8 @@ std::optional<Decision> ProxiedMessage::validate_message() {
   if (frame_type_ == FrameType::kUnframed) {
     return answer_message(Outcome::kMalformed, {400, "Missing Content-Length"});
   }
-  if (message_.method == "ACK" && get_to_tag(message_) == transaction_hash_) {
+  // In an anonymous call, the tag has a suffix.
+  if (message_.method == "ACK" && get_to_tag(message_).starts_with(transaction_hash_)) {
     return Decision{Outcome::kLocal};
   }
   if (message_.is_request()) {
@@ -183,13 +184,19 @@ std::string_view get_transport_parameter(Transport transport) {
   return transport == Transport::kTcp ? ";transport=tcp" : "";
 }
 
+Bytes answer_forwarded_request(const Message& request, Status status,
+                               std::string_view header_lines) {
+  if (!is_answerable(request)) return {};
+  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()),
+                       header_lines);
+}
+
 Bytes answer_undelivered_request(const Message& forwarded_request, Status status,
                                  std::string_view header_lines) {
   if (!is_answerable(forwarded_request)) return {};
   Message request = forwarded_request;
   request.headers.erase(request.find_header(HeaderType::kVia));
-  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()),
-                       header_lines);
+  return answer_forwarded_request(request, status, header_lines);
 }
 
 }  // namespace sigedge::sip

@@ -21,6 +21,11 @@ void RouteSet::remove_first_entries(std::size_t entry_count) {
   has_changed_entries_ = has_changed_entries_ || entry_count > 0;
 }
 
+void RouteSet::append_entries(std::string_view list) {
+  has_changed_entries_ = has_changed_entries_ || !list.empty();
+  while (!list.empty()) entries_.push_back(consume_element(list));
+}
+
 bool RouteSet::restore_target() {
   if (entries_.empty() || !set_target(std::string(parse_name_address(entries_.back()).uri))) {
     return false;

@@ -25,6 +25,8 @@ class RouteSet {
   // Returns nothing if there is no such entry, or if it has no SIP URI.
   [[nodiscard]] std::optional<Uri> get_entry(std::size_t index) const;
   void remove_first_entries(std::size_t entry_count);
+  // The comma-separated `list` must remain valid until apply_changes().
+  void append_entries(std::string_view list);
 
   // For a request whose target is this proxy's Record-Route URI: the previous hop was a strict
   // router, and has moved the real target to the last entry. Returns false if that is no URI.

@@ -21,11 +21,11 @@ constexpr std::size_t kListTagSize = 12;
 // as one of version 1. A gateway of that version reduces the index modulo its worker count.
 constexpr std::uint8_t kHasListTagFlag = 0x80;
 
-// A private token is a salt, and the sealed endpoint and Contact URI. Zero bytes pad the URI to a
-// multiple of the block size, because its length could identify the phone.
+// A private token is a salt, and the sealed endpoint and text fields. LF separates those, and zero
+// bytes pad them to a multiple of the block size, because their length could identify the phone.
 constexpr std::size_t kSaltSize = 16;
 constexpr std::size_t kMinPrivateTokenSize = kSaltSize + EndpointId::kSize + kAeadTagSize;
-constexpr std::size_t kContactBlockSize = 96;
+constexpr std::size_t kTextBlockSize = 96;
 
 // The first byte of the authenticated data, which separates the uses of the key.
 constexpr ByteArray<1> kEndpointDomain = {1};
@@ -97,11 +97,27 @@ AeadKey derive_private_token_key(const KeyRing& key_ring, KeyId key_id, ByteView
                              salt);
 }
 
-Bytes encode_private_content(const EndpointId& endpoint, std::string_view contact_uri) {
-  const std::size_t block_count = (contact_uri.size() + kContactBlockSize - 1) / kContactBlockSize;
-  Bytes plaintext(EndpointId::kSize + block_count * kContactBlockSize);
-  std::ranges::copy(contact_uri, std::ranges::copy(endpoint.bytes, plaintext.begin()).out);
+Bytes encode_private_content(const TokenContent& content) {
+  std::string text = content.contact_uri;
+  if (!content.call_id.empty()) {
+    append_parts(text, {"\n", content.call_id, "\n", content.routes, "\n", content.vias});
+  }
+  const std::size_t block_count = (text.size() + kTextBlockSize - 1) / kTextBlockSize;
+  Bytes plaintext(EndpointId::kSize + block_count * kTextBlockSize);
+  std::ranges::copy(text, std::ranges::copy(content.endpoint.bytes, plaintext.begin()).out);
   return plaintext;
+}
+
+TokenContent decode_private_content(ByteView plaintext) {
+  TokenContent content{EndpointId{copy_prefix<EndpointId::kSize>(plaintext)}, true};
+  std::string_view text = to_string_view(plaintext).substr(EndpointId::kSize);
+  text = text.substr(0, text.find_last_not_of('\0') + 1);
+  for (std::string* field :
+       {&content.contact_uri, &content.call_id, &content.routes, &content.vias}) {
+    *field = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(field->size() + 1, text.size()));
+  }
+  return content;
 }
 
 Digest hash_dialog(const DialogReference& dialog) {
@@ -116,12 +132,9 @@ std::optional<TokenContent> open_private_token(const KeyRing& key_ring, std::str
   const ByteView sealed = to_byte_view(*decoded).subspan(kSaltSize);
   Bytes plaintext(sealed.size() - kAeadTagSize);
   for (const KeyId key_id : key_ring.get_key_ids()) {
-    if (!open_aead(derive_private_token_key(key_ring, key_id, salt), 0, {}, sealed, plaintext)) {
-      continue;
+    if (open_aead(derive_private_token_key(key_ring, key_id, salt), 0, {}, sealed, plaintext)) {
+      return decode_private_content(plaintext);
     }
-    const std::string_view uri = to_string_view(plaintext).substr(EndpointId::kSize);
-    return TokenContent{EndpointId{copy_prefix<EndpointId::kSize>(plaintext)}, true,
-                        std::string(uri.substr(0, uri.find('\0')))};
   }
   return std::nullopt;
 }
@@ -196,9 +209,9 @@ std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpo
                                                            {kEndpointDomain, endpoint.bytes}));
 }
 
-std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                               const DialogReference& dialog, std::string_view contact_uri) {
-  const Bytes plaintext = encode_private_content(endpoint, contact_uri);
+std::string make_private_token(const KeyRing& key_ring, const TokenContent& content,
+                               const DialogReference& dialog) {
+  const Bytes plaintext = encode_private_content(content);
   // The salt is a MAC of the plaintext: a retransmission gets the same token, and no derived key
   // seals two different plaintexts.
   const auto salt = copy_prefix<kSaltSize>(
@@ -224,7 +237,7 @@ std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_vi
 bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
                         const TokenContent& content, const DialogReference& dialog) {
   const std::string salt = decode_base64url(token).value_or("").substr(0, kSaltSize);
-  const Bytes plaintext = encode_private_content(content.endpoint, content.contact_uri);
+  const Bytes plaintext = encode_private_content(content);
   const auto has_salt = [&](const Digest& dialog_hash) {
     return key_ring.verify_tag(KeyPurpose::kSipToken, {kSaltDomain, dialog_hash, plaintext},
                                to_byte_view(salt));

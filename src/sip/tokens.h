@@ -15,23 +15,34 @@
 
 namespace sigedge::sip {
 
-// A gateway of version 1 cannot read private tokens, and neither writes nor verifies list tags.
-inline constexpr std::uint8_t kTokenVersion = 2;
+// A gateway of an earlier version cannot read private tokens, and ignores list tags.
+inline constexpr std::uint8_t kPrivateTokenVersion = 2;
+// A gateway of an earlier version restores nothing but a Contact from a private token.
+inline constexpr std::uint8_t kCallAliasVersion = 3;
+inline constexpr std::uint8_t kTokenVersion = kCallAliasVersion;
 
 std::string encode_base64url(ByteView bytes);
-
-// An endpoint token selects the phone for a message from the core. It is the same in all calls.
-std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint);
-// A private token does the same for an anonymous call. It is encrypted, and the tokens of two
-// dialogs cannot be linked without the key.
-std::string make_private_token(const KeyRing& key_ring, const EndpointId& endpoint,
-                               const DialogReference& dialog, std::string_view contact_uri = {});
 
 struct TokenContent {
   EndpointId endpoint;
   bool is_private = false;
+  // What the gateway has removed from the phone's message. The last two are comma-separated lists.
   std::string contact_uri;
+  std::string call_id;
+  std::string routes;
+  std::string vias;
+
+  [[nodiscard]] bool has_same_call(const TokenContent& other) const {
+    return endpoint == other.endpoint && call_id == other.call_id;
+  }
 };
+
+// An endpoint token selects the phone for a message from the core. It is the same in all calls.
+std::string make_endpoint_token(const KeyRing& key_ring, const EndpointId& endpoint);
+// A private token does the same for an anonymous call. It is encrypted, and the tokens of two
+// dialogs cannot be linked without the key. `dialog` has the core's Call-ID.
+std::string make_private_token(const KeyRing& key_ring, const TokenContent& content,
+                               const DialogReference& dialog);
 
 // Accepts endpoint tokens and private tokens.
 std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token);

@@ -92,6 +92,23 @@ std::vector<Bytes> make_sip_messages() {
       messages.push_back(sip::make_response(sip::parse_message(text), {200, "OK"}, "2"));
     }
   }
+  const std::string anonymous_request =
+      sip::replace_once(sip::make_request({.headers = headers}), "alice@", "anonymous@");
+  const std::string invite_text = hops.route_gateway_uplink(anonymous_request);
+  const sip::Message invite = sip::parse_message(invite_text);
+  const std::string transfer = sip::make_request(
+      {.uri = std::string(sip::parse_name_address(invite.get_value(HeaderType::kContact)).uri),
+       .headers = fmt::format("Replaces: {};to-tag=1;from-tag=2\r\n"
+                              "r: <sip:b?Replaces=a%3Bto-tag%3D2.edge.YWJj>\r\n",
+                              invite.get_value(HeaderType::kCallId))});
+  for (const std::string& text :
+       {anonymous_request, invite_text, transfer, hops.route_gateway_downlink(transfer)}) {
+    messages.push_back(copy_text_bytes(text));
+    const sip::Message request = sip::parse_message(text);
+    const std::string route =
+        fmt::format("Record-Route: {}\r\n", request.get_value(HeaderType::kRecordRoute));
+    messages.push_back(sip::make_response(request, {200, "OK"}, "2", route));
+  }
   return messages;
 }
 

@@ -180,13 +180,13 @@ def test_callee_cannot_identify_an_anonymous_caller_by_a_token(network, start_ph
         token = re.search(r"edge=([\w-]+)", contact)[1]
         invite = caller.send_request("INVITE", callee.uri, [], "sip:anonymous@anonymous.invalid")
         received_invite = callee.receive_request(invite)
-        *_, gateway_route, agent_route = received_invite.get_elements("Record-Route")
+        gateway_route = received_invite.get_elements("Record-Route")[-1]
         callee.send_response(
             received_invite.replace_text(gateway_route.partition("@")[0], f"<sip:{token}"), 200
         )
         ack = caller.send_in_dialog("ACK", caller.receive_response(invite))
         assert callee.receive_message(ack, timeout_s=5).start_line.startswith("ACK ")
-    assert str(caller.agent.address) not in agent_route
+    assert str(caller.agent.address).encode() not in received_invite.data
 
 
 @pytest.mark.parametrize("host", ["127.0.0.2", "127.0.0.1"], ids=["unlisted", "listed"])

@@ -7,6 +7,8 @@ import re
 import pytest
 
 from harness.call_setup import run_core
+from harness.processes import SIGEDGE
+from harness.releases import RELEASED_SIGEDGE, require_release
 from harness.sip_dialog import (
     ANONYMOUS_ADDRESS, establish_call, get_contact_uri, run_scripted_phone,
 )
@@ -105,23 +107,38 @@ def test_callee_cannot_identify_or_link_anonymous_calls(start_phones, headers):
         caller_words |= find_long_words(text) - callee_words
 
 
-def test_callee_cannot_probe_a_suspect_with_the_identifiers_of_a_dialog(start_phones):
+@pytest.mark.parametrize("executable, is_restarted", [
+    (SIGEDGE, False),
+    (SIGEDGE, True),
+    pytest.param(RELEASED_SIGEDGE, False, marks=[pytest.mark.slow, require_release()]),
+], ids=["current", "restarted", "released"])
+def test_callee_cannot_probe_a_suspect_with_the_identifiers_of_a_dialog(
+    start_phones, executable, is_restarted
+):
     caller, callee = start_phones(2)
+    if executable != SIGEDGE:
+        caller.agent.command[0] = str(executable)
+        caller.agent.restart()
     _, public_dialog = establish_call(caller, callee)
+    take_received_text(callee)
     invite = caller.make_own_request("INVITE", callee.uri, sender=ANONYMOUS_ADDRESS)
     _, private_dialog = establish_call(caller, callee, invite)
+    received_text = take_received_text(callee)
+    if is_restarted:
+        caller.agent.restart()
 
     probe = dataclasses.replace(public_dialog, call_id=private_dialog.call_id).make_request("INFO")
     callee.send_message(probe)
     while not (received := caller.receive_message()).start_line.startswith("INFO "):
         pass
-    assert received.get_value("Call-ID") != private_dialog.call_id
+    assert received.get_value("Call-ID") != invite.get_value("Call-ID")
     caller.send_message(received.make_response(481))
     assert callee.receive_final_message(probe).status_code == 481
 
     probe = dataclasses.replace(private_dialog, call_id=public_dialog.call_id).make_request("INFO")
     assert callee.request_response(probe).status_code == 481
     callee.exchange_request(caller, private_dialog.make_request("BYE"))
+    assert not re.search(rf"({caller.address}|{caller.agent.address})\b", received_text)
 
 
 def test_privacy_of_a_dialog_survives_an_agent_restart(start_phones):

@@ -1,5 +1,6 @@
 """SIP messages for tests. It shares no code with the product's parser."""
 
+import base64
 import re
 import uuid
 from collections.abc import Sequence
@@ -58,6 +59,16 @@ class SipMessage:
     def get_value(self, name: str) -> str:
         (value,) = self.get_values(name)
         return value
+
+    def list_call_ids(self) -> set[str]:
+        """Return the Call-ID and, for an anonymous phone's dialog, the one that the core knows."""
+        suffixes = re.findall(rb"(?m)^(?:From|To):.*\.edge\.([\w-]+)", self.data)
+        aliases = (base64.urlsafe_b64decode(suffix + b"==").decode() for suffix in suffixes)
+        return {*self.get_values("Call-ID"), *aliases}
+
+    def is_anonymous_invite(self) -> bool:
+        sender = "".join(self.get_values("From")).lower()
+        return self.data.startswith(b"INVITE ") and "anonymous" in sender
 
     def make_response(
         self, status_code: int = 200, headers: Sequence[str] = (), body: bytes = b""

@@ -32,6 +32,7 @@ class SipSocket:
         # The response to a gateway's probes, which are never returned. None ignores them.
         self.probe_status: int | None = 200
         self._messages: collections.deque[tuple[SipMessage, Peer]] = collections.deque()
+        self._anonymous_call_ids: set[str] = set()
         self._connections: dict[Address, socket.socket] = {}
         self._stream_buffers: dict[Address, bytes] = collections.defaultdict(bytes)
         self.udp_socket = socket.socket(address.family, socket.SOCK_DGRAM)
@@ -97,12 +98,12 @@ class SipSocket:
             self.get_connection(address).sendall(message.data)
 
     def receive_message(self, like: SipMessage | None = None, timeout_s: float = 30) -> SipMessage:
-        """Return the next message; with `like`, the next one that has its Call-ID."""
+        """Return the next message; with `like`, the next one of its call."""
         deadline = time.monotonic() + timeout_s
         while True:
             while self._messages:
                 message, self.last_source = self._messages.popleft()
-                if like is None or message.get_values("Call-ID") == like.get_values("Call-ID"):
+                if like is None or self._match_call(message, like):
                     return message
             if (remaining_s := deadline - time.monotonic()) <= 0:
                 raise TimeoutError(f"{self.address} received no message in timeout_s={timeout_s}")
@@ -116,6 +117,15 @@ class SipSocket:
                 message.status_code is None or message.status_code >= 200
             ):
                 return message
+
+    def _match_call(self, message: SipMessage, like: SipMessage) -> bool:
+        call_ids = message.list_call_ids()
+        if not (like.is_anonymous_invite() and message.is_anonymous_invite()):
+            return call_ids == like.list_call_ids() or bool(call_ids & like.list_call_ids())
+        # The gateway has replaced the Call-ID, so it is the first new one.
+        is_new = call_ids.isdisjoint(self._anonymous_call_ids)
+        self._anonymous_call_ids |= call_ids
+        return is_new
 
     def _poll_sockets(self, timeout_s: float) -> None:
         addresses = {connection: address for address, connection in self._connections.items()}

@@ -120,7 +120,7 @@ TEST_F(CallIsolatorTest, CallThatIsRepeatedWithoutPrivacyIsPublic) {
 }
 
 TEST_F(CallIsolatorTest, AnonymousCallWorksWhileGatewayOfVersion1Runs) {
-  rules_.set_legacy_gateway_present(true);
+  rules_.set_token_version(1);
   EXPECT_EQ(receive_in_dialog("new", place_call("new", "Privacy: id\r\n")), Arrival::kUnchanged);
 }
 

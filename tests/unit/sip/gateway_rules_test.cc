@@ -278,9 +278,9 @@ TEST_F(GatewayRulesTest, AcceptsReturnTokenOfVersion1WhileItsTransactionCanLast)
   EXPECT_FALSE(send_uplink(replace_once(response, "bKcore", "bKcore;branch=b")).is_forwarded());
   EXPECT_TRUE(is_accepted_at(9min));
   EXPECT_FALSE(is_accepted_at(10min));
-  rules_.set_legacy_gateway_present(true);
+  rules_.set_token_version(1);
   EXPECT_TRUE(is_accepted_at(60min));
-  rules_.set_legacy_gateway_present(false);
+  rules_.set_token_version(kTokenVersion);
   EXPECT_TRUE(is_accepted_at(69min));
   EXPECT_FALSE(is_accepted_at(70min));
 }
@@ -288,7 +288,7 @@ TEST_F(GatewayRulesTest, AcceptsReturnTokenOfVersion1WhileItsTransactionCanLast)
 TEST_F(GatewayRulesTest, IssuesNoPrivateTokenWhileGatewayOfVersion1Runs) {
   const std::string request = make_request({.headers = "Privacy: id\r\n"});
   EXPECT_NE(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
-  rules_.set_legacy_gateway_present(true);
+  rules_.set_token_version(1);
   EXPECT_EQ(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
 }
 
@@ -428,7 +428,7 @@ TEST_F(GatewayRulesTest, AnonymousRequestDoesNotShowWhoseTokenIsInItsRoute) {
   const Bytes expected_ack = send_ack(make_endpoint_token(*key_ring_, alice_));
   EXPECT_THAT(expected_ack, Not(IsEmpty()));
   EXPECT_EQ(send_ack(make_endpoint_token(*key_ring_, bob_)), expected_ack);
-  EXPECT_EQ(send_ack(make_private_token(*key_ring_, bob_, {"earlier call"})), expected_ack);
+  EXPECT_EQ(send_ack(make_private_token(*key_ring_, {bob_}, {"earlier call"})), expected_ack);
 }
 
 TEST_F(GatewayRulesTest, AnonymousResponseDoesNotShowWhoseTokenIsInItsRecordRoute) {
@@ -442,7 +442,8 @@ TEST_F(GatewayRulesTest, AnonymousResponseDoesNotShowWhoseTokenIsInItsRecordRout
 
 TEST_F(GatewayRulesTest, BindingCannotSelectAnotherPhone) {
   const std::string uri =
-      "sip:a@h;edge=" + make_private_token(*key_ring_, bob_, {"1"}, "sip:bob@h");
+      "sip:a@h;edge=" +
+      make_private_token(*key_ring_, {.endpoint = bob_, .contact_uri = "sip:bob@h"}, {"1"});
   EXPECT_EQ(
       get_status_code(send_uplink(make_request(
           {.method = "REGISTER", .headers = "m: <" + replace_once(uri, ";e", ";%45") + ">\r\n"}))),
