@@ -125,12 +125,14 @@ void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, Delivery
 
 void GatewayWorker::handle_timeout(MonotonicTime now) {
   now_ = now;
+  overload_.start_batch(now);
   relay_.handle_timeout(now);
   if (next_tick_at_ <= now) handle_tick();
 }
 
 void GatewayWorker::finish_batch(MonotonicTime now) {
   now_ = now;
+  serve_queued_requests();
   send_ready_requests();
   drain_queue(
       queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
@@ -143,21 +145,13 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
-  const bool was_core_paused = overload_.should_pause_core_reads();
-  const bool were_trunks_paused = overload_.should_pause_trunk_reads();
-  overload_.finish_batch(now);
-  relay_.set_overload_level(overload_.get_level(), overload_.get_shed_percent());
-  if (overload_.should_pause_core_reads() != was_core_paused) {
-    output_.set_core_reads_paused(!was_core_paused);
-  }
-  if (overload_.should_pause_trunk_reads() != were_trunks_paused) {
-    output_.set_trunk_reads_paused(!were_trunks_paused);
-  }
+  overload_.finish_batch(now, core_requests_.has_backlog(now));
+  relay_.set_input_delayed(overload_.is_input_delayed());
+  relay_.set_overloaded(overload_.is_overloaded());
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
-  // Reading resumes only after a next batch, even if no trunk has more input.
-  if (overload_.should_pause_core_reads() || overload_.should_pause_trunk_reads()) return now_;
+  if (has_queued_requests()) return now_;
   return std::min(next_tick_at_, relay_.get_next_deadline());
 }
 
@@ -242,7 +236,7 @@ void GatewayWorker::handle_tick() {
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);
-  metrics_.overloaded_worker_count.set_value(overload_.get_level() != OverloadLevel::kNone);
+  metrics_.overloaded_worker_count.set_value(overload_.is_overloaded());
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }

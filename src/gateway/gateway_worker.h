@@ -10,10 +10,11 @@
 #include "gateway/connection_selector.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
+#include "gateway/overload_monitor.h"
 #include "gateway/relay.h"
 #include "gateway/worker_metrics.h"
 #include "gateway/worker_types.h"
-#include "protocol/gateway_admission.h"
+#include "protocol/admission_queue.h"
 #include "protocol/membership.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_transactions.h"
@@ -66,6 +67,7 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] bool has_trunk() const { return relay_.has_trunk(); }
+  [[nodiscard]] bool has_queued_requests() const { return !core_requests_.is_empty(); }
   [[nodiscard]] const CorePool& get_core_pool() const { return pool_; }
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -82,6 +84,12 @@ class GatewayWorker final : private RelayOutput,
     SocketAddress node;
     std::optional<sip::TransactionKey> transaction;  // Set for a request.
     ProxyId proxy_id{};  // Through which it can take a detour; 0 if it has taken one.
+  };
+
+  struct QueuedRequest {
+    sip::Peer source;
+    std::string text;
+    std::uint32_t copy_count = 1;  // Of those that are neither forwarded nor refused.
   };
 
   // gateway_worker_uplink.cc
@@ -104,13 +112,17 @@ class GatewayWorker final : private RelayOutput,
                                               const sip::Message& request,
                                               const sip::UplinkDecision& decision);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
-  void report_refusals(std::size_t count) override { overload_.count_refusals(count); }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 
+  // gateway_worker_admission.cc
+  void admit_core_request(const sip::Peer& source, const sip::Frame& frame);
+  void serve_queued_requests();
+  void forward_queued_request(QueuedRequest& request);
+  void refuse_core_request(const sip::Peer& source, const sip::Message& request);
+
   // gateway_worker_downlink.cc
-  // Returns whether the request has been refused for overload.
-  bool try_refuse_core_request(const sip::Peer& source, const sip::Frame& frame);
+  void route_core_frame(const sip::Peer& source, const sip::Frame& frame);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
   bool send_on_flow(sip::FlowMessage message) override;
   void submit_downlink(sip::FlowMessage message);
@@ -148,7 +160,9 @@ class GatewayWorker final : private RelayOutput,
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
   OverloadMonitor overload_;
-  GatewayAdmission admission_;
+  // It holds what a worker forwards in 5 s.
+  AdmissionQueue<QueuedRequest> core_requests_{
+      {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   WorkerActivity activity_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;

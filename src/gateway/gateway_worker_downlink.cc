@@ -3,21 +3,26 @@
 
 #include "base/check.h"
 #include "gateway/gateway_worker.h"
-#include "sip/request_priority.h"
 
 namespace sigedge::gateway {
+namespace {
+
+bool is_response(const sip::Frame& frame) { return frame.text.starts_with("SIP/"); }
+
+}  // namespace
 
 void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source,
                                       const sip::Frame& frame) {
   now_ = now;
-  const bool is_request = !frame.text.starts_with("SIP/");
-  // The core has given up a request that waited for this long a pause.
-  if (is_request && now - last_tick_at_ > timing::kSendTimeout) return;
   overload_.record_core_message(now, source, frame.text.size());
-  if (is_request && (is_overload_ack(frame.text) || try_refuse_core_request(source, frame))) return;
+  if (is_response(frame)) return route_core_frame(source, frame);
+  // The core has given up a request that waited for a longer pause.
+  if (now - last_tick_at_ <= timing::kSendTimeout) admit_core_request(source, frame);
+}
 
+void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& frame) {
   sip::DownlinkDecision decision = rules_.route_downlink(source, frame);
-  if (!decision.is_forwarded() && !is_request) {
+  if (!decision.is_forwarded() && is_response(frame)) {
     if (const auto response = probes_.parse_response(frame.text)) {
       // The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
       if (source.transport == Transport::kUdp) output_.share_probe_response(*response);
@@ -32,33 +37,11 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
     if (decision.status_code != 0) {
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
-    if (is_request && source.transport == Transport::kTcp) overload_.count_forwarded_request();
-    transactions_.send_message(now, endpoint, replace_timeout_ack(std::move(decision.message)));
+    transactions_.send_message(now_, endpoint, replace_timeout_ack(std::move(decision.message)));
   } else if (!decision.message.empty()) {
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
   }
-}
-
-// It precedes the verification of tokens, because the cost of a refusal limits the goodput.
-bool GatewayWorker::try_refuse_core_request(const sip::Peer& source, const sip::Frame& frame) {
-  if (overload_.get_level() < OverloadLevel::kMessages) return false;
-  // A proxy's refusal costs the gateway nothing, so the core's requests may wait longer.
-  constexpr int kDelayDivisor = 20;
-  const sip::Message request = sip::parse_message(frame.text);
-  const MessagePriority priority = sip::get_message_priority(request);
-  // A refused probe would move this gateway's whole load to the others.
-  if (priority == MessagePriority::kNormal || request.method == "OPTIONS" ||
-      (!overload_.has_initial_backlog(now_) &&
-       admission_.admit_message(now_, overload_.get_core_delay(now_) / kDelayDivisor, priority,
-                                hash_identity(request.request_uri)))) {
-    return false;
-  }
-  overload_.count_refusals(1);
-  metrics_.refused_request_count.increment();
-  output_.send_to_core(sip::get_response_destination(source, request.top_via), 0,
-                       {.content = make_overload_response(request)});
-  return true;
 }
 
 void GatewayWorker::send_to_phone(const EndpointId& endpoint, Bytes message) {

@@ -30,6 +30,7 @@ sip::HostPort get_dialog_next_hop(const sip::Message& request,
 }  // namespace
 
 void GatewayWorker::deliver_message(const UplinkMessage& message) {
+  overload_.count_uplink_message();
   const EndpointId& endpoint = message.key.peer;
   if (revocations_ && revocations_->is_revoked(message.identity, message.flow_created_at,
                                                message.certificate_tag)) {

@@ -84,12 +84,15 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (find_relayed_frame(*decoded) != nullptr)
     return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
   std::visit(
-      Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
-                 [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
-                 [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
-                 [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
-                 [](const UnknownTrunkMessage& /*ignored*/) {},
-                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
+      Overloaded{
+          [&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
+          [&](const DelayProbe& probe) {
+            trunks_.send_reply(trunk_id, DelayProbe{probe.fragment_count, is_input_delayed_});
+          },
+          [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
+          [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+          [](const UnknownTrunkMessage& /*ignored*/) {},
+          [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
       *decoded);
 }
 
@@ -174,20 +177,15 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   if (!clock_.is_set()) return {};
   // With a standby, no takeover waits for the first timeout, which can exceed a mobile round trip.
   constexpr Duration kTimeoutWithoutEstimate = 500ms;
-  // Acknowledgements then wait in this worker's own queue, which retransmissions would lengthen.
-  constexpr Duration kTimeoutInOverload = 3 * timing::kMaxRetransmissionTimeout;
   RankedProxies ranked = locator_.rank_proxies(now, peer);
   const RttEstimator rtt = locator_.get_state(now, peer).rtt;
   const bool has_standby = trunks_.has_standby();
-  Duration min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms;
-  if (overload_level_ == OverloadLevel::kMessages) min_timeout = kTimeoutInOverload;
   return {.proxies = std::move(ranked.proxies),
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
-          .is_redundant = has_standby && overload_level_ < OverloadLevel::kSecondCopies &&
-                          !congestion_.is_congested(now),
+          .is_redundant = has_standby && !is_overloaded_ && !congestion_.is_congested(now),
           .silent_count = ranked.last_resort_count,
-          .min_timeout = min_timeout};
+          .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
 void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) {
@@ -272,15 +270,6 @@ GatewayStatus Relay::make_status() const {
     status.max_deadline = {};
   }
   return status;
-}
-
-void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
-  output_.report_refusals(probe.refused_count);
-  trunks_.send_reply(trunk_id,
-                     DelayProbe{.number = probe.number,
-                                .is_overloaded = overload_level_ == OverloadLevel::kMessages,
-                                .shed_percent = shed_percent_,
-                                .has_queue = overload_level_ != OverloadLevel::kNone});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

@@ -7,7 +7,6 @@
 #include "base/result.h"
 #include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
-#include "gateway/overload_monitor.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
 #include "messaging/expiring_map.h"
@@ -45,8 +44,6 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
-  // A proxy has refused fragments for this worker's overload.
-  virtual void report_refusals(std::size_t /*count*/) {}
 };
 
 struct RelayStatistics {
@@ -111,10 +108,9 @@ class Relay final : private SenderLink {
   void set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
-  void set_overload_level(OverloadLevel level, std::uint8_t shed_percent = 0) {
-    overload_level_ = level;
-    shed_percent_ = shed_percent;
-  }
+  // These two take the results of OverloadMonitor.
+  void set_input_delayed(bool is_delayed) { is_input_delayed_ = is_delayed; }
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // Stands for the endpoint alone if no proxy has named its identity recently.
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -143,7 +139,6 @@ class Relay final : private SenderLink {
 
   void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
-  void answer_probe(TrunkId trunk_id, const DelayProbe& probe);
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   // Requires find_relayed_frame(message).
   void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
@@ -176,8 +171,8 @@ class Relay final : private SenderLink {
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
   bool has_unreachable_node_ = false;
-  OverloadLevel overload_level_ = OverloadLevel::kNone;
-  std::uint8_t shed_percent_ = 0;
+  bool is_input_delayed_ = false;
+  bool is_overloaded_ = false;
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

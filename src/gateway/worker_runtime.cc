@@ -137,10 +137,6 @@ void WorkerRuntime::reset_connections(Duration min_stall_duration, const Error& 
   transport_.reset_connections(min_stall_duration, reason);
 }
 
-void WorkerRuntime::set_core_reads_paused(bool is_paused) { transport_.set_read_paused(is_paused); }
-
-void WorkerRuntime::set_trunk_reads_paused(bool is_paused) { trunks_.set_read_paused(is_paused); }
-
 void WorkerRuntime::share_probe_response(const ProbeResponse& response) {
   for (const auto& runtime : context_.workers) {
     if (runtime.get() == this) continue;
@@ -243,6 +239,7 @@ MonotonicTime WorkerRuntime::prepare_worker_call() {
 void WorkerRuntime::finish_batch() {
   worker_.finish_batch(net::read_monotonic_time());
   timer_.start_at(worker_.get_next_deadline());
+  if (worker_.has_queued_requests()) loop_.report_backlog();
 }
 
 void WorkerRuntime::handle_timeout() {

@@ -69,8 +69,6 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void send_response(const sip::ReturnPath& path, CoreMessage response) override;
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
-  void set_core_reads_paused(bool is_paused) override;
-  void set_trunk_reads_paused(bool is_paused) override;
   void share_probe_response(const ProbeResponse& response) override;
 
   void report_node_state(const SocketAddress& node, CoreNodeState state) override;

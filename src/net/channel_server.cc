@@ -101,10 +101,6 @@ std::string_view ChannelServer::get_alpn(ChannelId channel_id) const {
   return entry != state_->channels.end() ? entry->second.get_alpn() : std::string_view();
 }
 
-void ChannelServer::set_read_paused(bool is_paused) {
-  for (auto& [id, channel] : state_->channels) channel.set_read_paused(is_paused);
-}
-
 void ChannelServer::close_channel(ChannelId channel_id) {
   state_->channels.erase(channel_id);
   state_->opening_peers.erase(channel_id);

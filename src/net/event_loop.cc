@@ -297,6 +297,8 @@ bool EventLoop::run_until(const std::function<bool()>& condition, Duration timeo
 
 void EventLoop::set_batch_interval(Duration interval) { state_->batch_interval = interval; }
 
+void EventLoop::report_backlog() { state_->has_backlog = true; }
+
 void EventLoop::stop() {
   state_->is_stop_requested = true;
   state_->wake();
@@ -362,7 +364,7 @@ DescriptorWatcher::~DescriptorWatcher() {
   if (loop.is_iterating) state_->next_destroyed = std::exchange(loop.destroyed_watchers, state_);
 }
 
-void DescriptorWatcher::report_backlog() { state_->loop.state_->has_backlog = true; }
+void DescriptorWatcher::report_backlog() { state_->loop.report_backlog(); }
 
 void DescriptorWatcher::set_interest(IoEvents interest) {
   state_->interest = interest;

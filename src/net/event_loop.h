@@ -33,9 +33,11 @@ class EventLoop {
 
   // Trades latency for fewer wakeups, as interrupt coalescing does. When descriptor events arrive
   // less than two intervals apart, run() sleeps until `interval` after the start of an iteration,
-  // unless a callback has called DescriptorWatcher::report_backlog(). An idle or saturated loop
-  // never sleeps. The default is 0.
+  // unless a callback has called report_backlog(). An idle or saturated loop never sleeps. The
+  // default is 0.
   void set_batch_interval(Duration interval);
+  // A callback has left work, so the next batch starts at once.
+  void report_backlog();
 
   // Makes the current or next run() return after its iteration. Thread-safe.
   void stop();

@@ -57,7 +57,6 @@ class MessageChannel {
   // Queues a copy of `message`; all messages of one loop iteration share one write. Returns false
   // and queues nothing if the channel is not open or a limit in ChannelOptions would be exceeded.
   bool send_message(ByteView message);
-  void set_read_paused(bool is_paused);  // As in TcpStream.
 
   [[nodiscard]] bool is_open() const;
   // Returns the negotiated protocol in and after on_open, and an empty string before.
@@ -102,8 +101,6 @@ class ChannelServer {
   [[nodiscard]] std::string_view get_alpn(ChannelId channel_id) const;
   // Does not invoke on_close.
   void close_channel(ChannelId channel_id);
-  // As in TcpStream, for all current channels.
-  void set_read_paused(bool is_paused);
 
   [[nodiscard]] SocketAddress get_local_address() const;
 

@@ -79,11 +79,8 @@ struct TrunkBodyWriter {
     (*this)(detoured.relayed);
   }
   void operator()(const DelayProbe& probe) const {
-    writer.write_u32(probe.number);
-    writer.write_u8(probe.refused_count);
-    write_flag(writer, probe.is_overloaded);
-    writer.write_u8(probe.shed_percent);
-    write_flag(writer, probe.has_queue);
+    writer.write_u32(probe.fragment_count);
+    write_flag(writer, probe.is_delayed);
   }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
@@ -270,8 +267,7 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return report;
     }
     case DelayProbe::kType:
-      return DelayProbe{reader.read_u32(), reader.read_u8(), read_flag(reader), reader.read_u8(),
-                        read_flag(reader)};
+      return DelayProbe{reader.read_u32(), read_flag(reader)};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:

@@ -190,16 +190,12 @@ struct DetouredFrame {
   RelayedFrame relayed;
 };
 
-// Version 2. A gateway returns it at once, so that the proxy can measure the trunk's queue delay.
+// Version 2. A gateway returns it at once, so that the proxy knows what it has read.
 struct DelayProbe {
   static constexpr std::uint8_t kType = 0x1b;
 
-  std::uint32_t number = 0;
-  std::uint8_t refused_count = 0;  // Of the fragments since the previous probe.
-  // These three are set by the gateway.
-  bool is_overloaded = false;     // The proxy should keep the delay short.
-  std::uint8_t shed_percent = 0;  // Of new requests, to leave time for the core's.
-  bool has_queue = false;         // A standing one, as in a burst or an overload.
+  std::uint32_t fragment_count = 0;  // Of those that precede it on the trunk. It wraps around.
+  bool is_delayed = false;           // Set by a gateway whose input waits in its sockets.
 };
 
 // A message of a later version, which the receiver ignores.

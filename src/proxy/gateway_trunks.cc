@@ -1,7 +1,5 @@
 #include "proxy/gateway_trunks.h"
 
-#include <absl/hash/hash.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -12,20 +10,12 @@ namespace {
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
 
-// All fragments and copies of a message get the same result, and some messages always pass.
-bool is_shed(const MessageId& id, MessagePriority priority, std::uint64_t shed_percent) {
-  constexpr std::uint64_t kMaxShedPercent = 95;
-  constexpr std::uint64_t kFibonacciMultiplier = 0x9e3779b97f4a7c15;
-  if (priority == MessagePriority::kNewCall) shed_percent *= 2;
-  const std::uint64_t hash = (id.sender_instance + id.number) * kFibonacciMultiplier >> 32;
-  return hash % 100 < std::min(shed_percent, kMaxShedPercent);
-}
-
 }  // namespace
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
   set_own_status(own_status);
-  trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval});
+  trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval,
+                     UplinkScheduler(on_fragment_outcome_)});
   trunks_.back().writer.send_message(own_status_);
 }
 
@@ -39,8 +29,11 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   update_serving(now);
 }
 
-void GatewayTrunks::handle_probe_reply(TrunkId trunk_id, const DelayProbe& reply) {
-  if (Trunk* trunk = find_trunk(trunk_id)) trunk->delay_meter.handle_reply(reply);
+void GatewayTrunks::handle_probe_reply(MonotonicTime now, TrunkId trunk_id,
+                                       const DelayProbe& reply) {
+  if (Trunk* trunk = find_trunk(trunk_id)) {
+    trunk->scheduler.handle_probe_reply(now, trunk->writer, reply);
+  }
 }
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
@@ -67,6 +60,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
+    trunk.scheduler.drop_expired_fragments(now);
     const Duration silence = now - trunk.last_heard_at;
     // A gateway that has failed together with a core node must not become the detour to it.
     if (silence > timing::kMaxHeartbeatGap) {
@@ -77,10 +71,6 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
     } else if ((has_changed || trunk.next_heartbeat_at <= now) &&
                trunk.writer.send_message(own_status_)) {
       trunk.next_heartbeat_at = now + kTrunkHeartbeatInterval;
-      // A full queue may have dropped a probe, and an idle trunk must see the end of an overload.
-      if (trunk.delay_meter.awaits_reply() || trunk.delay_meter.is_gateway_overloaded()) {
-        trunk.writer.send_message(trunk.delay_meter.make_probe(now));
-      }
     }
   }
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
@@ -106,8 +96,8 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
                             : trunk->writer.send_message(message);
 }
 
-FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame relayed,
-                                            const FragmentFrame& fragment,
+FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flow_id,
+                                            RelayedFrame relayed, const FragmentFrame& fragment,
                                             const GatewayNameFrame* name) {
   relayed.is_named = name != nullptr;
   relayed.is_first_transmission = name != nullptr && !name->is_retransmission;
@@ -121,48 +111,18 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, RelayedFrame rela
   FragmentRelay result{.needs_offer = is_last_fragment &&
                                       (lacks_named_gateway || (choice && !choice->is_first_offer))};
   if (!is_serving_ || !choice || (lacks_named_gateway && name->diversion_quorum == 0)) {
-    result.drop_reason = DropReason::kNoGateway;
+    on_fragment_outcome_({flow_id, DropReason::kNoGateway});
     return result;
   }
-
-  Trunk& trunk = *find_trunk(choice->trunk_id);
-  TrunkDelayMeter& meter = trunk.delay_meter;
-  if (choice->is_recent && meter.count_fragment()) {
-    trunk.writer.send_message(meter.make_probe(now));
-  }
-  result.has_backlog = meter.is_gateway_overloaded() || trunk.writer.has_backlog();
-  const auto priority = relayed.is_named ? std::optional(name->priority) : std::nullopt;
-  const bool is_new_request = priority > MessagePriority::kNormal;
-  // A surge could otherwise queue more than P2 allows before the gateway reports an overload.
-  const bool would_be_late = is_new_request && meter.predict_delay(now) > timing::kMaxTakeoverDelay;
-  const bool is_excess =
-      meter.is_gateway_overloaded() &&
-      ((is_new_request && is_shed(fragment.message_id, *priority, meter.get_shed_percent())) ||
-       !admission_.admit_message(now, meter.get_delay(now), priority,
-                                 hash_identity(relayed.identity)));
-  if (would_be_late || is_excess) {
-    meter.count_refusal();
-    result.drop_reason = DropReason::kGatewayOverload;
-    result.needs_refusal = is_last_fragment && is_new_request;
-    return result;
-  }
-
-  const auto compute_hash = [&] {
-    return absl::HashOf(relayed.endpoint, fragment.message_id.sender_instance,
-                        fragment.message_id.number, fragment.index);
-  };
-  if (meter.has_standing_queue() && meter.is_fragment_queued(compute_hash())) return result;
 
   // A phone that names no gateway must first fail on the other side of a partition.
   const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
                                                  : choice->is_recent && is_minority();
-  const bool is_sent = needs_other_copy ? send_message(choice->trunk_id, DivertedFrame{relayed})
-                                        : send_message(choice->trunk_id, relayed);
-  if (is_sent) {
-    meter.record_sent_fragment(now, compute_hash);
-  } else {
-    result.drop_reason = DropReason::kOverload;
-  }
+  Trunk& trunk = *find_trunk(choice->trunk_id);
+  trunk.scheduler.submit_fragment(
+      now, trunk.writer, flow_id, needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
+      fragment, relayed.is_named ? std::optional(name->priority) : std::nullopt);
+  result.has_backlog = trunk.scheduler.has_backlog(now) || trunk.writer.has_backlog();
   return result;
 }
 

@@ -4,30 +4,28 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/drop_reason.h"
-#include "protocol/gateway_admission.h"
 #include "protocol/trunk_writer.h"
 #include "proxy/gateway_selector.h"
-#include "proxy/trunk_delay_meter.h"
+#include "proxy/uplink_scheduler.h"
 
 namespace sigedge::proxy {
 
 struct FragmentRelay {
-  std::optional<DropReason> drop_reason;
   bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer first.
-  bool needs_refusal = false;
   bool has_backlog = false;  // The gateway has fallen behind in reading its trunk.
 };
 
 // A worker's trunks: their heartbeats, and what is sent on which of them.
 class GatewayTrunks {
  public:
-  explicit GatewayTrunks(TrunkOutput& output) : output_(output) {}
+  // `on_fragment_outcome` is as in UplinkScheduler.
+  GatewayTrunks(TrunkOutput& output, FragmentCallback on_fragment_outcome)
+      : output_(output), on_fragment_outcome_(std::move(on_fragment_outcome)) {}
 
   // own_status.zone, here and in handle_tick(), must outlive this object.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
-  void handle_probe_reply(TrunkId trunk_id, const DelayProbe& reply);
+  void handle_probe_reply(MonotonicTime now, TrunkId trunk_id, const DelayProbe& reply);
   void remove_trunk(TrunkId trunk_id);
   void close_trunk(TrunkId trunk_id);
   void close_all_trunks();
@@ -43,7 +41,7 @@ class GatewayTrunks {
   // of the trunk's queue.
   bool send_message(TrunkId trunk_id, const TrunkMessage& message);
   // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
-  FragmentRelay relay_fragment(MonotonicTime now, RelayedFrame relayed,
+  FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                const FragmentFrame& fragment, const GatewayNameFrame* name);
   // These two pass on a fragment that a gateway has returned.
   void forward_frame(const RedirectedFrame& redirected);
@@ -72,8 +70,8 @@ class GatewayTrunks {
     TrunkWriter writer;
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
+    UplinkScheduler scheduler;
     std::vector<Detour> reported_detours;
-    TrunkDelayMeter delay_meter;
   };
 
   Trunk* find_trunk(TrunkId trunk_id);
@@ -88,9 +86,9 @@ class GatewayTrunks {
   void report_detours();
 
   TrunkOutput& output_;
+  FragmentCallback on_fragment_outcome_;
   std::vector<Trunk> trunks_;
   GatewaySelector selector_;
-  GatewayAdmission admission_;
   std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;

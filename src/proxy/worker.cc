@@ -35,7 +35,7 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       identity_limits_(options_),
       load_queue_(options_.max_pending_datagram_bytes),
       path_validator_(random),
-      trunks_(output),
+      trunks_(output, std::bind_front(&Worker::complete_fragment, this)),
       peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
       notices_(flows_, std::bind_front(&Worker::needs_notice, this)),
       hints_(output) {
@@ -90,7 +90,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
                  [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
                  [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-                 [&](const DelayProbe& reply) { trunks_.handle_probe_reply(trunk_id, reply); },
+                 [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
                  [&](const ProxyReport& report) {
                    peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
                  },

@@ -96,6 +96,7 @@ class Worker {
   void add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const;
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);
+  void complete_fragment(const FragmentOutcome& outcome);
   void relay_ack(const Flow& flow, const AckFrame& ack);
   [[nodiscard]] bool is_checked_path(const Flow& flow, const PhonePath& path) const;
   void relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed);

@@ -262,12 +262,7 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
   PlaintextBuffer buffer;
   RelayedFrame relayed = make_relayed_frame(flow, fragment, buffer);
   if (is_checked_path(flow, source)) relayed.phone_address = flow.path.address;
-  const FragmentRelay result = trunks_.relay_fragment(now_, relayed, fragment, name);
-  if (result.drop_reason) {
-    count_drop(*result.drop_reason);
-  } else {
-    ++statistics_.uplink_fragment_count;
-  }
+  const FragmentRelay result = trunks_.relay_fragment(now_, flow.id, relayed, fragment, name);
 
   FrameList reply;
   if (!trunks_.is_serving_endpoint(flow.endpoint)) {
@@ -278,9 +273,20 @@ FrameList Worker::relay_fragment(const Flow& flow, const PhonePath& source,
     // The phone then sends its only copy to its other proxy, which must not be a failed one.
     reply.emplace_back(BusyFrame{kFragmentBusyDuration});
   }
-  if (result.needs_refusal) reply.emplace_back(RefusalFrame{fragment.message_id.number});
   if (result.needs_offer) reply.emplace_back(trunks_.make_offer(flow.endpoint));
   return reply;
+}
+
+void Worker::complete_fragment(const FragmentOutcome& outcome) {
+  if (outcome.drop_reason) {
+    count_drop(*outcome.drop_reason);
+  } else {
+    ++statistics_.uplink_fragment_count;
+  }
+  const Flow* flow = outcome.refusal ? flows_.find_flow(outcome.flow_id) : nullptr;
+  if (flow != nullptr && flow->has_path && flow->epoch_number == epoch_number_) {
+    send_frames(*flow, flow->path, flow->window.get_highest(), {*outcome.refusal});
+  }
 }
 
 void Worker::relay_ack(const Flow& flow, const AckFrame& ack) {

@@ -72,10 +72,6 @@ void StreamConnection::reset_connection(const Error& reason) {
   if (is_open_) handle_close(reason);
 }
 
-void StreamConnection::set_read_paused(bool is_paused) {
-  if (is_open_) stream_->set_read_paused(is_paused);
-}
-
 Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
   if (unacknowledged_.empty()) return {};
   return now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);

@@ -62,8 +62,6 @@ class StreamConnection {
   void fail_unsent_messages() { fail_expired_messages(kNoDeadline); }
   // Discards unread input and unacknowledged output. Calls on_close if the connection was open.
   void reset_connection(const Error& reason);
-  // Lasts until the connection closes, and has no effect unless it is open.
-  void set_read_paused(bool is_paused);
   [[nodiscard]] bool is_open() const { return is_open_; }
   // Returns how long the connection has waited for any acknowledgement.
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;

@@ -132,10 +132,6 @@ void TransportLayer::reset_connections(Duration min_stall_duration, const Error&
   });
 }
 
-void TransportLayer::set_read_paused(bool is_paused) {
-  visit_connections([&](StreamConnection& connection) { connection.set_read_paused(is_paused); });
-}
-
 void TransportLayer::send_message(const sip::Peer& destination, OutgoingMessage message,
                                   std::size_t connection_hash) {
   DeliveryOutcome outcome = DeliveryOutcome::kQueueFull;

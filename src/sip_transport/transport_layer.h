@@ -46,9 +46,6 @@ class TransportLayer {
   void fail_unsent_messages(const SocketAddress& remote_address);
   void reset_connections(Duration min_stall_duration, const Error& reason);
 
-  // Applies to the TCP connections that are open now.
-  void set_read_paused(bool is_paused);
-
   // Uses TCP for a message that is too large for UDP, and opens a connection if there is none.
   // Messages with equal `connection_hash` use the same maintained connection while it is open.
   void send_message(const sip::Peer& destination, OutgoingMessage message,

@@ -64,8 +64,6 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
     }
     void fail_unsent_messages(const SocketAddress&) override {}
     void reset_connections(Duration, const Error&) override {}
-    void set_core_reads_paused(bool) override {}
-    void set_trunk_reads_paused(bool) override {}
     void share_probe_response(const ProbeResponse&) override {}
 
     GatewayWorkerTest& test;
@@ -121,7 +119,7 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
         Bytes encoding;
         ByteWriter writer(encoding);
         write_frame(writer, fragment);
-        proxy_.relay_fragment(now_, {endpoint_, "alice", encoding}, fragment, &name);
+        proxy_.relay_fragment(now_, {}, {endpoint_, "alice", encoding}, fragment, &name);
       }
       advance_time(1s);
     }
@@ -135,6 +133,15 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
     gateways_[gateway_index].worker.handle_core_frame(
         now_, {get_node_address(0), Transport::kTcp},
         {sip::FrameType::kMessage, make_test_request(method, to_parameters, route)});
+  }
+
+  // Gateway 0 never empties its connection from node 0.
+  void delay_core_input(Duration duration) {
+    const std::string large_response = "SIP/2.0 200 OK\r\n" + std::string(100'000, 'x');
+    for (const MonotonicTime end = now_ + duration; now_ < end; advance_time(10ms)) {
+      gateways_[0].worker.handle_core_frame(now_, {get_node_address(0), Transport::kTcp},
+                                            {sip::FrameType::kMessage, large_response});
+    }
   }
 
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override {
@@ -182,7 +189,7 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
   const EndpointId endpoint_ = make_endpoint_id("alice", {});
   MonotonicTime now_{1h};
   std::vector<std::function<void()>> tasks_;
-  proxy::GatewayTrunks proxy_{*this};
+  proxy::GatewayTrunks proxy_{*this, [](const proxy::FragmentOutcome&) {}};
   std::deque<Gateway> gateways_;
   std::uint64_t message_count_ = 0;
   std::uint64_t acknowledged_number_ = 0;
@@ -261,19 +268,37 @@ TEST_F(GatewayWorkerTest, ReportsNoUnsentRequestIfPreviousProcessMayHaveHadCopy)
   EXPECT_THAT(phone_input_, HasSubstr("Sigedge-Reason: no-core"));
 }
 
-TEST_F(GatewayWorkerTest, OverloadedWorkerRefusesNewCallAndAbsorbsItsAck) {
+TEST_F(GatewayWorkerTest, OverloadedWorkerRefusesEveryCopyOfNewCallAndAbsorbsItsAck) {
   start_gateways(1);
-  const std::string large_response = "SIP/2.0 200 OK\r\n" + std::string(100'000, 'x');
-  for (const MonotonicTime end = now_ + 4500ms; now_ < end; advance_time(10ms)) {
-    gateways_[0].worker.handle_core_frame(now_, {get_node_address(0), Transport::kTcp},
-                                          {sip::FrameType::kMessage, large_response});
-  }
+  delay_core_input(50ms);
   send_from_node(0, "BYE", ";tag=2");
   send_from_node(0, "INVITE");
+  send_from_node(0, "INVITE");
+  delay_core_input(5s);
   send_from_node(0, "ACK", ";tag=sigedge-overload");
   advance_time(50ms);
-  EXPECT_THAT(core_input_, ElementsAre("480 from gateway 0 at node 0"));
+  EXPECT_THAT(core_input_,
+              ElementsAre("480 from gateway 0 at node 0", "480 from gateway 0 at node 0"));
   EXPECT_THAT(phone_input_, testing::StartsWith("BYE "));
+}
+
+TEST_F(GatewayWorkerTest, NewCallWaitsForEndOfBurst) {
+  start_gateways(1);
+  delay_core_input(50ms);
+  send_from_node(0, "INVITE");
+  delay_core_input(4500ms);
+  EXPECT_THAT(phone_input_, IsEmpty());
+  advance_time(50ms);
+  EXPECT_THAT(phone_input_, testing::StartsWith("INVITE "));
+}
+
+TEST_F(GatewayWorkerTest, CancelDoesNotOvertakeQueuedInvite) {
+  start_gateways(1);
+  delay_core_input(50ms);
+  send_from_node(0, "INVITE");
+  send_from_node(0, "CANCEL");
+  delay_core_input(50ms);
+  EXPECT_THAT(phone_input_, testing::StartsWith("INVITE "));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-// A Relay and an OverloadMonitor in a burst, in virtual time. The fixture models the worker's event
-// loop and CPU time, a proxy's trunk queues and the core's TCP connections. The phones retransmit
-// with the real MessageSender.
+// A Relay, an OverloadMonitor and UplinkSchedulers in a burst, in virtual time. The fixture models
+// the worker's event loop and CPU time, the trunks' sockets and the queue of the core's requests.
+// The phones retransmit with the real MessageSender.
 
 #include <gtest/gtest.h>
 
@@ -10,13 +10,13 @@
 #include "gateway/overload_monitor.h"
 #include "gateway/relay.h"
 #include "protocol/limits.h"
+#include "proxy/uplink_scheduler.h"
 
 namespace sigedge::gateway {
 namespace {
 
 constexpr ProxyId kProxyId{1};
 constexpr std::size_t kTrunkCount = 4;
-constexpr std::size_t kCoreConnectionCount = 16;
 constexpr std::size_t kPhoneCount = 10'000;
 constexpr std::size_t kMessageSize = 800;
 constexpr std::size_t kReadSize = std::size_t{128} << 10;
@@ -51,6 +51,8 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     std::size_t queued_bytes = 0;
     MonotonicTime last_status_at;
     TrunkWriter writer{*this, 0};
+    proxy::UplinkScheduler scheduler{[](const proxy::FragmentOutcome&) {}};
+    std::vector<DelayProbe> probe_replies;
   };
   struct DownlinkFrame {
     MonotonicTime arrives_at;
@@ -67,9 +69,14 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
       ByteArray<kMaxPlaintextSize> buffer;
       ByteWriter writer(buffer);
       write_frame(writer, frame);
-      test.queue_trunk_message(
-          select_worker(get_shard(endpoint), kTrunkCount),
-          RelayedFrame{endpoint, to_string_view(endpoint.bytes), writer.get_written()});
+      Trunk& trunk = test.trunks_[select_worker(get_shard(endpoint), kTrunkCount)];
+      const RelayedFrame relayed{endpoint, to_string_view(endpoint.bytes), writer.get_written()};
+      if (const auto* fragment = std::get_if<FragmentFrame>(&frame)) {
+        trunk.scheduler.submit_fragment(test.now_, trunk.writer, {}, relayed, *fragment,
+                                        MessagePriority::kNewRequest);
+      } else {
+        trunk.writer.send_message(relayed, hash_identity(relayed.identity));
+      }
     }
     void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
     void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}
@@ -107,18 +114,17 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
 
   const EndpointId& select_endpoint() { return endpoints_[selection_count_++ % kPhoneCount]; }
 
-  void queue_trunk_message(TrunkId trunk_id, const TrunkMessage& message) {
-    const auto* relayed = std::get_if<RelayedFrame>(&message);
-    trunks_[trunk_id].writer.send_message(
-        message, relayed ? std::optional(hash_identity(relayed->identity)) : std::nullopt);
-  }
-
   void run_phones_and_proxy() {
     if (now_ >= next_heartbeat_at_) {
       next_heartbeat_at_ = now_ + kTrunkHeartbeatInterval;
       for (std::uint16_t index = 0; index < kTrunkCount; ++index) {
-        queue_trunk_message(
-            index, ProxyStatus{kProxyId, index, kTrunkCount, ClusterTime(now_.time_since_epoch())});
+        trunks_[index].writer.send_message(
+            ProxyStatus{kProxyId, index, kTrunkCount, ClusterTime(now_.time_since_epoch())});
+      }
+    }
+    for (Trunk& trunk : trunks_) {
+      for (const DelayProbe& reply : std::exchange(trunk.probe_replies, {})) {
+        trunk.scheduler.handle_probe_reply(now_, trunk.writer, reply);
       }
     }
     for (; !in_transit_.empty() && in_transit_.front().arrives_at <= now_;
@@ -146,16 +152,15 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
         relay_.handle_trunk_message(now_ += kTrunkCpuTime, id, message);
       }
     }
-    std::size_t readable_count =
-        monitor_.should_pause_core_reads() ? 0 : kCoreConnectionCount * kReadSize / kMessageSize;
-    for (; readable_count > 0 && core_backlog_ > 0; --readable_count, --core_backlog_) {
-      monitor_.count_forwarded_request();
+    monitor_.start_batch(now_);
+    for (; core_backlog_ > 0 && monitor_.try_admit_core_request(); --core_backlog_) {
       EXPECT_TRUE(relay_.send_message(now_ += kSipCpuTime, select_endpoint(), Bytes(kMessageSize)));
     }
     relay_.handle_timeout(now_);
     for (const MessageKey& key : std::exchange(unconfirmed_, {}))
       relay_.confirm_delivery(now_, key);
-    monitor_.finish_batch(now_);
+    monitor_.finish_batch(now_, core_backlog_ > 0);
+    relay_.set_input_delayed(monitor_.is_input_delayed());
     now_ = std::max(now_, earliest_end);
   }
 
@@ -163,6 +168,9 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     now_ += kTrunkCpuTime;
     const TrunkMessage message = decode_trunk_message(bytes).value();
     if (std::holds_alternative<GatewayStatus>(message)) trunks_[trunk_id].last_status_at = now_;
+    if (const auto* reply = std::get_if<DelayProbe>(&message)) {
+      trunks_[trunk_id].probe_replies.push_back(*reply);
+    }
     const auto* relayed = std::get_if<RelayedFrame>(&message);
     if (relayed == nullptr) return true;
     ByteReader reader(relayed->frame);
@@ -180,6 +188,7 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
   void close_trunk(TrunkId trunk_id) override { ADD_FAILURE() << "closed trunk " << trunk_id; }
   void deliver_message(const UplinkMessage& message) override {
     now_ += kSipCpuTime;
+    monitor_.count_uplink_message();
     ++delivered_counts_.uplink;
     unconfirmed_.push_back(message.key);
   }

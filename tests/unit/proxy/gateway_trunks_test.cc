@@ -34,7 +34,7 @@ class GatewayTrunksTest : public testing::Test, public TrunkOutput {
   }
 
   std::map<TrunkId, std::optional<std::uint32_t>> reported_counts_;
-  GatewayTrunks trunks_{*this};
+  GatewayTrunks trunks_{*this, [](const FragmentOutcome&) {}};
 };
 
 TEST_F(GatewayTrunksTest, SpreadsEndpointsOverAllWorkers) {
@@ -84,7 +84,6 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
   bool send_trunk_message(TrunkId trunk_id, ByteView bytes) override {
     const TrunkMessage message = decode_trunk_message(bytes).value();
     if (const auto* report = std::get_if<DetourReport>(&message)) detours_ = report->detours;
-    if (const auto* probe = std::get_if<DelayProbe>(&message)) latest_probe_ = *probe;
     if (find_relayed_frame(message) != nullptr) {
       fragment_trunk_id_ = trunk_id;
       is_diverted_ = std::holds_alternative<DivertedFrame>(message);
@@ -93,17 +92,15 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
 
-  FragmentRelay relay_fragment(std::optional<GatewayNameFrame> name, Duration time = {},
-                               std::string_view identity = "alice") {
+  FragmentRelay relay_fragment(std::optional<GatewayNameFrame> name) {
     fragment_trunk_id_.reset();
-    return trunks_.relay_fragment(MonotonicTime(1h + time), {endpoint_, identity},
+    return trunks_.relay_fragment(MonotonicTime(1h), {}, {endpoint_, "alice"},
                                   {.message_id = {1, ++message_count_}, .count = 1},
                                   name ? &*name : nullptr);
   }
 
-  [[nodiscard]] GatewayNameFrame make_name(std::uint8_t quorum,
-                                           MessagePriority priority = {}) const {
-    return {make_gateway_id(zones_[2] + 1), quorum, false, priority};
+  [[nodiscard]] GatewayNameFrame make_name(std::uint8_t quorum) const {
+    return {make_gateway_id(zones_[2] + 1), quorum};
   }
 
   const EndpointId endpoint_ = make_endpoint_id("alice", {});
@@ -113,8 +110,9 @@ class ZonedGatewayTrunksTest : public testing::Test, public TrunkOutput {
   std::optional<TrunkId> fragment_trunk_id_;
   bool is_diverted_ = false;
   std::vector<Detour> detours_;
-  DelayProbe latest_probe_;
-  GatewayTrunks trunks_{*this};
+  std::optional<DropReason> drop_reason_;
+  GatewayTrunks trunks_{
+      *this, [this](const FragmentOutcome& outcome) { drop_reason_ = outcome.drop_reason; }};
 };
 
 TEST_F(ZonedGatewayTrunksTest, OffersGatewayOutsideTheZonesOfBothRoutesFirst) {
@@ -132,7 +130,8 @@ TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
             trunks_.make_offer(endpoint_).gateway_ids[0]);
   relay_fragment(make_name(1));
   EXPECT_FALSE(is_diverted_);
-  EXPECT_EQ(relay_fragment(make_name(0)).drop_reason, DropReason::kNoGateway);
+  relay_fragment(make_name(0));
+  EXPECT_EQ(drop_reason_, DropReason::kNoGateway);
   EXPECT_FALSE(fragment_trunk_id_);
 }
 
@@ -160,86 +159,6 @@ TEST_F(ZonedGatewayTrunksTest, ReportsDetourOnlyThroughGatewayThatAnswersHeartbe
   EXPECT_EQ(detours_, (std::vector<Detour>{{make_gateway_id(3), kNode}}));
   trunks_.handle_tick(MonotonicTime(1s), {.worker_count = 1});
   EXPECT_TRUE(detours_.empty());
-}
-
-TEST_F(ZonedGatewayTrunksTest, RefusesByPriorityOnceGatewayReportsOverload) {
-  using enum MessagePriority;
-  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
-  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 60ms).drop_reason);
-
-  trunks_.handle_probe_reply(zones_[2], {.number = 1, .is_overloaded = true});
-  EXPECT_TRUE(relay_fragment(make_name(2, kNewCall), 60ms).needs_refusal);
-  EXPECT_FALSE(fragment_trunk_id_);
-  EXPECT_FALSE(relay_fragment(make_name(2, kNewRequest), 60ms).drop_reason);
-  EXPECT_TRUE(relay_fragment(make_name(2, kNewRequest), 200ms).needs_refusal);
-  EXPECT_FALSE(relay_fragment(make_name(2, kNormal), 200ms).drop_reason);
-
-  trunks_.handle_probe_reply(zones_[2], {.number = latest_probe_.number, .is_overloaded = true});
-  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 200ms).drop_reason);
-}
-
-TEST_F(ZonedGatewayTrunksTest, SuppressesRetransmissionOnlyWhileOriginalIsInStandingQueue) {
-  const auto try_retransmit_latest_fragment = [&] {
-    --message_count_;
-    EXPECT_FALSE(relay_fragment(make_name(2)).needs_refusal);
-    return fragment_trunk_id_.has_value();
-  };
-  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
-  EXPECT_TRUE(try_retransmit_latest_fragment());
-
-  trunks_.handle_probe_reply(zones_[2], {.number = 1, .has_queue = true});
-  relay_fragment(make_name(2));
-  for (int count = 0; count < 16; ++count) EXPECT_FALSE(try_retransmit_latest_fragment());
-
-  trunks_.handle_probe_reply(zones_[2], {.number = 2, .has_queue = true});
-  EXPECT_TRUE(try_retransmit_latest_fragment());
-}
-
-TEST_F(ZonedGatewayTrunksTest, RefusesNewRequestWhosePredictedDelayExceedsFiveSeconds) {
-  using enum MessagePriority;
-  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
-  trunks_.handle_probe_reply(zones_[2], {.number = 1, .has_queue = true});
-  for (int count = 0; count < 900; ++count) relay_fragment(make_name(2));
-
-  // The gateway has read 160 fragments in 1 s, and about 740 remain.
-  trunks_.handle_probe_reply(zones_[2], {.number = 11, .has_queue = true});
-  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 1s).drop_reason);
-  for (int count = 0; count < 100; ++count)
-    EXPECT_FALSE(relay_fragment(make_name(2), 1s).drop_reason);
-  EXPECT_TRUE(relay_fragment(make_name(2, kNewCall), 1s).needs_refusal);
-
-  trunks_.handle_probe_reply(zones_[2], {.number = latest_probe_.number, .has_queue = true});
-  EXPECT_FALSE(relay_fragment(make_name(2, kNewCall), 6s).drop_reason);
-}
-
-TEST_F(ZonedGatewayTrunksTest, RefusesHeavyIdentityBeforeOthers) {
-  for (int count = 0; count < 32; ++count) relay_fragment(make_name(2));
-  trunks_.handle_probe_reply(zones_[2], {.number = 1, .is_overloaded = true});
-  const auto count_refusals = [&](int identity_count) {
-    int count = 0;
-    for (int index = 0; index < 1000; ++index) {
-      const std::string identity = std::to_string(identity_count + index % identity_count);
-      if (relay_fragment(make_name(2, MessagePriority::kNewCall), 30ms, identity).needs_refusal) {
-        ++count;
-      }
-    }
-    return count;
-  };
-  EXPECT_EQ(count_refusals(1000), 0);
-  EXPECT_GE(count_refusals(1), 900);
-}
-
-TEST_F(ZonedGatewayTrunksTest, ShedsTwiceAsManyCallsAsOtherRequests) {
-  using enum MessagePriority;
-  trunks_.handle_probe_reply(zones_[2], {.is_overloaded = true, .shed_percent = 30});
-  for (const auto& [priority, expected_count] :
-       {std::pair(kNormal, 0), {kNewRequest, 300}, {kNewCall, 600}}) {
-    int count = 0;
-    for (int index = 0; index < 1000; ++index) {
-      if (relay_fragment(make_name(2, priority)).drop_reason) ++count;
-    }
-    EXPECT_NEAR(count, expected_count, 0.1 * expected_count);
-  }
 }
 
 }  // namespace
