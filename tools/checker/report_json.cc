@@ -85,6 +85,7 @@ Json make_time_series(const RunRecord& record) {
                   {"uplink_datagrams", bin.datagram_counts[Direction::kUplink]},
                   {"downlink_datagrams", bin.datagram_counts[Direction::kDownlink]},
                   {"fallback_streams", bin.fallback_stream_count},
+                  {"abandoned_fallback_streams", bin.abandoned_stream_count},
                   {"added_delay_ms", make_delay_object(bin.added_delay)},
                   {"refusal_delay_ms", make_delay_object(bin.refusal_delay)},
                   {"generator_lag_ms", make_delay_object(bin.generator_lag)},

@@ -40,6 +40,7 @@ void TimeBin::merge_from(const TimeBin& other) {
   established_count += other.established_count;
   refused_count += other.refused_count;
   fallback_stream_count += other.fallback_stream_count;
+  abandoned_stream_count += other.abandoned_stream_count;
   overflow_count += other.overflow_count;
   for (const Direction direction : kDirections) {
     datagram_counts[direction] += other.datagram_counts[direction];

@@ -111,8 +111,9 @@ struct TimeBin {
   std::uint64_t undelivered_count = 0;
   std::uint64_t established_count = 0;
   std::uint64_t refused_count = 0;
-  std::uint64_t fallback_stream_count = 0;  // TCP connections that phones opened for datagrams.
-  std::uint64_t overflow_count = 0;         // Datagrams that the generator's own sockets dropped.
+  std::uint64_t fallback_stream_count = 0;   // TCP connections that phones opened for datagrams.
+  std::uint64_t abandoned_stream_count = 0;  // Unanswered ones that the generator closed early.
+  std::uint64_t overflow_count = 0;          // Datagrams that the generator's own sockets dropped.
   PerDirection<std::uint64_t> datagram_counts;  // Sent by phones, and received by their NATs.
   Histogram added_delay;
   // Until the sender of an undelivered message was told that it had failed; 12 s if it was not.

@@ -1,22 +1,36 @@
 #include "load/fallback_streams.h"
 
+#include <unistd.h>
+
 #include "protocol/datagram_stream.h"
 #include "protocol/flow_id.h"
 
 namespace sigedge::load {
 
+FallbackStreams::FallbackStreams(LaneState& state, Callbacks callbacks)
+    : state_(state),
+      callbacks_(std::move(callbacks)),
+      max_attempt_count_(sysconf(_SC_OPEN_MAX) * 2 / 3 /
+                         state.scenario.generator.phone_thread_count) {}
+
 void FallbackStreams::send_datagram(const Transit& transit) {
+  const MonotonicTime now = net::read_monotonic_time();
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   const StreamKey key{get_random_bits(flow_id), transit.proxy_index};
   if (!streams_.contains(key)) {
+    if (attempts_.size() > max_attempt_count_) {
+      erase_stream(attempts_.front());
+      ++state_.record.get_nearest_bin(now - state_.origin).abandoned_stream_count;
+    }
     if (!state_.context.descriptors->try_acquire()) {
       return state_.record.add_invalid_reason(
           "the phones' TCP fallback used up the generator's file descriptors");
     }
     open_stream(key, flow_id, transit.phone_index);
+    ++state_.record.get_nearest_bin(now - state_.origin).fallback_stream_count;
   }
   Stream& stream = streams_[key];
-  stream.last_sent_at = net::read_monotonic_time();
+  stream.last_sent_at = now;
   FramedDatagramBuffer buffer;
   stream.connection->write(frame_datagram(transit.datagram, buffer));
 }
@@ -25,8 +39,9 @@ void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
                                   std::uint32_t phone_index) {
   Stream& stream = streams_[key];
   stream.phone_index = phone_index;
+  stream.attempt = attempts_.insert(attempts_.end(), key);
   const auto handle_data = [this, key, &stream](ByteView data) {
-    stream.has_received = true;
+    end_attempt(stream);
     return consume_framed_datagrams(
         data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });
   };
@@ -39,7 +54,6 @@ void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
   stream.connection->write(encode_preamble({ConnectionPurpose::kDatagramStream, flow_id}));
   stream.idle_timer.emplace(state_.loop, [this, key] { close_stream_if_idle(key); })
       .start_after(0s);
-  ++state_.record.get_nearest_bin(net::read_monotonic_time() - state_.origin).fallback_stream_count;
 }
 
 void FallbackStreams::close_stream_if_idle(StreamKey key) {
@@ -56,13 +70,18 @@ void FallbackStreams::close_stream_if_idle(StreamKey key) {
 }
 
 void FallbackStreams::handle_close(StreamKey key) {
-  if (const Stream& stream = streams_[key]; stream.has_received) {
+  if (const Stream& stream = streams_[key]; !stream.attempt) {
     callbacks_.on_loss(stream.phone_index);
   }
   erase_stream(key);
 }
 
+void FallbackStreams::end_attempt(Stream& stream) {
+  if (stream.attempt) attempts_.erase(*std::exchange(stream.attempt, std::nullopt));
+}
+
 void FallbackStreams::erase_stream(StreamKey key) {
+  end_attempt(streams_[key]);
   streams_.erase(key);
   state_.context.descriptors->release();
 }

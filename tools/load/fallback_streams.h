@@ -2,6 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <list>
+
 #include "load/delay_line.h"
 #include "load/lane_state.h"
 #include "net/tcp.h"
@@ -9,7 +11,9 @@
 namespace sigedge::load {
 
 // The TCP connections on which one thread's phones try or use the fallback transport. They open and
-// close as in a client::Session. The rules in net/event_loop.h apply.
+// close as in a client::Session, with one exception. An overload can cause more attempts than the
+// process has file descriptors. Each is still made, but the oldest that has no answer is closed
+// early. The rules in net/event_loop.h apply.
 class FallbackStreams {
  public:
   struct Callbacks {
@@ -20,31 +24,34 @@ class FallbackStreams {
   };
 
   // `state` must outlive the streams.
-  FallbackStreams(LaneState& state, Callbacks callbacks)
-      : state_(state), callbacks_(std::move(callbacks)) {}
+  FallbackStreams(LaneState& state, Callbacks callbacks);
 
   // Uses or opens the connection for the datagram's flow and proxy.
   void send_datagram(const Transit& transit);
 
  private:
+  // The random bits of the flow ID, and the proxy index.
+  using StreamKey = std::pair<std::uint64_t, std::uint16_t>;
+
   struct Stream {
     std::optional<net::TcpStream> connection;
     std::optional<net::Timer> idle_timer;
     MonotonicTime last_sent_at;
     std::uint32_t phone_index = 0;
-    bool has_received = false;
+    std::optional<std::list<StreamKey>::iterator> attempt;  // Until it has received data.
   };
-  // The random bits of the flow ID, and the proxy index.
-  using StreamKey = std::pair<std::uint64_t, std::uint16_t>;
 
   void open_stream(const StreamKey& key, const FlowId& flow_id, std::uint32_t phone_index);
   void close_stream_if_idle(StreamKey key);
   void handle_close(StreamKey key);
+  void end_attempt(Stream& stream);
   void erase_stream(StreamKey key);
 
   LaneState& state_;
   Callbacks callbacks_;
   absl::node_hash_map<StreamKey, Stream> streams_;
+  const std::size_t max_attempt_count_;
+  std::list<StreamKey> attempts_;  // Oldest first.
 };
 
 }  // namespace sigedge::load
