@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/quote.h"
 #include "cluster/exclusion.h"
 #include "protocol/flow_record.h"
 
@@ -65,8 +66,8 @@ Result<> issue_node_certificate(const CertificateArguments& arguments) {
   const std::optional<net::NodeRole> role = net::parse_node_role(name.substr(0, name.find(':')));
   if (!role) {
     return make_error(
-        "node is {:?}, expected ROLE:INDEX with role proxy, store, gateway, control or admin",
-        name);
+        "node is {}, expected ROLE:INDEX with role proxy, store, gateway, control or admin",
+        quote_text(name));
   }
   if (arguments.hosts.empty() &&
       (role == net::NodeRole::kProxy || role == net::NodeRole::kControl)) {

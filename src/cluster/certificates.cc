@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/phone_uri.h"
+#include "base/quote.h"
 #include "base/socket_address.h"
 #include "crypto/openssl_pointer.h"
 #include "net/file.h"
@@ -77,14 +78,16 @@ bool add_alternative_names(X509* certificate, const CertificateProfile& profile)
 
 Result<> validate_profile(const CertificateProfile& profile) {
   if (profile.common_name.empty() || profile.common_name.size() > kMaxCommonNameSize) {
-    return make_error("common name {:?} has {} bytes, expected 1 to {}", profile.common_name,
-                      profile.common_name.size(), kMaxCommonNameSize);
+    return make_error("common name {} has {} bytes, expected 1 to {}",
+                      quote_text(profile.common_name), profile.common_name.size(),
+                      kMaxCommonNameSize);
   }
   std::vector<std::string> names = profile.hosts;
   names.push_back(profile.uri);
   for (const std::string& name : names) {
     if (!std::ranges::all_of(name, [](char byte) { return byte > ' ' && byte <= '~'; })) {
-      return make_error("URI or host name is {:?}, expected printable ASCII without spaces", name);
+      return make_error("URI or host name is {}, expected printable ASCII without spaces",
+                        quote_text(name));
     }
   }
   return {};
@@ -260,7 +263,8 @@ Result<std::string> Authority::sign_revocation_list(const std::vector<std::strin
   for (const std::string& serial : serials) {
     const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> number(
         s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()));
-    if (!number) return make_openssl_error(fmt::format("parse serial number {:?}", serial));
+    if (!number)
+      return make_openssl_error(fmt::format("parse serial number {}", quote_text(serial)));
     X509_REVOKED* const entry = X509_REVOKED_new();
     SIGEDGE_CHECK(X509_REVOKED_set_serialNumber(entry, number.get()) &&
                   X509_REVOKED_set_revocationDate(entry, now.get()) &&

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/quote.h"
 #include "cluster/certificates.h"
 #include "net/file.h"
 #include "service/cpu_count.h"
@@ -26,7 +27,7 @@ Result<Override> parse_override(const std::string& text) {
   const std::size_t dot_index = text.find('.');
   const std::size_t equals_index = text.find('=');
   if (equals_index == std::string::npos || dot_index > equals_index) {
-    return make_error("override is {:?}, expected TARGET.KEY=VALUE", text);
+    return make_error("override is {}, expected TARGET.KEY=VALUE", quote_text(text));
   }
   return Override{text.substr(0, dot_index),
                   text.substr(dot_index + 1, equals_index - dot_index - 1),
@@ -45,7 +46,7 @@ void apply_overrides(const Plan& plan, const Node& node, Settings& settings) {
   apply_overrides(plan, node.name, settings);
 }
 
-std::string format_value(std::string_view text) { return fmt::format("{:?}", text); }
+std::string format_value(std::string_view text) { return quote_text(text); }
 std::string format_value(const SocketAddress& address) { return format_value(to_string(address)); }
 std::string format_value(Duration duration) { return fmt::to_string(duration / 1.0s); }
 
@@ -149,8 +150,8 @@ Result<> validate_overrides(const Plan& plan) {
     if (!entry) return entry.error();
     if (entry->target != kAgentTarget && !parse_role(entry->target) &&
         !plan.find_node(entry->target)) {
-      return make_error("override target is {:?}, expected a role, a planned node or agent",
-                        entry->target);
+      return make_error("override target is {}, expected a role, a planned node or agent",
+                        quote_text(entry->target));
     }
   }
   return {};

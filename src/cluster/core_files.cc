@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/quote.h"
 #include "crypto/system_random.h"
 #include "kamailio_scripts.h"
 #include "net/file.h"
@@ -68,8 +69,9 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
   }
   // On another host, the directory becomes /etc/kamailio, where the list is by default.
   if (plan.options.hosts.empty()) {
-    text += fmt::format("modparam(\"dispatcher\", \"list_file\", {:?})\n",
-                        (get_core_directory(plan, core_index) / kDispatcherListName).string());
+    text += fmt::format(
+        "modparam(\"dispatcher\", \"list_file\", {})\n",
+        quote_text((get_core_directory(plan, core_index) / kDispatcherListName).string()));
   }
   const std::vector<std::string> peer_addresses = list_peer_addresses(plan, address);
   text += fmt::format("#!subst \"!PEER_ADDRESSES!{}!g\"\n", fmt::join(peer_addresses, "|"));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/quote.h"
 #include "cluster/plan_file.h"
 #include "net/socket.h"
 #include "service/key_ring_file.h"
@@ -13,7 +14,7 @@ namespace sigedge::cluster {
 Result<Role> parse_role(std::string_view name) {
   const std::optional<Role> role = net::parse_node_role(name);
   if (!role || role == Role::kAdmin) {
-    return make_error("role is {:?}, expected proxy, store, gateway or control", name);
+    return make_error("role is {}, expected proxy, store, gateway or control", quote_text(name));
   }
   return *role;
 }
@@ -28,7 +29,8 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
   const std::vector<std::string> fields = absl::StrSplit(host_and_targets.first, '@');
   const StringPair name_and_address = absl::StrSplit(fields.front(), absl::MaxSplits('=', 1));
   Host host{.name = name_and_address.first};
-  if (host.name.empty()) return make_error("host is {:?}, expected NAME[=ADDRESS][/ROLES]", text);
+  if (host.name.empty())
+    return make_error("host is {}, expected NAME[=ADDRESS][/ROLES]", quote_text(text));
 
   const std::string address = name_and_address.second.empty() ? host.name : name_and_address.second;
   const auto known = std::ranges::find(known_hosts, fields.front(), &Host::name);
@@ -51,9 +53,9 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
     if (!ip || ip->is_wildcard() ||
         std::ranges::count(host.public_ips, ip->is_ipv4(), &IpAddress::is_ipv4) != 0) {
       return make_error(
-          "host {} has public address {:?}, expected at most one IPv4 and one IPv6 address, "
+          "host {} has public address {}, expected at most one IPv4 and one IPv6 address, "
           "without ports",
-          host.name, field);
+          host.name, quote_text(field));
     }
     host.public_ips.push_back(*ip);
   }
@@ -79,7 +81,7 @@ std::string Node::get_file_stem() const { return fmt::format("{}-{}", to_string(
 Result<const Node*> Plan::find_node(std::string_view name) const {
   const auto node = std::ranges::find(nodes, name, &Node::name);
   if (node == nodes.end()) {
-    return make_error("node is {:?}, expected the ROLE:INDEX of a node in {}", name,
+    return make_error("node is {}, expected the ROLE:INDEX of a node in {}", quote_text(name),
                       (directory / kPlanFileName).string());
   }
   return &*node;
@@ -91,7 +93,7 @@ Result<std::vector<const Node*>> Plan::find_host_nodes(std::string_view host_nam
     if (host_name.empty() || node.host_name == host_name) host_nodes.push_back(&node);
   }
   if (host_nodes.empty()) {
-    return make_error("host is {:?}, expected a host that has a node in {}", host_name,
+    return make_error("host is {}, expected a host that has a node in {}", quote_text(host_name),
                       (directory / kPlanFileName).string());
   }
   return host_nodes;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <set>
 
+#include "base/quote.h"
 #include "cluster/certificates.h"
 #include "cluster/config_edits.h"
 #include "cluster/core_files.h"
@@ -135,7 +136,7 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
                          const std::optional<Host>& host) {
   const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
   if (target != name && target != to_string(role)) {
-    return make_error("node is {:?}, expected a planned node or {}", target, name);
+    return make_error("node is {}, expected a planned node or {}", quote_text(target), name);
   }
   const Host* required_host =
       host ? &*std::ranges::find(plan.options.hosts, host->name, &Host::name) : nullptr;
@@ -277,7 +278,9 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
 Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host,
                            const std::function<void(const std::string&)>& report_differing_key) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
-  if (!role) return make_error("node is {:?}, expected a proxy, store, gateway or control", target);
+  if (!role)
+    return make_error("node is {}, expected a proxy, store, gateway or control",
+                      quote_text(target));
   auto node = plan.nodes.end();
   const Result<> updated = update_plan(plan, [&]() -> Result<> {
     if (Result<> merged = host ? merge_host(plan, *host) : Result<>(); !merged) return merged;

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/quote.h"
+
 namespace sigedge::control {
 namespace {
 
@@ -162,12 +164,11 @@ EtcdRequest make_member_remove_request(const std::string& member_id) {
 }
 
 Result<EtcdResponse> parse_etcd_response(std::string_view text) {
-  // etcd answers in plain text once its authentication is enabled. The debug format of fmt 9 aborts
-  // on some invalid UTF-8.
+  // etcd answers in plain text once its authentication is enabled.
   constexpr std::size_t kMaxQuotedSize = 200;
-  if (!text.starts_with('{'))
-    return make_error("etcd answered \"{}\"",
-                      absl::CHexEscape(std::string(text.substr(0, kMaxQuotedSize))));
+  if (!text.starts_with('{')) {
+    return make_error("etcd answered {}", quote_text(text.substr(0, kMaxQuotedSize)));
+  }
   try {
     json document = json::parse(text);
     if (document.contains("error")) {

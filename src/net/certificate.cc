@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/phone_uri.h"
+#include "base/quote.h"
 #include "crypto/openssl_pointer.h"
 
 namespace sigedge::net {
@@ -82,7 +83,7 @@ Result<std::string> parse_serial_number(std::string_view text) {
   std::erase(digits, ':');
   if (digits.empty() || digits.size() > kMaxDigitCount ||
       !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
-    return make_error("serial number is {:?}, expected 1 to {} hexadecimal digits", text,
+    return make_error("serial number is {}, expected 1 to {} hexadecimal digits", quote_text(text),
                       kMaxDigitCount);
   }
   return remove_leading_zeros(digits);

@@ -1,7 +1,6 @@
 #include "service/config_reader.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
@@ -10,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "base/quote.h"
 #include "net/file.h"
 #include "net/socket.h"
 
@@ -38,21 +38,20 @@ namespace {
 // The value of a key with this name never appears in an error.
 constexpr std::string_view kSecretKeyName = "secret";
 
-std::string escape_text(std::string_view text) {
+std::string abbreviate_text(std::string_view text) {
   constexpr std::size_t kMaxSize = 200;
-  return absl::Utf8SafeCEscape(std::string(text.substr(0, kMaxSize))) +
-         (text.size() > kMaxSize ? "..." : "");
+  return escape_text(text.substr(0, kMaxSize)) + (text.size() > kMaxSize ? "..." : "");
 }
 
 std::string join_key_path(const std::string& table_path, std::string_view key) {
-  return (table_path.empty() ? "" : table_path + ".") + escape_text(key);
+  return (table_path.empty() ? "" : table_path + ".") + abbreviate_text(key);
 }
 
 std::string describe_value(const ConfigEntry& entry) {
   const toml::node* const node = entry.node;
   if (node == nullptr) return "missing";
   if (entry.key_path.ends_with(kSecretKeyName)) return "invalid";
-  if (const auto* text = node->as_string()) return '"' + escape_text(text->get()) + '"';
+  if (const auto* text = node->as_string()) return '"' + abbreviate_text(text->get()) + '"';
   if (const auto* integer = node->as_integer()) return fmt::format("{}", integer->get());
   if (const auto* number = node->as_floating_point()) return fmt::format("{:#}", number->get());
   if (const auto* boolean = node->as_boolean()) return fmt::format("{}", boolean->get());

@@ -2,13 +2,14 @@
 
 import json
 import re
+import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.ports import Address
-from harness.processes import REPOSITORY_ROOT, run_sigedge
+from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_sigedge
 from harness.sip_socket import Peer, SipSocket
 
 ROLES = ["proxy", "store", "gateway", "agent"]
@@ -129,3 +130,23 @@ def test_probe_reports_the_response_or_the_failed_stage(cluster):
     for proxy in cluster.proxies:
         proxy.kill()
     assert "handshake" in run_sigedge(*command, "--timeout-s", 1, expected_status=1).stderr
+
+
+@pytest.mark.parametrize("arguments", [
+    "cluster plan --dir new --core 127.0.0.1:5060 --hosts =TEXT",
+    "cluster plan --dir new --core 127.0.0.1:5060 --hosts a=127.0.0.1/TEXT",
+    "cluster plan --dir new --core 127.0.0.1:5060 --hosts a=127.0.0.1 --set TEXT",
+    "cluster plan --dir new --core 127.0.0.1:5060 --hosts a=127.0.0.1 --set TEXT.key=1",
+    "cluster plan --dir new --core 127.0.0.1:5060 --hosts a=127.0.0.1 --service-name TEXT",
+    "cert node TEXT --authority credentials/node-ca --out new",
+    "flow revoke alice --serial TEXT --dir .",
+    "add TEXT --dir .",
+    "add proxy --host =TEXT --dir .",
+    "cluster exec TEXT --dir .",
+    "cluster export --dir . --out new --host TEXT",
+])
+def test_error_quotes_an_argument_that_is_invalid_utf8(config_paths, tmp_path, arguments):
+    text = b"a\n\xf0"
+    command = [SIGEDGE, *(word.replace(b"TEXT", text) for word in arguments.encode().split())]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, timeout=10)
+    assert result.returncode == 1 and b'a\\n\xf0"' in result.stderr, result

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/quote.h"
 #include "protocol/limits.h"
 #include "protocol/partition_map.h"
 
@@ -210,8 +211,8 @@ void check_window(const WindowExpectations& window, const std::vector<EventSumma
     if (event.interval.start < window.start || event.interval.start >= window.end) continue;
     for (const Direction direction : kDirections) {
       check_duration(record, "window.max_takeover_p999_ms",
-                     fmt::format("the {} takeover delay at {:?}", get_direction_name(direction),
-                                 event.description),
+                     fmt::format("the {} takeover delay at {}", get_direction_name(direction),
+                                 quote_text(event.description)),
                      samples.delays[direction].get_quantile(0.999), window.max_takeover_p999);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/quote.h"
 #include "load/interruption.h"
 #include "load/node_monitor.h"
 #include "load/run_phases.h"
@@ -71,15 +72,16 @@ Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& opt
   }
 
   std::string core_ips;
-  for (const SocketAddress& core : cores) core_ips += fmt::format("{:?},", to_string(core.ip));
+  for (const SocketAddress& core : cores)
+    core_ips += fmt::format("{},", quote_text(to_string(core.ip)));
   // All phones of a shard have one source address.
   std::vector<std::string> overrides = {"proxy.handshake.source_rate_per_s=1000000",
                                         "proxy.handshake.source_burst=1000000",
                                         fmt::format("gateway.core.additional_ips=[{}]", core_ips)};
   const std::size_t gateway_count = scenario.topology.node_counts[Role::kGateway];
   for (std::size_t index = 0; index < gateway_count; ++index) {
-    overrides.push_back(
-        fmt::format("gateway:{}.core.address={:?}", index, to_string(cores[index % cores.size()])));
+    overrides.push_back(fmt::format("gateway:{}.core.address={}", index,
+                                    quote_text(to_string(cores[index % cores.size()]))));
   }
   plan_options.overrides.insert(plan_options.overrides.begin(), overrides.begin(), overrides.end());
   const Result<cluster::Plan> plan = cluster::create_plan(plan_options, options.plan_directory);

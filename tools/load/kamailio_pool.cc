@@ -6,6 +6,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/quote.h"
 #include "cluster/core_files.h"
 #include "cluster/polling.h"
 #include "load/interruption.h"
@@ -124,8 +125,9 @@ Result<> KamailioPool::configure_node(std::size_t core_index) const {
   const Result<> appended =
       append_line(list_path, fmt::format("4 sip:{} 8", to_string(voicemail_.get_address())));
   if (!appended) return appended;
-  return append_line(directory / "node.cfg",
-                     fmt::format(R"(modparam("dispatcher", "list_file", {:?}))", list_path));
+  return append_line(
+      directory / "node.cfg",
+      fmt::format(R"(modparam("dispatcher", "list_file", {}))", quote_text(list_path)));
 }
 
 std::filesystem::path KamailioPool::get_log_path(std::size_t core_index) const {

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <future>
 
+#include "base/quote.h"
 #include "net/socket.h"
 
 namespace sigedge::load {
@@ -25,14 +26,15 @@ Result<> run_with_input(const std::string& command, std::string_view input) {
   if (pipe == nullptr) return make_error("cannot run {}: {}", command, net::describe_errno(errno));
   std::fwrite(input.data(), 1, input.size(), pipe);
   if (pclose(pipe) == 0) return {};
-  return make_error(
-      "{:?} failed; the scenario needs the packages iproute2, nftables and util-linux", command);
+  return make_error("{} failed; the scenario needs the packages iproute2, nftables and util-linux",
+                    quote_text(command));
 }
 
 Result<> write_kernel_setting(const std::string& path, const std::string& value) {
   std::ofstream file(path);
   if (file << value << std::flush) return {};
-  return make_error("cannot write {:?} to {}: {}", value, path, net::describe_errno(errno));
+  return make_error("cannot write {} to {}: {}", quote_text(value), path,
+                    net::describe_errno(errno));
 }
 
 Result<> enter_network_namespace() {
