@@ -5,10 +5,8 @@ be useless, and every other phone must still get calls.
 """
 
 import base64
-import contextlib
 import json
 import shutil
-import signal
 import struct
 
 import pytest
@@ -17,121 +15,14 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from harness.etcd import read_etcd_entry, run_etcdctl
-from harness.processes import SIGEDGE, run_command, run_sigedge
-from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.processes import run_command, run_sigedge
+from harness.theft_site import ALICE, MAP_KEY, KamailioSite, Site, assert_not_delivered
 from harness.waiting import wait_until
 
-MAP_KEY = "/sigedge/shared/partition-map"
-ALICE = "sip:alice@sigedge.test"
 
-
-class Site(contextlib.ExitStack):
-    """A cluster, a scripted core, and the registered `phones` that must keep getting calls."""
-
-    def __init__(self, cluster):
-        super().__init__()
-        self.cluster = cluster
-        gateway = Peer(cluster.gateways[0].address)
-        self.core = self.enter_context(SipSocket(cluster.core_address, gateway))
-        self.agents = [cluster.start_agent(f"sip:{user}@sigedge.test") for user in ("alice", "bob")]
-        self.phones = [self.open_phone(agent) for agent in self.agents]
-        self.bindings = {phone: register_phone(phone, self.core) for phone in self.phones}
-        self.stolen_nodes = []
-
-    def open_phone(self, agent):
-        address = agent.address._replace(port=agent.admin_address.port + 1)
-        return self.enter_context(SipSocket(address, Peer(agent.address)))
-
-    def list_own_nodes(self, *roles):
-        nodes = self.cluster.nodes.values()
-        return [node for node in nodes if node.role in roles and node not in self.stolen_nodes]
-
-    def copy_credentials(self, node, directory):
-        """Restart `node` on its own copy of the credentials, which no distribution changes."""
-        self.stolen_nodes.append(node)
-        shutil.copytree(self.cluster.credential_directory, directory, dirs_exist_ok=True)
-        text = node.config_path.read_text()
-        config_path = directory / "node.toml"
-        config_path.write_text(text.replace(str(self.cluster.credential_directory), str(directory)))
-        node.command = [*node.command[:-1], str(config_path)]
-        node.restart()
-
-    def distribute_files(self):
-        for node in self.list_own_nodes("store", "gateway", "proxy"):
-            reload_count = node.get_metric("sigedge_reloads_total")
-            node.send_signal(signal.SIGHUP)
-            wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
-            assert node.get_metric("sigedge_last_reload_successful")
-
-    def change_keys(self, *arguments):
-        path = self.cluster.credential_directory / "cluster-keys.toml"
-        run_sigedge("key", *arguments, "--file", path)
-        self.distribute_files()
-
-    def restart_etcd(self, is_rebuilt=False):
-        members = self.list_own_nodes("control")
-        for member in members if is_rebuilt else []:
-            member.kill()
-            shutil.rmtree(member.data_directory)
-        for member in members:
-            member.command = [SIGEDGE, "cluster", "exec", member, "--dir", self.cluster.directory]
-            member.restart(wait=not is_rebuilt)
-        wait_until(lambda: read_etcd_entry(self.cluster, MAP_KEY).value, "etcd has the map")
-
-    def rotate_node_authority(self, directory):
-        run_sigedge("cert", "authority", "New nodes", "--out", directory / "new-ca")
-        bundle_path = self.cluster.credential_directory / "node-ca.crt"
-        new_certificate = (directory / "new-ca.crt").read_text()
-        bundle_path.write_text(new_certificate + bundle_path.read_text())
-        shutil.copy(directory / "new-ca.key", bundle_path.with_suffix(".key"))
-        self.distribute_files()
-        self.restart_etcd()
-        self.cluster.run_admin_command("cert", "renew")
-        self.distribute_files()
-        bundle_path.write_text(new_certificate)
-        self.distribute_files()
-        self.restart_etcd()
-        for agent in self.agents:
-            agent.send_signal(signal.SIGHUP)
-
-    def call_phone(self, phone):
-        request = self.bindings[phone].make_request(self.core, "INVITE")
-        complete_transaction(self.core, phone, request)
-
-    def assert_phones_get_calls(self):
-        for phone in self.phones:
-            self.call_phone(phone)
-
-    def assert_cluster_serves(self):
-        self.cluster.wait_until_healthy()
-        self.assert_phones_get_calls()
-        self.cluster.start_agent().kill()
-
-    def assert_not_delivered(self, request, sender, receiver, peer=None):
-        sender.send_message(request, peer)
-        with pytest.raises(TimeoutError):
-            receiver.receive_message(like=request, timeout_s=3)
-
-    def assert_phone_is_out(self, phone):
-        self.assert_not_delivered(phone.make_request(), phone, self.core)
-        self.assert_not_delivered(self.bindings[phone].make_request(self.core), self.core, phone)
-
-    def use_alices_identity(self, config_path):
-        """Return a phone with the agent configuration `config_path`, once it has acted as ALICE."""
-        phone = self.open_phone(self.cluster.start_agent(config_path=config_path))
-        self.bindings[phone] = register_phone(phone, self.core)
-        request = complete_transaction(phone, self.core, phone.make_request())
-        assert request.get_value("P-Asserted-Identity") == f"<{ALICE}>"
-        self.call_phone(phone)
-        return phone
-
-    def assert_etcd_rejects(self, credential_name):
-        run_etcdctl(self.cluster, "get", "health")
-        result = run_etcdctl(
-            self.cluster, "get", "health", "--dial-timeout=1s", "--command-timeout=1s",
-            credential_name=credential_name, expected_status=None,
-        )
-        assert result.returncode != 0
+@pytest.fixture(params=[Site, KamailioSite])
+def open_site(request, ports):
+    return lambda cluster: request.param(cluster, ports)
 
 
 def read_probe_error(config_path):
@@ -163,11 +54,11 @@ def write_map(cluster, credential_name, encoded_map, version):
 
 
 @pytest.mark.slow
-def test_stolen_phone(cluster):
+def test_stolen_phone(open_site, cluster):
     certificate_path, key_path = cluster.issue_phone_credential(ALICE)
     config_path = cluster.write_agent_config(certificate_path, key_path)
     serial = run_command("openssl", "x509", "-noout", "-serial", "-in", certificate_path).stdout
-    with Site(cluster) as site:
+    with open_site(cluster) as site:
         stolen_phone = site.use_alices_identity(config_path)
         cluster.run_admin_command("flow", "revoke", ALICE, "--serial", serial.strip())
         site.assert_phone_is_out(stolen_phone)
@@ -176,12 +67,12 @@ def test_stolen_phone(cluster):
 
 
 @pytest.mark.slow
-def test_stolen_disks(cluster):
+def test_stolen_disks(open_site, cluster):
     def read_files(*directories):
         paths = [path for directory in directories for path in directory.rglob("*")]
         return b"".join(path.read_bytes() for path in paths if path.is_file())
 
-    with Site(cluster) as site:
+    with open_site(cluster) as site:
         cluster.run_admin_command("flow", "revoke", "sip:revoked-user@sigedge.test")
         records = cluster.run_admin_command("flow", "records", ALICE).stdout
         flow_id = bytes.fromhex(records.splitlines()[2].split()[0])
@@ -231,8 +122,8 @@ def test_restarted_nodes_reject_a_readdressed_map(start_cluster, ports, has_stor
 
 @pytest.mark.slow
 @pytest.mark.parametrize("locks_etcd", [False, True])
-def test_stolen_store(cluster, locks_etcd):
-    with Site(cluster) as site:
+def test_stolen_store(open_site, cluster, locks_etcd):
+    with open_site(cluster) as site:
         store = cluster.stores[2]
         for suffix in (".crt", ".key"):
             prefix = cluster.credential_directory / "store-2"
@@ -271,9 +162,9 @@ def test_stolen_store(cluster, locks_etcd):
 
 
 @pytest.mark.slow
-def test_stolen_etcd_member(start_cluster):
+def test_stolen_etcd_member(open_site, start_cluster):
     cluster = start_cluster(etcd_members=3)
-    with Site(cluster) as site:
+    with open_site(cluster) as site:
         member = cluster.nodes["control:2"]
         site.stolen_nodes.append(member)
         for command in ("user add root:password", "user grant-role root root", "auth enable"):
@@ -290,36 +181,30 @@ def test_stolen_etcd_member(start_cluster):
 
 
 @pytest.mark.slow
-def test_stolen_gateway(start_cluster, tmp_path):
-    cluster = start_cluster(gateways=2, keepalive_interval_s=3)
-    with Site(cluster) as site:
+def test_stolen_gateway(open_site, start_cluster, tmp_path):
+    cluster = start_cluster(gateways=2, distinct_ips=True, keepalive_interval_s=3)
+    with open_site(cluster) as site:
         gateway, phone = cluster.gateways[1], site.phones[0]
         site.copy_credentials(gateway, tmp_path)
         cluster.wait_until_healthy()
+        stolen_peer = site.core.default_peer._replace(address=gateway.address)
         stolen_binding = site.bindings[phone]
         request = stolen_binding.make_request(site.core)
-        site.core.send_message(request, Peer(gateway.address))
+        site.core.send_message(request, stolen_peer)
         phone.send_message(phone.receive_message(like=request).make_response())
 
         cluster.run_admin_command("exclude", gateway)
         wait_until(lambda: cluster.sum_metric("proxy", "sigedge_trunks") == 3, "its trunks close")
         request = stolen_binding.make_request(site.core)
-        site.assert_not_delivered(request, site.core, phone, Peer(gateway.address))
+        assert_not_delivered(request, site.core, phone, stolen_peer)
+        site.remove_gateway_from_core(gateway)
         site.assert_phones_get_calls()
         site.restart_etcd()
         site.change_keys("add")
         site.change_keys("activate", 2)
         site.change_keys("deprecate", 1)
         # The scripted phones send nothing: their agents renew the registrations.
-        stale_phones = {binding.contact_uri: phone for phone, binding in site.bindings.items()}
-        while stale_phones:
-            register = site.core.receive_message()
-            if not register.data.startswith(b"REGISTER "):
-                continue
-            site.core.send_message(register.make_response(), site.core.last_source)
-            if owner := stale_phones.pop(register.get_value("Contact").strip("<>"), None):
-                path = register.get_value("Path")
-                site.bindings[owner] = site.bindings[owner]._replace(path=path)
+        site.wait_for_new_registrations()
         site.change_keys("remove", 1)
 
         request = stolen_binding.make_request(site.core)
@@ -330,8 +215,8 @@ def test_stolen_gateway(start_cluster, tmp_path):
 
 
 @pytest.mark.slow
-def test_stolen_proxy(cluster, tmp_path):
-    with Site(cluster) as site:
+def test_stolen_proxy(open_site, cluster, tmp_path):
+    with open_site(cluster) as site:
         proxy = cluster.proxies[2]
         site.copy_credentials(proxy, tmp_path)
         # The proxy trusts another authority, and so grants a flow for any identity.
@@ -350,7 +235,7 @@ def test_stolen_proxy(cluster, tmp_path):
         cluster.run_admin_command("exclude", proxy)
         wait_until(lambda: not proxy.get_metric("sigedge_trunks"), "its trunk has closed")
         site.restart_etcd()
-        complete_transaction(false_phone, site.core, false_phone.make_request())
+        site.call_from_phone(false_phone)
 
         for arguments in (["add"], ["activate", 2], ["retire", 1]):
             site.change_keys(*arguments)
@@ -369,13 +254,13 @@ def test_stolen_proxy(cluster, tmp_path):
 
 
 @pytest.mark.slow
-def test_stolen_plan_directory(start_cluster):
+def test_stolen_plan_directory(open_site, start_cluster):
     old_cluster, new_cluster = start_cluster(proxies=1), start_cluster()
     credential_paths = old_cluster.issue_phone_credential(ALICE)
-    with Site(old_cluster) as site:
+    with open_site(old_cluster) as site:
         site.use_alices_identity(old_cluster.write_agent_config(*credential_paths))
 
-    with Site(new_cluster) as site:
+    with open_site(new_cluster) as site:
         assert "certificate" in read_probe_error(new_cluster.write_agent_config(*credential_paths))
         for suffix in (".crt", ".key"):
             source_path = old_cluster.credential_directory / f"admin{suffix}"

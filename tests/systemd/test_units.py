@@ -1,11 +1,13 @@
-"""docs/deployment.md under systemd. It alters the machine: run it with scripts/test-systemd."""
+"""docs/deployment.md and docs/kamailio.md under systemd.
+
+It alters the machine: run it with scripts/test-systemd.
+"""
 
 import json
 import os
 import re
 import socket
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -45,24 +47,26 @@ def copy_plan(host="edge0"):
     """)
 
 
-def answer_sip_requests():
-    with socket.socket(type=socket.SOCK_DGRAM) as core:
-        core.bind(("127.0.0.1", 5060))
-        while True:
-            request, source = core.recvfrom(65536)
-            core.sendto(re.sub(rb"^[^\r]*", b"SIP/2.0 200 OK", request), source)
+def install_core():
+    run_shell("""
+        cd edge/kamailio
+        install -g kamailio -m 640 core-0/* /etc/kamailio/
+        echo SHM_MEMORY=256 >>/etc/default/kamailio
+        install -D -m 644 core-0/systemd.conf /etc/systemd/system/kamailio.service.d/sigedge.conf
+        systemctl daemon-reload && systemctl restart kamailio
+    """)
 
 
 @pytest.fixture(scope="module", autouse=True)
 def deploy_cluster():
     os.umask(0o077)
-    threading.Thread(target=answer_sip_requests, daemon=True).start()
     run_shell("""
         dpkg --install sigedge_*.deb
         systemctl disable --now etcd
         sigedge cluster plan --dir edge --hosts edge0=127.0.0.1 --proxies 2 --gateways 1 \\
-            --core 127.0.0.1:5060 --core-transport udp
+            --core 127.0.0.1:5060
     """)
+    install_core()
     copy_plan()
     run_shell("chmod -R go= /etc/sigedge")  # As after scp with this umask.
     run_shell(f"systemctl enable --now --no-block {CONTROL_UNITS} {NODE_UNITS}")
@@ -77,6 +81,18 @@ def test_cluster_serves_with_full_socket_buffers():
     assert "socket buffers" not in str(read_healthy_status())
     assert run_shell("sysctl -n net.core.rmem_max").stdout == "67108864\n"
     run_shell(PROBE_COMMAND)
+
+
+def test_kamailio_escapes_a_malformed_message_in_the_journal():
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(
+            b"OPTIONS sip:core SIP/2.0\r\nVia: \x1b[2J\r\nforged line\r\n\r\n", ("127.0.0.1", 5060)
+        )
+    command = "journalctl --all --unit kamailio --output cat | grep --text 'forged line'"
+    wait_for_success(command)
+    for line in run_shell(command).stdout.splitlines():
+        assert "\x1b" not in line and not line.startswith("forged")
+    assert "FLAGS: AP" in run_shell("kamcmd dispatcher.reload; kamcmd dispatcher.list").stdout
 
 
 def test_revocation_survives_a_restart_without_etcd():
