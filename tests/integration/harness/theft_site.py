@@ -113,7 +113,7 @@ class Site(contextlib.ExitStack):
         members = self.list_own_nodes("control")
         for member in members if is_rebuilt else []:
             member.kill()
-            shutil.rmtree(member.data_directory)
+            shutil.rmtree(str(member.data_directory))
         for member in members:
             command = [SIGEDGE, "cluster", "exec", member, "--dir", self.cluster.directory]
             member.command = list(map(str, command))
