@@ -50,6 +50,7 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
   }
   if (message_number) request_repeater_.record_sent_message(now, *message_number, parsed);
   registration_renewer_.record_sent_message(now, parsed);
+  ringing_monitor_.record_sent_message(parsed);
   for (Bytes& response : request_filter_.record_sent_message(now, parsed)) {
     internal_messages_.push_back(std::move(response));
   }
@@ -117,12 +118,19 @@ void Session::handle_timeout(MonotonicTime now) {
   while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
     internal_messages_.push_back(*std::move(request));
   }
+  while (auto request = ringing_monitor_.take_due_request(now)) {
+    if (request->destination == sip::Side::kFlow) {
+      internal_messages_.push_back(std::move(request->content));
+    } else {
+      deliver_isolated_message(std::move(request->content));
+    }
+  }
 }
 
 MonotonicTime Session::get_next_deadline() const {
   MonotonicTime deadline =
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
-                request_repeater_.get_next_deadline()});
+                request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline()});
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -221,13 +229,18 @@ void Session::start_handshake(const HandshakeRequest& request) {
 }
 
 void Session::deliver_message(ByteView content) {
-  Bytes message = call_isolator_.isolate_message(content);
+  deliver_isolated_message(call_isolator_.isolate_message(content));
+}
+
+void Session::deliver_isolated_message(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   if (sip::RegistrationRenewer::is_renewal_response(parsed)) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
   counters_.requests = request_filter_.get_statistics();
-  if (is_delivered) application_events_.emplace_back(MessageReceived{std::move(message)});
+  if (is_delivered && ringing_monitor_.receive_message(now_, parsed)) {
+    application_events_.emplace_back(MessageReceived{std::move(message)});
+  }
   if (!response.empty()) internal_messages_.push_back(std::move(response));
 }
 

@@ -13,6 +13,7 @@
 #include "sip/request_filter.h"
 #include "sip/request_priority.h"
 #include "sip/request_repeater.h"
+#include "sip/ringing_monitor.h"
 
 namespace sigedge::client {
 
@@ -107,6 +108,7 @@ class Session final : private ClientOutput {
   void deliver_message(ByteView content) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
 
+  void deliver_isolated_message(Bytes message);
   void send_internal_messages();
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
@@ -128,6 +130,7 @@ class Session final : private ClientOutput {
   sip::RefusableRequests refusable_requests_;
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;
+  sip::RingingMonitor ringing_monitor_;
   sip::RegistrationRenewer registration_renewer_;
   // The messages of those three: unsent, and pending. The application gets no event for them.
   std::vector<Bytes> internal_messages_;

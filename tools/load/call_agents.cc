@@ -35,6 +35,10 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
     const sip::Message message = sip::parse_message(to_string_view(delivery.message));
     auto [is_delivered, response] = agent.filter.receive_message(now, message);
     if (!response.empty()) fleet_.send_untracked_message(agent.phone_index, std::move(response));
+    if (is_delivered && !agent.ringing_monitor.receive_message(now, message)) {
+      update_deadline(agent);
+      continue;
+    }
     delivery.is_absorbed =
         message.is_valid() &&
         !(is_delivered && agent.layer.receive_message(now, message, Transport::kTcp));
@@ -44,6 +48,13 @@ std::vector<CallAgents::Delivery> CallAgents::run_due_work(MonotonicTime now) {
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     Agent& agent = agents_[deadlines_.begin()->second];
     agent.layer.handle_timeout(now);
+    while (auto request = agent.ringing_monitor.take_due_request(now)) {
+      if (request->destination == sip::Side::kFlow) {
+        fleet_.send_untracked_message(agent.phone_index, std::move(request->content));
+      } else {
+        flow_deliveries_.push_back({agent.phone_index, std::move(request->content)});
+      }
+    }
     update_deadline(agent);
   }
   return std::exchange(peer_deliveries_, {});
@@ -56,7 +67,8 @@ MonotonicTime CallAgents::get_next_deadline() const {
 
 void CallAgents::update_deadline(Agent& agent) {
   deadlines_.erase({agent.deadline, agent.phone_index});
-  agent.deadline = agent.layer.get_next_deadline();
+  agent.deadline =
+      std::min(agent.layer.get_next_deadline(), agent.ringing_monitor.get_next_deadline());
   if (agent.deadline != kNoDeadline) deadlines_.emplace(agent.deadline, agent.phone_index);
 }
 
@@ -64,6 +76,7 @@ std::optional<std::uint64_t> CallAgents::Agent::send_on_flow(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
   const auto priority = refusable_requests.select_priority(owner.now_, parsed);
   if (!priority) return std::nullopt;
+  ringing_monitor.record_sent_message(parsed);
   for (Bytes& response : filter.record_sent_message(owner.now_, parsed)) {
     owner.fleet_.send_untracked_message(phone_index, std::move(response));
   }

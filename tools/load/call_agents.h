@@ -7,6 +7,7 @@
 #include "sip/agent_transactions.h"
 #include "sip/request_filter.h"
 #include "sip/request_priority.h"
+#include "sip/ringing_monitor.h"
 
 namespace sigedge::load {
 
@@ -41,6 +42,7 @@ class CallAgents {
     CallAgents& owner;
     const std::uint32_t phone_index;
     sip::RequestFilter filter;
+    sip::RingingMonitor ringing_monitor;
     sip::RefusableRequests refusable_requests;
     sip::AgentTransactions layer{*this};
     MonotonicTime deadline = kNoDeadline;

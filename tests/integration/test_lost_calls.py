@@ -1,0 +1,41 @@
+"""Calls that ring while a node of the configuration in deploy/kamailio fails."""
+
+import time
+
+import pytest
+
+from harness.kamailio_network import answer_call, start_call
+
+pytestmark = pytest.mark.slow
+
+# Two queries, 10 and 15 s after the INVITE.
+MAX_RINGING_S = 17
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["dead", "restarted"])
+def test_only_calls_of_the_failed_node_are_cancelled(network, start_phone, is_restarted):
+    caller, callee = start_phone(), start_phone()
+    invite, received_invite = start_call(caller, callee)
+    deadline = time.monotonic() + MAX_RINGING_S
+    (core_index,) = (
+        index
+        for index, core in enumerate(network.cores)
+        if f"<sip:{core.address};" in "".join(received_invite.get_values("Record-Route"))
+    )
+    time.sleep(2)  # A node compares the call's age with its uptime in whole seconds.
+    network.cores[core_index].stop()
+    if is_restarted:
+        network.cores[core_index] = network.start_core(core_index)
+    try:
+        later_call = start_call(callee, caller)
+        later_deadline = time.monotonic() + MAX_RINGING_S
+        cancel = callee.receive_request(invite.replace_text("INVITE", "CANCEL"))
+        assert time.monotonic() < deadline
+        assert cancel.get_values("Via")[0] == received_invite.get_values("Via")[0]
+
+        with pytest.raises(TimeoutError):
+            caller.receive_message(later_call[0], timeout_s=later_deadline - time.monotonic())
+        answer_call(callee, caller, *later_call)
+    finally:
+        if not is_restarted:
+            network.cores[core_index] = network.start_core(core_index)
