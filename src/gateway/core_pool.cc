@@ -13,9 +13,6 @@ namespace sigedge::gateway {
 namespace {
 
 constexpr Duration kRemovedNodeRetentionTime = 1h;
-// A node that returns first works off its backlog or fetches registrations. Kamailio's timers also
-// jump by the length of a hang up to 5 s after its end.
-constexpr Duration kNodeRecoveryTime = 7s;
 // A gateway ceases to be a detour to a dead node before any other finds that node unreachable.
 constexpr Duration kMaxDetourSilence = 750ms;
 static_assert(kCoreProbeInterval + kMaxDetourSilence < timing::kCoreStallTimeout);
@@ -194,7 +191,7 @@ void CorePool::update_states(MonotonicTime now) {
     if (!is_answering(state)) {
       node.has_failed |= is_answering(node.state);
     } else if (std::exchange(node.has_failed, false)) {
-      node.recovered_at = now + kNodeRecoveryTime;
+      node.recovered_at = now + timing::kCoreRecoveryTime;
     }
     if (std::exchange(node.state, state) != state) {
       output_.report_node_state(node.member.address, state);

@@ -35,6 +35,10 @@ inline constexpr Duration kDrainIdleTime = 2s;
 // Proxies avoid a gateway that has made no progress towards the core for this long, which allows
 // three TCP retransmissions.
 inline constexpr Duration kCoreStallTimeout = 1500ms;
+// A core node that returns gets no new requests for this long, while it works off its backlog or
+// fetches registrations. Kamailio's timers also jump by the length of a hang up to 5 s after its
+// end.
+inline constexpr Duration kCoreRecoveryTime = 7s;
 
 static_assert(kTrunkSilenceTimeout >= 3 * kTrunkHeartbeatInterval,
               "one late heartbeat must not close a trunk");

@@ -40,11 +40,20 @@ void GatewaySelector::remove_trunk(TrunkId trunk_id) {
   if (statuses_.erase(trunk_id) != 0) index_gateways();
 }
 
+void GatewaySelector::remove_expired_probations(MonotonicTime now) {
+  std::erase_if(probations_, [&](const auto& entry) { return entry.second <= now; });
+}
+
 std::optional<GatewayChoice> GatewaySelector::select_by_hash(const EndpointId& endpoint,
                                                              ClusterTime deadline) const {
   const Candidates candidates = list_candidates(endpoint, deadline);
   if (candidates.empty()) return std::nullopt;
-  return std::ranges::max_element(candidates, {}, &Candidate::weight)->make_choice();
+  const auto best = std::ranges::max_element(candidates, {}, [](const Candidate& candidate) {
+    return std::pair(!candidate.is_on_probation, candidate.weight);
+  });
+  GatewayChoice choice = best->make_choice();
+  choice.is_substitute = best != std::ranges::max_element(candidates, {}, &Candidate::weight);
+  return choice;
 }
 
 std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& endpoint,
@@ -129,8 +138,9 @@ GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& e
   Candidates candidates;
   std::pair best_rank(false, Duration::min());
   for (const Gateway& gateway : gateways_) {
-    const Candidate candidate = gateway.select_worker(endpoint);
+    Candidate candidate = gateway.select_worker(endpoint);
     if (candidate.trunk == nullptr) continue;
+    candidate.is_on_probation = probations_.contains(candidate.trunk->first);
     const GatewayStatus& status = candidate.trunk->second;
     // Among gateways that all joined too late for this message, the earliest is the best.
     const std::pair rank(deadline <= status.max_deadline,
@@ -153,8 +163,8 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
     }
   }
   std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
-    return std::tie(left.is_in_route_zone, right.weight) <
-           std::tie(right.is_in_route_zone, left.weight);
+    return std::tie(left.is_on_probation, left.is_in_route_zone, right.weight) <
+           std::tie(right.is_on_probation, right.is_in_route_zone, left.weight);
   });
 }
 

@@ -19,6 +19,7 @@ struct GatewayChoice {
   GatewayId gateway_id{};
   bool is_recent = false;  // It knows DivertedFrame and DelayProbe, unlike release 0.2.0.
   bool is_first_offer = true;
+  bool is_substitute = false;  // The endpoint's hash selects a gateway that is on probation.
 };
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
@@ -32,8 +33,12 @@ class GatewaySelector {
   // Until its next status, the gateway worker reaches no core node and no zone. Returns as above.
   bool mark_unresponsive(TrunkId trunk_id);
   void remove_trunk(TrunkId trunk_id);
+  // Until `ends_at`, the gateway worker gets only the fragments that name it or that no other
+  // gateway accepts, and it is offered last.
+  void start_probation(TrunkId trunk_id, MonotonicTime ends_at) { probations_[trunk_id] = ends_at; }
+  void remove_expired_probations(MonotonicTime now);
 
-  // For a fragment without a name. Proxies of releases 0.1.0 and 0.2.0 select the same gateway.
+  // For a fragment without a name. Proxies of releases 0.1.0 and 0.2.0 use the same hash.
   [[nodiscard]] std::optional<GatewayChoice> select_by_hash(const EndpointId& endpoint,
                                                             ClusterTime deadline) const;
   // Returns the named gateway, unless it is missing or another suits `deadline` better.
@@ -50,6 +55,7 @@ class GatewaySelector {
   [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint,
                                                           GatewayId gateway_id) const;
   [[nodiscard]] std::size_t get_trunk_count() const { return statuses_.size(); }
+  [[nodiscard]] bool has_status(TrunkId trunk_id) const { return statuses_.contains(trunk_id); }
   // Returns whether any gateway accepts `deadline`, and hears proxies of at least half of the
   // zones.
   [[nodiscard]] bool has_majority_gateway(ClusterTime deadline) const;
@@ -64,6 +70,7 @@ class GatewaySelector {
   struct Candidate {
     const LiveTrunk* trunk = nullptr;
     std::uint64_t weight = 0;
+    bool is_on_probation = false;
     bool is_in_route_zone = false;
 
     [[nodiscard]] GatewayChoice make_choice() const;
@@ -82,6 +89,7 @@ class GatewaySelector {
   void index_gateways();
 
   Placement placement_;
+  std::map<TrunkId, MonotonicTime> probations_;
   Statuses statuses_;
   // The rest is derived from `statuses_`.
   std::vector<Gateway> gateways_;

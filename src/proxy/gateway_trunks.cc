@@ -9,6 +9,9 @@ namespace {
 // How long after its first trunk a worker waits for the others. Serving earlier would send copies
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
+// After a partition, every proxy has the gateways of both sides within this time, and they all
+// select the same core nodes (journal/0430-end-of-a-partition.md).
+constexpr Duration kGatewayProbationTime = timing::kJoinPropagationTime + timing::kCoreRecoveryTime;
 
 }  // namespace
 
@@ -24,6 +27,9 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   Trunk* trunk = find_trunk(trunk_id);
   if (trunk == nullptr) return;
   trunk->last_heard_at = now;
+  if (!selector_.has_status(trunk_id) && is_returning_gateway(now, status)) {
+    selector_.start_probation(trunk_id, now + kGatewayProbationTime);
+  }
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
   report_live_trunk_count();
   update_serving(now);
@@ -76,6 +82,8 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
   if (std::exchange(needs_detour_report_, false)) report_detours();
   update_serving(now);
+  detect_partition(now);
+  selector_.remove_expired_probations(now);
 }
 
 void GatewayTrunks::set_route_planner(const std::shared_ptr<const RoutePlanner>& planner) {
@@ -115,9 +123,11 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
     return result;
   }
 
-  // A phone that names no gateway must first fail on the other side of a partition.
+  // A copy without a name must wait for another if other proxies may select a different gateway.
+  const bool is_choice_disputed =
+      choice->is_substitute || now < rejoined_at_ || is_minority(count_live_trunks());
   const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
-                                                 : choice->is_recent && is_minority();
+                                                 : choice->is_recent && is_choice_disputed;
   Trunk& trunk = *find_trunk(choice->trunk_id);
   trunk.scheduler.submit_fragment(
       now, trunk.writer, flow_id, needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
@@ -146,7 +156,7 @@ void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
 GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
   GatewayOfferFrame offer;
   if (is_serving_) offer = selector_.make_offer(endpoint, compute_new_deadline());
-  offer.is_minority = is_minority();
+  offer.is_minority = is_minority(count_live_trunks());
   return offer;
 }
 
@@ -170,9 +180,30 @@ ClusterTime GatewayTrunks::compute_new_deadline() const {
 }
 
 // Another side needs a gateway of its own.
-bool GatewayTrunks::is_minority() const {
-  return is_serving_ && !is_link_unreliable_ && count_live_trunks() < expected_count_ &&
+bool GatewayTrunks::is_minority(std::size_t trunk_count) const {
+  return is_serving_ && !is_link_unreliable_ && trunk_count < expected_count_ &&
          !selector_.has_majority_gateway(compute_new_deadline());
+}
+
+// A gateway that joins announces one deadline from which all proxies use it. After this worker's
+// own start or isolation, the other proxies are already using the gateway.
+bool GatewayTrunks::is_returning_gateway(MonotonicTime now, const GatewayStatus& status) const {
+  const bool is_joining =
+      compute_new_deadline() < status.min_deadline && status.min_deadline <= status.max_deadline;
+  return !is_joining && is_serving_ && count_live_trunks() < expected_count_ &&
+         now >= rejoined_at_ && !is_link_unreliable_;
+}
+
+// A silent trunk counts as missing, because the other side may close its trunks before this one.
+void GatewayTrunks::detect_partition(MonotonicTime now) {
+  const std::size_t responsive_count = std::ranges::count_if(trunks_, [&](const Trunk& trunk) {
+    return now - trunk.last_heard_at <= timing::kMaxHeartbeatGap;
+  });
+  if (!is_minority(responsive_count)) return;
+  rejoined_at_ = now + timing::kJoinPropagationTime;
+  if (!is_minority(count_live_trunks())) return;
+  for (const Trunk& trunk : trunks_)
+    selector_.start_probation(trunk.id, now + kGatewayProbationTime);
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

@@ -78,7 +78,10 @@ class GatewayTrunks {
   // Returns the deadline of a message that is submitted now.
   [[nodiscard]] ClusterTime compute_new_deadline() const;
   // Returns whether phones may reach another side of a partition, which can serve them better.
-  [[nodiscard]] bool is_minority() const;
+  [[nodiscard]] bool is_minority(std::size_t trunk_count) const;
+  // Returns whether a new trunk's gateway may have been serving the other side of a partition.
+  [[nodiscard]] bool is_returning_gateway(MonotonicTime now, const GatewayStatus& status) const;
+  void detect_partition(MonotonicTime now);
   void update_serving(MonotonicTime now);
   void set_own_status(const ProxyStatus& own_status);
   // Gateways compare the proxies' counts of live trunks, so a change must precede the next frame.
@@ -93,6 +96,8 @@ class GatewayTrunks {
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
+  // Until then, this worker may lack a gateway that the other side of a partition selects.
+  MonotonicTime rejoined_at_;
   bool is_serving_ = false;
   bool is_link_unreliable_ = false;
   bool needs_detour_report_ = false;
