@@ -1,5 +1,6 @@
 #include "proxy/load_queue.h"
 
+#include "protocol/datagram.h"
 #include "protocol/frames.h"
 #include "protocol/limits.h"
 #include "proxy/input_queue.h"
@@ -21,6 +22,16 @@ IdentityHash hash_flow_id(const FlowId& flow_id) {
   return hash_identity(to_string_view(flow_id.bytes));
 }
 
+// `held` will get a challenge or a resync, which answers `datagram` too. A reply to each would
+// multiply the work of exactly those loads that have waited longest.
+bool is_repeated_keepalive(const HeldDatagram& held, const HeldDatagram& datagram) {
+  const auto get_epoch = [](ByteView bytes) {
+    return decode_datagram_header(bytes).value_or(DatagramHeader{}).epoch;
+  };
+  return is_keepalive_size(datagram.bytes.size()) && held.source == datagram.source &&
+         get_epoch(held.bytes) == get_epoch(datagram.bytes);
+}
+
 }  // namespace
 
 // One source can be a carrier's NAT, so its share is large.
@@ -29,25 +40,23 @@ LoadQueue::LoadQueue(std::size_t max_held_bytes)
       message_queue_(kReadQueueLimits),
       keepalive_queue_(kReadQueueLimits) {}
 
-std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, const PhonePath& source,
-                                                   ByteView datagram) {
+std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, HeldDatagram datagram,
+                                                   bool is_new_flow) {
   const auto [entry, is_new] = loads_.try_emplace(flow_id);
   Load& load = entry->second;
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
-  // The held datagram will get a challenge or a resync, which answers this keepalive too. A reply
-  // to each would multiply the work of exactly those loads that have waited longest.
-  if (is_keepalive_size(datagram.size()) && !load.datagrams.empty() &&
-      load.datagrams.back().source == source) {
+  if (!load.datagrams.empty() && is_repeated_keepalive(load.datagrams.back(), datagram)) {
     return DropReason::kCoalesced;
   }
-  const IdentityHash source_hash = hash_source(source.address.ip);
-  if (!held_bytes_.try_acquire(source_hash, datagram.size() + kHeldDatagramOverhead)) {
+  const std::size_t size = datagram.bytes.size();
+  const IdentityHash source_hash = hash_source(datagram.source.address.ip);
+  if (!held_bytes_.try_acquire(source_hash, size + kHeldDatagramOverhead)) {
     if (is_new) loads_.erase(entry);
     return DropReason::kOverload;
   }
 
-  queue_read(flow_id, load, source_hash, datagram.size() > kMaxControlDatagramSize);
-  load.datagrams.push_back({source, copy_bytes(datagram)});
+  queue_read(flow_id, load, source_hash, is_new_flow || size > kMaxControlDatagramSize);
+  load.datagrams.push_back(std::move(datagram));
   return std::nullopt;
 }
 

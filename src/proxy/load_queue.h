@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fair_queue.h"
+#include "base/time.h"
 #include "protocol/drop_reason.h"
 #include "protocol/identifiers.h"
 #include "proxy/phone_path.h"
@@ -14,6 +15,7 @@
 namespace sigedge::proxy {
 
 struct HeldDatagram {
+  MonotonicTime received_at;
   PhonePath source;
   Bytes bytes;
 };
@@ -31,7 +33,7 @@ struct HeldInputs {
 };
 
 // Holds the datagrams of flows whose records are being read. It allows one read per flow and a
-// bounded number at a time, and serves flows with a message before flows with only a keepalive.
+// bounded number at a time, and serves flows with a message, and new ones, before the others.
 // The identity is in the record, so memory and reads are shared by source address.
 class LoadQueue {
  public:
@@ -39,11 +41,12 @@ class LoadQueue {
 
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
-                                                        const PhonePath& source, ByteView datagram);
+                                                        HeldDatagram datagram,
+                                                        bool is_new_flow = false);
   // An empty `frame` only requests the read. Drops a frame in excess of the limits.
   void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
-  // read. A flow without a message also needs fewer than `max_routine_count`.
+  // read. A flow without priority also needs fewer than `max_routine_count`.
   std::optional<FlowId> start_read(std::size_t max_read_count, std::size_t max_routine_count);
   HeldInputs finish_read(const FlowId& flow_id);
   // Counts the flows that are queued or being read.

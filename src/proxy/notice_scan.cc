@@ -6,12 +6,12 @@
 namespace sigedge::proxy {
 namespace {
 
-// The work that a notice causes arrives a round trip later, and mostly at other proxies. Survivors
-// share it evenly, so this worker's load stands for theirs. The rate doubles in about 300 ms.
-constexpr double kInitialNoticesPerSecond = 8000;
-constexpr double kMaxRateFactor = 8;
-constexpr double kRateIncrease = 1.125;
-constexpr double kRateDecrease = 0.85;
+// The first rate applies while no phone confirms in time.
+constexpr double kBaseNoticesPerSecond = 8000;
+constexpr double kMaxNoticesPerSecond = 64'000;
+// For each confirmation within kInitialBackoff. The rate thus rises until half of them are late.
+constexpr std::size_t kCreditsPerConfirmation = 2;
+constexpr std::size_t kMaxCreditCount = 2048;
 // Bounds a burst of notices, for which messages have to wait.
 constexpr Duration kMaxLag = 2ms;
 constexpr double kNoticesPerExaminedFlow = 1.0 / 64;
@@ -30,10 +30,14 @@ Duration compute_notice_age(MonotonicTime now, const Flow& flow) {
   return static_cast<std::uint16_t>(to_notice_time(now) - flow.notified_at) * kNoticeTimeUnit;
 }
 
+void advance_send_time(MonotonicTime now, MonotonicTime& send_time, double delay_s) {
+  send_time = std::max(send_time, now - kMaxLag) + std::chrono::round<Duration>(1s * delay_s);
+}
+
 }  // namespace
 
 CauseNumber NoticeScan::add_cause() {
-  rate_factor_ = std::min(rate_factor_, 1.0);
+  credit_count_ = 0;
   pass_starts_at_ = {};
   remaining_segment_count_ = flows_.get_segment_count();
   is_first_pass_complete_ = false;
@@ -56,16 +60,33 @@ Flow* NoticeScan::take_due_flow(MonotonicTime now) {
   return nullptr;
 }
 
-void NoticeScan::add_cost(MonotonicTime now, double notice_count) {
-  const auto delay = 1s * notice_count / (kInitialNoticesPerSecond * rate_factor_);
-  next_send_at_ = std::max(next_send_at_, now - kMaxLag) + std::chrono::round<Duration>(delay);
+void NoticeScan::check_confirmation(MonotonicTime now, Flow& flow) {
+  // The confirmation of a repeated notice may be a late one of the first.
+  const bool is_timely = flow.notice_count == 1 && compute_notice_age(now, flow) < kInitialBackoff;
+  if (is_timely && try_confirm(flow)) {
+    credit_count_ = std::min(credit_count_ + kCreditsPerConfirmation, kMaxCreditCount);
+  }
 }
 
-void NoticeScan::adjust_rate(MonotonicTime now, bool has_spare_capacity) {
-  // Spare capacity says nothing about a rate that is not in use.
-  const bool is_idle = next_send_at_ < now - 2 * kPassGap;
-  rate_factor_ = std::clamp(rate_factor_ * (has_spare_capacity ? kRateIncrease : kRateDecrease),
-                            1 / kMaxRateFactor, is_idle ? 1 : kMaxRateFactor);
+void NoticeScan::spend_credit(MonotonicTime now, std::size_t sender_count) {
+  if (credit_count_ != 0 && base_credit_at_ > now) {
+    --credit_count_;
+  } else {
+    advance_send_time(now, base_credit_at_,
+                      static_cast<double>(sender_count) / kBaseNoticesPerSecond);
+  }
+  add_cost(now, 1);
+}
+
+void NoticeScan::add_cost(MonotonicTime now, double notice_count) {
+  advance_send_time(now, next_send_at_, notice_count / kMaxNoticesPerSecond);
+}
+
+bool NoticeScan::try_confirm(Flow& flow) const {
+  if (needs_notice_(flow)) return false;
+  flow.confirmed_cause = latest_cause_;
+  flow.notice_count = 0;
+  return true;
 }
 
 void NoticeScan::examine_segment(MonotonicTime now) {
@@ -73,11 +94,7 @@ void NoticeScan::examine_segment(MonotonicTime now) {
   segment_index_ = (segment_index_ + 1) % flows_.get_segment_count();
   const std::vector<Flow*> flows = flows_.list_segment(segment_index_);
   for (Flow* flow : flows) {
-    if (!needs_notice_(*flow)) {
-      flow->confirmed_cause = latest_cause_;
-      flow->notice_count = 0;
-      continue;
-    }
+    if (try_confirm(*flow)) continue;
     const Duration age = compute_notice_age(now, *flow);
     if (!is_first_pass_complete_ && flow->notice_count != 0) {
       flow->notice_count = age < kInitialBackoff ? 1 : 0;

@@ -8,8 +8,9 @@
 namespace sigedge::proxy {
 
 // Decides when a worker sends each notice, which is a datagram that its phone did not ask for.
-// After each cause it passes over the flow table until no phone is left to notify. Its rate rises
-// while the worker has spare capacity, and falls otherwise (journal/0331-one-scan-for-notices.md).
+// After each cause it passes over the flow table until no phone is left to notify. A notice causes
+// work at other proxies, so the rate follows the phones' confirmations, which that work delays
+// (journal/0420-pacing-repair.md).
 class NoticeScan {
  public:
   // A flow gets at most this many notices after each cause (P8).
@@ -27,19 +28,26 @@ class NoticeScan {
 
   // Returns a flow that the caller must notify now, or null.
   Flow* take_due_flow(MonotonicTime now);
-  // Delays the next notice by the time of `notice_count` of them.
+  // Call after each keepalive of `flow`.
+  void check_confirmation(MonotonicTime now, Flow& flow);
+  // Pays for a notice that awaits a confirmation. `sender_count` proxies direct phones to the same
+  // one, and therefore share one base rate.
+  void spend_credit(MonotonicTime now, std::size_t sender_count);
+  // Delays the next notice by the time of `notice_count` of them at the maximum rate.
   void add_cost(MonotonicTime now, double notice_count);
-  // Call every Worker::kTickInterval.
-  void adjust_rate(MonotonicTime now, bool has_spare_capacity);
 
-  // Returns when the rate allows a notice.
+  // Returns when the maximum rate allows a notice.
   [[nodiscard]] MonotonicTime get_next_send_time() const { return next_send_at_; }
   // Returns when take_due_flow() has work.
   [[nodiscard]] MonotonicTime get_next_deadline() const {
-    return std::max(next_send_at_, pass_starts_at_);
+    const bool needs_credit = credit_count_ == 0 && !due_flow_ids_.empty();
+    return std::max(
+        {next_send_at_, pass_starts_at_, needs_credit ? base_credit_at_ : next_send_at_});
   }
 
  private:
+  // Returns whether `flow` needs no notice of any cause so far, and records that in it.
+  bool try_confirm(Flow& flow) const;
   void examine_segment(MonotonicTime now);
   void finish_pass(MonotonicTime now);
 
@@ -54,7 +62,8 @@ class NoticeScan {
   bool needs_another_pass_ = false;
   bool is_first_pass_complete_ = true;
 
-  double rate_factor_ = 1;  // Relative to the initial rate.
+  std::size_t credit_count_ = 0;  // Of the notices that confirmations have earned.
+  MonotonicTime base_credit_at_;
   MonotonicTime next_send_at_;
 };
 

@@ -5,14 +5,11 @@
 namespace sigedge::proxy {
 namespace {
 
-constexpr Duration kTargetDelay = 5ms;
+constexpr Duration kTargetDelay = 25ms;
 constexpr Duration kOverloadDelay = 100ms;
-// More waiting loads mean that the stores are not keeping up.
-constexpr std::size_t kTargetLoadCount = 2048;
-// Their keepalives then wait longer than a phone does.
-constexpr std::size_t kOverloadLoadCount = 16 * kTargetLoadCount;
-// Longer than a round trip, in which shedding takes effect. kNotices is not held, because
-// NoticeScan integrates it.
+// With more waiting loads, their keepalives time out.
+constexpr std::size_t kOverloadLoadCount = 32'768;
+// Longer than a round trip, in which shedding takes effect. kNotices is not held.
 constexpr Duration kLevelHoldTime = 500ms;
 
 }  // namespace
@@ -27,8 +24,7 @@ void OverloadMonitor::set_backlog(MonotonicTime now, InputQueue queue, bool has_
 
 void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
   using enum ShedLevel;
-  ShedLevel level = load_count > kTargetLoadCount ? kNotices : kNothing;
-  if (load_count > kOverloadLoadCount) level = kKeepalives;
+  ShedLevel level = load_count > kOverloadLoadCount ? kKeepalives : kNothing;
   for (Queue& queue : queues_) {
     // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
     const bool has_messages = &queue == &get_queue(InputQueue::kMessages);

@@ -16,7 +16,7 @@ class OverloadMonitor {
  public:
   void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
   void record_drop(InputQueue queue) { get_queue(queue).has_dropped = true; }
-  // Judges the time since the previous call. `load_count` flows are waiting for the store.
+  // Judges the time since the previous call. `load_count` flows are waiting to be loaded.
   void update_level(MonotonicTime now, std::size_t load_count);
 
   [[nodiscard]] bool has_backlog() const;

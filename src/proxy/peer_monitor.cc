@@ -69,7 +69,7 @@ void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed
   });
 }
 
-std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool has_flows) {
+PeerMonitor::Changes PeerMonitor::update_peers(MonotonicTime now, bool has_flows) {
   bool has_complete_report = false;
   is_link_unreliable_ |= !reporters_.empty();
   for (auto& [trunk_id, reporter] : reporters_) {
@@ -103,7 +103,8 @@ std::vector<Placement::Node> PeerMonitor::update_peers(MonotonicTime now, bool h
     const Peer& peer = entry.second;
     return !peer.is_member && peer.live_report_count == 0 && now >= peer.in_use_until;
   });
-  return alerted_proxies;
+  // To a worker whose own trunks are new, every proxy seems to be joining.
+  return {std::move(alerted_proxies), update_joining_proxies(now) && has_complete_report};
 }
 
 std::optional<ProxyId> PeerMonitor::find_lost_proxy(ProxyTag tag) const {
@@ -170,6 +171,18 @@ void PeerMonitor::update_listing(MonotonicTime now, bool has_flows) {
                          ? membership_
                          : std::make_shared<RoutePlanner>(membership_->omit_proxies(unlisted_));
   }
+}
+
+bool PeerMonitor::update_joining_proxies(MonotonicTime now) {
+  const std::vector<Placement::Node> previous = std::exchange(joining_, {});
+  for (const auto& [proxy_id, peer] : peers_) {
+    if (proxy_id != own_id_ && now < peer.settled_at && peer.settled_at != kNoDeadline &&
+        peer.live_report_count != 0 && peer.recent_loss_count <= kFlappingLossCount) {
+      joining_.push_back({proxy_id, peer.zone});
+    }
+  }
+  return !std::ranges::includes(previous, joining_, {}, &Placement::Node::proxy_id,
+                                &Placement::Node::proxy_id);
 }
 
 }  // namespace sigedge::proxy

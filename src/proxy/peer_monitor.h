@@ -21,6 +21,13 @@ namespace sigedge::proxy {
 // moves no phone (journal/0171-prompt-repair.md).
 class PeerMonitor {
  public:
+  struct Changes {
+    // Those newly lost that phones may be using, and those that return while phones have no other
+    // standby.
+    std::vector<Placement::Node> alerted_proxies;
+    bool has_joining_proxy = false;  // get_joining_proxies() has a new one.
+  };
+
   // Phones follow a change of their route lists within `settling_time`.
   PeerMonitor(ProxyId own_id, Duration settling_time)
       : own_id_(own_id), settling_time_(settling_time) {}
@@ -32,16 +39,16 @@ class PeerMonitor {
   void handle_heartbeat(MonotonicTime now, TrunkId trunk_id);
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
-  // Returns the proxies about which to alert phones: those newly lost that phones may be using, and
-  // those that return while phones have no other standby. Without `has_flows`, no phone is assumed
-  // to have an older route list.
-  std::vector<Placement::Node> update_peers(MonotonicTime now, bool has_flows);
+  // Without `has_flows`, no phone is assumed to have an older route list.
+  Changes update_peers(MonotonicTime now, bool has_flows);
 
   [[nodiscard]] const std::shared_ptr<const RoutePlanner>& get_route_planner() const {
     return route_planner_;
   }
   // Of the proxies that have been listed for so long that every phone's list accounts for them.
   [[nodiscard]] const Placement& get_settled_placement() const { return settled_placement_; }
+  // The other listed proxies that gateways reach: they have recently been added, or have returned.
+  [[nodiscard]] std::span<const Placement::Node> get_joining_proxies() const { return joining_; }
   [[nodiscard]] bool is_lost(ProxyId proxy_id) const {
     const auto peer = peers_.find(proxy_id);
     return peer != peers_.end() && peer->second.is_lost;
@@ -80,6 +87,8 @@ class PeerMonitor {
   // Returns whether `peer` has failed since the previous call.
   bool update_liveness(MonotonicTime now, Peer& peer, bool has_complete_report);
   void update_listing(MonotonicTime now, bool has_flows);
+  // Returns whether there is a new one.
+  bool update_joining_proxies(MonotonicTime now);
 
   const ProxyId own_id_;
   const Duration settling_time_;
@@ -93,6 +102,7 @@ class PeerMonitor {
   std::shared_ptr<const RoutePlanner> route_planner_;  // Null after a new membership.
   std::vector<ProxyId> settled_;
   Placement settled_placement_;
+  std::vector<Placement::Node> joining_;  // In order of ID.
 };
 
 }  // namespace sigedge::proxy

@@ -18,9 +18,6 @@ constexpr std::size_t kReceiveBatchSize = 64;
 // These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
 constexpr std::size_t kMaxDiscardsPerIteration = 16 * kReceiveBatchSize;
-// A new route costs as much as four keepalives. While those have a backlog, one batch of new routes
-// is read in this many iterations.
-constexpr std::size_t kIterationsPerNewRouteBatch = 16;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
@@ -114,13 +111,7 @@ void PhoneSocket::read_input(Input& input) {
   const bool has_messages = input.queue == InputQueue::kMessages;
   const bool is_stale = input.delay_limiter.should_discard(now);
   std::size_t max_count = has_messages ? kMaxMessagesPerIteration : kReceiveBatchSize;
-  if (is_stale) {
-    max_count = kMaxDiscardsPerIteration;
-  } else if (input.queue == InputQueue::kNewRoutes) {
-    const bool is_contended = std::ranges::any_of(
-        inputs_, [&](const Input& other) { return other.has_backlog && &other != &input; });
-    if (is_contended && ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) return;
-  }
+  if (is_stale) max_count = kMaxDiscardsPerIteration;
   std::size_t count = 0;
   bool has_backlog = true;
   while (has_backlog && count < max_count) {

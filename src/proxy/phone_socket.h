@@ -35,8 +35,7 @@ struct PhoneSocketCallbacks {
 
 // A worker's UDP sockets. It receives and sends in batches, and replies from the local address that
 // the phone contacted. Keepalives wait until they fill a batch, and only a few of them are handled
-// between two reads of the message socket, so a message never queues behind them. New routes get
-// the capacity that working ones leave.
+// between two reads of the message socket, so a message never queues behind them.
 class PhoneSocket {
  public:
   PhoneSocket(net::EventLoop& loop, WorkerSockets sockets, PhoneSocketCallbacks callbacks);
@@ -71,7 +70,6 @@ class PhoneSocket {
   LocalAddresses local_addresses_;
   net::DeferredTask flush_task_;
   std::deque<Input> inputs_;
-  std::size_t contended_iteration_count_ = 0;
 };
 
 }  // namespace sigedge::proxy

@@ -9,9 +9,10 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
-// Of flows without a waiting message. Records arrive in batches, for which messages have to wait.
-constexpr std::size_t kMaxRoutineReads = 512;
-constexpr std::size_t kMaxRoutineReadsDuringBacklog = 128;
+// Of flows without priority. Records arrive in batches, for which messages have to wait. A new
+// route costs as much as four keepalives, so it gets only the capacity that working routes leave.
+constexpr std::size_t kMaxRoutineReads = 256;
+constexpr std::size_t kMaxRoutineReadsDuringBacklog = 8;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;
@@ -55,7 +56,7 @@ void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
   for (const HeldDatagram& datagram : datagrams) {
     if (Flow* flow = flows_.find_flow(sealed.flow_id)) {
       receive_datagram(*flow, *decode_datagram_header(datagram.bytes), datagram.source,
-                       datagram.bytes);
+                       datagram.bytes, now - datagram.received_at);
     } else {
       load_flow(sealed.flow_id, datagram.source, datagram.bytes);  // An earlier one was a close.
     }
@@ -111,7 +112,6 @@ void Worker::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) 
 void Worker::handle_tick(MonotonicTime now) {
   advance_time(now);
   overload_.update_level(now, load_queue_.get_load_count());
-  notices_.adjust_rate(now, overload_.get_level() == ShedLevel::kNothing);
   trunks_.handle_tick(now, make_status());
   load_queue_.handle_tick(now);
   path_validator_.remove_expired(now);
@@ -320,7 +320,9 @@ void Worker::update_peers() {
   std::erase_if(failures_, [&](const auto& entry) {
     return now_ - entry.second.detected_at >= options_.keepalive.interval + timing::kSendTimeout;
   });
-  for (const Placement::Node& proxy : peers_.update_peers(now_, flows_.get_flow_count() != 0)) {
+  const PeerMonitor::Changes changes = peers_.update_peers(now_, flows_.get_flow_count() != 0);
+  if (changes.has_joining_proxy) join_cause_ = notices_.add_cause();
+  for (const Placement::Node& proxy : changes.alerted_proxies) {
     latest_failure_at_ = now_;
     failures_[proxy.proxy_id] = {proxy, notices_.add_cause(), now_};
   }

@@ -88,7 +88,7 @@ class Worker {
   void load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram);
   [[nodiscard]] std::optional<DropReason> check_loadability(const FlowId& flow_id) const;
   void receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
-                        ByteView datagram);
+                        ByteView datagram, Duration load_time = {});
   void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
   void answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
@@ -125,7 +125,8 @@ class Worker {
 
   // worker_notices.cc: unprompted datagrams.
   bool needs_notice(Flow& flow) const;
-  double send_notice(const Flow& flow);
+  [[nodiscard]] bool needs_invitation(const Flow& flow) const;
+  void send_notice(const Flow& flow);
   [[nodiscard]] FailedProxies find_failed_routes(const Flow& flow, bool includes_confirmed) const;
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
   bool use_restored_hint(const EndpointId& endpoint, ByteView frame);
@@ -157,6 +158,7 @@ class Worker {
   PeerMonitor peers_;
   std::map<ProxyId, Failure> failures_;
   MonotonicTime latest_failure_at_;
+  CauseNumber join_cause_ = 0;
   NoticeScan notices_;
   HintTable hints_;
   WorkerStatistics statistics_;

@@ -1,5 +1,6 @@
 // The part of Worker that handles one datagram or one relayed frame.
 
+#include "proxy/queue_delay_limiter.h"
 #include "proxy/worker.h"
 
 namespace sigedge::proxy {
@@ -76,14 +77,18 @@ std::optional<DropReason> Worker::check_loadability(const FlowId& flow_id) const
 void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView datagram) {
   if (const auto reason = check_loadability(flow_id)) return count_drop(*reason);
   if (flows_.is_full()) return count_drop(DropReason::kOverload);
-  if (const auto reason = load_queue_.hold_datagram(flow_id, source, datagram)) {
+  // Its phone has no other route yet.
+  const bool is_new_flow = get_creation_slot(flow_id, cluster_time_) >=
+                           to_creation_slot(cluster_time_ - timing::kHandshakeStepTimeout);
+  if (const auto reason =
+          load_queue_.hold_datagram(flow_id, {now_, source, copy_bytes(datagram)}, is_new_flow)) {
     return count_drop(*reason);
   }
   start_reads();
 }
 
 void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
-                              ByteView datagram) {
+                              ByteView datagram, Duration load_time) {
   if (!can_contact_phone(flow)) return count_drop(*check_validity(flow));
   // A phone without the extension ignores RENEW, and even a resync restarts its silence timeout.
   if (flow.key_state == KeyState::kRemoved && !flow.reports_routes) {
@@ -106,7 +111,7 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   }
 
   ByteReader reader(*plaintext);
-  const FrameList frames = read_frames(reader);
+  FrameList frames = read_frames(reader);
   if (!reader.is_valid() || header.sequence_number >= kUplinkSequenceLimit) {
     return count_drop(DropReason::kMalformed);
   }
@@ -123,6 +128,14 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
     output_.confirm_stream(source.address, flow.get_identity());
   }
 
+  // A keepalive that has timed out gets only the challenge. A reply would be a round-trip sample.
+  if (load_time > QueueDelayLimiter::kMaxControlDelay) {
+    frames.erase(std::remove_if(frames.begin(), frames.end(),
+                                [](const Frame& frame) {
+                                  return std::holds_alternative<KeepaliveFrame>(frame);
+                                }),
+                 frames.end());
+  }
   handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
 }
 
@@ -212,6 +225,7 @@ void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameLi
     // This phone checks all of its routes in each round. That is slower than a prompt alert.
     flow.confirmed_cause = notices_.get_latest_cause();
   }
+  notices_.check_confirmation(now_, flow);
   if (is_draining_ || !trunks_.is_serving_endpoint(flow.endpoint)) {
     reply.emplace_back(UnavailableFrame{});
   }

@@ -1,5 +1,5 @@
-// The part of Worker that contacts phones unprompted: when it drains, when another proxy is lost,
-// when they have yet to learn its epoch, and when their flows' cluster key is removed.
+// The part of Worker that contacts phones unprompted: when it drains, when another proxy is lost
+// or joins, when they have yet to learn its epoch, and when their flows' cluster key is removed.
 
 #include <algorithm>
 
@@ -8,23 +8,24 @@
 namespace sigedge::proxy {
 namespace {
 
-// Alerts about a proxy that has returned send all of its phones back to it, and its load is unknown
-// here. All other proxies together therefore use only this fraction of one worker's rate.
+// Alerts about a proxy that has returned send all of its phones back to it, and their confirmations
+// do not show its load. All other proxies together use only this fraction of the maximum rate.
 constexpr double kReturnRateFraction = 0.125;
 // A handshake takes about this many times the CPU time of a new route.
 constexpr double kRenewalCost = 64;
-
-bool lacks_standby(const Flow& flow) {
-  return flow.reports_routes && flow.other_proxy == ProxyTag{};
-}
+// Hints are not worth a read while the flows of phones that have come by themselves are waiting.
+constexpr std::size_t kMaxLoadCountForPrompts = 128;
 
 }  // namespace
 
 void Worker::send_notices(MonotonicTime now) {
   advance_time(now);
-  if (overload_.has_backlog() || get_notice_deadline() > now) return;
-  while (const Flow* flow = notices_.take_due_flow(now)) notices_.add_cost(now, send_notice(*flow));
-  while (!is_draining_ && notices_.get_next_send_time() <= now) {
+  if (overload_.has_backlog() || overload_.get_level() >= ShedLevel::kNotices ||
+      get_notice_deadline() > now)
+    return;
+  while (const Flow* flow = notices_.take_due_flow(now)) send_notice(*flow);
+  while (!is_draining_ && notices_.get_next_send_time() <= now &&
+         load_queue_.get_load_count() < kMaxLoadCountForPrompts) {
     const RestoredHint* hint = hints_.visit_next_hint(now);
     if (hint == nullptr) break;
     use_restored_hint(hint->endpoint, {});
@@ -45,60 +46,76 @@ bool Worker::needs_notice(Flow& flow) const {
   if (!flow.has_path || !can_contact_phone(flow)) return false;
   if (flow.key_state == KeyState::kRemoved) return flow.reports_routes;
   return flow.epoch_number != epoch_number_ || (is_draining_ && !flow.knows_cause(drain_cause_)) ||
-         !find_failed_routes(flow, /*includes_confirmed=*/false).empty();
+         !find_failed_routes(flow, /*includes_confirmed=*/false).empty() || needs_invitation(flow);
 }
 
-// Returns the cost of the notice, for NoticeScan.
-double Worker::send_notice(const Flow& flow) {
+// Gateways already prefer a joining proxy. Of a phone's two proxies, the one that stays invites it.
+bool Worker::needs_invitation(const Flow& flow) const {
+  if (!flow.reports_routes || flow.knows_cause(join_cause_) || !options_.keepalive.has_standby)
+    return false;
+  return std::ranges::any_of(peers_.get_joining_proxies(), [&](const Placement::Node& proxy) {
+    if (flow.other_proxy == to_proxy_tag(proxy.proxy_id) ||
+        !peers_.get_settled_placement().would_list_proxy(flow.endpoint, proxy)) {
+      return false;
+    }
+    const RouteList routes = get_route_planner()->plan_routes(flow.endpoint, flow.path.address.ip);
+    return std::ranges::all_of(
+        std::span(routes.entries).first(std::min<std::size_t>(routes.entries.size(), 2)),
+        [&](const RouteEntry& entry) {
+          return entry.proxy_id == proxy_id_ || entry.proxy_id == proxy.proxy_id;
+        });
+  });
+}
+
+void Worker::send_notice(const Flow& flow) {
   if (flow.epoch_number != epoch_number_) {
     send_prompt(flow, flow.path);
-    return 1;
+    return notices_.spend_credit(now_, /*sender_count=*/1);
   }
   if (flow.key_state == KeyState::kRemoved) {
     send_frames(flow, flow.path, flow.window.get_highest(), {RenewFrame{}});
-    return kRenewalCost;
+    return notices_.add_cost(now_, kRenewalCost);
   }
   const RoutePlanner& planner = *get_route_planner();
   FrameList frames{RoutesFrame{planner.plan_routes(flow.endpoint, flow.path.address.ip)}};
-  bool has_lost_route = false;
+  FailedProxies failed_ids;
   if (is_draining_) {
     frames.emplace_back(UnavailableFrame{});
   } else {
     ++statistics_.route_alert_count;
-    for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/false)) {
-      if (!lacks_standby(flow)) frames.emplace_back(RouteAlertFrame{proxy_id});
-      has_lost_route |= peers_.is_lost(proxy_id);
-    }
+    failed_ids = find_failed_routes(flow, /*includes_confirmed=*/false);
+    for (const ProxyId proxy_id : failed_ids) frames.emplace_back(RouteAlertFrame{proxy_id});
   }
+  const bool has_returned =
+      !failed_ids.empty() &&
+      std::ranges::none_of(failed_ids, std::bind_front(&PeerMonitor::is_lost, &peers_));
   if (flow.reports_routes) frames.emplace_back(trunks_.make_offer(flow.endpoint));
   // A phone confirms by reporting another route. Otherwise it must answer a challenge.
-  if (!flow.reports_routes || !has_lost_route) {
+  if (!flow.reports_routes || is_draining_ || has_returned) {
     frames.emplace_back(PathChallengeFrame{notices_.get_latest_cause()});
   }
   send_frames(flow, flow.path, flow.window.get_highest(), frames);
-  if (is_draining_ || has_lost_route) return 1;
-  return static_cast<double>(planner.get_proxy_count()) / kReturnRateFraction;
+  const std::size_t proxy_count = planner.get_proxy_count();
+  if (has_returned)
+    return notices_.add_cost(now_, static_cast<double>(proxy_count) / kReturnRateFraction);
+  const bool is_invitation = !is_draining_ && failed_ids.empty();
+  notices_.spend_credit(now_, is_invitation ? proxy_count : 1);
 }
 
-// A phone that reports no route may be using any in its list. One without a standby needs to know
-// only of those that have returned.
+// A phone that reports no route may be using any in its list.
 Worker::FailedProxies Worker::find_failed_routes(const Flow& flow, bool includes_confirmed) const {
-  const bool is_route_known = flow.other_proxy != ProxyTag{};
   const ProxyId first_id = to_min_proxy_id(flow.other_proxy);
   FailedProxies proxy_ids;
   for (auto entry = failures_.lower_bound(first_id); entry != failures_.end(); ++entry) {
     const auto& [proxy_id, failure] = *entry;
-    if (is_route_known && to_proxy_tag(proxy_id) != flow.other_proxy) break;
+    if (flow.reports_routes && to_proxy_tag(proxy_id) != flow.other_proxy) break;
     if (flow.knows_cause(failure.cause) && !includes_confirmed) continue;
     // Its remaining phones return with their next keepalives, which spreads them over an interval.
     if (flow.notice_count == 0 && now_ - failure.detected_at > timing::kMaxTakeoverDelay &&
         !peers_.is_lost(proxy_id)) {
       continue;
     }
-    if (lacks_standby(flow) && (!options_.keepalive.has_standby || peers_.is_lost(proxy_id))) {
-      continue;
-    }
-    if (is_route_known ||
+    if (flow.reports_routes ||
         peers_.get_settled_placement().would_list_proxy(flow.endpoint, failure.proxy)) {
       proxy_ids.push_back(proxy_id);
       if (proxy_ids.size() == kMaxAlertCount) break;

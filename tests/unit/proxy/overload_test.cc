@@ -26,7 +26,7 @@ class OverloadMonitorTest : public testing::Test {
 
 TEST_F(OverloadMonitorTest, ShedsInFixedOrderAndRecovers) {
   EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
-  EXPECT_EQ(run_tick(kKeepalives, 20ms), ShedLevel::kNotices);
+  EXPECT_EQ(run_tick(kKeepalives, 25ms), ShedLevel::kNotices);
   EXPECT_EQ(run_tick(kKeepalives, 2ms), ShedLevel::kNothing);
   EXPECT_EQ(run_tick(kPathChecks, 100ms), ShedLevel::kHandshakes);
   EXPECT_EQ(run_tick(kKeepalives, 1min, /*has_dropped=*/true), ShedLevel::kKeepalives);
@@ -44,7 +44,7 @@ TEST_F(OverloadMonitorTest, IgnoresDropsWithoutBacklog) {
 
 TEST_F(OverloadMonitorTest, WaitingLoadsShedNoSecondCopies) {
   monitor_.update_level(now_, /*load_count=*/10'000);
-  EXPECT_EQ(monitor_.get_level(), ShedLevel::kNotices);
+  EXPECT_EQ(monitor_.get_level(), ShedLevel::kNothing);
   monitor_.update_level(now_, /*load_count=*/100'000);
   EXPECT_EQ(monitor_.get_level(), ShedLevel::kKeepalives);
 }
@@ -184,17 +184,6 @@ TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
     const auto first = sizes_.begin() + first_index;
     EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 64) << size;
   }
-}
-
-TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
-  const std::size_t new_route_size =
-      std::ranges::find(kControlDatagramSizes, kNewRoutes, [](auto entry) {
-        return entry.second;
-      })->first;
-  send_datagrams(200, new_route_size);
-  send_datagrams(400, kMinKeepaliveSize);
-  ASSERT_TRUE(receive_all_datagrams());
-  EXPECT_LE(std::ranges::count(std::span(sizes_).first(400), new_route_size), 64);
 }
 
 TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {

@@ -85,6 +85,14 @@ class RouteRepairTest : public WorkerTest {
     replies_.pop_back();
   }
 
+  void confirm_all_notices() {
+    for (const Reply& notice : std::exchange(replies_, {})) {
+      record_.flow_id = notice.header.flow_id;
+      replies_ = {notice};
+      confirm_notice();
+    }
+  }
+
   void lose_proxies(std::vector<ProxyId> proxy_ids) {
     report_proxies(true, all_proxies_);
     report_proxies(false, std::move(proxy_ids));
@@ -296,14 +304,41 @@ TEST_F(RouteRepairTest, AlertsPhoneThatArrivesAfterLoss) {
   EXPECT_EQ(replies_.back().get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
 }
 
-TEST_F(RouteRepairTest, RateOfAlertsFollowsSpareCapacity) {
+TEST_F(RouteRepairTest, RateOfAlertsFollowsConfirmations) {
   add_flows(16'000);
   lose_proxies({routes_[1]});
-  const std::size_t initial_count = count_notices(100ms);
-  count_notices(300ms);
-  EXPECT_GT(count_notices(100ms), 2 * initial_count);
-  count_notices(800ms, /*queue_delay=*/10ms);
-  EXPECT_LT(count_notices(100ms, /*queue_delay=*/10ms), initial_count / 2);
+  const std::size_t base_count = count_notices(50ms);
+  count_notices(500ms);
+  EXPECT_NEAR(count_notices(50ms), base_count, 32);
+  confirm_all_notices();
+  EXPECT_NEAR(count_notices(50ms), 3 * base_count, 96);
+
+  const std::vector<Reply> notices = replies_;
+  count_notices(50ms, /*queue_delay=*/30ms);
+  EXPECT_EQ(count_notices(1s, /*queue_delay=*/30ms), 0);
+  replies_ = notices;
+  confirm_all_notices();
+  count_notices(50ms);
+  EXPECT_NEAR(count_notices(50ms), base_count, 32);
+}
+
+TEST_F(RouteRepairTest, InvitesPhoneToReturnedProxyUntilItReportsIt) {
+  lose_proxies({routes_[1]});
+  report_other_proxy(routes_[2]);
+  EXPECT_EQ(count_notices(10s), 0);
+  report_proxies(true, {routes_[1]});
+  ASSERT_EQ(count_notices(1500ms), 2);
+  EXPECT_EQ(list_proxy_ids(replies_[0].get_frame<RoutesFrame>().value().routes), routes_);
+  EXPECT_FALSE(replies_[0].get_frame<RouteAlertFrame>());
+  report_other_proxy(routes_[1]);
+  EXPECT_EQ(count_notices(1min), 0);
+}
+
+TEST_F(RouteRepairTest, SendsNoInvitationToProxyThatPhoneWouldNotUse) {
+  report_other_proxy(routes_[1]);
+  lose_proxies({routes_[2]});
+  report_proxies(true, {routes_[2]});
+  EXPECT_EQ(count_notices(1min), 0);
 }
 
 TEST_F(RouteRepairTest, ExpiryOfLeasesDoesNotRaiseRateOfAlerts) {

@@ -87,17 +87,33 @@ TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
   EXPECT_EQ(get_relayed_count(), 1);
 }
 
-TEST_F(WorkerTest, BacklogPostponesMostReadsButNotThoseForMessages) {
+TEST_F(WorkerTest, BacklogPostponesMostReadsButNotThoseForMessagesOrNewFlows) {
+  advance_time(10s);
   worker_->set_backlog(now_, InputQueue::kKeepalives, true);
   for (int count = 0; count < 1000; ++count) {
     record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
     worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
   }
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 128);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 8);
   worker_->handle_datagram(now_, kFirstPath, seal_frame());
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 129);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 9);
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime + 10s, random_);
+  worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 10);
   worker_->set_backlog(now_, InputQueue::kKeepalives, false);
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 512);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 256);
+}
+
+TEST_F(WorkerTest, ChallengesPhoneWhoseKeepalivesHaveTimedOutDuringItsLoad) {
+  for (int count = 0; count < 3; ++count) {
+    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
+    advance_time(5s);
+  }
+  finish_read();
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_FALSE(replies_[0].get_frame<KeepaliveReplyFrame>());
+  answer_challenge(replies_[0]);
+  EXPECT_EQ(worker_->get_statistics().path_validation_count, 1);
 }
 
 TEST_F(WorkerTest, DropsMadeUpFlowIdAndAnotherWorkersFlowWithoutStoreRead) {
