@@ -59,11 +59,12 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
   const int port = std::stoi(address.substr(colon_index + 1));
   std::string text = fmt::format(
       "#!substdef \"!NODE_ADDRESS!{}!g\"\n"
+      "#!define NODE_PORT {}\n"
       "# A UDP port that only this node uses.\n"
       "#!substdef \"!SELECTOR_ADDRESS!{}:{}!g\"\n"
       "# Differs on each node, so that the IDs of bindings do.\n"
       "server_id={}\n",
-      address, host, port == UINT16_MAX ? port - 1 : port + 1, core_index + 1);
+      address, port, host, port == UINT16_MAX ? port - 1 : port + 1, core_index + 1);
   if (const Result<SocketAddress> literal = parse_socket_address(address)) {
     text += fmt::format("tcp_source_ipv{}={}\n", literal->ip.is_ipv4() ? 4 : 6, host);
   }
