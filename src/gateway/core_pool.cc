@@ -79,9 +79,11 @@ void CorePool::record_connect_failure(const SocketAddress& address) {
   if (Node* node = find_node(address)) node->has_refused_connection = true;
 }
 
-void CorePool::record_probe_response(const SocketAddress& address, std::uint32_t status_code) {
+void CorePool::record_probe_response(const SocketAddress& address, std::uint32_t status_code,
+                                     bool is_stopping) {
   if (Node* node = find_node(address)) {
     node->probe_status_code = status_code;
+    node->is_stopping = is_stopping;
     node->unanswered_since = kNoDeadline;
   }
 }
@@ -96,7 +98,7 @@ SocketAddress CorePool::select_dialog_node(const EndpointId& endpoint,
   if (nodes_.size() == 1) return best.member.address;
   const std::optional<SocketAddress> address = find_named_node(next_hop);
   for (const Node& node : nodes_) {
-    if (node.member.address == address &&
+    if (node.member.address == address && !node.is_stopping &&
         (is_answering(node.state) || get_state_rank(node.state) <= get_state_rank(best.state))) {
       return node.member.address;
     }

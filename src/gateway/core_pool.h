@@ -71,12 +71,13 @@ class CorePool {
   // These three ignore an address that is no node's.
   void record_tcp_acknowledgement(const SocketAddress& address);
   void record_connect_failure(const SocketAddress& address);
-  void record_probe_response(const SocketAddress& address, std::uint32_t status_code);
+  void record_probe_response(const SocketAddress& address, std::uint32_t status_code,
+                             bool is_stopping = false);
 
   // Returns the node for a request outside a dialog, from among those in the best state.
   [[nodiscard]] SocketAddress select_node(const EndpointId& endpoint) const;
-  // Returns the one node that `next_hop` names, unless it has failed and another has not. Otherwise
-  // it is select_node().
+  // Returns the one node that `next_hop` names, unless it is stopping, or has failed while another
+  // has not. Otherwise it is select_node().
   [[nodiscard]] SocketAddress select_dialog_node(const EndpointId& endpoint,
                                                  const sip::HostPort& next_hop) const;
 
@@ -100,6 +101,7 @@ class CorePool {
     std::uint64_t id = 0;
     CoreNodeState state = CoreNodeState::kUnverified;
     std::optional<std::uint32_t> probe_status_code;  // Of the latest response.
+    bool is_stopping = false;                        // The same.
     bool has_refused_connection = false;
     // When the first probe after the latest response, or TCP acknowledgement, was sent.
     MonotonicTime unanswered_since = kNoDeadline;

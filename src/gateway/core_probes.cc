@@ -31,7 +31,9 @@ std::optional<ProbeResponse> CoreProbes::parse_response(std::string_view text) c
   if (response.status_code == 0 || !call_id.starts_with(call_id_prefix_)) return std::nullopt;
   const auto node = parse_socket_address(call_id.substr(call_id.find('@') + 1));
   if (!node) return std::nullopt;
-  return ProbeResponse{*node, response.status_code};
+  const sip::Header* reason = response.find_header("Sigedge-Reason");
+  return ProbeResponse{*node, response.status_code,
+                       reason != nullptr && reason->value == "stopping"};
 }
 
 }  // namespace sigedge::gateway

@@ -12,6 +12,7 @@ namespace sigedge::gateway {
 struct ProbeResponse {
   SocketAddress node;
   std::uint32_t status_code = 0;
+  bool is_stopping = false;  // The node asks that the others take its dialogs.
 };
 
 // The OPTIONS requests with which a gateway process probes the nodes of the core.

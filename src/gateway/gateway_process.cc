@@ -61,10 +61,15 @@ class GatewayProcess {
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });
-    node_.add_reload_hook([this] {
+    node_.add_reload_hook([this]() -> Result<> {
       post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring());
       const Result<GatewayConfig> config = load_gateway_config(config_.path);
-      return config ? configure_hep(*config) : config.error();
+      if (!config) return config.error();
+      resolver_thread_.get_loop().post([this, resolver = config->core_resolver] {
+        core_resolver_ = resolver;
+        post_to_workers(&WorkerRuntime::set_core_members, resolver.list_members());
+      });
+      return configure_hep(*config);
     });
     service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
                                           {"workers", config_.worker_count}});

@@ -100,7 +100,7 @@ bool GatewayWorker::is_core(const sip::Peer& source) const {
 }
 
 void GatewayWorker::handle_probe_response(const ProbeResponse& response) {
-  pool_.record_probe_response(response.node, response.status_code);
+  pool_.record_probe_response(response.node, response.status_code, response.is_stopping);
 }
 
 void GatewayWorker::handle_connect_failure(const SocketAddress& node) {

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import re
 import select
+import signal
 import socket
 import time
 
@@ -103,6 +104,24 @@ def test_pool_follows_the_addresses_of_a_name(start_cluster, ports, tmp_path):
 
         hosts_path.write_text("127.0.0.3 core.test\n")
         wait_until(lambda: find_serving_node(phone, nodes) is new_node, "the phone moves", 20)
+        assert find_serving_node(phone, nodes, make_bye(phone, old_node)) is old_node
+
+
+def test_reload_changes_the_pool(cluster, ports):
+    with (
+        CoreNode(cluster.core_address) as old_node,
+        CoreNode(new_address := ports.allocate_address()) as new_node,
+        open_phone(cluster, ports) as phone,
+    ):
+        nodes, gateway = [old_node, new_node], cluster.gateways[0]
+        wait_until(
+            lambda: gateway.get_metric("sigedge_gateway_core_nodes", state="available"),
+            "the old node answers probes",
+        )
+        text = gateway.config_path.read_text()
+        gateway.config_path.write_text(text.replace(str(cluster.core_address), str(new_address)))
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: find_serving_node(phone, nodes) is new_node, "the phone moves", 5)
         assert find_serving_node(phone, nodes, make_bye(phone, old_node)) is old_node
 
 

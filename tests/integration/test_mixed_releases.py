@@ -1,5 +1,7 @@
 """The network audit, with nodes and phones of an earlier release. Run scripts/test-upgrade."""
 
+import json
+import re
 import signal
 import time
 
@@ -15,6 +17,7 @@ BOTH_RELEASES = [RELEASED_SIGEDGE, SIGEDGE]
 # These stand for the documented minute and hour, since no call of the audit rings that long.
 MAINTENANCE_S = 15
 REGISTRATION_INTERVAL_S = 45
+PROPAGATION_S = 2
 
 pytestmark = [
     pytest.mark.slow,
@@ -56,6 +59,15 @@ def set_peer_state(cores, peer, state):
         core.node.run_rpc("dispatcher.set_state", state, 3, f"sip:{peer.address};transport=tcp")
 
 
+def set_core_pool(deployment, cores):
+    line = f"address = {json.dumps([str(core.address) for core in cores])}"
+    for name in deployment.list_names("gateway"):
+        gateway = deployment.nodes[name]
+        text = gateway.config_path.read_text()
+        gateway.config_path.write_text(re.sub(r"(?<=\[core\]\n)address = .*", line, text))
+        gateway.send_signal(signal.SIGHUP)
+
+
 def upgrade_core_nodes(deployment, injector):
     """Follow "Upgrading" in docs/kamailio.md."""
     deployment.run_admin_command("cluster", "upgrade")
@@ -66,10 +78,14 @@ def upgrade_core_nodes(deployment, injector):
         avoiding_cores = [] if is_last else deployment.cores[:index]
         deployment.carrier_core = deployment.cores[index - 1]
         set_peer_state(avoiding_cores, core, "d")
-        with injector.record_fault("maintain", [core.name], Effect.CORE_REFUSAL):
+        with injector.record_fault("maintain", [core.name]):
+            set_core_pool(deployment, [other for other in deployment.cores if other is not core])
+            time.sleep(PROPAGATION_S)
             core.node.run_rpc("cfg.set", "sigedge", "maintenance", 1)
+            time.sleep(PROPAGATION_S)
+            set_core_pool(deployment, deployment.cores)
             time.sleep(MAINTENANCE_S + is_last * REGISTRATION_INTERVAL_S)
-        with injector.record_fault("upgrade", [core.name], Effect.CORE_FAILURE):
+        with injector.record_fault("upgrade", [core.name]):
             core.node.stop()
             core.restart(wait=False)
             deployment.wait_until_healthy()

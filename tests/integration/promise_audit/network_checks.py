@@ -19,7 +19,6 @@ NetworkCheck = Callable[[NetworkRecord], Iterator[str]]
 
 # A call that is placed this long after a link or a gateway has fallen silent must succeed.
 RECOVERY_S = 5
-MAX_PROBE_DELAY_S = 0.6
 SILENT_FAULTS = (Effect.ZONE_CUT, Effect.LINK_CUT, Effect.SILENT_GATEWAY)
 # Every other Sigedge-Reason says that the request was not sent.
 UNCERTAIN_REASONS = ("", "timeout", "phone-silent")
@@ -67,12 +66,6 @@ def list_unexcused_failures(record: NetworkRecord) -> list[Transaction]:
             return overlaps_recovery(
                 record, entry.start_time, entry.end_time, Effect.ZONE_CUT, Effect.CORE_FAILURE
             )
-        # A core node of release 0.2.0 refuses phones until a probe has noticed its maintenance.
-        if entry.status_code == 503 and any(
-            abs(call.start_time - fault.start_time) <= MAX_PROBE_DELAY_S
-            for fault in record.get_faults(Effect.CORE_REFUSAL)
-        ):
-            return True
         interval = call.start_time, entry.end_time
         return overlaps_recovery(record, *interval, *SILENT_FAULTS) or overlaps_gap(
             record, call, *interval

@@ -145,6 +145,15 @@ TEST_F(CorePoolTest, RoutesADialogToItsNodeUnlessThatHasFailed) {
   EXPECT_NE(select_dialog_node("192.0.2.1"), first);
 }
 
+TEST_F(CorePoolTest, MovesTheDialogsOfAStoppingNodeUntilItsNextAnswer) {
+  behaviors[first] = Behavior::kRefusing;
+  advance_time(1s);
+  pool->record_probe_response(first, 503, /*is_stopping=*/true);
+  EXPECT_NE(select_dialog_node("192.0.2.1"), first);
+  advance_time(1s);
+  EXPECT_EQ(select_dialog_node("192.0.2.1"), first);
+}
+
 TEST_F(CorePoolTest, KeepsARemovedNodeForItsDialogsUntilItStops) {
   pool->set_members(now, std::span(members).subspan(1));
   advance_time(1min);

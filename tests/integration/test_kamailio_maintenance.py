@@ -1,0 +1,46 @@
+"""Calls while a node of the configuration in deploy/kamailio is stopped as planned."""
+
+import time
+
+from harness.kamailio import DOMAIN
+from harness.kamailio_network import answer_call, end_call, start_call
+from harness.waiting import wait_until
+
+
+def test_dialogs_leave_a_node_that_is_about_to_stop(network, start_phone):
+    caller, callee = start_phone(), start_phone()
+    answer = answer_call(caller, callee, *start_call(caller, callee))
+    (core,) = (core for core in network.cores if str(core.address).encode() in answer.data)
+
+    def passes_node():
+        request = caller.make_dialog_request("INFO", answer)
+        request = request.replace_text("CSeq: 2", f"CSeq: {time.monotonic_ns() // 10**6 % 2**31}")
+        caller.send_message(request)
+        received_request = callee.receive_request(request)
+        callee.send_response(received_request, 200)
+        assert caller.receive_response(request).status_code == 200
+        return str(core.address) in "".join(received_request.get_values("Via"))
+
+    core.run_rpc("cfg.set", "sigedge", "maintenance", 2)
+    try:
+        wait_until(lambda: not passes_node(), "the dialog uses the other node", timeout_s=5)
+    finally:
+        core.run_rpc("cfg.set", "sigedge", "maintenance", 0)
+    wait_until(passes_node, "the dialog has returned", timeout_s=5)
+
+
+def test_invites_in_progress_are_answered_after_a_restart(network, start_phone):
+    phones, carrier = [start_phone() for _ in range(4)], network.carrier
+    calls = [(*parties, *start_call(*parties)) for parties in (phones[:2], (carrier, phones[2]))]
+    invite = phones[3].send_request("INVITE", f"sip:+15550100@{DOMAIN}")
+    calls.append((phones[3], carrier, invite, carrier.receive_request(invite)))
+    for index, core in enumerate(network.cores):
+        core.stop()
+        network.cores[index] = network.start_core(index)
+    for caller, callee, invite, received_invite in reversed(calls):
+        headers = [callee.contact, "Privacy: id"]
+        callee.send_message(received_invite.make_response(200, headers), callee.last_source)
+        answer = caller.receive_response(invite)
+        assert (answer.status_code, answer.get_values("P-Asserted-Identity")) == (200, [])
+        caller.send_in_dialog("ACK", answer)
+        end_call(caller, callee, answer)
