@@ -43,3 +43,19 @@ diverted to different gateways, and also wait for one.
 ## The duplicates at the start of a cut
 
 Entry 0311 counted up to three a run with new phones, and assumed that the cut had interrupted them.
+The same log of six runs has
+seven INVITEs that reached two core nodes. Six were delivered in the 0.5 s after the cut by the isolated gateway, whose trunks still carried data inwards, so that
+its acknowledgement or response was lost. The phone repeated each 2.6 to 3.5 s later, through the other side. Those are the exempt kind.
+
+The seventh was not. The majority delivered it 2 s after the cut, and its call went on, but the phone got no acknowledgement. It did not know the sides yet, so it retransmitted
+through the minority, which delivered it too.
+
+## The first fix was not enough
+
+With it, three runs had no duplicate at the end of the cut, but one had two faults at its start. The phones' datagrams showed both causes:
+
+- An INVITE placed 1.6 s after the cut timed out on every route. It then reached the minority a second time, and 70 ms later the other side.
+- 8 s after the cut, a phone preferred the isolated proxy, which alone acknowledged its responses to the isolated core node. It sent a MESSAGE there twice, and got 480.
+
+A second copy is therefore no evidence that the other side has failed. A minority's gateway that lacks a core node now leaves every request to the other side for 3 s, and after that
+a retransmission until it is 2 s old. This replaces the special cases for CANCEL and dialogs, and covers the seventh INVITE above. Old phones mark no retransmissions, so it delays all their requests while two zones are dead, which we prefer to a second execution.

@@ -21,3 +21,6 @@ The first query is sent after 10 s, so a call that is answered sooner costs noth
 
 **What remains.** A caller that does not cancel hears ringback until timer C. Phones of 0.2.0 ring as before. A node that restarts within a second of the INVITE can miss
 the call, because its uptime has whole seconds.
+
+**What went wrong.** In every run with a zone cut off for 60 s, callees got the CANCEL twice. The isolated node cancelled the call at its own no-answer timeout, and its last copies came
+after the filter had forgotten ours. The filter now remembers a CANCEL for as long as a call can ring.

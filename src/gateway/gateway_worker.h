@@ -108,9 +108,8 @@ class GatewayWorker final : private RelayOutput,
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
-  [[nodiscard]] bool should_leave_to_majority(const EndpointId& endpoint,
-                                              const sip::Message& request,
-                                              const sip::UplinkDecision& decision);
+  [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
+                                              const sip::Message& request);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();

@@ -151,7 +151,7 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
                                     Delivery delivery) {
   const EndpointId& endpoint = message.key.peer;
   const sip::Message request = sip::parse_message(to_string_view(message.content));
-  if (should_leave_to_majority(endpoint, request, decision)) {
+  if (should_leave_to_majority(message, request)) {
     return queued_cancellations_.push_back(message.key);
   }
   const sip::NextHop next_hop = select_next_hop(message, request, decision);
@@ -177,19 +177,22 @@ void GatewayWorker::send_ready_requests() {
   });
 }
 
-// Until phones have found the larger side of a partition, their retransmissions also come here. A
-// substitute for their call's node would never get the responses, which take the other side.
-bool GatewayWorker::should_leave_to_majority(const EndpointId& endpoint,
-                                             const sip::Message& request,
-                                             const sip::UplinkDecision& decision) {
+// A retransmission also reaches the smaller side of a partition, where another core node would
+// execute it again. That side therefore serves only the requests that the other has not
+// acknowledged, as when it is dead (journal/0430-end-of-a-partition.md).
+bool GatewayWorker::should_leave_to_majority(const UplinkMessage& message,
+                                             const sip::Message& request) {
+  // The other side acknowledges nothing for this gateway until its trunks have timed out.
   constexpr Duration kHoldTime = timing::kMaxTakeoverDelay - 2 * timing::kMaxRetransmissionTimeout;
-  if (minority_since_ == kNoDeadline || now_ - minority_since_ >= kHoldTime ||
-      !pool_.has_unreachable_node()) {
+  // A phone tries all of its routes within this time.
+  constexpr Duration kRouteCycleTime = 2 * timing::kMaxRetransmissionTimeout;
+  if (minority_since_ == kNoDeadline || !pool_.has_unreachable_node() ||
+      transactions_.find_transaction_peer(message.key.peer, request)) {
     return false;
   }
-  if (request.method == "CANCEL") return !transactions_.find_transaction_peer(endpoint, request);
-  const auto node = pool_.find_named_node(get_dialog_next_hop(request, decision));
-  return sip::is_in_dialog(request) && node && pool_.find_unreachable_node(*node);
+  const Duration age = timing::kSendTimeout - message.time_to_deadline;
+  return now_ - minority_since_ < kHoldTime ||
+         (!message.is_first_transmission && age < kRouteCycleTime);
 }
 
 sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,

@@ -114,8 +114,9 @@ RequestFilter::Record& RequestFilter::add_record(MonotonicTime now, const Reques
                                                  const Message& request) {
   const auto [entry, is_new] = records_.try_emplace(key);
   if (is_new) size_ += kFilterRecordSize;
-  entry->second.expires_at =
-      now + get_record_lifetime(request.method == "INVITE") + kLateCopyLifetime;
+  // The core's CANCEL can follow that of a RingingMonitor for as long as the call could have rung.
+  const bool may_ring = request.method == "INVITE" || request.method == "CANCEL";
+  entry->second.expires_at = now + get_record_lifetime(may_ring) + kLateCopyLifetime;
   return entry->second;
 }
 

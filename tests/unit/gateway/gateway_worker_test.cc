@@ -86,7 +86,9 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
   }
 
   [[nodiscard]] ProxyStatus make_proxy_status() const {
-    return {ProxyId{1}, 0, 1, ClusterTime(now_.time_since_epoch()), "", ClusterSummary{1, 2, 30s}};
+    return {ProxyId{1}, 0,
+            1,          ClusterTime(now_.time_since_epoch()),
+            "",         ClusterSummary{proxy_count_, 2, 30s}};
   }
 
   void advance_time(Duration duration) {
@@ -119,7 +121,8 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
         Bytes encoding;
         ByteWriter writer(encoding);
         write_frame(writer, fragment);
-        proxy_.relay_fragment(now_, {}, {endpoint_, "alice", encoding}, fragment, &name);
+        proxy_.relay_fragment(now_, {}, {endpoint_, "alice", encoding}, fragment,
+                              names_gateway_ ? &name : nullptr);
       }
       advance_time(1s);
     }
@@ -191,6 +194,8 @@ class GatewayWorkerTest : public testing::Test, public TrunkOutput {
   std::vector<std::function<void()>> tasks_;
   proxy::GatewayTrunks proxy_{*this, [](const proxy::FragmentOutcome&) {}};
   std::deque<Gateway> gateways_;
+  std::uint32_t proxy_count_ = 1;  // The others have no trunk.
+  bool names_gateway_ = true;
   std::uint64_t message_count_ = 0;
   std::uint64_t acknowledged_number_ = 0;
   std::string phone_input_;  // The latest fragment.
@@ -299,6 +304,26 @@ TEST_F(GatewayWorkerTest, CancelDoesNotOvertakeQueuedInvite) {
   send_from_node(0, "CANCEL");
   delay_core_input(50ms);
   EXPECT_THAT(phone_input_, testing::StartsWith("INVITE "));
+}
+
+TEST_F(GatewayWorkerTest, MinorityForwardsRequestOnlyAfterThePhoneHasTriedAllRoutes) {
+  start_gateways(1);
+  const auto measure_delay_s = [&](std::string_view method) {
+    const MonotonicTime sent_at = now_;
+    EXPECT_TRUE(send_from_phone(make_test_request(method)));
+    return (now_ - sent_at) / 1s - 1;  // send_from_phone() waits 1 s after its last attempt.
+  };
+  EXPECT_EQ(measure_delay_s("MESSAGE"), 0);
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  advance_time(3s);
+  proxy_count_ = 3;
+  advance_time(600ms);
+  EXPECT_EQ(measure_delay_s("INVITE"), 3);
+  names_gateway_ = false;  // Any copy can then be a retransmission.
+  EXPECT_THAT(measure_delay_s("REFER"), testing::AnyOf(2, 3));
+  EXPECT_EQ(measure_delay_s("CANCEL"), 0);
+  names_gateway_ = true;
+  EXPECT_EQ(measure_delay_s("PUBLISH"), 0);
 }
 
 }  // namespace

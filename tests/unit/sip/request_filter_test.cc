@@ -77,6 +77,14 @@ TEST_F(RequestFilterTest, DoesNotRingAgainAfterALongCallIsCancelled) {
   EXPECT_THAT(flow_messages, ElementsAre(make_answer(invite, 180), make_answer(invite, 487)));
 }
 
+TEST_F(RequestFilterTest, DeliversACancelOnceForAsLongAsItsCallCouldRing) {
+  EXPECT_TRUE(receive_message(cancel));
+  send_message(make_answer(cancel, 200));
+  now += 190s;
+  EXPECT_FALSE(receive_message(cancel));
+  EXPECT_THAT(flow_messages, ElementsAre(make_answer(cancel, 200)));
+}
+
 TEST_F(RequestFilterTest, DeliversAnAckAgainOnlyAfterTheApplicationRepeatsItsResponse) {
   EXPECT_TRUE(receive_message(change_branch(ack, 2)));
   EXPECT_FALSE(receive_message(change_branch(ack, 3)));
