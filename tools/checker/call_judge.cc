@@ -14,8 +14,9 @@ struct CallGroup {
   bool may_fail = false;
   // A transaction may lack a final response, and the callee may be left ringing.
   bool may_stay_open = false;
-  // Its INVITE may time out, so that it is late and reaches a second core node.
   bool may_ring_late = may_fail;
+  // Its INVITE may time out, and the retransmission reach a second core node.
+  bool may_reach_two_core_nodes = false;
   // If set, the call is expected to reach voicemail.
   std::optional<Duration> max_voicemail_delay;
 };
@@ -24,7 +25,7 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
                         Duration recovery_time) {
   const auto has_fault = [&](Interval interval, std::optional<CoreNodeSet> core_nodes = {}) {
     return std::ranges::any_of(faults, [&](const CallFault& fault) {
-      return interval.overlaps({fault.time, fault.time + fault.overload_duration}) &&
+      return interval.overlaps({fault.time, fault.time}) &&
              (!core_nodes || (fault.failed_core_nodes & *core_nodes).any());
     });
   };
@@ -42,8 +43,17 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
   // The final response and its ACK are still in flight.
   const Duration round_trip_time = 2 * (call.caller_delay + call.callee_delay);
 
+  const RunTime earliest_fault_time = call.placed_at - recovery_time;
+  const Interval set_up{earliest_fault_time,
+                        std::min({call.rang_at, call.final_response_at, due_time})};
+  const bool may_change_core_node = std::ranges::any_of(faults, [&](const CallFault& fault) {
+    return fault.may_change_core_nodes && set_up.contains({fault.time, fault.time});
+  });
+
   if (has_link_outage({transaction.start, transaction.end + round_trip_time})) {
-    return {.name = "in_access_outage", .may_fail = true};
+    return {.name = "in_access_outage",
+            .may_fail = true,
+            .may_reach_two_core_nodes = may_change_core_node};
   }
   if (call.callee_state == CalleeState::kClosed) {
     if (has_fault({call.placed_at - timing::kMaxTakeoverDelay, call.final_response_at})) {
@@ -55,18 +65,17 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
     return {.name = "to_powered_off_phone", .max_voicemail_delay = 7s};
   }
 
-  const RunTime earliest_fault_time = call.placed_at - recovery_time;
-  const Interval set_up{earliest_fault_time,
-                        std::min({call.rang_at, call.final_response_at, due_time})};
   const bool is_placed_during_recovery = recovery_time > 0s && has_fault(set_up);
   const bool is_on_failed_core = has_fault(
       {transaction.start - recovery_time, transaction.end + round_trip_time}, call.core_nodes);
+  const bool may_fail_set_up = is_placed_during_recovery || call.is_placed_in_overload;
   CallGroup group{.name = "other",
-                  .may_fail = is_on_failed_core || (is_placed_during_recovery && !later),
+                  .may_fail = is_on_failed_core || (may_fail_set_up && !later),
                   // A call that never rang may have been on the failed core node.
                   .may_stay_open = is_on_failed_core || (is_placed_during_recovery && !later &&
                                                          has_fault(set_up, ~CoreNodeSet())),
-                  .may_ring_late = is_placed_during_recovery || has_fault(set_up, call.core_nodes)};
+                  .may_ring_late = may_fail_set_up || has_fault(set_up, call.core_nodes),
+                  .may_reach_two_core_nodes = may_change_core_node};
   const Interval established{call.final_response_at, call.ended_at};
   if (has_fault({earliest_fault_time, call.final_response_at}, call.core_nodes)) {
     group.name = "ringing_on_failed_core";
@@ -74,6 +83,8 @@ CallGroup classify_call(const CallHistory& call, std::span<const CallFault> faul
     group.name = "established_on_failed_core";
   } else if (is_placed_during_recovery) {
     group.name = "placed_during_recovery";
+  } else if (call.is_placed_in_overload) {
+    group.name = "placed_in_overload";
   } else if (has_fault({call.rang_at, call.final_response_at})) {
     group.name = "ringing_at_fault";
   } else if (has_fault(established)) {
@@ -132,7 +143,7 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
                call.repeated_request, /*is_excused=*/false);
   if (call.repeated_request.empty() && call.first_core_nodes.count() > 1) {
     count_defect(statistics.executed_twice_count, "a request was executed twice",
-                 "two core nodes forwarded the INVITE", group.may_ring_late);
+                 "two core nodes forwarded the INVITE", group.may_reach_two_core_nodes);
   }
   count_defect(statistics.no_final_response_count, "a transaction has no final response",
                call.unanswered_request, group.may_stay_open);

@@ -33,6 +33,7 @@ struct CallHistory {
   // that failed. Not set if the INVITE, its CANCEL or its ACK failed.
   std::optional<Interval> failed_later_transaction;
 
+  bool is_placed_in_overload = false;  // Of a gateway, or of both proxies of one party.
   bool has_reached_voicemail = false;
   bool is_callee_ringing = false;
   // Each describes the first occurrence, and is empty if there was none.
@@ -46,7 +47,8 @@ struct CallHistory {
 struct CallFault {
   RunTime time{};
   CoreNodeSet failed_core_nodes;
-  Duration overload_duration{};  // New calls may be refused throughout an overload.
+  bool may_change_core_nodes =
+      false;  // A gateway may send a phone's requests to another core node.
 };
 
 struct CallExpectations {

@@ -14,8 +14,6 @@ namespace {
 
 // The time that connections get to recover after a fault has ended.
 constexpr Duration kRecoveryTime = 5s;
-// The time that congestion gets to clear after its cause has ended.
-constexpr Duration kOverloadRecoveryTime = 15s;
 // P2's bounds for the repair of a phone's routes.
 constexpr Duration kCrashRepairTime = 5s;
 constexpr Duration kSilentRepairTime = 10s;
@@ -120,17 +118,22 @@ bool FaultTimeline::has_any_fault(const Interval& interval) const {
 std::optional<Exemption> FaultTimeline::find_cluster_exemption(RunTime time) const {
   if (affects_message(gateway_outages_, time)) return Exemption::kNoGateway;
   if (affects_message(proxy_outages_, time, /*recovery_time=*/0s)) return Exemption::kNoProxy;
-  for (std::size_t index = 0; index < topology_.node_counts[Role::kGateway]; ++index) {
-    if (is_overloaded({Role::kGateway, index}, time)) return Exemption::kOverload;
-  }
+  if (has_overloaded_gateway(get_overload_window(time))) return Exemption::kOverload;
   return std::nullopt;
 }
 
-bool FaultTimeline::is_overloaded(const NodeId& node, RunTime time) const {
+bool FaultTimeline::is_overloaded(const NodeId& node, const Interval& interval) const {
   return absl::c_any_of(faults_, [&](const Fault& fault) {
     return fault.kind == FaultKind::kOverload && fault.node == node &&
-           affects_message({fault.interval}, time, kOverloadRecoveryTime);
+           fault.interval.overlaps(interval);
   });
+}
+
+bool FaultTimeline::has_overloaded_gateway(const Interval& interval) const {
+  for (std::size_t index = 0; index < topology_.node_counts[Role::kGateway]; ++index) {
+    if (is_overloaded({Role::kGateway, index}, interval)) return true;
+  }
+  return false;
 }
 
 bool FaultTimeline::is_gateway_stalled(std::size_t gateway_index, RunTime time) const {
@@ -172,12 +175,11 @@ RunTime FaultTimeline::compute_connect_deadline(RunTime time) const {
   return attempt.end;
 }
 
-RunTime FaultTimeline::find_overload_end(RunTime time) const {
+RunTime FaultTimeline::find_overload_cause_end(RunTime time) const {
   RunTime first_end = kNever;
   for (const Fault& fault : faults_) {
-    const RunTime end = fault.interval.end + kOverloadRecoveryTime;
-    if (fault.kind == FaultKind::kOverload && fault.node.role == Role::kProxy && end > time) {
-      first_end = std::min(first_end, end);
+    if (fault.kind == FaultKind::kOverload && fault.interval.end > time) {
+      first_end = std::min(first_end, fault.interval.end);
     }
   }
   return first_end;

@@ -13,6 +13,13 @@ using cluster::Role;
 
 // P2: every message is delivered within this time, not counting the access network's delay.
 inline constexpr Duration kDeliveryBound = 5s;
+// The time that congestion gets to clear after its cause has ended.
+inline constexpr Duration kOverloadRecoveryTime = 15s;
+
+// Returns when an overload can delay a message that was scheduled at `time`.
+inline Interval get_overload_window(RunTime time) {
+  return {time - kOverloadRecoveryTime, time + kDeliveryBound};
+}
 
 struct NodeId {
   Role role = Role::kProxy;
@@ -90,8 +97,8 @@ class FaultTimeline {
 
   // Returns why P2 covers no phone's message that was scheduled at `time`.
   [[nodiscard]] std::optional<Exemption> find_cluster_exemption(RunTime time) const;
-  // Returns whether an overload of `node` can delay a message scheduled at `time`.
-  [[nodiscard]] bool is_overloaded(const NodeId& node, RunTime time) const;
+  [[nodiscard]] bool is_overloaded(const NodeId& node, const Interval& interval) const;
+  [[nodiscard]] bool has_overloaded_gateway(const Interval& interval) const;
   // Returns whether a pause or an isolation may have held up the core's connection to a gateway.
   [[nodiscard]] bool is_gateway_stalled(std::size_t gateway_index, RunTime time) const;
   // Returns the start of an outage that has not ended.
@@ -108,9 +115,8 @@ class FaultTimeline {
   // Returns by when a phone that started to connect at `time` has a flow, unless it is told to wait
   // while others are admitted.
   [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
-  // Returns the first end of an overload of proxies after `time`, or kNever.
-  // Retransmissions prolong an overload beyond its cause.
-  [[nodiscard]] RunTime find_overload_end(RunTime time) const;
+  // Returns the first end of an overload's cause after `time`, or kNever.
+  [[nodiscard]] RunTime find_overload_cause_end(RunTime time) const;
   // Counts the failures, returns, drains and additions of nodes, and the partitions of proxies, up
   // to `time`. Each can change a phone's epoch or routes.
   [[nodiscard]] std::size_t count_node_changes(RunTime time) const;

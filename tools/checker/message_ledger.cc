@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kMaxMessageRecordCount = 200;
 // A retransmission timeout exceeds the round-trip time by more than this.
 constexpr Duration kMaxRedundantCopyDelay = 50ms;
+// No fault excuses a duplicate after this time.
+constexpr Duration kSummaryRetention = 3 * MessageLedger::kRetention;
 
 constexpr const char* kUnreportedLossRule =
     "P5: a message was neither delivered nor reported as failed";
@@ -48,7 +50,7 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
       check_rejection(*entry);
       ++record_.counters[Counter::kMessagesDelivered];
     } else if (is_same_receiver) {
-      record_duplicate(*entry, now);
+      duplicates_.push_back({summarize_copies(*entry), now});
     }
   } else if (index >= first_index_) {
     record_.add_violation("P4: a message that nobody sent was delivered",
@@ -60,8 +62,12 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
     measure_delay(late.mapped());
     --get_bin(late.mapped()).undelivered_count;
     ++record_.counters[Counter::kMessagesDelivered];
+  } else if (const std::size_t age = first_index_ - index; age <= retired_summaries_.size()) {
+    duplicates_.push_back({retired_summaries_[retired_summaries_.size() - age], now});
   } else {
-    duplicates_.push_back({{now - 2 * kRetention, now}, "retired"});
+    ++record_.counters[Counter::kMessagesDuplicated];
+    record_.add_violation("I8: a message was delivered again long after its deadline",
+                          fmt::format("at {:.3f} s", to_seconds(now)));
   }
 }
 
@@ -87,17 +93,19 @@ bool MessageLedger::record_failover(MessageIndex index) {
   return true;
 }
 
-void MessageLedger::record_connection_loss(std::size_t gateway_index) {
+void MessageLedger::record_connection_loss(std::size_t connection_index) {
   absl::erase_if(unreported_, [&](const auto& entry) {
-    return entry.second.latest_gateway_index == gateway_index;
+    return entry.second.latest_connection_index == connection_index;
   });
 }
 
-void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index) {
+void MessageLedger::record_gateway(MessageIndex index, std::size_t gateway_index,
+                                   std::size_t connection_index) {
   Entry* const entry = find_entry(index);
   if (entry == nullptr) return;
   if (!entry->first_gateway_index) entry->first_gateway_index = gateway_index;
   entry->latest_gateway_index = gateway_index;
+  entry->latest_connection_index = connection_index;
   ++entry->open_copy_count;
 }
 
@@ -147,14 +155,8 @@ void MessageLedger::retire_messages(RunTime time, const FaultTimeline& timeline)
     judge_message(entries_.front(), timeline);
     retire_first_message(timeline);
   }
-  for (; !duplicates_.empty() && duplicates_.front().interval.end < time; duplicates_.pop_front()) {
-    ++record_.counters[Counter::kMessagesDuplicated];
-    const auto& [interval, category] = duplicates_.front();
-    const bool is_downlink = category == get_direction_name(Direction::kDownlink);
-    if (timeline.can_duplicate_messages(interval, is_downlink)) continue;
-    record_.add_violation(
-        fmt::format("I8: a message was delivered twice although no gateway failed ({})", category),
-        fmt::format("at {:.3f} s", to_seconds(interval.end)));
+  for (; !duplicates_.empty() && duplicates_.front().delivered_at < time; duplicates_.pop_front()) {
+    judge_duplicate(duplicates_.front(), timeline);
   }
   if (time != kNever) return;
   for (const auto& [index, entry] : std::exchange(unreported_, {})) {
@@ -185,13 +187,35 @@ MessageLedger::Entry* MessageLedger::find_entry(MessageIndex index) {
   return index - first_index_ < entries_.size() ? &entries_[index - first_index_] : nullptr;
 }
 
-void MessageLedger::record_duplicate(const Entry& entry, RunTime now) {
+MessageLedger::CopySummary MessageLedger::summarize_copies(const Entry& entry) const {
   const SentMessage& message = entry.message;
-  duplicates_.push_back({{message.scheduled_at, now}, get_direction_name(message.direction)});
-  if (message.direction == Direction::kUplink && untraced_until_ < message.scheduled_at &&
-      entry.transmission_count == (entry.has_redundant_copy ? 2 : 1)) {
-    record_.add_phone_violation("P5: a message reached the core twice without a retransmission",
-                                make_incident(message));
+  const bool may_be_retransmitted = untraced_until_ >= message.scheduled_at ||
+                                    entry.transmission_count != (entry.has_redundant_copy ? 2 : 1);
+  return {
+      std::chrono::floor<std::chrono::milliseconds>(message.scheduled_at), message.phone_index,
+      message.direction,
+      message.direction == Direction::kUplink ? may_be_retransmitted : entry.open_copy_count > 1};
+}
+
+void MessageLedger::judge_duplicate(const Duplicate& duplicate, const FaultTimeline& timeline) {
+  ++record_.counters[Counter::kMessagesDuplicated];
+  const auto& [scheduled_at, phone_index, direction, may_be_resent] = duplicate.message;
+  const Incident incident = make_incident(
+      {.scheduled_at = scheduled_at, .phone_index = phone_index, .direction = direction},
+      duplicate.delivered_at,
+      fmt::format(", again at {:.3f} s", to_seconds(duplicate.delivered_at)));
+  const bool is_downlink = direction == Direction::kDownlink;
+  if (duplicate.delivered_at > scheduled_at + kSummaryRetention ||
+      !timeline.can_duplicate_messages({scheduled_at, duplicate.delivered_at}, is_downlink)) {
+    record_.add_phone_violation(
+        fmt::format("I8: a message was delivered twice although no gateway failed ({})",
+                    get_direction_name(direction)),
+        incident);
+  } else if (!may_be_resent) {
+    record_.add_phone_violation(
+        fmt::format("P5: a message reached {} twice without a retransmission",
+                    is_downlink ? "a phone" : "the core"),
+        incident);
   }
 }
 
@@ -221,6 +245,11 @@ void MessageLedger::retire_first_message(const FaultTimeline& timeline) {
     measure_delay(entry);
   }
   count_message(entry, timeline);
+  retired_summaries_.push_back(summarize_copies(entry));
+  while (retired_summaries_.front().scheduled_at <
+         entry.message.scheduled_at + kRetention - kSummaryRetention) {
+    retired_summaries_.pop_front();
+  }
   entries_.pop_front();
   ++first_index_;
 }

@@ -45,10 +45,11 @@ class MessageLedger {
   // A gateway said that it had not sent the message. Returns whether the core tries another, which
   // it does once.
   bool record_failover(MessageIndex index);
-  // A connection of the core failed, so no response to its retired messages can arrive.
-  void record_connection_loss(std::size_t gateway_index);
+  // A connection of the core failed, so no response to the retired messages on it can arrive.
+  void record_connection_loss(std::size_t connection_index);
   // The core wrote the message to a connection.
-  void record_gateway(MessageIndex index, std::size_t gateway_index);
+  void record_gateway(MessageIndex index, std::size_t gateway_index,
+                      std::size_t connection_index = 0);
   // The message's first fragment entered the access network.
   void record_transmission(MessageIndex index, RunTime now, std::size_t proxy_index);
   // Transmissions up to `now` may not have been recorded.
@@ -93,6 +94,7 @@ class MessageLedger {
     std::uint16_t takeover_event = kNoEvent;
     std::optional<std::uint16_t> first_gateway_index;
     std::uint16_t latest_gateway_index = 0;
+    std::uint16_t latest_connection_index = 0;
     std::uint16_t transmission_count = 0;
     std::uint8_t receiver_id = 0;
     std::uint8_t open_copy_count = 0;  // Written by the core, and not reported as "not sent".
@@ -102,9 +104,17 @@ class MessageLedger {
     bool is_excluded : 1 = false;
   };
 
+  // What is needed to judge a duplicate.
+  struct CopySummary {
+    std::chrono::duration<std::int32_t, std::milli> scheduled_at;
+    std::uint32_t phone_index = 0;
+    Direction direction = Direction::kUplink;
+    bool may_be_resent = false;  // By a phone after a timeout, or by the core.
+  };
+
   struct Duplicate {
-    Interval interval;          // From the earliest possible send to the repeated delivery.
-    std::string_view category;  // The message's direction, or "retired" once that is forgotten.
+    CopySummary message;
+    RunTime delivered_at;
   };
 
   struct PhoneState {
@@ -115,7 +125,8 @@ class MessageLedger {
   };
 
   Entry* find_entry(MessageIndex index);
-  void record_duplicate(const Entry& entry, RunTime now);
+  [[nodiscard]] CopySummary summarize_copies(const Entry& entry) const;
+  void judge_duplicate(const Duplicate& duplicate, const FaultTimeline& timeline);
   void sample_first_message(Entry& entry);
   void retire_first_message(const FaultTimeline& timeline);
   void check_rejection(const Entry& entry);
@@ -139,6 +150,7 @@ class MessageLedger {
   std::map<std::size_t, RunTime> failure_times_by_event_;
   std::deque<Entry> entries_;
   MessageIndex first_index_ = 0;
+  std::deque<CopySummary> retired_summaries_;  // Of the messages just before `first_index_`.
   std::size_t in_flight_count_ = 0;
   RunTime untraced_until_ = -kNever;
   absl::flat_hash_map<MessageIndex, Entry> retired_undelivered_;

@@ -10,12 +10,16 @@ namespace {
 
 // The time after which a failed proxy's lease has expired, and no new route list names it.
 constexpr Duration kMembershipUpdateTime = 20s;
+// An overload has ended if no phone has had a timeout for this long.
+constexpr Duration kMaxOverloadTimeoutGap = 2s;
 
 }  // namespace
 
-void PhoneRoutes::add_route(std::uint16_t proxy_index, bool is_answering) {
+void PhoneRoutes::add_route(std::uint16_t proxy_index, bool is_answering,
+                            std::uint8_t timeout_count) {
   if (count == kMaxCount) return;
   if (is_answering) answering_mask |= 1U << count;
+  timeout_counts[count] = timeout_count;
   proxy_indexes[count++] = proxy_index;
 }
 
@@ -27,9 +31,15 @@ std::uint8_t PhoneRoutes::get_mask(std::size_t proxy_index) const {
   return mask;
 }
 
+int PhoneRoutes::get_timeout_count(std::size_t proxy_index) const {
+  const std::uint8_t mask = get_mask(proxy_index);
+  return mask == 0 ? 0 : timeout_counts[std::countr_zero(mask)];
+}
+
 RouteLedger::RouteLedger(std::size_t phone_count, const Topology& topology, RunRecord& record)
     : record_(record),
       open_route_count_(static_cast<int>(topology.get_open_route_count())),
+      keepalive_interval_(topology.keepalive_interval),
       timeline_(std::make_shared<FaultTimeline>(topology, std::vector<Fault>())),
       phones_(phone_count),
       recovery_times_(topology.node_counts[Role::kProxy], -kNever) {}
@@ -51,12 +61,14 @@ void RouteLedger::record_recoveries(RunTime now) {
       changes_.push_back({now, change.proxy_index});
     return true;
   });
+  detect_overload_end(now);
   check_overload_recovery(now);
 }
 
 void RouteLedger::record_routes(std::uint32_t phone_index, RunTime now, const PhoneRoutes& routes) {
   PhoneState& phone = apply_changes(phone_index);
   if (phone.routes == routes) return;
+  record_timeouts(phone, now, routes);
   std::uint8_t failed_mask = 0;
   for (std::size_t index = 0; index < phone.routes.count; ++index) {
     if ((phone.failed_mask >> index & 1) != 0)
@@ -77,6 +89,21 @@ void RouteLedger::record_answer(std::uint32_t phone_index, RunTime now, std::siz
 
 void RouteLedger::record_datagram_loss(std::uint32_t phone_index) {
   apply_changes(phone_index).has_lost_datagram = true;
+}
+
+void RouteLedger::record_lost_mapping(std::uint32_t phone_index) {
+  PhoneState& phone = apply_changes(phone_index);
+  if (!phone.is_repairing()) return;
+  phone.has_lost_mapping = true;
+  phone.repair_delay = std::chrono::ceil<std::chrono::milliseconds>(keepalive_interval_);
+}
+
+void RouteLedger::record_uplink(std::uint32_t phone_index, RunTime now) {
+  PhoneState& phone = phones_[phone_index];
+  if (!phone.has_lost_mapping || !phone.is_repairing()) return;
+  phone.has_lost_mapping = false;
+  phone.repair_delay = std::chrono::ceil<std::chrono::milliseconds>(
+      std::min(now - changes_[phone.repair_change_index].time, keepalive_interval_));
 }
 
 void RouteLedger::record_link_outage(std::uint32_t phone_index, const Interval& outage) {
@@ -124,15 +151,19 @@ std::optional<Exemption> RouteLedger::find_exemption(std::uint32_t phone_index, 
     if (exemption == Exemption::kNoOpenRoute && direction == Direction::kUplink) continue;
     if (interval.overlaps({scheduled_at, scheduled_at + kDeliveryBound})) return exemption;
   }
+  if (are_routes_overloaded(phone_index, get_overload_window(scheduled_at)))
+    return Exemption::kOverload;
+  return std::nullopt;
+}
+
+bool RouteLedger::are_routes_overloaded(std::uint32_t phone_index, const Interval& interval) const {
   const PhoneRoutes& routes = phones_[phone_index].routes;
   const auto used_proxies =
       std::span(routes.proxy_indexes).first(std::min<int>(routes.count, open_route_count_));
   const auto is_overloaded = [&](std::size_t index) {
-    return timeline_->is_overloaded({Role::kProxy, index}, scheduled_at);
+    return timeline_->is_overloaded({Role::kProxy, index}, interval);
   };
-  if (!used_proxies.empty() && std::ranges::all_of(used_proxies, is_overloaded))
-    return Exemption::kOverload;
-  return std::nullopt;
+  return !used_proxies.empty() && std::ranges::all_of(used_proxies, is_overloaded);
 }
 
 RouteLedger::PhoneState& RouteLedger::apply_changes(std::uint32_t phone_index) {
@@ -152,21 +183,40 @@ RouteLedger::PhoneState& RouteLedger::apply_changes(std::uint32_t phone_index) {
     if (!phone.is_repairing() && (mask & get_used_mask(phone.routes)) != 0 &&
         std::popcount(phone.get_open_mask()) < open_route_count_) {
       phone.repair_change_index = phone.applied_change_count;
-      phone.has_lost_datagram = false;
+      phone.has_lost_mapping = false;
+      phone.repair_delay = 0s;
     }
   }
   return phone;
 }
 
-void RouteLedger::check_overload_recovery(RunTime now) {
-  if (const RunTime end = timeline_->find_overload_end(overload_end_); end <= now) {
-    overload_end_ = overload_recovery_deadline_ = end;
-    for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
-      PhoneState& phone = apply_changes(phone_index);
-      phone.is_recovering =
-          phone.routes.count > 0 && std::popcount(phone.get_open_mask()) < open_route_count_;
-    }
+void RouteLedger::record_timeouts(PhoneState& phone, RunTime now, const PhoneRoutes& routes) {
+  bool has_timeout = false;
+  for (const std::size_t proxy_index : std::span(routes.proxy_indexes).first(routes.count)) {
+    has_timeout |=
+        recovery_times_[proxy_index] != kNever &&
+        routes.get_timeout_count(proxy_index) > phone.routes.get_timeout_count(proxy_index);
   }
+  if (!has_timeout) return;
+  if (!phone.has_lost_datagram) latest_timeout_at_ = now;
+  phone.has_lost_datagram = false;
+}
+
+void RouteLedger::detect_overload_end(RunTime now) {
+  const RunTime cause_end = timeline_->find_overload_cause_end(overload_cause_end_);
+  const RunTime latest_end = cause_end + kOverloadRecoveryTime;
+  const RunTime end = std::clamp(latest_timeout_at_, cause_end, latest_end);
+  if (now < std::min(end + kMaxOverloadTimeoutGap, latest_end)) return;
+  overload_cause_end_ = cause_end;
+  overload_end_ = overload_recovery_deadline_ = end;
+  for (std::uint32_t phone_index = 0; phone_index < phones_.size(); ++phone_index) {
+    PhoneState& phone = apply_changes(phone_index);
+    phone.is_recovering =
+        phone.routes.count > 0 && std::popcount(phone.get_open_mask()) < open_route_count_;
+  }
+}
+
+void RouteLedger::check_overload_recovery(RunTime now) {
   if (now <= overload_recovery_deadline_) return;
   overload_recovery_deadline_ =
       std::min(timeline_->compute_keepalive_deadline(overload_end_), now + 1s);
@@ -183,7 +233,8 @@ void RouteLedger::check_overload_recovery(RunTime now) {
         "P2: a phone's routes did not recover in time after an overload",
         {phone_index,
          {overload_end_, now},
-         fmt::format("phone {} at {:.1f} s", phone_index, to_seconds(now))});
+         fmt::format("it ended at {:.1f} s; phone {} at {:.1f} s", to_seconds(overload_end_),
+                     phone_index, to_seconds(now))});
   }
 }
 
@@ -224,8 +275,8 @@ std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {
 RunTime RouteLedger::extend_repair(std::uint32_t phone_index, const PhoneState& phone,
                                    RunTime deadline) const {
   if (!phone.is_repairing()) return deadline;
-  if (phone.has_lost_datagram) deadline = timeline_->compute_keepalive_deadline(deadline);
-  return extend_by_link_outages(phone_index, {changes_[phone.repair_change_index].time, deadline});
+  return extend_by_link_outages(
+      phone_index, {changes_[phone.repair_change_index].time, deadline + phone.repair_delay});
 }
 
 RouteLedger::History RouteLedger::compute_history(std::uint32_t phone_index) const {

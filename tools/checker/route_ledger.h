@@ -18,15 +18,17 @@ struct PhoneRoutes {
   static constexpr std::size_t kMaxCount = 6;
 
   std::array<std::uint16_t, kMaxCount> proxy_indexes{};
+  std::array<std::uint8_t, kMaxCount> timeout_counts{};  // Since the latest reply.
   std::uint8_t count = 0;
   std::uint8_t answering_mask = 0;  // What the phone believes. Bit i is route i.
 
   friend bool operator==(const PhoneRoutes&, const PhoneRoutes&) = default;
 
   // Ignores the routes beyond kMaxCount.
-  void add_route(std::uint16_t proxy_index, bool is_answering);
+  void add_route(std::uint16_t proxy_index, bool is_answering, std::uint8_t timeout_count = 0);
   // Returns the bit of the route through `proxy_index`, or 0.
   [[nodiscard]] std::uint8_t get_mask(std::size_t proxy_index) const;
+  [[nodiscard]] int get_timeout_count(std::size_t proxy_index) const;
 };
 
 // Follows the routes of one thread's phones. It measures and checks the time until a phone has
@@ -56,9 +58,12 @@ class RouteLedger {
   // A datagram that left the proxy at `sent_at` showed that the route works.
   void record_answer(std::uint32_t phone_index, RunTime now, std::size_t proxy_index,
                      RunTime sent_at);
-  // The access network lost a datagram of the phone, so its current repair may need one more
-  // keepalive interval.
+  // The access network lost a datagram of the phone, so its next timeout shows no overload.
   void record_datagram_loss(std::uint32_t phone_index);
+  // A datagram found no mapping at the phone's NAT. No proxy can reach the phone until it sends, so
+  // its current repair starts only then, or one keepalive interval later.
+  void record_lost_mapping(std::uint32_t phone_index);
+  void record_uplink(std::uint32_t phone_index, RunTime now);
   // The phone's own link carries nothing during `outage`. A repeated call has no effect.
   void record_link_outage(std::uint32_t phone_index, const Interval& outage);
   [[nodiscard]] std::span<const Interval> get_link_outages(std::uint32_t phone_index) const;
@@ -71,6 +76,9 @@ class RouteLedger {
 
   [[nodiscard]] std::optional<Exemption> find_exemption(std::uint32_t phone_index,
                                                         Direction direction, RunTime scheduled_at);
+  // Returns whether every proxy that the phone uses was overloaded at some time in `interval`.
+  [[nodiscard]] bool are_routes_overloaded(std::uint32_t phone_index,
+                                           const Interval& interval) const;
 
   void prefetch_phone(std::uint32_t phone_index) const {
     __builtin_prefetch(&phones_[phone_index]);
@@ -89,8 +97,10 @@ class RouteLedger {
   struct PhoneState {
     PhoneRoutes routes;
     std::uint8_t failed_mask = 0;  // The routes that have not answered since their proxy failed.
-    bool has_lost_datagram : 1 = false;  // During the current repair.
+    bool has_lost_datagram : 1 = false;  // Since its latest timeout.
+    bool has_lost_mapping : 1 = false;   // It has not sent since.
     bool is_recovering : 1 = false;  // It has lacked an open route since the end of an overload.
+    std::chrono::duration<std::int32_t, std::milli> repair_delay{};  // By a lost mapping.
     std::uint32_t applied_change_count = 0;
     std::uint32_t repair_change_index = kNoIndex;  // The failure that began the current repair.
     std::uint32_t latest_loss_index = kNoIndex;
@@ -110,6 +120,8 @@ class RouteLedger {
   };
 
   PhoneState& apply_changes(std::uint32_t phone_index);
+  void record_timeouts(PhoneState& phone, RunTime now, const PhoneRoutes& routes);
+  void detect_overload_end(RunTime now);
   void check_overload_recovery(RunTime now);
   void check_repair(std::uint32_t phone_index, RunTime now);
   void judge_repair(std::uint32_t phone_index, RunTime now);
@@ -126,6 +138,7 @@ class RouteLedger {
 
   RunRecord& record_;
   int open_route_count_;
+  Duration keepalive_interval_;
   std::shared_ptr<const FaultTimeline> timeline_;
   std::vector<PhoneState> phones_;
   std::vector<ProxyChange> changes_;
@@ -134,6 +147,9 @@ class RouteLedger {
   // The state of a phone just before one of its routes failed. Each phone's form a linked list.
   std::deque<PhoneState> route_losses_;
   absl::flat_hash_map<std::uint32_t, std::vector<Interval>> link_outages_;
+  RunTime
+      latest_timeout_at_{};  // Of any phone, unless a failure or the access network explains it.
+  RunTime overload_cause_end_{};
   RunTime overload_end_{};
   RunTime overload_recovery_deadline_ = kNever;
 };

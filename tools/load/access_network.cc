@@ -57,9 +57,7 @@ AccessNetwork::AccessNetwork(LaneState& state, std::vector<net::UdpSocket> socke
 bool AccessNetwork::generate_loss(MonotonicTime now, std::uint32_t phone_index) {
   const PhoneSettings& settings = context_.scenario.phones;
   if (settings.loss_burst_duration == 0s) {
-    const bool is_lost = random_.generate_boolean(settings.loss_probability);
-    if (is_lost) state_.routes.record_datagram_loss(phone_index);
-    return is_lost;
+    return random_.generate_boolean(settings.loss_probability);
   }
   // Each phone has its own period boundaries, and needs no state.
   const Duration phase(absl::HashOf(this, phone_index) % settings.loss_burst_duration.count());

@@ -32,8 +32,8 @@ class AccessNetwork {
   AccessNetwork(LaneState& state, std::vector<net::UdpSocket> sockets, ReceiveCallback on_receive,
                 FallbackStreams::Callbacks stream_callbacks);
 
-  // Returns whether the phone's link loses a datagram that enters it at `now`, and records that in
-  // the route ledger.
+  // Returns whether the phone's link loses a datagram that enters it at `now`, and records an
+  // outage in the route ledger.
   bool generate_loss(MonotonicTime now, std::uint32_t phone_index);
   void delay_datagram(MonotonicTime now, Duration delay, const Transit& transit);
   [[nodiscard]] MonotonicTime get_next_release_time() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/quote.h"
 #include "load/kamailio_pool.h"
 #include "load/zipf_sampler.h"
 #include "protocol/timing.h"
@@ -39,6 +40,25 @@ checker::CoreNodeSet list_failed_core_nodes(const Event& event) {
   return core_nodes;
 }
 
+bool may_change_core_nodes(const Event& event) {
+  const bool has_gateway = std::ranges::count(event.nodes, Role::kGateway, &NodeId::role) > 0;
+  return !event.core_indexes.empty() ||
+         (event.action == Action::kIsolate && has_gateway &&
+          (!event.peer_core_indexes.empty() || (event.peers & checker::kCorePeers) != 0));
+}
+
+// Returns whether a gateway, or both proxies of one party, were overloaded during the call's set-up
+// or in the recovery time before.
+bool is_placed_in_overload(const checker::CallHistory& call, const LaneState& state) {
+  const checker::Interval set_up{
+      call.placed_at - state.scenario.calls->expectations.recovery_time,
+      std::min({call.rang_at, call.final_response_at, call.placed_at + timing::kMaxTakeoverDelay})};
+  return state.routes.get_timeline().has_overloaded_gateway(set_up) ||
+         std::ranges::any_of(call.phone_indexes, [&](std::uint32_t phone_index) {
+           return state.routes.are_routes_overloaded(phone_index, set_up);
+         });
+}
+
 std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   std::vector<checker::CallFault> faults;
   for (const Event& event : scenario.events) {
@@ -46,10 +66,9 @@ std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
     const bool is_brief = event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
     const bool is_limit =
         event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
-    if (event.is_overload) {
-      faults.push_back({.time = event.time, .overload_duration = event.duration});
-    } else if (event.is_node_action() && event.action != Action::kAdd && !is_brief && !is_limit) {
-      faults.push_back({event.time, list_failed_core_nodes(event)});
+    if (event.is_node_action() && event.action != Action::kAdd && !is_brief && !is_limit &&
+        !event.is_overload) {
+      faults.push_back({event.time, list_failed_core_nodes(event), may_change_core_nodes(event)});
     }
   }
   return faults;
@@ -169,6 +188,7 @@ void CallLane::finish_run() {
       std::ranges::copy(state_.routes.get_link_outages(phone_index),
                         std::back_inserter(history.link_outages));
     }
+    history.is_placed_in_overload = is_placed_in_overload(history, state_);
     judge_call(history, faults, settings_.expectations, state_.record);
   }
   if (const std::size_t open_count = get_open_call_count(); calls_.empty() || open_count > 0) {
@@ -242,7 +262,7 @@ void CallLane::handle_delivery(MonotonicTime now, const CallAgents::Delivery& de
   if (!message.is_valid() || call_index >= calls_.size() ||
       std::ranges::count(calls_[call_index].phone_indexes.values, delivery.phone_index) == 0) {
     state_.record.add_violation("P4: a phone received a malformed message, or another call's",
-                                fmt::format("Call-ID {:?}", call_id));
+                                "Call-ID " + quote_text(call_id));
     return;
   }
   CallEntry& entry = calls_[call_index];

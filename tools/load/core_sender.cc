@@ -24,7 +24,9 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
   const std::size_t count =
       1 + kConnectionsPerGatewayWorker * (worker_count - 1) / state.lane.count;
   for (std::size_t index = 0; index < count * state.context.gateway_addresses.size(); ++index) {
-    connections_.emplace_back().gateway_index = index / count;
+    Connection& connection = connections_.emplace_back();
+    connection.index = index;
+    connection.gateway_index = index / count;
   }
   check_connections();
   reconnect_timer_.start_periodic(kReconnectInterval);
@@ -58,7 +60,7 @@ void CoreSender::flush_messages() {
 }
 
 void CoreSender::write_message(Connection& connection, checker::MessageIndex index) {
-  state_.messages.record_gateway(index, connection.gateway_index);
+  state_.messages.record_gateway(index, connection.gateway_index, connection.index);
   append_index(connection.sent_indexes, index);
   connection.stream->write(make_message_(index, connection.gateway_index));
 }
@@ -112,7 +114,7 @@ void CoreSender::open_connection(Connection& connection) {
 
 void CoreSender::close_connection(Connection& connection) {
   if (std::erase(established_, &connection) > 0) {
-    state_.messages.record_connection_loss(connection.gateway_index);
+    state_.messages.record_connection_loss(connection.index);
   }
   resend_messages(connection.sent_indexes);
   connection.stream.reset();

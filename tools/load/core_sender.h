@@ -24,6 +24,7 @@ class CoreSender {
 
  private:
   struct Connection {
+    std::size_t index = 0;
     std::size_t gateway_index = 0;
     std::optional<net::TcpStream> stream;
     std::deque<checker::MessageIndex> sent_indexes;  // From the oldest that is still in flight.

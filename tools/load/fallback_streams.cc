@@ -41,6 +41,8 @@ void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
   stream.phone_index = phone_index;
   stream.attempt = attempts_.insert(attempts_.end(), key);
   const auto handle_data = [this, key, &stream](ByteView data) {
+    if (stream.attempt)
+      state_.control_rates.record_new_stream(stream.phone_index, net::read_monotonic_time());
     end_attempt(stream);
     return consume_framed_datagrams(
         data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });

@@ -66,6 +66,7 @@ void PhoneFleet::call_client(std::uint32_t phone_index, Function call) {
   call(client);
   timers_.set_deadline(phone_index, client.get_next_deadline());
   state_.routes.record_routes(phone_index, now_ - state_.origin, get_routes(client));
+  record_announcements();
   if (history_ && client.find_route_table() != nullptr) {
     history_->record_routes(phone_index, now_ - state_.origin, *client.find_route_table());
   }
@@ -363,10 +364,24 @@ checker::PhoneRoutes PhoneFleet::get_routes(const client::Client& client) const 
   if (table == nullptr) return routes;
   for (const client::Route& route : *table) {
     if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
-      routes.add_route(*proxy_index, route.path.is_answering());
+      routes.add_route(*proxy_index, route.path.is_answering(), route.path.unanswered_count);
     }
   }
   return routes;
+}
+
+void PhoneFleet::record_announcements() {
+  const client::RouteTable* const table = phones_[current_index_].client->find_route_table();
+  if (table == nullptr) return;
+  checker::RouteAnnouncements announcements;
+  for (const client::Route& route : *table) {
+    if (const auto proxy_index = state_.context.find_proxy_index(route.entry.address)) {
+      announcements.add_route({*proxy_index,
+                               static_cast<std::uint16_t>(absl::HashOf(route.entry.epoch)),
+                               route.is_listed, route.path.is_minority(), route.path.is_open});
+    }
+  }
+  state_.control_rates.record_announcements(current_index_, now_, announcements);
 }
 
 void PhoneFleet::start_client(std::uint32_t phone_index) {
@@ -392,7 +407,7 @@ void PhoneFleet::handle_handshake_result(std::uint32_t phone_index,
   if (phone.flow.key != 0) phone.previous_flow = std::make_unique<FlowState>(phone.flow);
   phone.flow = {.key = get_random_bits(result->grant.flow_id), .secret = result->secret};
   owners_by_flow_[phone.flow.key] = {phone_index, get_one_way_delay(phone_index)};
-  state_.control_rates.record_handshake(phone_index);
+  state_.control_rates.record_handshake(phone_index, net::read_monotonic_time());
   state_.inspector.add_flow(result->grant.flow_id, result->secret);
   call_client(phone_index, [&](client::Client& client) {
     record_note("handshake succeeded");
@@ -409,7 +424,7 @@ void PhoneFleet::deliver_datagram(MonotonicTime now, const Transit& transit) {
     const NatDecision decision =
         phone.nat.filter_inbound(to_nat_time(now), transit.proxy_index, transit.socket_index);
     if (decision == NatDecision::kLostMapping) {
-      state_.routes.record_datagram_loss(transit.phone_index);
+      state_.routes.record_lost_mapping(transit.phone_index);
       return record_loss(now, transit);
     }
     if (decision != NatDecision::kPass) return record_datagram(now, transit, /*is_lost=*/true);

@@ -119,6 +119,7 @@ class PhoneFleet final : private client::ClientOutput {
   template <typename Item, typename Function>
   void visit_with_prefetch(std::span<const Item> items, Function visit);
   [[nodiscard]] checker::PhoneRoutes get_routes(const client::Client& client) const;
+  void record_announcements();  // Of the current phone.
   void start_client(std::uint32_t phone_index);
   void handle_handshake_result(std::uint32_t phone_index, const client::HandshakeResult& result);
 

@@ -35,6 +35,7 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
   }
   flow->next_sequence_number = header.sequence_number + 1;
   if (is_control_datagram(flow->secret, datagram)) {
+    record_announcements();
     state_.control_rates.record_control_datagram(current_index_, now_, now_ - state_.origin);
   }
   if (is_offline(now_, current_index_)) {
@@ -44,6 +45,7 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
     return record_loss(now_, transit);
   }
 
+  state_.routes.record_uplink(current_index_, now_ - state_.origin);
   const std::uint8_t socket_index = select_socket(*proxy_index, transport);
   if (transport == Transport::kUdp) {
     state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
@@ -124,6 +126,7 @@ void PhoneFleet::trace_transmission(MonotonicTime now, const Transit& transit) {
 
 void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
   record_datagram(now, transit, /*is_lost=*/true);
+  state_.routes.record_datagram_loss(transit.phone_index);
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
@@ -150,7 +153,8 @@ std::uint8_t PhoneFleet::select_socket(std::uint16_t proxy_index, Transport tran
   if (transport == Transport::kTcp) return AccessNetwork::kStreamSocketIndex;
   const NatTranslation translation =
       phones_[current_index_].nat.translate_outbound(to_nat_time(now_), proxy_index);
-  if (translation.is_new_mapping) state_.control_rates.record_new_path(current_index_);
+  if (translation.is_new_mapping)
+    state_.control_rates.record_new_mapping(current_index_, now_, proxy_index);
   if (translation.has_lost_mapping) state_.control_rates.record_lost_mapping(current_index_);
   return translation.socket_index;
 }

@@ -4,6 +4,7 @@
 
 #include <source_location>
 
+#include "base/quote.h"
 #include "checker/datagram_decryption.h"
 
 namespace sigedge::load {
@@ -172,7 +173,7 @@ std::string PhoneHistory::format_entry(const Datagram& datagram) {
   if (datagram.message_number != 0) text += fmt::format(", message {}", datagram.message_number);
   if (datagram.fragment_index != 0) text += fmt::format(", fragment {}", datagram.fragment_index);
   if (const auto& prefix = datagram.message_prefix; prefix[0] != 0) {
-    text += fmt::format(" {:?}", std::string_view(prefix.data(), prefix.size()));
+    text += ' ' + quote_text(std::string_view(prefix.data(), prefix.size()));
   }
   return text + (datagram.is_lost ? ", LOST in the access network" : "");
 }

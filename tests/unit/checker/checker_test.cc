@@ -161,6 +161,29 @@ TEST_F(MessageLedgerTest, OnlyRetransmissionMayReachCoreTwice) {
   EXPECT_THAT(deliver_twice(1s), ElementsAre(HasSubstr("without a retransmission")));
 }
 
+TEST_F(MessageLedgerTest, DuplicateOfRetiredMessageNeedsRetransmissionToo) {
+  const std::vector faults = {make_fault(Role::kGateway, 0, {1s})};
+  const MessageIndex index = send_message(1s);
+  ledger.record_transmission(index, 1s, 0);
+  ledger.record_delivery(index, 2s);
+  EXPECT_THAT(finish_run(faults), IsEmpty());
+  ledger.record_delivery(index, 14s);
+  EXPECT_THAT(finish_run(faults),
+              ElementsAre(HasSubstr("the core twice without a retransmission")));
+}
+
+TEST_F(MessageLedgerTest, OnlyMessageThatCoreResentMayReachPhoneTwice) {
+  const auto deliver_twice = [&](std::size_t write_count) {
+    const MessageIndex index = send_message(1s, 0, Direction::kDownlink);
+    for (std::size_t count = 0; count < write_count; ++count) ledger.record_gateway(index, count);
+    ledger.record_delivery(index, 2s);
+    ledger.record_delivery(index, 3s);
+    return finish_run({make_fault(Role::kGateway, 0, {1s})});
+  };
+  EXPECT_THAT(deliver_twice(2), IsEmpty());
+  EXPECT_THAT(deliver_twice(1), ElementsAre(HasSubstr("a phone twice without a retransmission")));
+}
+
 TEST_F(MessageLedgerTest, ReportsDeliveryBeforeOrAfterNotSentResponse) {
   const MessageIndex timed_out = send_message(1s);
   ledger.record_delivery(timed_out, 2s);
@@ -198,6 +221,17 @@ TEST_F(MessageLedgerTest, OverloadedGatewayMayReportFailureLateButMustReportIt) 
   ledger.retire_messages(3s, timeline);
   ledger.record_rejection(index, 20s, /*is_not_sent=*/false);
   EXPECT_THAT(finish_run(), ElementsAre(testing::EndsWith("of phone 1 at 2.000 s")));
+}
+
+TEST_F(MessageLedgerTest, OnlyLossOfItsOwnConnectionExcusesMissingLateReport) {
+  for (const std::uint32_t index : {0, 1}) {
+    ledger.record_gateway(send_message(1s, index, Direction::kDownlink), 0, index);
+  }
+  ledger.retire_messages(
+      3s, {make_topology(),
+           {{{Role::kGateway, 0}, FaultKind::kOverload, {0s, 30s}, /*lost_peers=*/0}}});
+  ledger.record_connection_loss(0);
+  EXPECT_THAT(finish_run(), ElementsAre(testing::EndsWith("of phone 1 at 1.000 s")));
 }
 
 TEST_F(MessageLedgerTest, ReportsDeliveryOfUnsentMessage) {

@@ -43,25 +43,62 @@ TEST_F(ConnectionLedgerTest, RetryHintExtendsDeadlineOnlyWhileOthersAreAdmitted)
   EXPECT_THAT(violation.example, testing::StartsWith("phone 1 "));
 }
 
-TEST(ControlRateCheckerTest, AllowsBurstRateAndConstantPerChangeAndNoMore) {
-  RunRecord record;
-  ControlRateChecker checker(1, 30s, record);
-  const auto count_allowed_datagrams = [&](RunTime time) {
+class ControlRateCheckerTest : public testing::Test {
+ protected:
+  static constexpr MonotonicTime kOrigin{1h};
+
+  int count_allowed_datagrams(RunTime time) {
     int count = -1;
     for (record.violations.clear(); record.violations.empty(); ++count) {
-      checker.record_control_datagram(0, MonotonicTime(1h) + time, time);
+      checker.record_control_datagram(0, kOrigin + time, time);
     }
     return count;
-  };
+  }
+
+  void announce_routes(std::uint16_t second_proxy_index, std::uint16_t first_epoch_hash) {
+    RouteAnnouncements announcements;
+    announcements.add_route({0, first_epoch_hash, /*is_listed=*/true});
+    announcements.add_route({second_proxy_index, 0, /*is_listed=*/true});
+    checker.record_announcements(0, kOrigin, announcements);
+  }
+
+  RunRecord record;
+  ControlRateChecker checker{1, 30s, record};
+};
+
+TEST_F(ControlRateCheckerTest, AllowsBurstAndRateAndNoMore) {
   EXPECT_EQ(count_allowed_datagrams(0s), 10);
   EXPECT_EQ(count_allowed_datagrams(60s), 5);
   EXPECT_EQ(count_allowed_datagrams(1h), 10);
+}
+
+TEST_F(ControlRateCheckerTest, CreditsOnlyRealChangesOfThePhone) {
+  announce_routes(1, 0);
+  announce_routes(2, 1);
+  EXPECT_EQ(count_allowed_datagrams(0s), 10);
   checker.set_node_change_count(1);
-  EXPECT_EQ(count_allowed_datagrams(1h), 7);
-  checker.record_new_path(0);
-  EXPECT_EQ(count_allowed_datagrams(1h), 1);
+  EXPECT_EQ(count_allowed_datagrams(0s), 0);
+  announce_routes(3, 1);
+  EXPECT_EQ(count_allowed_datagrams(0s), 4);
+  announce_routes(3, 2);
+  EXPECT_EQ(count_allowed_datagrams(0s), 3);
+  checker.record_new_stream(0, kOrigin);
+  EXPECT_EQ(count_allowed_datagrams(0s), 1);
+}
+
+TEST_F(ControlRateCheckerTest, UnusedCreditExpires) {
+  checker.record_handshake(0, kOrigin);
+  EXPECT_EQ(count_allowed_datagrams(10s), 26);
+  checker.record_handshake(0, kOrigin + 1h);
+  EXPECT_EQ(count_allowed_datagrams(1h + 11s), 10);
+}
+
+TEST_F(ControlRateCheckerTest, OnlySecondLostMappingShortensInterval) {
+  count_allowed_datagrams(0s);
   checker.record_lost_mapping(0);
-  EXPECT_EQ(count_allowed_datagrams(1h + 20s), 5);
+  EXPECT_EQ(count_allowed_datagrams(60s), 5);
+  checker.record_lost_mapping(0);
+  EXPECT_EQ(count_allowed_datagrams(80s), 5);
 }
 
 }  // namespace

@@ -18,9 +18,10 @@ class RouteLedgerTest : public testing::Test {
   }
 
   void set_routes(std::uint32_t phone_index, RunTime now, std::initializer_list<int> proxy_indexes,
-                  std::size_t answering_count = 2) {
+                  std::size_t answering_count = 2, std::uint8_t timeout_count = 0) {
     PhoneRoutes routes;
-    for (const int index : proxy_indexes) routes.add_route(index, routes.count < answering_count);
+    for (const int index : proxy_indexes)
+      routes.add_route(index, routes.count < answering_count, timeout_count);
     ledger.record_routes(phone_index, now, routes);
   }
 
@@ -86,16 +87,22 @@ TEST_F(RouteLedgerTest, OverdueRepairIsViolationAndExemptsNothing) {
   EXPECT_EQ(record.takeover_by_event.at(0).unrepaired_count, 1);
 }
 
-TEST_F(RouteLedgerTest, DatagramLossAddsOneIntervalToRepair) {
+TEST_F(RouteLedgerTest, DatagramLossAddsNothingToRepair) {
   fail_proxy(1, {10s});
   ledger.record_datagram_loss(0);
-  set_routes(0, 30s, {0, 2, 4});
-  EXPECT_TRUE(record.violations.empty());
-  EXPECT_EQ(record.takeover_by_event.at(0).repair_times.maximum, 20s);
+  set_routes(0, 15001ms, {0, 2, 4});
+  EXPECT_EQ(record.violations.size(), 1);
+}
 
-  fail_proxy(4, {40s});
-  ledger.record_datagram_loss(1);
-  set_routes(1, 81s, {0, 5, 7});
+TEST_F(RouteLedgerTest, LostMappingPostponesRepairUntilPhoneSends) {
+  fail_proxy(0, {10s});
+  for (const std::uint32_t phone_index : {0, 1}) {
+    ledger.record_lost_mapping(phone_index);
+    ledger.record_uplink(phone_index, 20s);
+  }
+  set_routes(0, 25s, {1, 2, 3});
+  EXPECT_TRUE(record.violations.empty());
+  set_routes(1, 25001ms, {4, 5, 3});
   EXPECT_EQ(record.violations.size(), 1);
 }
 
@@ -110,17 +117,37 @@ TEST_F(RouteLedgerTest, LinkOutageAddsTwiceItsLengthToRepair) {
   EXPECT_EQ(record.violations.size(), 1);
 }
 
-TEST_F(RouteLedgerTest, RoutesMustRecoverWithinOneIntervalAfterOverload) {
-  add_fault({{Role::kProxy, 0}, FaultKind::kOverload, {1s, 5s}, /*lost_peers=*/0});
-  set_routes(0, 15s, {0, 1, 2}, /*answering_count=*/1);
-  set_routes(1, 15s, {0, 4, 5}, /*answering_count=*/0);
-  ledger.record_recoveries(20s);
-  set_routes(1, 54s, {0, 4, 5});
-  ledger.record_recoveries(55s);
-  EXPECT_TRUE(record.violations.empty());
-  ledger.record_recoveries(56s);
-  EXPECT_THAT(describe_violations(record),
-              testing::ElementsAre(testing::EndsWith("phone 0 at 56.0 s")));
+class OverloadRecoveryTest : public RouteLedgerTest {
+ protected:
+  // The cause ends at 5 s. Phone 0 never recovers, and phone 1 has a timeout every second until
+  // `last_timeout_at`.
+  RunTime find_violation_time(RunTime last_timeout_at, bool has_access_loss = false) {
+    add_fault({{Role::kProxy, 0}, FaultKind::kOverload, {1s, 5s}, /*lost_peers=*/0});
+    set_routes(0, 2s, {0, 1, 2}, /*answering_count=*/1);
+    RunTime time = 2s;
+    while (record.violations.empty() && time < 100s) {
+      time += 1s;
+      if (has_access_loss) ledger.record_datagram_loss(1);
+      set_routes(1, time, {0, 4, 5}, time <= last_timeout_at ? 0 : 2,
+                 std::min(time, last_timeout_at) / 1s);
+      ledger.record_recoveries(time);
+    }
+    EXPECT_THAT(describe_violations(record),
+                testing::ElementsAre(testing::ContainsRegex("phone 0 at [0-9.]+ s$")));
+    return time;
+  }
+};
+
+TEST_F(OverloadRecoveryTest, DeadlineStartsAtLatestTimeout) {
+  EXPECT_EQ(find_violation_time(8s), 44s);
+}
+
+TEST_F(OverloadRecoveryTest, DeadlineStartsAtMostFifteenSecondsAfterCause) {
+  EXPECT_EQ(find_violation_time(30s), 56s);
+}
+
+TEST_F(OverloadRecoveryTest, AccessLossDoesNotProlongOverload) {
+  EXPECT_EQ(find_violation_time(8s, /*has_access_loss=*/true), 41s);
 }
 
 TEST_F(RouteLedgerTest, PhoneThatKeptNoStandbyIsNotExempt) {

@@ -124,12 +124,26 @@ TEST(CallTest, LinkOutageExcusesOnlyTheTransactionThatItInterrupts) {
   EXPECT_THAT(judge_history(history).violations, ElementsAre(Key("a call failed (other)")));
 }
 
-TEST(CallTest, InviteMayReachTwoCoreNodesOnlyDuringRecovery) {
+TEST(CallTest, InviteMayReachTwoCoreNodesOnlyDuringRecoveryFromChangeOfCoreNode) {
   checker::CallHistory history = run_call(deliver_copies("BYE", 1));
   history.first_core_nodes = 0b11;
-  EXPECT_THAT(judge_history(history, {{9s}}).violations, IsEmpty());
-  EXPECT_THAT(judge_history(history, {{6s}}).violations,
+  EXPECT_TRUE(is_excused(history, {.time = 9s, .may_change_core_nodes = true}));
+  EXPECT_THAT(judge_history(history, {{.time = 6s, .may_change_core_nodes = true}}).violations,
               ElementsAre(Key("a request was executed twice (other)")));
+  history.is_placed_in_overload = true;
+  EXPECT_FALSE(is_excused(history, {9s}));
+  history.link_outages = {{10s, 11s}};
+  EXPECT_FALSE(is_excused(history, {9s}));
+}
+
+TEST(CallTest, OverloadExcusesOnlyFailureOfInitialInvite) {
+  for (const bool is_established : {false, true}) {
+    checker::CallHistory history = run_call(deliver_copies("BYE", is_established ? 0 : 1));
+    history.failure = "503";
+    history.is_placed_in_overload = true;
+    EXPECT_EQ(judge_history(history).violations.contains("a call failed (placed_in_overload)"),
+              is_established);
+  }
 }
 
 TEST(CallTest, NoFaultExcusesNotSentResponseToDeliveredRequest) {
