@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import re
 import socket
@@ -14,8 +15,18 @@ def get_header_lines(message: bytes, name_pattern: str) -> list[str]:
     return re.findall(rf"\n((?:{name_pattern}): [^\r]*)", header_section)
 
 
+@functools.lru_cache(maxsize=8)
+def _parse_headers(message: bytes) -> dict[str, str]:
+    """Join the values of a repeated header with commas."""
+    headers: dict[str, str] = {}
+    for line in message.partition(b"\r\n\r\n")[0].decode().split("\r\n")[1:]:
+        name, _, value = line.partition(": ")
+        headers[name] = f"{headers[name]},{value}" if name in headers else value
+    return headers
+
+
 def get_header(message: bytes, name: str) -> str:
-    return ",".join(line.partition(" ")[2] for line in get_header_lines(message, name))
+    return _parse_headers(message).get(name, "")
 
 
 def get_message_id(message: bytes) -> str:
@@ -56,12 +67,12 @@ class CoreConnection:
             while data := await asyncio.get_running_loop().sock_recv(self._stream, 16384):
                 buffer += data
                 while (header_size := buffer.find(b"\r\n\r\n") + 4) >= 4:
-                    size = header_size + int(get_header(buffer, "Content-Length"))
+                    size = header_size + int(get_header(buffer[:header_size], "Content-Length"))
                     if size > len(buffer):
                         break
                     handle_message(buffer[:size], self)
                     buffer = buffer[size:]
-                await asyncio.sleep(0)  # Otherwise, a burst of input delays the scheduled sends.
+                    await asyncio.sleep(0)  # Otherwise, a burst delays the scheduled sends.
         except ConnectionError:
             return
         finally:
