@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from promise_audit.call_record import CARRIER_URI, INITIAL_CSEQ, Call, CallRecord, Transaction
 from promise_audit.checks import check_exits, overlaps_fault
 from promise_audit.record import TIMESTAMP_ERROR_S, Effect, Fault
+from promise_audit.user_agent import TIMER_T1_S
 
 CallCheck = Callable[[CallRecord], Iterator[str]]
 
@@ -36,7 +37,7 @@ def list_calls_of_failed_cores(record: CallRecord) -> set[str]:
 
 
 def list_calls_during_recovery(record: CallRecord) -> set[str]:
-    faults = record.get_faults(Effect.SILENT_GATEWAY, Effect.CORE_FAILURE, Effect.CORE_REFUSAL)
+    faults = record.get_faults(Effect.SILENT_GATEWAY, Effect.CORE_FAILURE)
     outages = record.get_faults(Effect.NO_ROUTE)
     return {
         call.call_id
@@ -120,17 +121,19 @@ def check_ringing_ends(record: CallRecord) -> Iterator[str]:
 
 
 def check_executions(record: CallRecord) -> Iterator[str]:
-    """Nothing executes twice, except a BYE that is repeated because its core node has failed."""
-    counts = collections.Counter((entry.call_id, entry.cseq) for entry in record.executions)
-    interrupted_byes = {
-        (entry.call_id, entry.cseq)
+    """Nothing executes twice, except a BYE that timed out on a failed core node (P5)."""
+    timeout_times = {
+        (entry.call_id, entry.cseq): entry.start_time + TIMER_T1_S
         for entry in set(record.transactions) - set(list_transactions_of_live_cores(record))
-        if entry.cseq.endswith("BYE")
+        if entry.cseq.endswith("BYE") and entry.end_time >= entry.start_time + TIMER_T1_S
     }
+    counts: collections.Counter[tuple[str, str]] = collections.Counter()
     for entry in record.executions:
         key = entry.call_id, entry.cseq
-        if counts[key] > 1 + (entry.receiver == CARRIER_URI and key in interrupted_byes):
-            yield f"{entry} is one of {counts[key]}"
+        counts[key] += 1
+        is_retransmission = entry.time >= timeout_times.get(key, math.inf)
+        if counts[key] > 1 + (entry.receiver == CARRIER_URI and is_retransmission):
+            yield f"{entry} is execution number {counts[key]}"
 
 
 def check_parties(record: CallRecord) -> Iterator[str]:

@@ -48,7 +48,9 @@ class FaultInjector:
         yield nodes
         ports = tuple(node.address.port for node in nodes)
         description = " ".join([action, *names])
-        self._record.faults.append(Fault(description, start_time, time.monotonic(), effects, ports))
+        self._record.faults.append(
+            Fault(description, start_time, time.monotonic(), effects, ports, tuple(names))
+        )
 
     def record_exits(self, names: Sequence[str]) -> None:
         self._record.exited_nodes += [name for name in names if not self._nodes[name].is_running()]

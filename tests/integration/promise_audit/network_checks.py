@@ -12,6 +12,7 @@ from promise_audit.call_record import (
     CARRIER_URI, INITIAL_CSEQ, Call, Execution, Outcome, Transaction,
 )
 from promise_audit.checks import check_exits
+from promise_audit.deployment import get_host_ip
 from promise_audit.network_record import AccessRecord, NetworkRecord
 from promise_audit.record import KEEPALIVE_INTERVAL_S, MAX_DELAY_S, Effect
 
@@ -105,6 +106,9 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
     """Return the largest excess over P8's bound in any period, and that period's start and end."""
     credits = [(link.packets[0].time, NEW_FLOW_CREDIT)]
     for fault in record.get_faults(Effect.ZONE_CUT, Effect.PROXY_FAILURE):
+        failed_ips = {get_host_ip(name) for name in fault.node_names}
+        if not any(packet.proxy_ip in failed_ips for packet in link.packets):
+            continue
         # A zone's cut changes both the listed proxies and a route's minority flag.
         route_credit = NEW_ROUTE_CREDIT * (2 if Effect.ZONE_CUT in fault.effects else 1)
         credits.append((fault.start_time, route_credit))

@@ -40,6 +40,7 @@ class Fault(NamedTuple):
     end_time: float
     effects: tuple[Effect, ...]
     ports: tuple[int, ...]  # Of the affected nodes.
+    node_names: tuple[str, ...] = ()
 
     def affects_send(self, send_time: float) -> bool:
         """Return whether a message was in flight when the fault started, or was sent during it."""
