@@ -12,7 +12,7 @@ namespace {
 
 // These bound the section of a busy phone.
 constexpr std::ptrdiff_t kMaxEntryCountBefore = 30;
-constexpr std::ptrdiff_t kMaxEntryCountDuring = 400;
+constexpr std::ptrdiff_t kMaxMessageEntryCount = 400;
 constexpr std::ptrdiff_t kMaxEntryCountAfter = 20;
 
 constexpr std::array kRouteFlagNames = {"open",    "answering", "unvalidated", "probing",
@@ -140,10 +140,17 @@ std::string PhoneHistory::format_incidents(std::span<const checker::Incident> in
     const auto get_time = [](const Entry& entry) { return RunTime(entry.time); };
     auto first = std::ranges::lower_bound(entries, incident.interval.start, {}, get_time);
     auto last = std::ranges::upper_bound(first, entries.end(), incident.interval.end, {}, get_time);
-    last = first + std::min(last - first, kMaxEntryCountDuring);
     std::ranges::advance(first, -kMaxEntryCountBefore, entries.begin());
     std::ranges::advance(last, kMaxEntryCountAfter, entries.end());
+    std::ptrdiff_t message_entry_count = 0;
     for (const Entry& entry : std::span(first, last)) {
+      const auto* const datagram = std::get_if<Datagram>(&entry.content);
+      if (datagram != nullptr && datagram->message_number != 0 &&
+          ++message_entry_count >= kMaxMessageEntryCount) {
+        if (message_entry_count == kMaxMessageEntryCount)
+          text += "  (further messages are omitted)\n";
+        continue;
+      }
       text += fmt::format(
           "{} {:8.4f}  {}\n", incident.interval.contains({entry.time, entry.time}) ? '*' : ' ',
           checker::to_seconds(entry.time),
