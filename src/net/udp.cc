@@ -43,6 +43,13 @@ T read_control_message(const cmsghdr* message) {
   return value;
 }
 
+std::array<std::uint32_t, SK_MEMINFO_VARS> read_memory_statistics(const FileDescriptor& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> statistics{};
+  socklen_t size = sizeof statistics;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
+  return statistics;
+}
+
 struct PacketInfo {
   IpAddress local_ip;
   std::size_t segment_size = 0;  // Of each datagram in the packet; the last can be smaller.
@@ -112,10 +119,11 @@ UdpSocket::UdpSocket(FileDescriptor socket, bool has_segmentation_offload)
       has_segmentation_offload_(has_segmentation_offload) {}
 
 std::uint32_t UdpSocket::read_kernel_drop_count() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> statistics{};
-  socklen_t size = sizeof statistics;
-  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
-  return statistics[SK_MEMINFO_DROPS];
+  return read_memory_statistics(socket_)[SK_MEMINFO_DROPS];
+}
+
+std::uint32_t UdpSocket::read_queued_byte_count() const {
+  return read_memory_statistics(socket_)[SK_MEMINFO_RMEM_ALLOC];
 }
 
 int UdpSocket::send_datagram(const SocketAddress& destination, ByteView payload,

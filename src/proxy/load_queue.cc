@@ -1,5 +1,7 @@
 #include "proxy/load_queue.h"
 
+#include <utility>
+
 #include "protocol/datagram.h"
 #include "protocol/frames.h"
 #include "protocol/limits.h"
@@ -60,12 +62,13 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, HeldDa
   return std::nullopt;
 }
 
-void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame) {
+void LoadQueue::hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame,
+                           bool has_priority) {
   const auto entry = loads_.find(flow_id);
   if (entry != loads_.end() && entry->second.frames.size() == kMaxHeldDatagramsPerFlow) return;
   if (!held_bytes_.try_acquire(hash_flow_id(flow_id), frame.size() + kHeldDatagramOverhead)) return;
   Load& load = loads_[flow_id];
-  queue_read(flow_id, load, hash_flow_id(flow_id), /*has_priority=*/true);
+  queue_read(flow_id, load, hash_flow_id(flow_id), has_priority);
   load.frames.push_back({endpoint, copy_bytes(frame)});
 }
 
@@ -74,20 +77,40 @@ std::optional<FlowId> LoadQueue::start_read(std::size_t max_read_count,
   for (FairQueue<FlowId>* queue : {&message_queue_, &keepalive_queue_}) {
     while (read_count_ < max_read_count && !queue->is_empty()) {
       const auto load = loads_.find(queue->pop_front());
-      if (load == loads_.end() || load->second.state == LoadState::kReading) continue;
+      if (load == loads_.end() || load->second.state != LoadState::kQueued) continue;
       load->second.state = LoadState::kReading;
       ++read_count_;
       return load->first;
     }
-    max_read_count = std::min(max_read_count, max_routine_count);
+    max_read_count = std::min(
+        max_read_count, max_routine_count - std::min(max_routine_count, deferred_records_.size()));
   }
   return std::nullopt;
 }
 
-HeldInputs LoadQueue::finish_read(const FlowId& flow_id) {
-  auto load = loads_.extract(flow_id);
-  SIGEDGE_CHECK(load && load.mapped().state == LoadState::kReading);
+bool LoadQueue::try_defer_record(const SealedRecord& sealed) {
+  Load& load = loads_.at(sealed.flow_id);
+  if (load.has_priority) return false;
+  load.state = LoadState::kDeferred;
   --read_count_;
+  deferred_records_.push_back(sealed);
+  return true;
+}
+
+std::optional<SealedRecord> LoadQueue::take_deferred_record() {
+  while (!deferred_records_.empty()) {
+    SealedRecord sealed = std::move(deferred_records_.front());
+    deferred_records_.pop_front();
+    const auto load = loads_.find(sealed.flow_id);
+    if (load != loads_.end() && load->second.state == LoadState::kDeferred) return sealed;
+  }
+  return std::nullopt;
+}
+
+HeldInputs LoadQueue::finish_load(const FlowId& flow_id) {
+  auto load = loads_.extract(flow_id);
+  SIGEDGE_CHECK(load && load.mapped().state >= LoadState::kReading);
+  if (load.mapped().state == LoadState::kReading) --read_count_;
   for (const HeldDatagram& datagram : load.mapped().datagrams) {
     held_bytes_.release(hash_source(datagram.source.address.ip),
                         datagram.bytes.size() + kHeldDatagramOverhead);
@@ -100,9 +123,10 @@ HeldInputs LoadQueue::finish_read(const FlowId& flow_id) {
 
 void LoadQueue::queue_read(const FlowId& flow_id, Load& load, IdentityHash source,
                            bool has_priority) {
-  const LoadState state = has_priority ? LoadState::kQueuedWithPriority : LoadState::kQueued;
-  if (load.state >= state) return;
-  load.state = state;
+  const bool gains_priority = has_priority && !std::exchange(load.has_priority, true);
+  if (load.state == LoadState::kReading || (load.state != LoadState::kNew && !gains_priority))
+    return;
+  load.state = LoadState::kQueued;
   const bool is_queued =
       (has_priority ? message_queue_ : keepalive_queue_).try_push(source, 1, FlowId{flow_id});
   SIGEDGE_CHECK(is_queued);

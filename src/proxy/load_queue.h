@@ -3,13 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "base/fair_queue.h"
 #include "base/time.h"
 #include "protocol/drop_reason.h"
-#include "protocol/identifiers.h"
+#include "protocol/flow_record.h"
 #include "proxy/phone_path.h"
 
 namespace sigedge::proxy {
@@ -44,12 +45,17 @@ class LoadQueue {
                                                         HeldDatagram datagram,
                                                         bool is_new_flow = false);
   // An empty `frame` only requests the read. Drops a frame in excess of the limits.
-  void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame);
+  void hold_frame(const FlowId& flow_id, const EndpointId& endpoint, ByteView frame,
+                  bool has_priority);
   // Returns the flow to read next, if one is waiting and fewer than `max_read_count` are being
-  // read. A flow without priority also needs fewer than `max_routine_count`.
+  // read. A flow without priority also needs fewer than `max_routine_count`, with the deferred
+  // ones.
   std::optional<FlowId> start_read(std::size_t max_read_count, std::size_t max_routine_count);
-  HeldInputs finish_read(const FlowId& flow_id);
-  // Counts the flows that are queued or being read.
+  // Keeps the result of a read for take_deferred_record(), unless its flow has priority.
+  [[nodiscard]] bool try_defer_record(const SealedRecord& sealed);
+  std::optional<SealedRecord> take_deferred_record();
+  [[nodiscard]] bool has_deferred_records() const { return !deferred_records_.empty(); }
+  HeldInputs finish_load(const FlowId& flow_id);
   [[nodiscard]] std::size_t get_load_count() const { return loads_.size(); }
 
   // Remembers for a few seconds that `flow_id` has no usable record, to spare the store.
@@ -60,9 +66,10 @@ class LoadQueue {
   void handle_tick(MonotonicTime now);
 
  private:
-  enum class LoadState : std::uint8_t { kNew, kQueued, kQueuedWithPriority, kReading };
+  enum class LoadState : std::uint8_t { kNew, kQueued, kReading, kDeferred };
   struct Load : HeldInputs {
     LoadState state = LoadState::kNew;
+    bool has_priority = false;
   };
 
   void queue_read(const FlowId& flow_id, Load& load, IdentityHash source, bool has_priority);
@@ -73,6 +80,8 @@ class LoadQueue {
   // A flow that gains priority is in both queues, and its second entry is skipped.
   FairQueue<FlowId> message_queue_;
   FairQueue<FlowId> keepalive_queue_;
+  // If its flow gains priority, a record is read again, and its entry here is skipped.
+  std::deque<SealedRecord> deferred_records_;
   absl::flat_hash_set<FlowId> unusable_flows_;
   MonotonicTime next_cleanup_at_;
 };

@@ -75,7 +75,7 @@ void NoticeScan::spend_credit(MonotonicTime now, std::size_t sender_count) {
     advance_send_time(now, base_credit_at_,
                       static_cast<double>(sender_count) / kBaseNoticesPerSecond);
   }
-  add_cost(now, 1);
+  add_cost(now, static_cast<double>(sender_count));
 }
 
 void NoticeScan::add_cost(MonotonicTime now, double notice_count) {

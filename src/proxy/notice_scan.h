@@ -31,7 +31,7 @@ class NoticeScan {
   // Call after each keepalive of `flow`.
   void check_confirmation(MonotonicTime now, Flow& flow);
   // Pays for a notice that awaits a confirmation. `sender_count` proxies direct phones to the same
-  // one, and therefore share one base rate.
+  // one, and therefore share the base and maximum rates.
   void spend_credit(MonotonicTime now, std::size_t sender_count);
   // Delays the next notice by the time of `notice_count` of them at the maximum rate.
   void add_cost(MonotonicTime now, double notice_count);

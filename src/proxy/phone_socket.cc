@@ -18,6 +18,7 @@ constexpr std::size_t kReceiveBatchSize = 64;
 // These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
 constexpr std::size_t kMaxDiscardsPerIteration = 16 * kReceiveBatchSize;
+constexpr std::size_t kMinBufferBytesPerDatagram = 768;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
 constexpr std::size_t kTargetKeepaliveBatchSize = 48;
@@ -121,8 +122,8 @@ void PhoneSocket::read_input(Input& input) {
     if (!is_stale) handle_batch(batch);
   }
   if (is_stale) input.discarded_count += count;
-  input.delay_limiter.record_read(now, has_backlog, count);
-  input.has_backlog = has_backlog;
+  const std::size_t queued_byte_count = has_backlog ? input.socket.read_queued_byte_count() : 0;
+  input.delay_limiter.record_read(now, queued_byte_count / kMinBufferBytesPerDatagram, count);
   callbacks_.on_read(now, input.queue, has_backlog);
 
   // At a low rate, polling would cost more wake-ups than it saves.

@@ -55,7 +55,6 @@ class PhoneSocket {
     net::DescriptorWatcher watcher;
     net::Timer timer;
     MonotonicTime read_at;
-    bool has_backlog = false;
     QueueDelayLimiter delay_limiter{queue};
     std::uint64_t discarded_count = 0;
   };

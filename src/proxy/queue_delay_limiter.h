@@ -13,10 +13,9 @@ class QueueDelayLimiter {
  public:
   // A phone repeats a keepalive after 750 ms, which includes its round trip.
   static constexpr Duration kMaxControlDelay = 400ms;
-  // Of the sockets other than that for messages. The kernel doubles it, charges at least 768 bytes
-  // per datagram, and drops the excess at no cost to the worker.
+  // Of the sockets other than that for messages. The kernel drops the excess at no cost to the
+  // worker.
   static constexpr int kMaxControlBufferSize = 4 << 20;
-  static constexpr std::size_t kMaxControlQueueLength = 2 * kMaxControlBufferSize / 768;
   // Of messages: in a burst, and once the queue has proved to be a standing one.
   static constexpr Duration kMaxBurstDelay = 1500ms;
   static constexpr Duration kMaxStandingDelay = 100ms;
@@ -25,19 +24,23 @@ class QueueDelayLimiter {
 
   [[nodiscard]] bool should_discard(MonotonicTime now) const { return now >= discard_at_; }
 
-  // Call after each read, with the `now` of should_discard().
-  void record_read(MonotonicTime now, bool has_backlog, std::size_t datagram_count = 0) {
+  // Call after each read, with the `now` of should_discard(). At most `queue_length` datagrams
+  // remain.
+  void record_read(MonotonicTime now, std::size_t queue_length, std::size_t datagram_count = 0) {
     if (should_discard(now)) {
       standing_until_ = now + kMaxBurstDelay;
       resume_at_ = std::min(resume_at_, now + kMaxBurstDelay);
+      read_count_ = 0;
+    } else if (queue_ != InputQueue::kMessages) {
+      read_count_ += datagram_count;
     }
-    if (queue_ != InputQueue::kMessages) read_count_ += datagram_count;
+    // The delay is within the limit if as many datagrams as remain have been read within it.
     // `resume_at_` applies if a flood arrives faster than it can be discarded.
-    if (!has_backlog || read_count_ >= kMaxControlQueueLength || now >= resume_at_) {
+    if (queue_length <= read_count_ || now >= resume_at_) {
       discard_at_ = resume_at_ = kNoDeadline;
       read_count_ = 0;
     }
-    if (!has_backlog) return;
+    if (queue_length == 0) return;
     const Duration message_delay = now < standing_until_ ? kMaxStandingDelay : kMaxBurstDelay;
     discard_at_ = std::min(
         discard_at_, now + (queue_ == InputQueue::kMessages ? message_delay : kMaxControlDelay));

@@ -9,10 +9,14 @@ namespace {
 
 constexpr int kWorkerIndexShift = 56;
 constexpr int kSweepsPerIdleTimeout = 4;
-// Of flows without priority. Records arrive in batches, for which messages have to wait. A new
-// route costs as much as four keepalives, so it gets only the capacity that working routes leave.
-constexpr std::size_t kMaxRoutineReads = 256;
-constexpr std::size_t kMaxRoutineReadsDuringBacklog = 8;
+// Of flows without priority. This many cover a round trip to the store.
+constexpr std::size_t kMaxRoutineReads = 512;
+// Messages have to wait for a batch of loads. A new route costs as much as four keepalives, so it
+// gets only the capacity that working routes leave.
+constexpr std::size_t kLoadBatchSize = 32;
+constexpr std::size_t kLoadBatchSizeDuringBacklog = 2;
+// Multiplies the idle timeout while keepalives may be getting lost.
+constexpr int kIdleTimeoutFactorDuringLoss = 10;
 // In a full table, the idle timeout of a flow that does not receive its endpoint's messages, such
 // as the previous flow of a restarted phone. Its next datagram, if any, loads it again.
 constexpr Duration kSupersededIdleTimeout = 5s;
@@ -39,13 +43,31 @@ Worker::Worker(MonotonicTime now, WorkerOptions options, const Epoch& epoch, Wor
       trunks_(output, std::bind_front(&Worker::complete_fragment, this)),
       peers_(proxy_id_, timing::compute_membership_settling_time(options_.keepalive.interval)),
       notices_(flows_, std::bind_front(&Worker::needs_notice, this)),
-      hints_(output) {
+      hints_(output),
+      load_allowance_(kLoadBatchSize),
+      latest_datagram_at_(now) {
   set_view(std::move(view));
 }
 
 void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
   advance_time(now);
-  const auto [datagrams, frames] = load_queue_.finish_read(sealed.flow_id);
+  if (load_allowance_ == 0 && load_queue_.try_defer_record(sealed)) return start_reads();
+  finish_load(sealed);
+}
+
+void Worker::finish_deferred_loads(MonotonicTime now) {
+  advance_time(now);
+  load_allowance_ = overload_.has_backlog() ? kLoadBatchSizeDuringBacklog : kLoadBatchSize;
+  while (load_allowance_ != 0) {
+    const std::optional<SealedRecord> sealed = load_queue_.take_deferred_record();
+    if (!sealed) return start_reads();
+    finish_load(*sealed);
+  }
+}
+
+void Worker::finish_load(const SealedRecord& sealed) {
+  if (load_allowance_ != 0) --load_allowance_;
+  const auto [datagrams, frames] = load_queue_.finish_load(sealed.flow_id);
   start_reads();
   if (const std::optional<DropReason> reason = insert_record(sealed)) {
     if (reason != DropReason::kOverload) load_queue_.mark_unusable(sealed.flow_id);
@@ -56,7 +78,7 @@ void Worker::handle_record(MonotonicTime now, const SealedRecord& sealed) {
   for (const HeldDatagram& datagram : datagrams) {
     if (Flow* flow = flows_.find_flow(sealed.flow_id)) {
       receive_datagram(*flow, *decode_datagram_header(datagram.bytes), datagram.source,
-                       datagram.bytes, now - datagram.received_at);
+                       datagram.bytes, now_ - datagram.received_at);
     } else {
       load_flow(sealed.flow_id, datagram.source, datagram.bytes);  // An earlier one was a close.
     }
@@ -68,7 +90,7 @@ void Worker::handle_read_failure(MonotonicTime now, const FlowId& flow_id, ReadF
   const bool is_absent = failure == ReadFailure::kAbsent;
   if (is_absent) load_queue_.mark_unusable(flow_id);
   count_drop(is_absent ? DropReason::kUnknownFlow : DropReason::kStoreTimeout,
-             load_queue_.finish_read(flow_id).datagrams.size());
+             load_queue_.finish_load(flow_id).datagrams.size());
   start_reads();
 }
 
@@ -106,7 +128,6 @@ void Worker::handle_trunk_close(MonotonicTime /*now*/, TrunkId trunk_id) {
 
 void Worker::set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog) {
   overload_.set_backlog(now, queue, has_backlog);
-  start_reads();
 }
 
 void Worker::handle_tick(MonotonicTime now) {
@@ -214,10 +235,8 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
 }
 
 void Worker::start_reads() {
-  const std::size_t max_routine_count =
-      overload_.has_backlog() ? kMaxRoutineReadsDuringBacklog : kMaxRoutineReads;
   while (const std::optional<FlowId> flow_id =
-             load_queue_.start_read(options_.max_concurrent_reads, max_routine_count)) {
+             load_queue_.start_read(options_.max_concurrent_reads, kMaxRoutineReads)) {
     ++statistics_.record_read_count;
     output_.read_record(*flow_id);
   }
@@ -287,12 +306,21 @@ void Worker::evict_flow(Flow& flow, std::string_view cause) {
   }
 }
 
+// Returns whether a flow that seems idle may be one whose keepalives do not arrive.
+bool Worker::may_lose_keepalives() const {
+  constexpr int kMaxMissingKeepaliveCount = 1000;
+  const double missing_count = (now_ - latest_datagram_at_) / (1.0 * options_.keepalive.interval) *
+                               static_cast<double>(flows_.get_flow_count());
+  return overload_.get_level() >= ShedLevel::kKeepalives || peers_.is_link_unreliable() ||
+         missing_count > kMaxMissingKeepaliveCount;
+}
+
 void Worker::evict_idle_flows() {
-  // A flow that seems idle may be one whose keepalives the kernel has dropped.
-  if (overload_.get_level() >= ShedLevel::kKeepalives) {
+  if (may_lose_keepalives()) {
     idle_eviction_resumes_at_ = now_ + options_.keepalive.interval + timing::kSendTimeout;
   }
-  const bool evicts_idle_flows = now_ >= idle_eviction_resumes_at_ || flows_.is_full();
+  const int timeout_factor =
+      now_ >= idle_eviction_resumes_at_ || flows_.is_full() ? 1 : kIdleTimeoutFactorDuringLoss;
   const std::size_t segment_count = flows_.get_segment_count();
   const std::size_t ticks_per_sweep =
       std::max<std::size_t>(options_.idle_timeout / kSweepsPerIdleTimeout / kTickInterval, 1);
@@ -303,10 +331,11 @@ void Worker::evict_idle_flows() {
     eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
       const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
-      const bool is_idle = now_ - flow->datagram_limiter.get_refill_time() >= timeout;
+      const bool is_idle =
+          now_ - flow->datagram_limiter.get_refill_time() >= timeout * timeout_factor;
       if (!can_contact_phone(*flow)) {
         evict_flow(*flow, kDropReasonNames[static_cast<std::size_t>(*check_validity(*flow))]);
-      } else if (is_idle && evicts_idle_flows) {
+      } else if (is_idle) {
         evict_flow(*flow, "idle");
       }
     }

@@ -53,6 +53,10 @@ class Worker {
 
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);
+  // Lets a few more flows without priority become resident. Call it after each tick, and between
+  // reads of the sockets while has_deferred_loads().
+  void finish_deferred_loads(MonotonicTime now);
+  [[nodiscard]] bool has_deferred_loads() const { return load_queue_.has_deferred_records(); }
   // Optional. Each call, like each tick, sends the unprompted datagrams of at most 2 ms. A tick may
   // advance the deadline.
   void send_notices(MonotonicTime now);
@@ -110,6 +114,7 @@ class Worker {
 
   // worker.cc: the lifetime of flows and epochs.
   void advance_time(MonotonicTime now);
+  void finish_load(const SealedRecord& sealed);
   std::optional<DropReason> insert_record(const SealedRecord& sealed);
   void start_reads();
   std::optional<DropReason> check_validity(Flow& flow) const;
@@ -119,6 +124,7 @@ class Worker {
   void close_flow(Flow& flow);
   void forget_path(Flow& flow, std::string_view cause);
   void evict_flow(Flow& flow, std::string_view cause);
+  [[nodiscard]] bool may_lose_keepalives() const;
   void evict_idle_flows();
   void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;
@@ -129,7 +135,7 @@ class Worker {
   void send_notice(const Flow& flow);
   [[nodiscard]] FailedProxies find_failed_routes(const Flow& flow, bool includes_confirmed) const;
   RestoredHint* find_usable_hint(const EndpointId& endpoint);
-  bool use_restored_hint(const EndpointId& endpoint, ByteView frame);
+  bool use_restored_hint(const EndpointId& endpoint, ByteView frame, bool has_priority = true);
   void send_prompt(const Flow& flow, const PhonePath& path);
 
   const WorkerOptions options_;
@@ -163,7 +169,9 @@ class Worker {
   HintTable hints_;
   WorkerStatistics statistics_;
 
+  std::size_t load_allowance_;  // Further records are deferred.
   std::size_t eviction_segment_index_ = 0;
+  MonotonicTime latest_datagram_at_;  // Of those accepted on UDP.
   MonotonicTime idle_eviction_resumes_at_;
   bool is_draining_ = false;
   CauseNumber drain_cause_ = 0;

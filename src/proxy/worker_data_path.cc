@@ -124,7 +124,13 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
   }
   // Only fresh, authentic datagrams count, so that nobody else can use up a phone's limit.
   if (!identity_limits_.admit_datagram(now_, flow)) return count_drop(DropReason::kRateLimit);
-  if (source.transport == Transport::kTcp) {
+  if (source.transport == Transport::kUdp) {
+    latest_datagram_at_ = now_;
+  } else if (peers_.is_link_unreliable() && flow.has_path &&
+             flow.path.transport == Transport::kUdp) {
+    // The phone takes congestion for blocked UDP, and on TCP it would send twice the packets.
+    return count_drop(DropReason::kOverload);
+  } else {
     output_.confirm_stream(source.address, flow.get_identity());
   }
 

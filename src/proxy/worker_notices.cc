@@ -14,7 +14,7 @@ constexpr double kReturnRateFraction = 0.125;
 // A handshake takes about this many times the CPU time of a new route.
 constexpr double kRenewalCost = 64;
 // Hints are not worth a read while the flows of phones that have come by themselves are waiting.
-constexpr std::size_t kMaxLoadCountForPrompts = 128;
+constexpr std::size_t kMaxLoadCountForPrompts = 256;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ void Worker::send_notices(MonotonicTime now) {
          load_queue_.get_load_count() < kMaxLoadCountForPrompts) {
     const RestoredHint* hint = hints_.visit_next_hint(now);
     if (hint == nullptr) break;
-    use_restored_hint(hint->endpoint, {});
+    use_restored_hint(hint->endpoint, {}, /*has_priority=*/false);
     notices_.add_cost(now, 1);
   }
 }
@@ -138,12 +138,12 @@ RestoredHint* Worker::find_usable_hint(const EndpointId& endpoint) {
 
 // Prompts the phone once its flow is loaded, and holds `frame`, unless it is empty, until the phone
 // has validated a path (I7). Returns false if `endpoint` has no usable hint.
-bool Worker::use_restored_hint(const EndpointId& endpoint, ByteView frame) {
+bool Worker::use_restored_hint(const EndpointId& endpoint, ByteView frame, bool has_priority) {
   RestoredHint* hint = find_usable_hint(endpoint);
   if (hint == nullptr) return false;
   Flow* flow = flows_.find_flow(hint->flow_id);
   if (flow == nullptr) {
-    load_queue_.hold_frame(hint->flow_id, endpoint, frame);
+    load_queue_.hold_frame(hint->flow_id, endpoint, frame, has_priority);
     start_reads();
     return true;
   }

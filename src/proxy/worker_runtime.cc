@@ -44,6 +44,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, std::size_t worker_index, Wor
                make_datagram_handler()),
       trunks_(loop, context.node.get_tls_context(), make_trunk_callbacks()),
       tick_timer_(loop, [this] { handle_tick(); }),
+      load_timer_(loop, [this] { finish_deferred_loads(); }),
       notice_timer_(loop, [this] { send_notices(); }) {
   if (const std::string& directory = context.config.node.state_directory; !directory.empty()) {
     hint_file_.emplace(get_hint_file_path(directory, worker_index), context.hint_writer_loop,
@@ -93,7 +94,10 @@ void WorkerRuntime::report_flow_end(const Flow& flow, std::string_view cause) {
 void WorkerRuntime::read_record(const FlowId& flow_id) {
   store_.read_record(flow_id, [this, flow_id](const store::ReadResult& result) {
     const MonotonicTime now = net::read_monotonic_time();
-    if (result) return get_worker().handle_record(now, *result);
+    if (result) {
+      get_worker().handle_record(now, *result);
+      return schedule_deferred_loads();
+    }
     const bool is_absent = result.error() == store::ReadError::kAbsent;
     get_worker().handle_read_failure(now, flow_id,
                                      is_absent ? ReadFailure::kAbsent : ReadFailure::kUnavailable);
@@ -167,6 +171,7 @@ void WorkerRuntime::handle_tick() {
   if (lifecycle_.get_worker() != nullptr) {
     if (!was_started) trunks_.set_gateways(trunk_addresses_);
     trunks_.remove_unlisted_connections();
+    finish_deferred_loads();
     send_notices();
     if (hint_file_) hint_file_->flush_hints();
     publish_route_planner();
@@ -181,6 +186,16 @@ void WorkerRuntime::read_drop_counts() {
     const std::uint64_t count = socket_.read_drop_count(queue);
     if (std::exchange(drop_counts_[index], count) != count) get_worker().record_drop(queue);
   }
+}
+
+void WorkerRuntime::finish_deferred_loads() {
+  get_worker().finish_deferred_loads(net::read_monotonic_time());
+  schedule_deferred_loads();
+}
+
+// The timer expires in the loop's next iteration, after the sockets have been read.
+void WorkerRuntime::schedule_deferred_loads() {
+  if (get_worker().has_deferred_loads() && !load_timer_.is_armed()) load_timer_.start_after(0s);
 }
 
 void WorkerRuntime::send_notices() {

@@ -63,6 +63,8 @@ class WorkerRuntime final : private WorkerOutput {
   TrunkCallbacks make_trunk_callbacks();
   void handle_tick();
   void read_drop_counts();
+  void finish_deferred_loads();
+  void schedule_deferred_loads();
   void send_notices();
   void publish_route_planner();
   void publish_statistics();
@@ -80,6 +82,7 @@ class WorkerRuntime final : private WorkerOutput {
   std::optional<HintFile> hint_file_;
   std::shared_ptr<const RoutePlanner> published_route_planner_;
   net::Timer tick_timer_;
+  net::Timer load_timer_;
   net::Timer notice_timer_;
 
   InputDropCounts drop_counts_{};

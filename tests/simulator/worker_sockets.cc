@@ -11,7 +11,8 @@ using proxy::InputQueue;
 constexpr Duration kMessageBufferTime = 750ms;
 constexpr Duration kControlBufferTime = 50ms;
 
-// While all queues have a backlog.
+// While all queues have a backlog. One batch of loads would take a simulated worker a second, so
+// new routes wait for spare capacity here.
 InputQueue select_queue_to_read(std::size_t turn_number) {
   constexpr std::array kOrder = {InputQueue::kMessages, InputQueue::kPathChecks,
                                  InputQueue::kMessages, InputQueue::kKeepalives};
@@ -89,7 +90,7 @@ void WorkerSockets::read_queues() {
   }
   while (queued_count_ == 0 && !trunk_frames_.empty()) read_trunk_frame();
   for (auto& [queue, socket] : sockets_) {
-    socket.delay_limiter.record_read(host_.read_clock(), !socket.packets.empty());
+    socket.delay_limiter.record_read(host_.read_clock(), socket.packets.size());
     worker_->set_backlog(host_.read_clock(), queue, !socket.packets.empty());
   }
   if (queued_count_ > 0)

@@ -40,6 +40,7 @@ void WorkerThread::handle_tick(Epoch process_epoch) {
   lifecycle_.handle_tick(host_.read_clock(), process_epoch);
   is_sending_unprompted_ = false;
   if (lifecycle_.get_worker() == nullptr) return;
+  get_worker().finish_deferred_loads(host_.read_clock());
   send_notices();
 
   for (const auto& [address, gateway_name] : trunk_addresses_) {

@@ -76,6 +76,33 @@ TEST_F(WorkerOverloadTest, DroppedKeepalivesCostNeitherFlowNorSecondCopies) {
   EXPECT_EQ(worker_->get_statistics().flow_count, 0);
 }
 
+TEST_F(WorkerOverloadTest, CongestedLinkCostsNoFlowAndMovesNoneToTcp) {
+  const PhonePath tcp_path{kSecondPath.address, Transport::kTcp};
+  send_from_gateway(ProxyReport{.is_live = true});
+  for (int count = 0; count < 200; ++count) {
+    for (int tick = 0; tick < 20; ++tick) worker_->handle_tick(now_ += Worker::kTickInterval);
+    send_from_gateway(GatewayStatus{});
+  }
+  EXPECT_EQ(worker_->get_statistics().flow_count, 1);
+  send_from_phone(seal_frame(KeepaliveFrame{}), tcp_path);
+  EXPECT_TRUE(replies_.empty());
+  advance_time(10s);
+  send_from_phone(seal_frame(KeepaliveFrame{}), tcp_path);
+  EXPECT_EQ(replies_.at(0).path, tcp_path);
+}
+
+TEST_F(WorkerOverloadTest, SilenceOfAllPhonesExtendsIdleTimeout) {
+  start_worker({.keepalive = {.interval = 1s}});
+  for (int count = 0; count < 500; ++count) {
+    replace_phone(std::to_string(count));
+    validate_first_path();
+  }
+  advance_time(2min);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 500);
+  advance_time(20s);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 0);
+}
+
 TEST_F(WorkerOverloadTest, DelayedMessagesStopSecondCopies) {
   overflow_queue(kMessages, 1s);
   for (int count = 0; count < 34; ++count) send_from_phone(seal_frame());
@@ -114,26 +141,32 @@ TEST(QueueDelayLimiterTest, AllowsBurstOfMessagesButNoStandingQueue) {
     const MonotonicTime start = now;
     for (const bool discards = limiter.should_discard(now); limiter.should_discard(now) == discards;
          now += 1ms) {
-      limiter.record_read(now, /*has_backlog=*/true);
+      limiter.record_read(now, /*queue_length=*/1);
     }
     return (now - start) / 1ms;
   };
   EXPECT_EQ(measure_phase(), 1500);
   EXPECT_EQ(measure_phase(), 1501);  // It discards, but the socket never empties.
   EXPECT_EQ(measure_phase(), 99);
-  limiter.record_read(now, /*has_backlog=*/false);
+  limiter.record_read(now, /*queue_length=*/0);
   EXPECT_EQ(measure_phase(), 100);
-  limiter.record_read(now, /*has_backlog=*/false);
+  limiter.record_read(now, /*queue_length=*/0);
   now += 2s;
   EXPECT_EQ(measure_phase(), 1500);
 }
 
-TEST(QueueDelayLimiterTest, KeepsKeepalivesOfQueueThatIsReadQuickly) {
-  QueueDelayLimiter limiter(kKeepalives);
-  for (MonotonicTime now{1h}; now < MonotonicTime(1h + 5s); now += 1ms) {
-    ASSERT_FALSE(limiter.should_discard(now));
-    limiter.record_read(now, /*has_backlog=*/true, /*datagram_count=*/64);
-  }
+TEST(QueueDelayLimiterTest, DiscardsKeepalivesOnlyIfTheyWaitTooLong) {
+  const auto causes_discard = [](Duration batch_time, std::size_t queue_length) {
+    QueueDelayLimiter limiter(kKeepalives);
+    for (MonotonicTime now{1h}; now < MonotonicTime(1h + 5s); now += batch_time) {
+      if (limiter.should_discard(now)) return true;
+      limiter.record_read(now, queue_length, /*datagram_count=*/64);
+    }
+    return false;
+  };
+  EXPECT_FALSE(causes_discard(1ms, 11'000));
+  EXPECT_FALSE(causes_discard(10ms, 2000));
+  EXPECT_TRUE(causes_discard(10ms, 3000));
 }
 
 class PhoneSocketTest : public testing::Test {

@@ -139,6 +139,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   void advance_time(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       worker_->handle_tick(now_ += Worker::kTickInterval);
+      worker_->finish_deferred_loads(now_);
       send_from_gateway(GatewayStatus{});
     }
   }

@@ -87,21 +87,25 @@ TEST_F(WorkerTest, IsUnavailableOnlyToEndpointWhoseGatewayWorkerHasNoTrunk) {
   EXPECT_EQ(get_relayed_count(), 1);
 }
 
-TEST_F(WorkerTest, BacklogPostponesMostReadsButNotThoseForMessagesOrNewFlows) {
-  advance_time(10s);
+TEST_F(WorkerTest, BacklogDefersLoadsButNotThoseForMessagesOrNewFlows) {
+  const auto open_route = [&](ClusterTime created_at) {
+    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, created_at, random_);
+    send_from_phone(seal_frame(KeepaliveFrame{}));
+  };
   worker_->set_backlog(now_, InputQueue::kKeepalives, true);
-  for (int count = 0; count < 1000; ++count) {
-    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
-    worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
-  }
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 8);
-  worker_->handle_datagram(now_, kFirstPath, seal_frame());
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 9);
-  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime + 10s, random_);
-  worker_->handle_datagram(now_, kFirstPath, seal_frame(KeepaliveFrame{}));
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 10);
+  advance_time(10s);
+  for (int count = 0; count < 100; ++count) open_route(kWorkerStartTime);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 2);
+  send_from_phone(seal_frame());
+  EXPECT_EQ(get_relayed_count(), 1);
+
+  for (int count = 0; count < 1000; ++count) open_route(kWorkerStartTime);
+  EXPECT_EQ(worker_->get_statistics().record_read_count, 512 + 3);
+  open_route(kWorkerStartTime + 10s);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 4);
   worker_->set_backlog(now_, InputQueue::kKeepalives, false);
-  EXPECT_EQ(worker_->get_statistics().record_read_count, 256);
+  worker_->finish_deferred_loads(now_);
+  EXPECT_EQ(worker_->get_statistics().flow_count, 4 + 32);
 }
 
 TEST_F(WorkerTest, ChallengesPhoneWhoseKeepalivesHaveTimedOutDuringItsLoad) {
