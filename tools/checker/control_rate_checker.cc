@@ -11,6 +11,8 @@ constexpr int kDatagramsPerHandshake = 16;
 constexpr int kDatagramsPerChallenge = 1;
 constexpr int kDatagramsPerRouteList = 4;
 constexpr int kDatagramsPerEpoch = 3;
+// It can change the route list, a minority flag and an epoch.
+constexpr int kMaxDatagramsPerNodeChange = 2 * kDatagramsPerRouteList + kDatagramsPerEpoch;
 // From docs/protocol.md.
 constexpr Duration kSurplusLifetime = 10s;
 constexpr Duration kPreviousFlowLifetime = 5s;
@@ -85,8 +87,7 @@ void ControlRateChecker::record_announcements(std::uint32_t phone_index, Monoton
   const ChangeCounts changes = count_changes(previous, announcements);
   const int announced_count = std::min(
       kDatagramsPerRouteList * changes.list_count + kDatagramsPerEpoch * changes.epoch_count,
-      (kDatagramsPerRouteList + kDatagramsPerEpoch) * node_change_count_ -
-          phone.announced_token_count);
+      kMaxDatagramsPerNodeChange * node_change_count_ - phone.announced_token_count);
   phone.announced_token_count += announced_count;
   const int flow_count = now < phone.renewed_at + kPreviousFlowLifetime ? 2 : 1;
   const int token_count = announced_count + kDatagramsPerChallenge * changes.challenge_count;
