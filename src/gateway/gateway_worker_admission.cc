@@ -10,16 +10,16 @@
 namespace sigedge::gateway {
 namespace {
 
-// Equal for the copies of a request, and for its CANCEL.
-std::uint64_t hash_transaction(const sip::Message& request) {
-  return absl::HashOf(request.top_via.text, request.get_value(sip::HeaderType::kCallId),
-                      request.cseq_number);
-}
-
 // Verifying the token to find the identity would double the cost of a refusal.
 IdentityHash hash_recipient(const sip::Message& request) {
   return IdentityHash{
       absl::HashOf(request.request_uri, request.get_value(sip::HeaderType::kRoute))};
+}
+
+// Equal for the copies of a request, and for its CANCEL.
+std::uint64_t hash_transaction(IdentityHash recipient, const sip::Message& request) {
+  return absl::HashOf(recipient, request.top_via.branch,
+                      request.get_value(sip::HeaderType::kCallId), request.cseq_number);
 }
 
 }  // namespace
@@ -32,7 +32,8 @@ void GatewayWorker::admit_core_request(const sip::Peer& source, const sip::Frame
   }
 
   const sip::Message request = sip::parse_message(frame.text);
-  const std::uint64_t key = hash_transaction(request);
+  const IdentityHash recipient = hash_recipient(request);
+  const std::uint64_t key = hash_transaction(recipient, request);
   QueuedRequest* original = core_requests_.find_value(key);
   // A refused probe would move this gateway's whole load to the others.
   if (sip::get_message_priority(request) == MessagePriority::kNormal ||
@@ -41,7 +42,7 @@ void GatewayWorker::admit_core_request(const sip::Peer& source, const sip::Frame
     route_core_frame(source, frame);
   } else if (original != nullptr) {
     ++original->copy_count;
-  } else if (!core_requests_.try_push(now_, hash_recipient(request), key, frame.text.size(),
+  } else if (!core_requests_.try_push(now_, recipient, key, frame.text.size(),
                                       {source, std::string(frame.text)})) {
     refuse_core_request(source, request);
   }

@@ -22,13 +22,11 @@ class OverloadMonitor {
   void finish_batch(MonotonicTime now, bool has_core_request_backlog);
 
   // These two change only in finish_batch(). While the first is true, proxies shrink their windows.
-  [[nodiscard]] bool is_input_delayed() const { return input_delay_ > kTargetInputDelay; }
+  [[nodiscard]] bool is_input_delayed() const { return is_input_delayed_; }
   // Returns whether delays have lasted for so long that the worker should make no second copies.
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 
  private:
-  static constexpr Duration kTargetInputDelay = 20ms;
-
   // Detects that a batch has left input on a socket, from how much it has read there.
   template <typename Source>
   struct ReadMeter {
@@ -54,7 +52,8 @@ class OverloadMonitor {
   std::size_t uplink_message_count_ = 0;
   std::size_t core_request_count_ = 0;
 
-  Duration input_delay_{};
+  Duration previous_delay_{};
+  bool is_input_delayed_ = false;
   // Of the latest series of delays.
   MonotonicTime first_delayed_at_;
   MonotonicTime last_delayed_at_;

@@ -66,7 +66,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
-    trunk.scheduler.drop_expired_fragments(now);
+    trunk.scheduler.handle_tick(now, trunk.writer);
     const Duration silence = now - trunk.last_heard_at;
     // A gateway that has failed together with a core node must not become the detour to it.
     if (silence > timing::kMaxHeartbeatGap) {

@@ -70,6 +70,12 @@ void UplinkScheduler::handle_probe_reply(MonotonicTime now, TrunkWriter& writer,
   }
 }
 
+void UplinkScheduler::handle_tick(MonotonicTime now, TrunkWriter& writer) {
+  // A full trunk may have dropped the latest probe or its reply.
+  if (has_backlog(now)) send_probe(writer);
+  drop_expired_fragments(now);
+}
+
 void UplinkScheduler::drop_expired_fragments(MonotonicTime now) {
   for (PriorityClass& priority_class : classes_) {
     while (const auto fragment = priority_class.queue.pop_expired(now)) {

@@ -34,7 +34,7 @@ class UplinkScheduler {
                        const TrunkMessage& message, const FragmentFrame& fragment,
                        std::optional<MessagePriority> priority);
   void handle_probe_reply(MonotonicTime now, TrunkWriter& writer, const DelayProbe& reply);
-  void drop_expired_fragments(MonotonicTime now);
+  void handle_tick(MonotonicTime now, TrunkWriter& writer);
 
   [[nodiscard]] bool has_backlog(MonotonicTime now) const;
 
@@ -54,6 +54,7 @@ class UplinkScheduler {
   static constexpr std::uint32_t kReservedFragmentCount = 32;
 
   [[nodiscard]] bool has_room(const PriorityClass& priority_class) const;
+  void drop_expired_fragments(MonotonicTime now);
   void send_fragment(TrunkWriter& writer, const FlowId& flow_id, const TrunkMessage& message);
   void request_window_update(TrunkWriter& writer);
   void send_probe(TrunkWriter& writer);

@@ -31,7 +31,7 @@ TEST_F(GatewayOverloadMonitorTest, ReportsDelayUntilSocketsAreEmptiedInShortBatc
   run_batches(1s, 5ms);
   run_batches(15ms, 5ms, kFullReadSize);
   EXPECT_FALSE(monitor_.is_input_delayed());
-  run_batches(10ms, 5ms, kFullReadSize);
+  run_batches(15ms, 5ms, kFullReadSize);
   EXPECT_TRUE(monitor_.is_input_delayed());
   run_batches(100ms, 50ms);
   EXPECT_TRUE(monitor_.is_input_delayed());
@@ -41,21 +41,22 @@ TEST_F(GatewayOverloadMonitorTest, ReportsDelayUntilSocketsAreEmptiedInShortBatc
 
 TEST_F(GatewayOverloadMonitorTest, SeriesOfDelaysIsOverloadButPauseIsNot) {
   run_batches(20s, 20s);
+  EXPECT_FALSE(monitor_.is_input_delayed());
   EXPECT_FALSE(monitor_.is_overloaded());
   for (int count = 0; count < 4; ++count) {
     run_batches(150ms, 5ms);
-    run_batches(30ms, 30ms);
+    run_batches(60ms, 30ms);
   }
   EXPECT_TRUE(monitor_.is_overloaded());
   run_batches(300ms, 5ms);
   EXPECT_FALSE(monitor_.is_overloaded());
 }
 
-TEST_F(GatewayOverloadMonitorTest, GivesCoreAnEqualShareUnlessInputIsDelayed) {
+TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {
   EXPECT_EQ(count_admitted_requests(0), 64);
   run_batches(5ms, 5ms);
-  EXPECT_EQ(count_admitted_requests(320), 320);
-  run_batches(50ms, 50ms);
+  EXPECT_EQ(count_admitted_requests(320), 1280);
+  run_batches(100ms, 50ms);
   EXPECT_EQ(count_admitted_requests(0), 0);
   EXPECT_EQ(count_admitted_requests(320), 20);
 }

@@ -99,6 +99,15 @@ TEST_F(UplinkSchedulerTest, WindowGrowsAdditivelyAndShrinksMultiplicatively) {
   EXPECT_NEAR(measure_window(4, true), 100, 30);
 }
 
+TEST_F(UplinkSchedulerTest, ReopensWindowAfterLostReply) {
+  fill_minimum_window(1);
+  submit_fragment(1, kNewCall);
+  probes_.clear();
+  scheduler_.handle_tick(now_ += 50ms, writer_);
+  answer_probes(false);
+  EXPECT_THAT(sent_numbers_, ElementsAre(1));
+}
+
 TEST_F(UplinkSchedulerTest, RefusesRetransmissionOnlyWhileOriginalIsQueued) {
   fill_minimum_window(1);
   submit_fragment(1, kNewCall);
@@ -116,10 +125,10 @@ TEST_F(UplinkSchedulerTest, RefusesOnlyLastFragmentOfExpiredNewRequest) {
   submit_fragment(1, kNewCall, 1, 2);
   submit_fragment(2, std::nullopt);
   submit_fragment(3, kNormal);
-  scheduler_.drop_expired_fragments(now_ += 4s);
+  scheduler_.handle_tick(now_ += 4s, writer_);
   EXPECT_EQ(drop_count_, 0);
   EXPECT_TRUE(scheduler_.has_backlog(now_));
-  scheduler_.drop_expired_fragments(now_ += 1s);
+  scheduler_.handle_tick(now_ += 1s, writer_);
   answer_probes(false);
   EXPECT_EQ(drop_count_, 4);
   EXPECT_THAT(refused_numbers_, ElementsAre(1));
