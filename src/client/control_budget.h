@@ -39,11 +39,25 @@ class ControlBudget {
     return true;
   }
 
+  // An outage leaves a low balance, and one lost keepalive must not prolong it by an interval. So
+  // the first retry of each round needs no more than kSuspicion.
+  [[nodiscard]] bool can_spend_on_retry(Priority priority) const {
+    return can_spend(priority == Priority::kRoutine && !has_retried_ ? Priority::kSuspicion
+                                                                     : priority);
+  }
+  [[nodiscard]] bool try_spend_on_retry(Priority priority) {
+    if (!can_spend_on_retry(priority)) return false;
+    has_retried_ = true;
+    balance_ -= kUnit;
+    return true;
+  }
+
   // A round may have 2.4 datagrams, and adds what its periodic ones leave.
   void add_round(int periodic_count) {
     const int refilled = balance_ + kUnit * 12 / 5 - kUnit * periodic_count;
     balance_ = std::max<int>(balance_, std::min(refilled, kCapacity));
     route_change_count_ = 0;
+    has_retried_ = false;
   }
   // A change may fill the budget beyond its capacity, until `expires_at`.
   void add_change(Change change, MonotonicTime expires_at) {
@@ -63,6 +77,7 @@ class ControlBudget {
 
   int balance_ = kCapacity;
   std::uint32_t route_change_count_ = 0;
+  bool has_retried_ = false;  // In this round.
   MonotonicTime surplus_expires_at_;
 };
 

@@ -36,18 +36,13 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
   const auto* challenge = find_frame<PathChallengeFrame>(frames);
   const auto* offer = find_frame<GatewayOfferFrame>(frames);
-  path.is_open = true;
+  if (!std::exchange(path.is_open, true)) add_known_epoch(route.entry.epoch);
   if (offer != nullptr || reply != nullptr) {
     const bool was_minority = path.is_minority();
     path.offer = offer != nullptr ? std::optional(*offer) : std::nullopt;
     path.lacks_extension = offer == nullptr;
     if (path.is_minority() != was_minority && (path.has_answered || count_answering_paths() == 0)) {
       record_change(now, Change::kRoute);
-      // Lost zones explain the other paths' timeouts better than congestion does.
-      for (Route& other : routes_) {
-        if (other.path.unanswered_count != 0)
-          other.path.require_validation(Path::Validation::kPending);
-      }
     }
   }
   if (const auto* policy = find_frame<KeepalivePolicyFrame>(frames)) {
@@ -95,19 +90,24 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
 
 void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch) {
   if (count_answering_paths() == 0) change_carrier(carrier);
-  if (is_new_epoch) record_epoch(now, route.entry.epoch);
+  if (is_new_epoch && add_known_epoch(route.entry.epoch)) record_change(now, Change::kEpoch);
   if (size_check_.deadline != kNoDeadline) size_check_ = {.request = size_check_.request};
   record_reply(now, route);
   route.path.is_open = true;
   route.path.is_unavailable = false;
   route.path.validation = Path::Validation::kPending;
   route.path.is_awaited |= is_new_epoch;
-  route.path.request_keepalive(Priority::kRepair);
+  route.path.request_keepalive(Priority::kAnswer);
 }
 
 void PathModel::record_change(MonotonicTime now, Change change) {
   budget_.expire_surplus(now);
   budget_.add_change(change, now + std::min(interval_.get_interval(), kMaxSurplusLifetime));
+  if (change != Change::kRoute) return;
+  // Lost proxies explain timeouts better than congestion does, and an unused path may be needed.
+  for (Route& route : routes_) {
+    if (route.path.unanswered_count != 0) route.path.require_validation(Path::Validation::kPending);
+  }
 }
 
 void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) {
@@ -125,18 +125,20 @@ void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) 
   }
 }
 
-void PathModel::record_epoch(MonotonicTime now, const Epoch& epoch) {
-  if (std::ranges::count(known_epochs_, epoch) != 0) return;
+bool PathModel::add_known_epoch(const Epoch& epoch) {
+  if (std::ranges::count(known_epochs_, epoch) != 0) return false;
   known_epochs_.push_back(epoch);
-  record_change(now, Change::kEpoch);
+  return true;
 }
 
 void PathModel::record_prompt(MonotonicTime now, const Route* sender, const Epoch& epoch,
                               std::uint64_t echo) {
-  if (echo == 0 && routes_.find_route(epoch) == nullptr) record_epoch(now, epoch);
+  if (echo == 0 && routes_.find_route(epoch) == nullptr && add_known_epoch(epoch)) {
+    record_change(now, Change::kEpoch);
+  }
   // Replays can spend what the priority allows.
-  const Priority priority =
-      sender != nullptr || count_answering_paths() == 0 ? Priority::kRepair : Priority::kSuspicion;
+  Priority priority = count_answering_paths() == 0 ? Priority::kRepair : Priority::kSuspicion;
+  if (sender != nullptr) priority = Priority::kAnswer;
   for (Route& route : routes_) {
     if ((sender == nullptr ? route.path.was_contacted() : sender == &route) &&
         (echo == 0 || echo >= route.latest_echo)) {
@@ -184,7 +186,6 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
 
 void PathModel::record_admission() {
   is_admitted_ = true;
-  is_discovery_due_ = true;
   max_unanswered_count_ = unanswered_count_ + kAttemptsAfterAdmission;
   search_count_ = 0;
   search_at_ = {};
@@ -200,7 +201,7 @@ void PathModel::record_failed_connection(RandomSource& random) {
 
 void PathModel::record_doubt() {
   for (const std::uint8_t index : get_ranking().in_use) {
-    routes_[index].path.request_keepalive(Priority::kRepair);
+    routes_[index].path.request_keepalive(Priority::kAnswer);
   }
 }
 
@@ -229,19 +230,20 @@ MonotonicTime PathModel::get_silence_deadline() const {
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {
   if (unanswered_count_ != 0) {
-    const bool was_silent = get_ranking().is_silent;
+    // A path that the search has just opened already counts as responsive.
+    const bool was_silent = search_count_ != 0 || get_ranking().is_silent;
     for (Route& other : routes_) {
-      if (other.path.unanswered_count == 0 || std::exchange(other.path.is_suspect, true) ||
-          !was_silent)
-        continue;
-      // Its timeouts during the silence are no evidence against it.
-      other.path.unanswered_count = 1;
-      other.path.probe_count = other.path.is_probing ? 2 : 1;
+      if (other.path.unanswered_count == 0) continue;
+      const bool was_suspect = std::exchange(other.path.is_suspect, true);
+      if (!was_silent || (was_suspect && other.path.has_failed)) continue;
+      // Its timeouts during the silence are no evidence against it, and it gets one retry.
+      if (!was_suspect) other.path.unanswered_count = 1;
+      other.path.probe_count = 1;
       other.path.retry_at = now;
     }
     unanswered_count_ = search_count_ = 0;
     max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
-    is_admitted_ = is_discovery_due_ = false;
+    is_admitted_ = false;
     search_at_ = {};
     deferred_challenge_.reset();
   }

@@ -101,8 +101,8 @@ class PathModel {
   };
 
   // path_evidence.cc
-  // Adds to the budget only once for each epoch, so that replays add nothing.
-  void record_epoch(MonotonicTime now, const Epoch& epoch);
+  // Returns whether it is new. Only then does an epoch add to the budget, so replays add nothing.
+  bool add_known_epoch(const Epoch& epoch);
   void record_reply(MonotonicTime now, Route& route);
   void record_other_carrier(Route& route, Carrier carrier, const PathChallengeFrame* challenge);
   void record_answer(MonotonicTime now, Path& path);
@@ -115,12 +115,13 @@ class PathModel {
   [[nodiscard]] Duration get_round_period() const;
 
   // path_schedule.cc
+  void answer_challenge(const Pass& pass, const Challenge& challenge);
   void start_round(MonotonicTime now);
   void serve_path(const Pass& pass, std::uint8_t index);
   void report_other_route(const Pass& pass, Route& route);
   void check_size(const Pass& pass, Route& route);
   void send_probe(const Pass& pass, Route& route, Carrier carrier);
-  // Pays for a datagram that is due at `time`. If that is after `now`, arms the timer instead.
+  // Pays for a retry that is due at `time`. If that is after `now`, arms the timer instead.
   bool try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority);
   PathOutput::Keepalive make_keepalive(const Pass& pass, Route& route, Carrier carrier);
   [[nodiscard]] Priority get_retry_priority(const Path& path, bool is_best) const;
@@ -136,7 +137,7 @@ class PathModel {
   AdaptiveInterval interval_;
   Carrier carrier_;
   ControlBudget budget_;
-  std::vector<Epoch> known_epochs_;  // From prompts and resyncs.
+  std::vector<Epoch> known_epochs_;  // Of all authentic datagrams.
   std::uint8_t path_count_;
   bool has_connected_ = false;
   bool is_carrier_confirmed_ = false;  // A path has answered on the current network.
@@ -146,7 +147,6 @@ class PathModel {
 
   // These describe the time since the latest reply on any path.
   bool is_admitted_ = false;
-  bool is_discovery_due_ = false;
   bool is_search_prepaid_ = false;
   std::uint16_t search_count_ = 0;
   std::uint32_t unanswered_count_ = 0;

@@ -40,14 +40,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
 
   const Pass pass{now, output, get_ranking()};
   if (const std::optional<Challenge> challenge = std::exchange(challenge_, {})) {
-    // A new token shows a real change, so its answer is free.
-    Route* route = routes_.find_route(challenge->proxy_id);
-    if (route != nullptr &&
-        (std::exchange(route->path.challenge_token, challenge->token) != challenge->token ||
-         budget_.try_spend(Priority::kAnswer))) {
-      route->path.challenge_carrier = carrier_;
-      send_probe(pass, *route, carrier_);
-    }
+    answer_challenge(pass, *challenge);
   }
   if (!pass.ranking.is_silent && std::exchange(is_search_prepaid_, false)) {
     routes_[pass.ranking.in_use.back()].path.is_round_due = true;
@@ -64,6 +57,21 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   next_deadline_ = std::min(next_deadline_, size_check_.deadline);
   for (const Route& route : routes_)
     next_deadline_ = std::min(next_deadline_, route.path.reply_deadline);
+}
+
+// A challenge shows a real change, so its answer is free. One that follows a lost answer shows
+// none, except on a new connection. An answer that the budget cannot pay for accompanies the next
+// keepalive.
+void PathModel::answer_challenge(const Pass& pass, const Challenge& challenge) {
+  Route* route = routes_.find_route(challenge.proxy_id);
+  if (route == nullptr) return;
+  Path& path = route->path;
+  const bool is_free =
+      !path.challenge_token || path.challenge_carrier != carrier_ ||
+      (carrier_.transport == Transport::kTcp && path.challenge_token != challenge.token);
+  path.challenge_token = challenge.token;
+  path.challenge_carrier = carrier_;
+  if (is_free || budget_.try_spend(Priority::kAnswer)) send_probe(pass, *route, carrier_);
 }
 
 void PathModel::start_round(MonotonicTime now) {
@@ -188,8 +196,8 @@ void PathModel::send_probe(const Pass& pass, Route& route, Carrier carrier) {
 }
 
 bool PathModel::try_spend_at(MonotonicTime now, MonotonicTime time, Priority priority) {
-  if (time <= now) return budget_.try_spend(priority);
-  if (budget_.can_spend(priority)) next_deadline_ = std::min(next_deadline_, time);
+  if (time <= now) return budget_.try_spend_on_retry(priority);
+  if (budget_.can_spend_on_retry(priority)) next_deadline_ = std::min(next_deadline_, time);
   return false;
 }
 

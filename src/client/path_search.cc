@@ -16,14 +16,12 @@ struct PathModel::SearchStep {
 };
 
 void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
-  if (is_discovery_due_ && budget_.try_spend(Priority::kRepair)) {
-    is_discovery_due_ = false;
-    send_discovery(pass);
-  }
   const std::vector<SearchStep> steps = list_search_steps(pass, has_pending_messages);
   const SearchStep& step = steps[search_count_ % steps.size()];
   if (search_at_ <= pass.now) {
-    if (std::exchange(is_search_prepaid_, false) || budget_.try_spend(step.priority)) {
+    if (std::exchange(is_search_prepaid_, false) ||
+        (step.is_skippable ? budget_.try_spend(step.priority)
+                           : budget_.try_spend_on_retry(step.priority))) {
       step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery(pass);
     } else if (!step.is_skippable) {
       return;
@@ -59,7 +57,7 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
                                                       : IpVersion::kIpv4};
 
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
-  if (is_suspicious) priority = Priority::kSuspicion;
+  if (is_suspicious) priority = is_admitted_ ? Priority::kRepair : Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
   // A message must reach another carrier within the bound of P2.
   const std::size_t max_rank = priority == Priority::kSearch ? 1 : path_count_;
@@ -68,10 +66,11 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
       // One keepalive tells a stalled gateway from a silent path.
       add_step(rank, carrier_, rank == 0 ? Priority::kRoutine : Priority::kNone,
                /*is_skippable=*/true);
-    } else if (rank != 0 || !is_admitted_) {
+    } else {
       add_step(rank, carrier_, priority);
     }
     if (rank == 0 && (is_suspicious || is_on_tcp)) add_step(0, other_transport, priority);
+    if (rank == 0 && is_admitted_) steps.push_back({.priority = priority});
   }
 
   // Under congestion, many idle phones get this far. They wait for their next round.

@@ -12,6 +12,11 @@ namespace {
 
 // How often a message checks for a route, or for the admission of its retransmission.
 constexpr Duration kPollInterval = 250ms;
+// Four round trips then release a burst of 500 messages.
+constexpr std::size_t kRetransmissionsPerAck = 8;
+// No later attempt can meet the bound of P2, so congestion or an outage is the likely cause
+// (journal/0302-saturated-links.md).
+constexpr Duration kBackoffAge = timing::kMaxTakeoverDelay - timing::kMaxRetransmissionTimeout;
 
 std::size_t count_fragments(const Bytes& content) {
   return (content.size() + kFragmentSize - 1) / kFragmentSize;
@@ -21,11 +26,7 @@ std::size_t count_fragments(const Bytes& content) {
 // queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
 Duration compute_timeout(const PeerRoutes& routes, int timeout_count, Duration age) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
-  // No further attempt can meet the bound of P2, so congestion or an outage is the likely cause
-  // (journal/0302-saturated-links.md).
-  if (age + timing::kMaxRetransmissionTimeout >= timing::kMaxTakeoverDelay) {
-    return 4 * timing::kMaxRetransmissionTimeout;
-  }
+  if (age >= kBackoffAge) return 4 * timing::kMaxRetransmissionTimeout;
   return std::max(routes.rtt.get_timeout(timeout_count),
                   timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
 }
@@ -110,6 +111,9 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
       (!message->has_rtt_estimate && !link_.get_routes(now, peer).rtt.has_estimate())) {
     rtt = now - *message->first_sent_at;
   }
+  PeerMessages& pending = peers_.at(peer);
+  pending.retransmission_credit =
+      std::min(pending.retransmission_credit + kRetransmissionsPerAck, pending.messages.size());
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
   finish_message(*message, SendOutcome::kAcknowledged);
   return rtt;
@@ -137,7 +141,8 @@ MessageSender::PendingMessage* MessageSender::find_message(const EndpointId& pee
 void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return;
-  auto& [messages, copies, timed_out_count] = entry->second;
+  auto& messages = entry->second.messages;
+  auto& copies = entry->second.copies;
   if (!copies) {
     copies.emplace();
     for (const auto& [number, message] : messages) {
@@ -185,7 +190,8 @@ void MessageSender::retry_route(MonotonicTime now, const EndpointId& peer, Proxy
 
 void MessageSender::resend_overdue_messages(MonotonicTime now, const EndpointId& peer) {
   visit_messages(peer, [&](PendingMessage& message) {
-    if (message.first_sent_at && !message.has_timed_out) return;
+    if (message.first_sent_at && (!message.has_timed_out || !admit_retransmission(now, message)))
+      return;
     remove_current_proxies(message);
     message.tried_proxies.clear();
     try_next_routes(now, message, link_.get_routes(now, peer));
@@ -248,13 +254,32 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
 
   const PeerRoutes routes = link_.get_routes(now, message.peer);
   if (message.first_sent_at && !routes.proxies.empty()) {
-    if (!link_.admit_retransmission(now, message.peer, message.timeout_count)) {
+    if (!admit_retransmission(now, message) ||
+        !link_.admit_retransmission(now, message.peer, message.timeout_count)) {
       return set_timer(message, now + kPollInterval);
     }
     ++message.timeout_count;
     message.may_reuse_routes = true;
   }
   transmit_message(now, message, routes);
+}
+
+// While a peer acknowledges nothing, one message at a time probes its routes for all the others
+// (journal/0400-recovery-of-a-saturated-link.md).
+bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage& message) {
+  PeerMessages& peer = peers_.at(message.peer);
+  if (message.timeout_count == 0 || message.number == peer.probe_number) return true;
+  const auto is_urgent = [&](const PendingMessage& candidate) {
+    return now - *candidate.first_sent_at < kBackoffAge;
+  };
+  const auto probe = peer.messages.find(peer.probe_number);
+  if (probe == peer.messages.end() || (!is_urgent(probe->second) && is_urgent(message))) {
+    peer.probe_number = message.number;
+    return true;
+  }
+  if (peer.retransmission_credit == 0) return false;
+  --peer.retransmission_credit;
+  return true;
 }
 
 void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,

@@ -169,6 +169,8 @@ class MessageSender {
     // index, and builds it.
     std::optional<absl::btree_set<std::pair<ProxyId, std::uint64_t>>> copies;
     std::size_t timed_out_count = 0;
+    std::uint64_t probe_number = 0;         // Of the message whose retransmissions need no credit.
+    std::size_t retransmission_credit = 0;  // Earned by acknowledgements.
   };
 
   template <typename Function>
@@ -176,6 +178,7 @@ class MessageSender {
   PendingMessage* find_message(const EndpointId& peer, std::uint64_t number);
 
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
+  bool admit_retransmission(MonotonicTime now, const PendingMessage& message);
   void transmit_message(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);
   // Sends as many copies as the message lacks. Returns false if it then has none in flight, because
   // it has tried every route.

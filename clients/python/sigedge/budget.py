@@ -18,7 +18,7 @@ class Budget:
         self._excess_lifetime_s = min(interval_s, MAX_EXCESS_LIFETIME_S)
         self._excess_expiry_time = 0.0
         self._route_change_count = 0
-        self._known_epochs: set[bytes] = set()
+        self.known_epochs: set[bytes] = set()
 
     def expire_excess(self, now: float) -> None:
         if now >= self._excess_expiry_time:
@@ -43,8 +43,8 @@ class Budget:
 
     def record_epoch(self, now: float, epoch: bytes) -> None:
         """Add tokens only once for each epoch, so that replays add none."""
-        if epoch not in self._known_epochs:
-            self._known_epochs.add(epoch)
+        if epoch not in self.known_epochs:
+            self.known_epochs.add(epoch)
             self.record_change(now, NEW_EPOCH_TOKENS)
 
     def record_route_change(self, now: float) -> None:

@@ -123,6 +123,7 @@ class EvidenceRecorder:
     def record_frames(
         self, now: float, route: Route, frames: Sequence[DownlinkFrame], is_ipv6: bool
     ) -> None:
+        self._schedule.budget.known_epochs.add(route.epoch.value)
         challenge = find_frame(frames, PathChallenge)
         if not self._is_current_carrier(route, is_ipv6):
             if challenge:
@@ -137,13 +138,16 @@ class EvidenceRecorder:
             self._schedule.interval.set_min_interval(policy.min_interval_ms / 1000)
         if offer := find_frame(frames, GatewayOffer):
             if offer.is_minority != route.evidence.is_minority:
-                self._schedule.budget.record_route_change(now)
-                # Lost zones explain the other paths' timeouts better than congestion does.
-                for other in self._table.routes:
-                    other.evidence.needs_validation |= other.evidence.timeout_count > 0
+                self._record_route_change(now)
             route.evidence.offer = offer
         self._record_membership(now, route, frames)
         self._idle_start_time = now
+
+    def _record_route_change(self, now: float) -> None:
+        self._schedule.budget.record_route_change(now)
+        # Lost proxies explain timeouts better than congestion does.
+        for route in self._table.routes:
+            route.evidence.needs_validation |= route.evidence.timeout_count > 0
 
     def _is_current_carrier(self, route: Route, is_ipv6: bool) -> bool:
         return is_ipv6 == is_ipv6_address(route.get_address(self._schedule.is_ipv6))
@@ -168,10 +172,12 @@ class EvidenceRecorder:
         evidence.timeout_count = 0
         evidence.fragment_deadline = math.inf
         for other in (other.evidence for other in self._table.routes):
-            if other.timeout_count and not other.is_suspect:
-                other.is_suspect = True
-                if was_silent:
-                    other.timeout_count = other.keepalive_count = 1
+            if not other.timeout_count:
+                continue
+            if was_silent and not (other.is_suspect and other.has_failed):
+                other.keepalive_count = 1
+                other.timeout_count = other.timeout_count if other.is_suspect else 1
+            other.is_suspect = True
 
     def _record_availability(
         self, now: float, route: Route, frames: Sequence[DownlinkFrame]
@@ -229,7 +235,7 @@ class EvidenceRecorder:
             is_new_view = route.membership_digest != route_list.membership_digest
             route.membership_digest = route_list.membership_digest
             if self._table.apply_route_list(route_list) and is_new_view:
-                self._schedule.budget.record_route_change(now)
+                self._record_route_change(now)
         if alternates := find_frame(frames, AlternateRoutes):
             for entry in alternates.route_list.entries:
                 if listed_route := self._table.find_route(entry.proxy_id):

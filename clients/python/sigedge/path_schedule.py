@@ -71,6 +71,7 @@ class PathSchedule:
         self._output = output
         self._round_time = math.inf
         self._wakeup_time = math.inf
+        self._has_retried = False  # In this round.
         self._discovery_counter = itertools.count()
 
     @property
@@ -94,10 +95,10 @@ class PathSchedule:
 
         active_routes = self._table.get_active_routes()
         for route in self._table.routes:
-            if route.evidence.challenge_token not in (None, route.evidence.answered_token):
-                self._send_keepalive(now, route)  # A new token shows a real change, so it is free.
+            if route.evidence.challenge_token and not route.evidence.answered_token:
+                self._send_keepalive(now, route)  # It shows a real change, so the answer is free.
             min_token_count = self._get_required_budget(now, route, route in active_routes)
-            if min_token_count and self.budget.spend_token(min_token_count):
+            if min_token_count and self._spend_on_retry(min_token_count):
                 self._send_keepalive(now, route)
         for route in self._table.get_used_routes():
             if self._needs_report(route) and self.budget.spend_token(REPAIR_BUDGET):
@@ -122,7 +123,9 @@ class PathSchedule:
             return RESPONSE_BUDGET
         if not _accepts_keepalive(route):
             return None
-        if evidence.is_prompted or (is_active and evidence.needs_validation):
+        if evidence.is_prompted:
+            return RESPONSE_BUDGET
+        if is_active and evidence.needs_validation:
             return VALIDATION_BUDGET
         if self.search or not is_active:
             return None
@@ -134,6 +137,14 @@ class PathSchedule:
             return REPAIR_BUDGET if is_due else None
         return RETRY_BUDGET if evidence.timeout_count and evidence.keepalive_count < 2 else None
 
+    def _spend_on_retry(self, min_token_count: int) -> bool:
+        """The first retry of each round may use the low budget that an outage leaves."""
+        if min_token_count == RETRY_BUDGET and not self._has_retried:
+            min_token_count = REPAIR_BUDGET
+        is_paid = self.budget.spend_token(min_token_count)
+        self._has_retried |= is_paid
+        return is_paid
+
     def _check_time(self, now: float, due_time: float) -> bool:
         """Return whether `due_time` has come. Otherwise, ask to be called then."""
         if now < due_time:
@@ -142,6 +153,7 @@ class PathSchedule:
 
     def _start_round(self, now: float, attempt_budget: int) -> None:
         self.interval.handle_periodic_round()
+        self._has_retried = False
         table, search = self._table, self.search
         table.routes = [
             route for route in table.routes if route.is_listed or route.evidence.is_open
@@ -183,7 +195,7 @@ class PathSchedule:
             and not is_in_flight
             and search.deadline == math.inf
             and self._check_time(now, search.last_timeout_time + backoff_s)
-            and self.budget.spend_token(attempt_budget)
+            and self._spend_on_retry(attempt_budget)
         ):
             self._make_attempt(now, search)
 

@@ -190,6 +190,32 @@ TEST_F(ClientTest, RepairsAfterAnAlertThatFollowsAnOutage) {
   EXPECT_LE(run_until_reachable_through(1, 2), 2s);
 }
 
+TEST_F(ClientTest, RetriesAnotherRouteWhenTheThirdEndsASilence) {
+  connect_phone();
+  run_for(5min);
+  has_ipv4 = false;
+  const int initial_count = datagram_count;
+  run_until([&] { return datagram_count == initial_count + 4; });
+  run_for(kRtt);
+  has_ipv4 = true;
+  run_for(2s);
+  EXPECT_EQ(get_status().answering_route_count, 2);
+}
+
+TEST_F(ClientTest, RetriesALostKeepaliveAfterAnOutageHasLoweredItsBudget) {
+  connect_phone();
+  run_for(5min);
+  has_ipv4 = false;
+  run_until([&] { return get_status().connectivity == Connectivity::kInterrupted; });
+  run_for(45s);
+  has_ipv4 = true;
+  proxies[1].is_running = false;
+  run_until([&] { return get_status().connectivity == Connectivity::kConnected; });
+  proxies[1].is_running = true;
+  run_for(2s);
+  EXPECT_EQ(get_status().answering_route_count, 2);
+}
+
 TEST_F(ClientTest, DoesNotTakeADeadPrimaryForASmallMtu) {
   connect_phone();
   run_for(1min);

@@ -112,6 +112,26 @@ TEST_F(MessageSenderTest, PostponesRetransmissionUntilItIsAdmitted) {
   EXPECT_THAT(sent_, ElementsAre("0 ms, proxy 1, fragment 0", "1250 ms, proxy 2, fragment 0"));
 }
 
+TEST_F(MessageSenderTest, OneMessageProbesASilentPeerAndEachAckReleasesEight) {
+  constexpr int kMessageCount = 100;
+  for (int count = 0; count < kMessageCount; ++count) send_message(1);
+  advance_time(3s);
+  EXPECT_EQ(sender_.get_retransmission_count(), kMessageCount + 3);
+  sender_.handle_ack(now_, kPeer, kPrimary, {{kInstance, 1}});
+  advance_time(250ms);
+  EXPECT_EQ(sender_.get_retransmission_count(), kMessageCount + 3 + 1 + 8);
+}
+
+TEST_F(MessageSenderTest, NewerMessageReplacesAProbeThatBacksOff) {
+  send_message(1);
+  advance_time(3s);
+  send_message(1);
+  advance_time(2s);
+  sent_.clear();
+  advance_time(2s);
+  EXPECT_EQ(sent_.size(), 2);
+}
+
 TEST_F(MessageSenderTest, AbandonsEveryMessageOfOnePeer) {
   sender_.count_discarded_copy(kPeer, send_message(1).number);
   send_message(1);
