@@ -211,12 +211,17 @@ std::size_t PathModel::count_answering_paths() const {
 
 bool PathModel::is_trusted(const Route& route) const {
   const Path& path = route.path;
+  if (path.is_minority()) {
+    return std::ranges::none_of(
+        routes_,
+        [](const Path& other) {
+          return other.is_responsive() && !other.is_minority() && !other.is_unavailable;
+        },
+        &Route::path);
+  }
   // A draining proxy is unlisted too, but no other proxy disputes its view.
-  if ((route.is_listed || path.is_unavailable) && !path.has_failed && !path.is_minority())
-    return true;
-  const PathRanking ranking = get_ranking();
-  const RouteIndexes& best = path.is_minority() ? ranking.active : ranking.ranked;
-  return best.empty() || &routes_[best.front()] == &route;
+  return ((route.is_listed || path.is_unavailable) && !path.has_failed) ||
+         &routes_[get_ranking().ranked.front()] == &route;
 }
 
 MonotonicTime PathModel::get_silence_deadline() const {

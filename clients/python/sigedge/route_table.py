@@ -73,10 +73,13 @@ class RouteTable:
     def is_trusted(self, route: Route) -> bool:
         """Return whether to believe the lists and alerts of `route`, which may be partitioned."""
         evidence = route.evidence
+        if evidence.is_minority:
+            return not any(
+                other.is_responsive and not other.is_minority and not other.is_unavailable
+                for other in (other_route.evidence for other_route in self.routes)
+            )
         is_member = route.is_listed or evidence.is_unavailable
-        return (is_member and not evidence.is_minority and not evidence.has_failed) or (
-            route is self.rank_routes()[0]
-        )
+        return (is_member and not evidence.has_failed) or route is self.rank_routes()[0]
 
     def select_first_routes(self) -> list[Route]:
         """Return the best route, and the other one in use if it can take a second copy."""

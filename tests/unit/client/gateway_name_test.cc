@@ -113,6 +113,17 @@ TEST_F(GatewayNameTest, IdlePhoneRepairsWithinOneRoundIfBothOfItsZonesAreDead) {
   EXPECT_LE(run_until([&] { return can_reach_phone(proxies[3]); }), 2 * kRtt);
 }
 
+TEST_F(GatewayNameTest, TakesTheMinoritysListBeforeTheOtherRoutesHaveFailed) {
+  connect_phone();
+  run_for(1min);
+  proxies[0].is_running = proxies[1].is_running = false;
+  proxies[2].offer = proxies[3].offer = {true, {GatewayId{9}}};
+  listed_indexes = {2, 3};
+  run_until([&] { return can_reach_phone(proxies[2]); });
+  send_unprompted(proxies[2], {*proxies[2].offer, RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+  EXPECT_LE(run_until([&] { return can_reach_phone(proxies[3]); }), 5s);
+}
+
 TEST_F(GatewayNameTest, MinorityMayNotDivertARetransmissionWhileTheGatewayIsReachable) {
   listed_indexes = {0, 1};
   connect_phone();
