@@ -132,7 +132,8 @@ void GatewayWorker::handle_timeout(MonotonicTime now) {
 
 void GatewayWorker::finish_batch(MonotonicTime now) {
   now_ = now;
-  serve_queued_requests();
+  serve_queued_requests(new_requests_);
+  serve_queued_requests(new_calls_);
   send_ready_requests();
   drain_queue(
       queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
@@ -145,7 +146,7 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
-  overload_.finish_batch(now, core_requests_.has_backlog(now));
+  overload_.finish_batch(now, new_requests_.has_backlog(now) || new_calls_.has_backlog(now));
   relay_.set_input_delayed(overload_.is_input_delayed());
   relay_.set_overloaded(overload_.is_overloaded());
 }

@@ -16,6 +16,7 @@
 #include "gateway/worker_types.h"
 #include "protocol/admission_queue.h"
 #include "protocol/membership.h"
+#include "protocol/priority_limiter.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_transactions.h"
 
@@ -67,7 +68,9 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] bool has_trunk() const { return relay_.has_trunk(); }
-  [[nodiscard]] bool has_queued_requests() const { return !core_requests_.is_empty(); }
+  [[nodiscard]] bool has_queued_requests() const {
+    return !new_requests_.is_empty() || !new_calls_.is_empty();
+  }
   [[nodiscard]] const CorePool& get_core_pool() const { return pool_; }
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -116,7 +119,7 @@ class GatewayWorker final : private RelayOutput,
 
   // gateway_worker_admission.cc
   void admit_core_request(const sip::Peer& source, const sip::Frame& frame);
-  void serve_queued_requests();
+  void serve_queued_requests(AdmissionQueue<QueuedRequest>& queue);
   void forward_queued_request(QueuedRequest& request);
   void refuse_core_request(const sip::Peer& source, const sip::Message& request);
 
@@ -159,9 +162,11 @@ class GatewayWorker final : private RelayOutput,
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
   OverloadMonitor overload_;
-  // It holds what a worker forwards in 5 s.
-  AdmissionQueue<QueuedRequest> core_requests_{
-      {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
+  // The core's. Each holds what a worker forwards in 5 s.
+  static constexpr ShareLimits kQueueLimits{std::size_t{512} << 20, std::size_t{32} << 20};
+  AdmissionQueue<QueuedRequest> new_requests_{kQueueLimits};
+  AdmissionQueue<QueuedRequest> new_calls_{kQueueLimits};
+  PriorityLimiter priority_limiter_;
   WorkerActivity activity_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;

@@ -26,7 +26,10 @@ IdentityHash hash_sender(const TrunkMessage& message) {
 void UplinkScheduler::submit_fragment(MonotonicTime now, TrunkWriter& writer, const FlowId& flow_id,
                                       const TrunkMessage& message, const FragmentFrame& fragment,
                                       std::optional<MessagePriority> priority) {
-  PriorityClass& priority_class = classes_[get_class_index(priority)];
+  const bool keeps_priority = has_room(classes_.back()) || priority == MessagePriority::kNewCall ||
+                              priority_limiter_.try_acquire(now, hash_sender(message));
+  PriorityClass& priority_class =
+      keeps_priority ? classes_[get_class_index(priority)] : classes_.back();
   // If it has room, neither this class nor a preceding one has queued fragments.
   if (has_room(priority_class)) return send_fragment(writer, flow_id, message);
 

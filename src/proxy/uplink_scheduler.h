@@ -8,6 +8,7 @@
 #include "protocol/admission_queue.h"
 #include "protocol/drop_reason.h"
 #include "protocol/frames.h"
+#include "protocol/priority_limiter.h"
 #include "protocol/trunk_writer.h"
 
 namespace sigedge::proxy {
@@ -62,6 +63,7 @@ class UplinkScheduler {
   FragmentCallback on_outcome_;
   // In the order of service: kNormal, no priority, kNewRequest, kNewCall.
   std::array<PriorityClass, 4> classes_{{{kReservedFragmentCount}, {kReservedFragmentCount}}};
+  PriorityLimiter priority_limiter_;
   double window_ = std::numeric_limits<double>::infinity();
   // These three count fragments, and wrap around.
   std::uint32_t sent_count_ = 0;

@@ -84,6 +84,18 @@ TEST_F(UplinkSchedulerTest, NewRequestsLeaveRoomForAdmittedCalls) {
   EXPECT_THAT(sent_numbers_, ElementsAre(2));
 }
 
+TEST_F(UplinkSchedulerTest, HeavyUserCannotStarveNewCallsWithHighestPriority) {
+  fill_minimum_window(1);
+  for (std::uint64_t number = 1; number <= 5000; ++number) {
+    scheduler_.submit_fragment(now_, writer_, {},
+                               RelayedFrame{.identity = "0", .frame = to_byte_view("frame")},
+                               {.message_id = {1, number}, .count = 1}, kNormal);
+  }
+  submit_fragment(9999, kNewCall);
+  while (sent_numbers_.size() < 2100) answer_probes(true);
+  EXPECT_THAT(sent_numbers_, testing::Contains(9999));
+}
+
 TEST_F(UplinkSchedulerTest, WindowGrowsAdditivelyAndShrinksMultiplicatively) {
   fill_minimum_window(1);
   for (int number = 0; number < 20'000; ++number) submit_fragment(number, kNewRequest);
