@@ -53,6 +53,12 @@ struct HandshakeRequest {
   HandshakeReason reason{};
 };
 
+// TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers
+// as soon as the network does.
+inline constexpr Duration kStreamStallTimeout = 3s;
+// Every path carries segments of this size, also one that drops larger ones without an ICMP error.
+inline constexpr int kSafeSegmentSize = 536;
+
 // Returns how long a TCP connection stays open after the latest datagram that was sent on it. After
 // a return to UDP, downlink datagrams still arrive over TCP until the new path is validated.
 constexpr Duration compute_stream_idle_timeout(Transport current_transport,

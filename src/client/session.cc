@@ -12,11 +12,6 @@
 namespace sigedge::client {
 namespace {
 
-// TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers
-// as soon as the network does.
-constexpr Duration kStreamStallTimeout = 3s;
-// Every path carries segments of this size, also one that drops larger ones without an ICMP error.
-constexpr int kSafeSegmentSize = 536;
 // A timer that is this late shows that the device or the process was suspended.
 constexpr Duration kMinSuspendTime = 5s;
 

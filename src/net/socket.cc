@@ -142,9 +142,14 @@ Result<FileDescriptor> listen_tcp_socket(const SocketAddress& address,
 }
 
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
-                                          const std::optional<IpAddress>& source_ip) {
+                                          const std::optional<IpAddress>& source_ip,
+                                          const TcpConnectOptions& options) {
   FileDescriptor socket = open_socket(remote_address.ip, SOCK_STREAM, {});
   if (!socket) return make_socket_error("connect to", remote_address);
+  if (options.max_segment_size != 0)
+    set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, options.max_segment_size);
+  if (options.stall_timeout != 0s)
+    set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, options.stall_timeout / 1ms);
   if (source_ip && !source_ip->is_wildcard()) {
     // Leaves the port to connect(), which can reuse it for other destinations.
     set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/socket_address.h"
+#include "base/time.h"
 #include "net/file_descriptor.h"
 
 namespace sigedge::net {
@@ -44,9 +45,15 @@ Result<FileDescriptor> bind_udp_socket(const SocketAddress& address,
                                        const SocketOptions& options = {});
 Result<FileDescriptor> listen_tcp_socket(const SocketAddress& address,
                                          const SocketOptions& options = {});
+// Zero keeps the system's default.
+struct TcpConnectOptions {
+  int max_segment_size = 0;
+  Duration stall_timeout{};  // For sent data, including the SYN, to be acknowledged.
+};
 // Starts to connect, with TCP_NODELAY. Once the socket is writable, call get_socket_error().
 Result<FileDescriptor> connect_tcp_socket(const SocketAddress& remote_address,
-                                          const std::optional<IpAddress>& source_ip = {});
+                                          const std::optional<IpAddress>& source_ip = {},
+                                          const TcpConnectOptions& options = {});
 
 // Returns the size of the smaller buffer of a socket that requests `size` bytes for both.
 int probe_socket_buffer_size(int size);

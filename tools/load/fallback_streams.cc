@@ -22,11 +22,16 @@ void FallbackStreams::send_datagram(const Transit& transit) {
       erase_stream(attempts_.front());
       ++state_.record.get_nearest_bin(now - state_.origin).abandoned_stream_count;
     }
-    if (!state_.context.descriptors->try_acquire()) {
+    const GeneratorContext& context = state_.context;
+    Result<net::FileDescriptor> socket = net::connect_tcp_socket(
+        context.proxy_addresses[key.second], context.shard.phone_addresses.get_address(key.first),
+        {client::kSafeSegmentSize, client::kStreamStallTimeout});
+    if (!socket) return state_.record.add_invalid_reason(socket.error().message);
+    if (!context.descriptors->try_acquire()) {
       return state_.record.add_invalid_reason(
           "the phones' TCP fallback used up the generator's file descriptors");
     }
-    open_stream(key, flow_id, transit.phone_index);
+    open_stream(key, flow_id, transit.phone_index, *std::move(socket));
     ++state_.record.get_nearest_bin(now - state_.origin).fallback_stream_count;
   }
   Stream& stream = streams_[key];
@@ -36,7 +41,7 @@ void FallbackStreams::send_datagram(const Transit& transit) {
 }
 
 void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
-                                  std::uint32_t phone_index) {
+                                  std::uint32_t phone_index, net::FileDescriptor socket) {
   Stream& stream = streams_[key];
   stream.phone_index = phone_index;
   stream.attempt = attempts_.insert(attempts_.end(), key);
@@ -47,12 +52,10 @@ void FallbackStreams::open_stream(const StreamKey& key, const FlowId& flow_id,
     return consume_framed_datagrams(
         data, [&](ByteView datagram) { callbacks_.on_datagram(key.second, datagram); });
   };
-  const GeneratorContext& context = state_.context;
   stream.connection.emplace(
-      state_.loop, context.proxy_addresses[key.second],
+      state_.loop, std::move(socket),
       net::TcpStreamCallbacks{.on_data = handle_data,
-                              .on_close = [this, key](const Error&) { handle_close(key); }},
-      net::TcpStreamOptions{.source_ip = context.shard.phone_addresses.get_address(key.first)});
+                              .on_close = [this, key](const Error&) { handle_close(key); }});
   stream.connection->write(encode_preamble({ConnectionPurpose::kDatagramStream, flow_id}));
   stream.idle_timer.emplace(state_.loop, [this, key] { close_stream_if_idle(key); })
       .start_after(0s);

@@ -41,7 +41,8 @@ class FallbackStreams {
     std::optional<std::list<StreamKey>::iterator> attempt;  // Until it has received data.
   };
 
-  void open_stream(const StreamKey& key, const FlowId& flow_id, std::uint32_t phone_index);
+  void open_stream(const StreamKey& key, const FlowId& flow_id, std::uint32_t phone_index,
+                   net::FileDescriptor socket);
   void close_stream_if_idle(StreamKey key);
   void handle_close(StreamKey key);
   void end_attempt(Stream& stream);
