@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 import time
 import tomllib
@@ -28,6 +29,9 @@ FaultAndDuration = tuple[contextlib.AbstractContextManager[object], float]
 
 def record_calls(start_cluster: Callable[..., Cluster], ports: PortAllocator) -> CallRecord:
     """Also writes the record to record.json in the cluster's directory."""
+    # After an outage, 100 runnable threads of nodes would leave the recorder a fraction of a core.
+    recorder_cpu, *node_cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, node_cpus)
     carrier_address, *core_addresses = (ports.allocate_address() for _ in range(4))
     cluster = start_cluster(
         proxies=6, gateways=3, etcd_members=3, gateway_workers=2,
@@ -43,10 +47,15 @@ def record_calls(start_cluster: Callable[..., Cluster], ports: PortAllocator) ->
             cores[-1].node.add_destinations({CARRIER_SET: carrier_address})
         uris = [f"sip:phone{index}@{DOMAIN}" for index in range(PHONE_COUNT)]
         agent_addresses = {uri: cluster.start_agent(uri).address for uri in uris}
-        asyncio.run(_record_events(
-            record, agent_addresses, carrier_address, core_addresses[0],
-            lambda: _run_faults(cluster, cores, record),
-        ))
+
+        def run_faults() -> None:
+            os.sched_setaffinity(0, node_cpus)  # Of this thread, and the nodes that it restarts.
+            _run_faults(cluster, cores, record)
+
+        os.sched_setaffinity(0, [recorder_cpu])
+        asyncio.run(
+            _record_events(record, agent_addresses, carrier_address, core_addresses[0], run_faults)
+        )
     record.extra_handshake_count = count_handshakes(cluster) - PHONE_COUNT
     record.write_json(cluster.directory / "record.json")
     return record
