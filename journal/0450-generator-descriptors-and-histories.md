@@ -32,3 +32,11 @@ The first version cut a section at 400 entries, which for a busy phone were all 
 
 The first history explained a late route at once: the phone had lost both keepalives of a round, 12 s after the overload. In that second a message had
 waited 119 ms, and the proxies' keepalive buffers had dropped 1,952 datagrams.
+
+## Speed: profiled, not improved
+
+- **Connecting.** Six CPUs establish 2,200 flows a second. The proxies' handshake threads take 46% of the samples, and the generator's 20%, of which 12 points
+  are in libcrypto. A generator that cost nothing would save a quarter of the time.
+- **Lag.** One thread with 280,000 phones and histories saturates at 60,000 to 80,000 datagrams a second each way during a repair. No function has over 3.2%.
+  Below that rate its largest lag in a second is 1 to 10 ms, with the nodes on the same six CPUs. Sixteen such threads and the nodes fill 32 cores, so a clean
+  measurement of 4.5 million phones needs a second machine for the generator.

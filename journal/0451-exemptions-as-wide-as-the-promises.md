@@ -7,7 +7,7 @@
 | P8's credit | 7 for every phone at each change of any node. No credit expired, so a handshake's 16 lasted for minutes | Only for a change of the phone's own list, minority flag, epoch, route or address, and for 10 s. Announced changes are bounded by the injected ones |
 | P8's shorter interval | After one lost mapping | After two |
 | Routes after an overload | From 15 s after its cause, and only for proxies | From the last timeout of any phone, at most 15 s after the cause, and for every role |
-| A lost datagram during a repair | 35 s more | Nothing. After a lost mapping, the time starts when the phone sends |
+| A lost datagram during a repair | 35 s more | For a control datagram, its retransmission timeout: 1 s, doubling. After a lost mapping, the time starts when the phone sends |
 | A new call in an overload | Excused by any node's | By a gateway's, or by that of both proxies of one party |
 | An INVITE at two core nodes | Excused by any fault, overload or radio gap | By a fault of a core node, or of a gateway's link to one |
 | A late failure report | Not expected once any connection to the gateway had closed | Once its own has |
@@ -43,6 +43,12 @@ Each made the checker stricter than the promise, and the phones' histories showe
 The old checks would also have reported two other phones. One had lost a round in a radio gap, and did not probe its two routes for 27 s. The
 other's alerts were all filtered by its NAT, which had dropped only the standby's mapping.
 
+Two results were the checker's fault:
+
+- We first let a lost datagram add nothing. No protocol can meet that, and the docs of 0.2.0 exempt such a repair altogether.
+- **One rule became wider.** The excuse of an expired mapping ended when the phone sent to any proxy. But a datagram through the primary's open mapping
+  keeps the phone's address, so it neither renews the standby's nor reveals anything. Now only a datagram that needs a new mapping ends the excuse.
+
 ## The checker of 0.2.0
 
 Nodes were stopped without a scenario event. The last two rows call both versions' `MessageLedger` directly.
@@ -64,3 +70,7 @@ several iterations. It now yields after each message, and parses a message's hea
 |---|---|---|
 | Before | 68 to 78 ms | 98 to 111 ms |
 | After | 4 to 8 ms | 55 to 74 ms |
+
+That was not the whole cause. On three CPUs the audit then lagged by 161 ms, and 37 calls rang after 1 to 1.8 s. Those to the busiest callee all rang at one
+moment, when the recorder had emptied that socket: its iterations took up to 160 ms, although their work takes 3 ms. It was competing with the nodes' threads, so it now has one
+of the CPUs to itself.

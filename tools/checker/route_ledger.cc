@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kMembershipUpdateTime = 20s;
 // An overload has ended if no phone has had a timeout for this long.
 constexpr Duration kMaxOverloadTimeoutGap = 2s;
+// The first retransmission timeout of an alert or a keepalive is at most this, and then doubles.
+constexpr Duration kFirstLossDelay = 1s;
+constexpr int kMaxRepairLossCount = 5;
 
 }  // namespace
 
@@ -87,8 +90,10 @@ void RouteLedger::record_answer(std::uint32_t phone_index, RunTime now, std::siz
   check_repair(phone_index, now);
 }
 
-void RouteLedger::record_datagram_loss(std::uint32_t phone_index) {
-  apply_changes(phone_index).has_lost_datagram = true;
+void RouteLedger::record_datagram_loss(std::uint32_t phone_index, bool delays_repair) {
+  PhoneState& phone = apply_changes(phone_index);
+  phone.has_lost_datagram = true;
+  if (delays_repair && phone.repair_loss_count < kMaxRepairLossCount) ++phone.repair_loss_count;
 }
 
 void RouteLedger::record_lost_mapping(std::uint32_t phone_index) {
@@ -185,6 +190,7 @@ RouteLedger::PhoneState& RouteLedger::apply_changes(std::uint32_t phone_index) {
       phone.repair_change_index = phone.applied_change_count;
       phone.has_lost_mapping = false;
       phone.repair_delay = 0s;
+      phone.repair_loss_count = 0;
     }
   }
   return phone;
@@ -275,6 +281,7 @@ std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {
 RunTime RouteLedger::extend_repair(std::uint32_t phone_index, const PhoneState& phone,
                                    RunTime deadline) const {
   if (!phone.is_repairing()) return deadline;
+  deadline += kFirstLossDelay * ((1 << phone.repair_loss_count) - 1);
   return extend_by_link_outages(
       phone_index, {changes_[phone.repair_change_index].time, deadline + phone.repair_delay});
 }

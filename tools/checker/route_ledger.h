@@ -58,8 +58,9 @@ class RouteLedger {
   // A datagram that left the proxy at `sent_at` showed that the route works.
   void record_answer(std::uint32_t phone_index, RunTime now, std::size_t proxy_index,
                      RunTime sent_at);
-  // The access network lost a datagram of the phone, so its next timeout shows no overload.
-  void record_datagram_loss(std::uint32_t phone_index);
+  // The access network lost a datagram of the phone, so its next timeout shows no overload. With
+  // `delays_repair`, its current repair gets the time of one more retransmission.
+  void record_datagram_loss(std::uint32_t phone_index, bool delays_repair = false);
   // A datagram found no mapping at the phone's NAT. No proxy can reach the phone until it sends, so
   // its current repair starts only then, or one keepalive interval later.
   void record_lost_mapping(std::uint32_t phone_index);
@@ -97,6 +98,7 @@ class RouteLedger {
   struct PhoneState {
     PhoneRoutes routes;
     std::uint8_t failed_mask = 0;  // The routes that have not answered since their proxy failed.
+    std::uint8_t repair_loss_count = 0;
     bool has_lost_datagram : 1 = false;  // Since its latest timeout.
     bool has_lost_mapping : 1 = false;   // It has not sent since.
     bool is_recovering : 1 = false;  // It has lacked an open route since the end of an overload.

@@ -12,20 +12,22 @@ Nat::Nat(NatType type, Duration timeout, Duration rtt, std::size_t socket_index)
 
 NatTranslation Nat::translate_outbound(Time now, std::uint16_t proxy_index) {
   expire_mappings(now);
-  const bool has_lost_mapping = replace_state(MappingState::kLost, MappingState::kClosed);
+  Mapping* mapping = find_mapping(proxy_index);
+  // A datagram through an open mapping neither renews an expired one nor reveals its expiry.
+  const bool is_new_mapping = mapping == nullptr || mapping->state != MappingState::kOpen;
+  const bool has_lost_mapping =
+      is_new_mapping && replace_state(MappingState::kLost, MappingState::kClosed);
   if (has_lost_mapping) {
     repair_deadline_ = now + std::chrono::ceil<Time>(3 * 2 * one_way_delay_);
     if (!has_mapping(MappingState::kOpen)) advance_socket();
   }
 
-  Mapping* mapping = find_mapping(proxy_index);
   if (mapping == nullptr) {
     mapping = std::ranges::min_element(mappings_, {}, [](const Mapping& candidate) {
       return std::pair(candidate.state != MappingState::kUnused, candidate.last_sent_at);
     });
     *mapping = {.proxy_index = proxy_index};
   }
-  const bool is_new_mapping = mapping->state != MappingState::kOpen;
   if (is_new_mapping) {
     if (type_ == NatType::kSymmetric) advance_socket();
     mapping->socket_index = socket_index_;

@@ -37,8 +37,8 @@ class Nat {
   enum class MappingState : std::uint8_t {
     kUnused,
     kOpen,
-    kLost,    // Expired or rebound, and the phone has not sent since.
-    kClosed,  // Lost, and the phone has sent since.
+    kLost,    // Expired or rebound, and the phone has needed no new mapping since.
+    kClosed,  // Lost, and the phone has needed a new mapping since.
   };
 
   struct Mapping {

@@ -131,7 +131,8 @@ class PhoneFleet final : private client::ClientOutput {
   void enter_network(MonotonicTime now, Duration delay, const Transit& transit);
   void deliver_datagram(MonotonicTime now, const Transit& transit);
   void trace_transmission(MonotonicTime now, const Transit& transit);
-  void record_loss(MonotonicTime now, const Transit& transit);
+  // An independent loss is due neither to an outage nor to the NAT.
+  void record_loss(MonotonicTime now, const Transit& transit, bool is_independent = false);
   // These add to the history, if there is one. A note is of the current phone.
   void record_datagram(MonotonicTime now, const Transit& transit, bool is_lost);
   void record_note(std::string_view text, std::string_view detail = {});

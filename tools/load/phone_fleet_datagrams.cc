@@ -109,7 +109,7 @@ void PhoneFleet::enter_network(MonotonicTime now, Duration delay, const Transit&
   trace_transmission(now, transit);
   if (transit.socket_index != AccessNetwork::kStreamSocketIndex &&
       network_.generate_loss(now, transit.phone_index)) {
-    record_loss(now, transit);
+    record_loss(now, transit, /*is_independent=*/state_.scenario.phones.loss_burst_duration == 0s);
     return;
   }
   if (transit.direction == Direction::kUplink) record_datagram(now, transit, /*is_lost=*/false);
@@ -124,12 +124,13 @@ void PhoneFleet::trace_transmission(MonotonicTime now, const Transit& transit) {
   }
 }
 
-void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit) {
+void PhoneFleet::record_loss(MonotonicTime now, const Transit& transit, bool is_independent) {
   record_datagram(now, transit, /*is_lost=*/true);
-  state_.routes.record_datagram_loss(transit.phone_index);
   state_.messages.record_datagram_loss(transit.phone_index, now - state_.origin);
   const FlowId flow_id = decode_datagram_header(transit.datagram)->flow_id;
   if (const FlowState* const flow = find_flow(transit.phone_index, flow_id)) {
+    state_.routes.record_datagram_loss(
+        transit.phone_index, is_independent && is_control_datagram(flow->secret, transit.datagram));
     state_.inspector.trace_loss(flow->secret, transit.datagram);
   }
 }

@@ -87,10 +87,14 @@ TEST_F(RouteLedgerTest, OverdueRepairIsViolationAndExemptsNothing) {
   EXPECT_EQ(record.takeover_by_event.at(0).unrepaired_count, 1);
 }
 
-TEST_F(RouteLedgerTest, DatagramLossAddsNothingToRepair) {
-  fail_proxy(1, {10s});
-  ledger.record_datagram_loss(0);
-  set_routes(0, 15001ms, {0, 2, 4});
+TEST_F(RouteLedgerTest, DatagramLossAddsOnlyItsRetransmissionTimeoutToRepair) {
+  ledger.record_datagram_loss(1, /*delays_repair=*/true);
+  fail_proxy(0, {10s});
+  for (const std::uint32_t index : {0, 0, 1, 1})
+    ledger.record_datagram_loss(index, /*delays_repair=*/true);
+  set_routes(0, 18s, {1, 2, 3});
+  EXPECT_TRUE(record.violations.empty());
+  set_routes(1, 18001ms, {4, 5, 3});
   EXPECT_EQ(record.violations.size(), 1);
 }
 

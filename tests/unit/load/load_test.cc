@@ -129,6 +129,8 @@ TEST(NatTest, FilteringUncontactedProxyIsNotLostMapping) {
   EXPECT_EQ(nat.translate_outbound(20s, 2).socket_index, socket_index);
   EXPECT_EQ(nat.filter_inbound(31s, 1, socket_index), NatDecision::kLostMapping);
   EXPECT_EQ(nat.filter_inbound(31s, 2, socket_index), NatDecision::kPass);
+  nat.translate_outbound(32s, 2);
+  EXPECT_EQ(nat.filter_inbound(33s, 1, socket_index), NatDecision::kLostMapping);
 }
 
 TEST(NatTest, SymmetricNatHasOneAddressPerProxy) {
