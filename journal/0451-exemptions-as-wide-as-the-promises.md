@@ -17,7 +17,8 @@
 | The call audit during a core node's maintenance | New calls could fail for 3 s | None may |
 | The network audit's P8 credit | Every phone | Phones that exchanged a datagram with an affected proxy. It cannot read route lists |
 
-A repair that an overload interrupts is still due 35 s after the overload's cause, as in 0.2.0. That is stricter than P2.
+**One deadline became later.** A repair that an overload interrupts was due 35 s after the overload's cause, although a link stays saturated for 5 to 10 s
+more. P2 counts from the end of the overload, so that deadline uses the measured end too.
 
 **The end of an overload.** Messages' delay ends too early, because a worker sheds keepalives first. The nodes' own levels would let the product set its
 deadline. Phones' timeouts on running proxies are visible from outside, and are what damages routes.
@@ -46,7 +47,7 @@ other's alerts were all filtered by its NAT, which had dropped only the standby'
 Two results were the checker's fault:
 
 - We first let a lost datagram add nothing. No protocol can meet that, and the docs of 0.2.0 exempt such a repair altogether.
-- **One rule became wider.** The excuse of an expired mapping ended when the phone sent to any proxy. But a datagram through the primary's open mapping
+- **One exclusion became wider.** The excuse of an expired mapping ended when the phone sent to any proxy. But a datagram through the primary's open mapping
   keeps the phone's address, so it neither renews the standby's nor reveals anything. Now only a datagram that needs a new mapping ends the excuse.
 
 ## The checker of 0.2.0
@@ -74,3 +75,5 @@ several iterations. It now yields after each message, and parses a message's hea
 That was not the whole cause. On three CPUs the audit then lagged by 161 ms, and 37 calls rang after 1 to 1.8 s. Those to the busiest callee all rang at one
 moment, when the recorder had emptied that socket: its iterations took up to 160 ms, although their work takes 3 ms. It was competing with the nodes' threads, so it now has one
 of the CPUs to itself.
+With that and four CPUs, the audit passed: the largest lag was 77 ms, and calls placed just after the outage rang within 0.4 s. The unchanged recorder had also
+passed once on four CPUs, with 140 ms.

@@ -281,9 +281,13 @@ std::uint8_t RouteLedger::get_used_mask(const PhoneRoutes& routes) const {
 RunTime RouteLedger::extend_repair(std::uint32_t phone_index, const PhoneState& phone,
                                    RunTime deadline) const {
   if (!phone.is_repairing()) return deadline;
+  const RunTime start = changes_[phone.repair_change_index].time;
+  if (overload_end_ > overload_cause_end_ &&
+      Interval{start, deadline}.contains({overload_cause_end_, overload_cause_end_})) {
+    deadline = std::max(deadline, timeline_->compute_keepalive_deadline(overload_end_));
+  }
   deadline += kFirstLossDelay * ((1 << phone.repair_loss_count) - 1);
-  return extend_by_link_outages(
-      phone_index, {changes_[phone.repair_change_index].time, deadline + phone.repair_delay});
+  return extend_by_link_outages(phone_index, {start, deadline + phone.repair_delay});
 }
 
 RouteLedger::History RouteLedger::compute_history(std::uint32_t phone_index) const {

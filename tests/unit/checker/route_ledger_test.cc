@@ -154,6 +154,17 @@ TEST_F(OverloadRecoveryTest, AccessLossDoesNotProlongOverload) {
   EXPECT_EQ(find_violation_time(8s, /*has_access_loss=*/true), 41s);
 }
 
+TEST_F(RouteLedgerTest, RepairThatOverloadInterruptsIsDueAfterItsMeasuredEnd) {
+  fail_proxy(0, {1s});
+  add_fault({{Role::kProxy, 1}, FaultKind::kOverload, {1s, 5s}, /*lost_peers=*/0});
+  set_routes(0, 6s, {0, 1, 2}, /*answering_count=*/2, /*timeout_count=*/1);
+  ledger.record_recoveries(8s);
+  set_routes(0, 41s, {1, 2, 3});
+  EXPECT_TRUE(record.violations.empty());
+  set_routes(1, 41001ms, {4, 5, 3});
+  EXPECT_EQ(record.violations.size(), 1);
+}
+
 TEST_F(RouteLedgerTest, PhoneThatKeptNoStandbyIsNotExempt) {
   set_routes(0, 1s, {0, 1, 2}, /*answering_count=*/1);
   fail_proxy(0, {10s});
