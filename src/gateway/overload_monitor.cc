@@ -10,7 +10,7 @@ constexpr Duration kTargetInputDelay = 20ms;
 constexpr std::size_t kMinCoreRequestsPerBatch = 64;
 // A proxy's refusal costs the worker nothing, and unlike one of the core's requests, a phone's has
 // not caused any work yet.
-constexpr std::size_t kCoreRequestsPerUplinkMessage = 4;
+constexpr std::size_t kCoreRequestsPerUplinkMessage = 8;
 // Phones can thus be called during an uplink burst through proxies of 0.2.0, which have no window.
 constexpr std::size_t kUplinkMessagesPerDelayedCoreRequest = 16;
 // Admission keeps ending a delay, so an overload is a series of delays with shorter gaps than this.

@@ -14,16 +14,11 @@ namespace sigedge {
 
 // Holds the work for which a gateway worker has no time yet, and decides what expires
 // (journal/0410-one-admission-queue.md). Identities take turns, so a heavy user's excess expires
-// first. Its timeout falls by a second for each second with a backlog, and otherwise rises at that
-// rate. A burst thus loses nothing, and a lasting overload is refused promptly. Not thread-safe.
+// first. Its timeout is long at first, so that a burst loses nothing, and falls while a backlog
+// lasts, so that an overload is refused promptly. Not thread-safe.
 template <typename T>
 class AdmissionQueue {
  public:
-  // Less than a phone waits beyond its round trip, so that an overload causes no retransmissions.
-  static constexpr Duration kMinTimeout = 50ms;
-  // An entry ages while the timeout falls, so it waits for at most half of this.
-  static constexpr Duration kMaxTimeout = 2 * (timing::kMaxTakeoverDelay - 250ms);
-
   explicit AdmissionQueue(ShareLimits byte_limits) : bytes_(byte_limits) {}
   // A copy would refer to the original's entries.
   AdmissionQueue(AdmissionQueue&&) noexcept = default;
@@ -50,11 +45,11 @@ class AdmissionQueue {
     return remove_first_entry(turn);
   }
 
-  // Call it at least once per kMinTimeout while there are entries.
+  // Call it at least every 50 ms while there are entries.
   std::optional<T> pop_expired(MonotonicTime now) {
     if (is_empty()) return std::nullopt;
     update_timeout(now);
-    if (now - entries_.front().pushed_at <= timeout_) return std::nullopt;
+    if (get_delay(now) <= timeout_) return std::nullopt;
     return remove_first_entry(entries_.front().turn);
   }
 
@@ -66,10 +61,19 @@ class AdmissionQueue {
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] bool has_backlog(MonotonicTime now) const {
-    return !is_empty() && now - entries_.front().pushed_at > kMinTimeout / 2;
+    return get_delay(now) > kMinTimeout / 2;
   }
 
  private:
+  // Less than a phone waits beyond its round trip, so that an overload causes no retransmissions.
+  static constexpr Duration kMinTimeout = 50ms;
+  // Shorter delays also occur below a worker's capacity.
+  static constexpr Duration kToleratedDelay = 500ms;
+  static constexpr Duration kMaxDelay = timing::kMaxTakeoverDelay - 250ms;
+  // A sudden fall would stall the thread with the refusals of a whole backlog.
+  static constexpr int kTimeoutFallRate = 2;
+  static constexpr Duration kMaxTimeout =
+      kMaxDelay + kTimeoutFallRate * (kMaxDelay - kToleratedDelay);
   // Keeps the fragments of a typical message together.
   static constexpr std::size_t kEntriesPerTurn = 4;
 
@@ -90,10 +94,17 @@ class AdmissionQueue {
     typename std::list<Entry>::iterator next_of_identity;  // Unused in its last entry.
   };
 
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    return is_empty() ? 0s : now - entries_.front().pushed_at;
+  }
+
+  // A short timeout hides the delay, so only an empty queue shows that the overload has ended.
   void update_timeout(MonotonicTime now) {
     const Duration elapsed = now - std::exchange(updated_at_, now);
-    timeout_ =
-        std::clamp(timeout_ + (has_backlog(now) ? -elapsed : elapsed), kMinTimeout, kMaxTimeout);
+    if (is_empty()) timeout_ = std::max(timeout_, 2 * kToleratedDelay);
+    const bool is_overloaded = get_delay(now) > kToleratedDelay || timeout_ < 2 * kToleratedDelay;
+    timeout_ = std::clamp(timeout_ + (is_overloaded ? -kTimeoutFallRate * elapsed : elapsed),
+                          kMinTimeout, kMaxTimeout);
   }
 
   T remove_first_entry(TurnIterator turn) {

@@ -55,7 +55,7 @@ TEST_F(GatewayOverloadMonitorTest, SeriesOfDelaysIsOverloadButPauseIsNot) {
 TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {
   EXPECT_EQ(count_admitted_requests(0), 64);
   run_batches(5ms, 5ms);
-  EXPECT_EQ(count_admitted_requests(320), 1280);
+  EXPECT_EQ(count_admitted_requests(320), 2560);
   run_batches(100ms, 50ms);
   EXPECT_EQ(count_admitted_requests(0), 0);
   EXPECT_EQ(count_admitted_requests(320), 20);

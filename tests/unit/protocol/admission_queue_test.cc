@@ -69,8 +69,9 @@ TEST_F(AdmissionQueueTest, RefusesLastingExcessPromptlyAndRecovers) {
   EXPECT_EQ(overload.served_count, 20'000);
   EXPECT_LT(overload.max_delay, 60ms);
 
-  offer_load(100ms, 17);
-  EXPECT_EQ(offer_load(1s, 17)[false].expired_count, 0);
+  offer_load(500ms, 17);
+  push_requests(20 * 400);
+  EXPECT_EQ(offer_load(3s, 17)[false].expired_count, 0);
   now_ += 10s;
   push_requests(20 * 4700);
   EXPECT_EQ(offer_load(5s, 0)[false].expired_count, 0);
