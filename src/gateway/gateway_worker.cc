@@ -146,7 +146,7 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
-  overload_.finish_batch(now, new_requests_.has_backlog(now) || new_calls_.has_backlog(now));
+  overload_.finish_batch(now);
   relay_.set_input_delayed(overload_.is_input_delayed());
   relay_.set_overloaded(overload_.is_overloaded());
 }

@@ -114,6 +114,7 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
+  void report_proxy_backlog() override { overload_.record_queue_backlog(); }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 

@@ -65,6 +65,7 @@ void GatewayWorker::serve_queued_requests(AdmissionQueue<QueuedRequest>& queue) 
     QueuedRequest request = queue.pop_next();
     forward_queued_request(request);
   }
+  if (queue.has_backlog(now_)) overload_.record_queue_backlog();
 }
 
 void GatewayWorker::forward_queued_request(QueuedRequest& request) {

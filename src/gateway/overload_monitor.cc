@@ -14,8 +14,8 @@ constexpr std::size_t kCoreRequestsPerUplinkMessage = 8;
 // Phones can thus be called during an uplink burst through proxies of 0.2.0, which have no window.
 constexpr std::size_t kUplinkMessagesPerDelayedCoreRequest = 16;
 // Admission keeps ending a delay, so an overload is a series of delays with shorter gaps than this.
-constexpr Duration kMaxDelayGap = 250ms;
-constexpr Duration kMinOverloadDuration = 500ms;
+constexpr Duration kMaxDelayGap = 200ms;
+constexpr Duration kMinOverloadDuration = 250ms;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ bool OverloadMonitor::try_admit_core_request() {
   return true;
 }
 
-void OverloadMonitor::finish_batch(MonotonicTime now, bool has_core_request_backlog) {
+void OverloadMonitor::finish_batch(MonotonicTime now) {
   const Duration delay = now - reading_since_.value_or(now);
   // One long batch has other causes than load, such as a table's growth.
   is_input_delayed_ = std::min(delay, std::exchange(previous_delay_, delay)) > kTargetInputDelay;
@@ -57,7 +57,7 @@ void OverloadMonitor::finish_batch(MonotonicTime now, bool has_core_request_back
 
   // A long batch is no gap.
   if (now - delay - last_delayed_at_ > kMaxDelayGap) first_delayed_at_ = now;
-  if (is_input_delayed() || has_core_request_backlog) last_delayed_at_ = now;
+  if (std::exchange(has_queue_backlog_, false) || is_input_delayed_) last_delayed_at_ = now;
   is_overloaded_ = last_delayed_at_ - first_delayed_at_ >= kMinOverloadDuration;
 }
 

@@ -17,9 +17,11 @@ class OverloadMonitor {
   void record_trunk_message(MonotonicTime now, TrunkId trunk_id, std::size_t size);
   void record_core_message(MonotonicTime now, const sip::Peer& source, std::size_t size);
   void count_uplink_message() { ++uplink_message_count_; }
+  // Of an AdmissionQueue, in the worker or in a proxy.
+  void record_queue_backlog() { has_queue_backlog_ = true; }
   // Returns whether this batch may forward another new request of the core.
   [[nodiscard]] bool try_admit_core_request();
-  void finish_batch(MonotonicTime now, bool has_core_request_backlog);
+  void finish_batch(MonotonicTime now);
 
   // These two change only in finish_batch(). While the first is true, proxies shrink their windows.
   [[nodiscard]] bool is_input_delayed() const { return is_input_delayed_; }
@@ -46,11 +48,12 @@ class OverloadMonitor {
 
   // The start of the first batch since the worker last emptied its sockets.
   std::optional<MonotonicTime> reading_since_;
-  // These four describe the current batch.
+  // These five describe the current batch.
   ReadMeter<TrunkId> trunk_reads_;
   ReadMeter<sip::Peer> core_reads_;
   std::size_t uplink_message_count_ = 0;
   std::size_t core_request_count_ = 0;
+  bool has_queue_backlog_ = false;
 
   Duration previous_delay_{};
   bool is_input_delayed_ = false;

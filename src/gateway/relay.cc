@@ -84,15 +84,12 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (find_relayed_frame(*decoded) != nullptr)
     return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
   std::visit(
-      Overloaded{
-          [&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
-          [&](const DelayProbe& probe) {
-            trunks_.send_reply(trunk_id, DelayProbe{probe.fragment_count, is_input_delayed_});
-          },
-          [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
-          [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
-          [](const UnknownTrunkMessage& /*ignored*/) {},
-          [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
+      Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
+                 [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
+                 [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
+                 [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+                 [](const UnknownTrunkMessage& /*ignored*/) {},
+                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
       *decoded);
 }
 
@@ -270,6 +267,11 @@ GatewayStatus Relay::make_status() const {
     status.max_deadline = {};
   }
   return status;
+}
+
+void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
+  if (probe.is_delayed) output_.report_proxy_backlog();
+  trunks_.send_reply(trunk_id, DelayProbe{probe.fragment_count, is_input_delayed_});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

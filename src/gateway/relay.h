@@ -44,6 +44,8 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
+  // Fragments for this worker wait in a proxy.
+  virtual void report_proxy_backlog() {}
 };
 
 struct RelayStatistics {
@@ -139,6 +141,7 @@ class Relay final : private SenderLink {
 
   void advance_time(MonotonicTime now);
   [[nodiscard]] GatewayStatus make_status() const;
+  void answer_probe(TrunkId trunk_id, const DelayProbe& probe);
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   // Requires find_relayed_frame(message).
   void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);

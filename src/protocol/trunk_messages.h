@@ -195,7 +195,7 @@ struct DelayProbe {
   static constexpr std::uint8_t kType = 0x1b;
 
   std::uint32_t fragment_count = 0;  // Of those that precede it on the trunk. It wraps around.
-  bool is_delayed = false;           // Set by a gateway whose input waits in its sockets.
+  bool is_delayed = false;           // Input waits in the proxy's queue, or the gateway's sockets.
 };
 
 // A message of a later version, which the receiver ignores.

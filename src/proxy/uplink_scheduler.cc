@@ -74,8 +74,8 @@ void UplinkScheduler::handle_probe_reply(MonotonicTime now, TrunkWriter& writer,
 }
 
 void UplinkScheduler::handle_tick(MonotonicTime now, TrunkWriter& writer) {
-  // A full trunk may have dropped the latest probe or its reply.
-  if (has_backlog(now)) send_probe(writer);
+  // This also replaces a probe or reply that a full trunk has dropped.
+  if (has_backlog(now)) send_probe(writer, /*is_delayed=*/true);
   drop_expired_fragments(now);
 }
 
@@ -111,8 +111,8 @@ void UplinkScheduler::request_window_update(TrunkWriter& writer) {
   if (probed_count_ == read_count_) send_probe(writer);
 }
 
-void UplinkScheduler::send_probe(TrunkWriter& writer) {
-  if (writer.send_message(DelayProbe{sent_count_})) probed_count_ = sent_count_;
+void UplinkScheduler::send_probe(TrunkWriter& writer, bool is_delayed) {
+  if (writer.send_message(DelayProbe{sent_count_, is_delayed})) probed_count_ = sent_count_;
 }
 
 }  // namespace sigedge::proxy

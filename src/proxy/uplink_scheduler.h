@@ -58,7 +58,7 @@ class UplinkScheduler {
   void drop_expired_fragments(MonotonicTime now);
   void send_fragment(TrunkWriter& writer, const FlowId& flow_id, const TrunkMessage& message);
   void request_window_update(TrunkWriter& writer);
-  void send_probe(TrunkWriter& writer);
+  void send_probe(TrunkWriter& writer, bool is_delayed = false);
 
   FragmentCallback on_outcome_;
   // In the order of service: kNormal, no priority, kNewRequest, kNewCall.

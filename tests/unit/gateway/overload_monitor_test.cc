@@ -12,7 +12,7 @@ class GatewayOverloadMonitorTest : public testing::Test {
   void run_batches(Duration duration, Duration batch_duration, std::size_t read_size = 100) {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       monitor_.record_core_message(now_, {}, read_size);
-      monitor_.finish_batch(now_ += batch_duration, /*has_core_request_backlog=*/false);
+      monitor_.finish_batch(now_ += batch_duration);
     }
   }
 
@@ -50,6 +50,16 @@ TEST_F(GatewayOverloadMonitorTest, SeriesOfDelaysIsOverloadButPauseIsNot) {
   EXPECT_TRUE(monitor_.is_overloaded());
   run_batches(300ms, 5ms);
   EXPECT_FALSE(monitor_.is_overloaded());
+}
+
+TEST_F(GatewayOverloadMonitorTest, LastingQueueBacklogIsOverload) {
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_FALSE(monitor_.is_overloaded());
+    monitor_.record_queue_backlog();
+    run_batches(50ms, 5ms);
+  }
+  EXPECT_TRUE(monitor_.is_overloaded());
+  EXPECT_FALSE(monitor_.is_input_delayed());
 }
 
 TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {

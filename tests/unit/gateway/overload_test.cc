@@ -159,7 +159,7 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     relay_.handle_timeout(now_);
     for (const MessageKey& key : std::exchange(unconfirmed_, {}))
       relay_.confirm_delivery(now_, key);
-    monitor_.finish_batch(now_, core_backlog_ > 0);
+    monitor_.finish_batch(now_);
     relay_.set_input_delayed(monitor_.is_input_delayed());
     now_ = std::max(now_, earliest_end);
   }
