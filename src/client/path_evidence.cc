@@ -237,6 +237,7 @@ void PathModel::record_reply(MonotonicTime now, Route& route) {
   if (unanswered_count_ != 0) {
     // A path that the search has just opened already counts as responsive.
     const bool was_silent = search_count_ != 0 || get_ranking().is_silent;
+    was_silent_in_round_ |= was_silent;
     for (Route& other : routes_) {
       if (other.path.unanswered_count == 0) continue;
       const bool was_suspect = std::exchange(other.path.is_suspect, true);
@@ -331,7 +332,11 @@ void PathModel::record_timeouts(MonotonicTime now) {
   }
   if (!timed_out.empty() && !get_ranking().is_silent) {
     for (const std::uint8_t index : timed_out) {
-      if (routes_[index].path.unanswered_count < kTimeoutsBeforeFailure) continue;
+      const Path& path = routes_[index].path;
+      // Loss on every path suggests congestion, to which a new route would add.
+      const bool is_excused =
+          was_silent_in_round_ && path.validation == Path::Validation::kComplete;
+      if (path.unanswered_count < kTimeoutsBeforeFailure || is_excused) continue;
       routes_[index].path.has_failed = true;
       routes_[index].configured_address_number = 0;
     }

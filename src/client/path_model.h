@@ -140,6 +140,7 @@ class PathModel {
   std::vector<Epoch> known_epochs_;  // Of all authentic datagrams.
   std::uint8_t path_count_;
   bool has_connected_ = false;
+  bool was_silent_in_round_ = false;
   bool is_carrier_confirmed_ = false;  // A path has answered on the current network.
   bool is_udp_too_small_ = false;      // The latest two MTU probes were lost.
   // A proxy drops keepalives, so silence is no reason for a TCP connection, which costs it more.

@@ -77,6 +77,7 @@ void PathModel::answer_challenge(const Pass& pass, const Challenge& challenge) {
 void PathModel::start_round(MonotonicTime now) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
+  was_silent_in_round_ = false;
   if (carrier_.transport == Transport::kTcp || is_udp_too_small_) {
     size_check_.request = std::min(size_check_.request, Priority::kOptional);
   }

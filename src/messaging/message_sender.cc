@@ -268,7 +268,7 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
 // (journal/0400-recovery-of-a-saturated-link.md).
 bool MessageSender::admit_retransmission(MonotonicTime now, const PendingMessage& message) {
   PeerMessages& peer = peers_.at(message.peer);
-  if (message.timeout_count == 0 || message.number == peer.probe_number) return true;
+  if (message.number == peer.probe_number) return true;
   const auto is_urgent = [&](const PendingMessage& candidate) {
     return now - *candidate.first_sent_at < kBackoffAge;
   };

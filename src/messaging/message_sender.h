@@ -169,8 +169,9 @@ class MessageSender {
     // index, and builds it.
     std::optional<absl::btree_set<std::pair<ProxyId, std::uint64_t>>> copies;
     std::size_t timed_out_count = 0;
-    std::uint64_t probe_number = 0;         // Of the message whose retransmissions need no credit.
-    std::size_t retransmission_credit = 0;  // Earned by acknowledgements.
+    std::uint64_t probe_number = 0;  // Of the message whose retransmissions need no credit.
+    // Earned by acknowledgements. The initial value covers one call's messages.
+    std::size_t retransmission_credit = 2;
   };
 
   template <typename Function>

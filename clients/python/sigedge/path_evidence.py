@@ -92,7 +92,10 @@ class EvidenceRecorder:
                 self._count_timeout(now)
         if timed_out_routes and not self._table.is_silent():
             for route in timed_out_routes:
-                route.evidence.has_failed |= route.evidence.timeout_count >= FAILURE_TIMEOUT_COUNT
+                evidence = route.evidence
+                # Loss on every route suggests congestion, to which a new route would add.
+                if not (self._schedule.was_silent_in_round and evidence.is_validated):
+                    evidence.has_failed |= evidence.timeout_count >= FAILURE_TIMEOUT_COUNT
         if self._other_carrier_challenge:
             route, token = self._other_carrier_challenge
             if route in timed_out_routes and not route.evidence.is_prompted:
@@ -166,6 +169,7 @@ class EvidenceRecorder:
     def _record_reply(self, route: Route) -> None:
         self.outage = self._other_carrier_challenge = None
         was_silent = self._schedule.search is not None
+        self._schedule.was_silent_in_round |= was_silent
         evidence = route.evidence
         evidence.is_open = evidence.has_replied = True
         evidence.is_suspect = evidence.has_failed = False

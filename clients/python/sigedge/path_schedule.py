@@ -66,6 +66,7 @@ class PathSchedule:
         self.budget = Budget(interval_s)
         self.is_ipv6 = is_ipv6  # The carrier.
         self.is_new_network = True  # No route has answered on it yet.
+        self.was_silent_in_round = False
         self.search: Search | None = None
         self._table = table
         self._output = output
@@ -153,7 +154,7 @@ class PathSchedule:
 
     def _start_round(self, now: float, attempt_budget: int) -> None:
         self.interval.handle_periodic_round()
-        self._has_retried = False
+        self._has_retried = self.was_silent_in_round = False
         table, search = self._table, self.search
         table.routes = [
             route for route in table.routes if route.is_listed or route.evidence.is_open

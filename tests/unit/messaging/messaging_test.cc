@@ -116,10 +116,10 @@ TEST_F(MessageSenderTest, OneMessageProbesASilentPeerAndEachAckReleasesEight) {
   constexpr int kMessageCount = 100;
   for (int count = 0; count < kMessageCount; ++count) send_message(1);
   advance_time(3s);
-  EXPECT_EQ(sender_.get_retransmission_count(), kMessageCount + 3);
+  EXPECT_EQ(sender_.get_retransmission_count(), 4 + 2);
   sender_.handle_ack(now_, kPeer, kPrimary, {{kInstance, 1}});
   advance_time(250ms);
-  EXPECT_EQ(sender_.get_retransmission_count(), kMessageCount + 3 + 1 + 8);
+  EXPECT_EQ(sender_.get_retransmission_count(), 4 + 2 + 1 + 8);
 }
 
 TEST_F(MessageSenderTest, NewerMessageReplacesAProbeThatBacksOff) {
