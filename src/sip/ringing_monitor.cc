@@ -26,11 +26,10 @@ Bytes make_query(const Message& invite, std::string_view call_id, std::uint32_t 
   for (const std::string_view route : invite.get_elements(HeaderType::kRecordRoute)) {
     append_parts(text, {"Route: ", route, kCrlf});
   }
-  append_parts(text, {"Max-Forwards: 1\r\n"
-                      "From: <sip:anonymous@anonymous.invalid>;tag=query\r\n"
-                      "To: <sip:ringing.invalid>;tag=query\r\n"
-                      "Call-ID: ",
-                      call_id, "\r\nCSeq: ", number, " OPTIONS\r\nContent-Length: 0\r\n\r\n"});
+  append_parts(
+      text, {"Max-Forwards: 1\r\n", "From: <sip:anonymous@anonymous.invalid>;tag=query\r\n",
+             "To: <sip:ringing.invalid>;tag=query\r\n", "Call-ID: ", call_id, "\r\nCSeq: ", number,
+             " OPTIONS\r\nContent-Length: 0\r\n\r\n"});
   return copy_bytes(to_byte_view(text));
 }
 

@@ -12,7 +12,7 @@ namespace {
 struct CallGroup {
   std::string_view name;
   bool may_fail = false;
-  // A transaction may lack a final response, and the callee may be left ringing.
+  // A transaction may lack a final response.
   bool may_stay_open = false;
   bool may_ring_late = may_fail;
   // Its INVITE may time out, and the retransmission reach a second core node.
@@ -148,7 +148,7 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
   count_defect(statistics.no_final_response_count, "a transaction has no final response",
                call.unanswered_request, group.may_stay_open);
   count_defect(statistics.left_ringing_count, "a phone was left ringing",
-               call.is_callee_ringing ? "the callee got no CANCEL" : "", group.may_stay_open);
+               call.is_callee_ringing ? "the callee got no CANCEL" : "", /*is_excused=*/false);
   if (!call.falsely_refused_request.empty()) {
     add_call_violation(call, "P5: a request that was reported as not sent was delivered",
                        call.falsely_refused_request, record);
@@ -159,7 +159,8 @@ void judge_call(const CallHistory& call, std::span<const CallFault> faults,
     statistics.ring_delay.add_value(delay);
     bin.added_delay.add_value(delay, kTimeSeriesPrecisionBits);
     if (!group.may_ring_late) {
-      check_delay(call, "added delay until ringing", delay, expectations.max_ring_delay, record);
+      check_delay(call, "added delay until ringing", delay - call.stalled_time,
+                  expectations.max_ring_delay, record);
     }
   }
   if (call.has_reached_voicemail) {

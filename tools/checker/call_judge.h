@@ -21,6 +21,8 @@ struct CallHistory {
   std::vector<Interval> link_outages;  // Of either party, unless it is never online.
   Duration caller_delay{};             // One way, as is `callee_delay`.
   Duration callee_delay{};
+  Duration
+      stalled_time{};  // Of its set-up, while a node was paused or isolated without a CallFault.
   CoreNodeSet core_nodes;        // Those that the callee's INVITE passed.
   CoreNodeSet first_core_nodes;  // Those that got it from a gateway, and so executed it.
 

@@ -99,7 +99,7 @@ RunTime Call::get_next_deadline() const {
 }
 
 RunTime Call::get_oldest_transaction_start() const {
-  if (history_.is_callee_ringing) return history_.placed_at;
+  if (history_.is_callee_ringing) return kNever;
   const Request* const request = find_oldest_pending_request();
   return request == nullptr ? kNever : send_times_.at(*request);
 }

@@ -48,7 +48,8 @@ class Call {
 
   void record_first_core_node(checker::CoreNodeSet node) { history_.first_core_nodes |= node; }
   void record_core_node(std::size_t core_index) { history_.core_nodes.set(core_index); }
-  // Returns the start of the oldest unfinished transaction, or kNever.
+  // Returns the start of the oldest unfinished transaction. Returns kNever without one, and while
+  // the callee rings, since a CANCEL must still reach it.
   [[nodiscard]] checker::RunTime get_oldest_transaction_start() const;
   [[nodiscard]] checker::CallHistory get_history() const;
 

@@ -59,14 +59,28 @@ bool is_placed_in_overload(const checker::CallHistory& call, const LaneState& st
          });
 }
 
+// No node notices a shorter pause or isolation, so it only delays messages.
+bool is_brief(const Event& event) {
+  return event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
+}
+
+Duration compute_stalled_time(const checker::CallHistory& call, const Scenario& scenario) {
+  Duration stalled_time{};
+  for (const Event& event : scenario.events) {
+    if (!event.is_node_action() || !is_brief(event)) continue;
+    const Duration overlap =
+        std::min(call.rang_at, event.time + event.duration) - std::max(call.placed_at, event.time);
+    if (overlap > 0s) stalled_time += overlap;
+  }
+  return stalled_time;
+}
+
 std::vector<checker::CallFault> list_call_faults(const Scenario& scenario) {
   std::vector<checker::CallFault> faults;
   for (const Event& event : scenario.events) {
-    // No node notices a shorter pause or isolation, so it only delays messages.
-    const bool is_brief = event.duration > 0s && event.duration < timing::kCoreStallTimeout / 2;
     const bool is_limit =
         event.action == Action::kLimitCpu || event.action == Action::kLimitPacketRate;
-    if (event.is_node_action() && event.action != Action::kAdd && !is_brief && !is_limit &&
+    if (event.is_node_action() && event.action != Action::kAdd && !is_brief(event) && !is_limit &&
         !event.is_overload) {
       faults.push_back({event.time, list_failed_core_nodes(event), may_change_core_nodes(event)});
     }
@@ -189,6 +203,7 @@ void CallLane::finish_run() {
                         std::back_inserter(history.link_outages));
     }
     history.is_placed_in_overload = is_placed_in_overload(history, state_);
+    history.stalled_time = compute_stalled_time(history, state_.scenario);
     judge_call(history, faults, settings_.expectations, state_.record);
   }
   if (const std::size_t open_count = get_open_call_count(); calls_.empty() || open_count > 0) {

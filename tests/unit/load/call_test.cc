@@ -108,10 +108,22 @@ TEST(CallTest, FailedCoreNodeExcusesOnlyTheTransactionInProgress) {
   EXPECT_FALSE(is_excused(lost_bye, {32s, 0b10}));
   for (const RunTime time : {7s, 11s, 20s, 38s}) EXPECT_FALSE(is_excused(lost_bye, {time, 0b01}));
 
-  const checker::CallHistory lost_cancel = run_call(deliver_copies("CANCEL", 0), true);
+  checker::CallHistory lost_cancel = run_call(deliver_copies("CANCEL", 0), true);
+  EXPECT_FALSE(is_excused(lost_cancel, {11s, 0b01}));
+  lost_cancel.is_callee_ringing = false;
   EXPECT_TRUE(is_excused(lost_cancel, {11s, 0b01}));
   EXPECT_FALSE(is_excused(lost_cancel, {11s, 0b10}));
   EXPECT_FALSE(is_excused(lost_cancel, {6s, 0b01}));
+}
+
+TEST(CallTest, BriefPauseExcusesOnlyItsOwnDelay) {
+  checker::CallHistory history = run_call(deliver_copies("BYE", 1));
+  history.rang_at += 1400ms;
+  history.stalled_time = 300ms;
+  EXPECT_THAT(judge_history(history).violations,
+              ElementsAre(Key("a call's added delay until ringing is over 1000 ms")));
+  history.stalled_time = 500ms;
+  EXPECT_THAT(judge_history(history).violations, IsEmpty());
 }
 
 TEST(CallTest, LinkOutageExcusesOnlyTheTransactionThatItInterrupts) {
@@ -159,7 +171,8 @@ TEST(CallTest, NoFaultExcusesNotSentResponseToDeliveredRequest) {
   response.insert(response.find("Content-Length"), "Sigedge-Reason: no-core\r\n");
   call.handle_message(11s, Party::kCaller, sip::parse_message(response));
   EXPECT_THAT(judge_history(call.get_history(), {{9s, 0b01}}).violations,
-              ElementsAre(Key(testing::StartsWith("P5"))));
+              ElementsAre(Key(testing::StartsWith("P5")),
+                          Key(testing::StartsWith("a phone was left ringing"))));
 }
 
 TEST(CallTest, DelaysUntilRingingAndVoicemailAreBounded) {
