@@ -132,8 +132,7 @@ void GatewayWorker::handle_timeout(MonotonicTime now) {
 
 void GatewayWorker::finish_batch(MonotonicTime now) {
   now_ = now;
-  serve_queued_requests(new_requests_);
-  serve_queued_requests(new_calls_);
+  serve_queued_requests();
   send_ready_requests();
   drain_queue(
       queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
@@ -147,8 +146,7 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
   overload_.finish_batch(now);
-  relay_.set_input_delayed(overload_.is_input_delayed());
-  relay_.set_overloaded(overload_.is_overloaded());
+  relay_.set_overload_state(overload_.get_state());
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
@@ -237,7 +235,7 @@ void GatewayWorker::handle_tick() {
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);
-  metrics_.overloaded_worker_count.set_value(overload_.is_overloaded());
+  metrics_.overloaded_worker_count.set_value(overload_.get_state().is_overloaded);
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }

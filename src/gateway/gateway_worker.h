@@ -16,7 +16,6 @@
 #include "gateway/worker_types.h"
 #include "protocol/admission_queue.h"
 #include "protocol/membership.h"
-#include "protocol/priority_limiter.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_transactions.h"
 
@@ -68,9 +67,7 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] bool has_trunk() const { return relay_.has_trunk(); }
-  [[nodiscard]] bool has_queued_requests() const {
-    return !new_requests_.is_empty() || !new_calls_.is_empty();
-  }
+  [[nodiscard]] bool has_queued_requests() const { return !core_requests_.is_empty(); }
   [[nodiscard]] const CorePool& get_core_pool() const { return pool_; }
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -114,13 +111,13 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
   [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
-  void report_proxy_backlog() override { overload_.record_queue_backlog(); }
+  void report_queue_delay(Duration delay) override { overload_.record_queue_delay(delay); }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 
   // gateway_worker_admission.cc
   void admit_core_request(const sip::Peer& source, const sip::Frame& frame);
-  void serve_queued_requests(AdmissionQueue<QueuedRequest>& queue);
+  void serve_queued_requests();
   void forward_queued_request(QueuedRequest& request);
   void refuse_core_request(const sip::Peer& source, const sip::Message& request);
 
@@ -163,11 +160,9 @@ class GatewayWorker final : private RelayOutput,
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
   OverloadMonitor overload_;
-  // The core's. Each holds what a worker forwards in 5 s.
-  static constexpr ShareLimits kQueueLimits{std::size_t{512} << 20, std::size_t{32} << 20};
-  AdmissionQueue<QueuedRequest> new_requests_{kQueueLimits};
-  AdmissionQueue<QueuedRequest> new_calls_{kQueueLimits};
-  PriorityLimiter priority_limiter_;
+  // It holds what a worker forwards in 5 s.
+  AdmissionQueue<QueuedRequest> core_requests_{
+      {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   WorkerActivity activity_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;

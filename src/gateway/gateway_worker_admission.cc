@@ -34,38 +34,32 @@ void GatewayWorker::admit_core_request(const sip::Peer& source, const sip::Frame
   const sip::Message request = sip::parse_message(frame.text);
   const IdentityHash recipient = hash_recipient(request);
   const std::uint64_t key = hash_transaction(recipient, request);
-  QueuedRequest* original = new_calls_.find_value(key);
-  if (original == nullptr) original = new_requests_.find_value(key);
+  QueuedRequest* original = core_requests_.find_value(key);
   const MessagePriority priority = sip::get_message_priority(request);
   // A refused probe would move this gateway's whole load to the others.
   if (priority == MessagePriority::kNormal || request.method == "OPTIONS") {
     if (original != nullptr) forward_queued_request(*original);  // An INVITE precedes its CANCEL.
-    return route_core_frame(source, frame);
-  }
-  if (original != nullptr) {
+    route_core_frame(source, frame);
+  } else if (original != nullptr) {
     ++original->copy_count;
-    return;
-  }
-  const bool precedes_calls =
-      priority == MessagePriority::kNewRequest && priority_limiter_.try_acquire(now_, recipient);
-  AdmissionQueue<QueuedRequest>& queue = precedes_calls ? new_requests_ : new_calls_;
-  if (!queue.try_push(now_, recipient, key, frame.text.size(), {source, std::string(frame.text)})) {
+  } else if (!core_requests_.try_push(now_, {key, recipient, priority, frame.text.size()},
+                                      {source, std::string(frame.text)})) {
     refuse_core_request(source, request);
   }
 }
 
-void GatewayWorker::serve_queued_requests(AdmissionQueue<QueuedRequest>& queue) {
-  while (auto expired = queue.pop_expired(now_)) {
+void GatewayWorker::serve_queued_requests() {
+  while (auto expired = core_requests_.pop_expired(now_, overload_.get_state().queue_timeout)) {
     // A core knows that its request was not sent only when every copy has been refused (P5).
     for (; expired->copy_count > 0; --expired->copy_count) {
       refuse_core_request(expired->source, sip::parse_message(expired->text));
     }
   }
-  while (!queue.is_empty() && overload_.try_admit_core_request()) {
-    QueuedRequest request = queue.pop_next();
+  while (has_queued_requests() && overload_.try_admit_core_request()) {
+    QueuedRequest request = *core_requests_.pop_next();
     forward_queued_request(request);
   }
-  if (queue.has_backlog(now_)) overload_.record_queue_backlog();
+  overload_.record_queue_delay(core_requests_.get_delay(now_));
 }
 
 void GatewayWorker::forward_queued_request(QueuedRequest& request) {

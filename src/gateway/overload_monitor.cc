@@ -13,9 +13,13 @@ constexpr std::size_t kMinCoreRequestsPerBatch = 64;
 constexpr std::size_t kCoreRequestsPerUplinkMessage = 8;
 // Phones can thus be called during an uplink burst through proxies of 0.2.0, which have no window.
 constexpr std::size_t kUplinkMessagesPerDelayedCoreRequest = 16;
-// Admission keeps ending a delay, so an overload is a series of delays with shorter gaps than this.
+// Proxies report their delays only periodically, and admission keeps ending the input's.
 constexpr Duration kMaxDelayGap = 200ms;
 constexpr Duration kMinOverloadDuration = 250ms;
+// Shorter delays also occur below a worker's capacity.
+constexpr Duration kLongQueueDelay = 500ms;
+// A sudden fall would stall the worker and its proxies with the refusals of a whole backlog.
+constexpr int kTimeoutFallRate = 2;
 
 }  // namespace
 
@@ -37,28 +41,46 @@ void OverloadMonitor::record_core_message(MonotonicTime now, const sip::Peer& so
 
 bool OverloadMonitor::try_admit_core_request() {
   const std::size_t max_count =
-      is_input_delayed() ? uplink_message_count_ / kUplinkMessagesPerDelayedCoreRequest
-                         : std::max(uplink_message_count_ * kCoreRequestsPerUplinkMessage,
-                                    kMinCoreRequestsPerBatch);
+      state_.is_input_delayed ? uplink_message_count_ / kUplinkMessagesPerDelayedCoreRequest
+                              : std::max(uplink_message_count_ * kCoreRequestsPerUplinkMessage,
+                                         kMinCoreRequestsPerBatch);
   if (core_request_count_ >= max_count) return false;
   ++core_request_count_;
   return true;
 }
 
 void OverloadMonitor::finish_batch(MonotonicTime now) {
-  const Duration delay = now - reading_since_.value_or(now);
+  const Duration input_delay = now - reading_since_.value_or(now);
+  if (backlog_ && now - input_delay - backlog_->last_seen_at > kMaxDelayGap) {
+    backlog_.reset();
+    state_ = {};
+  }
   // One long batch has other causes than load, such as a table's growth.
-  is_input_delayed_ = std::min(delay, std::exchange(previous_delay_, delay)) > kTargetInputDelay;
+  state_.is_input_delayed =
+      std::min(input_delay, std::exchange(previous_input_delay_, input_delay)) > kTargetInputDelay;
+  if (state_.is_input_delayed || queue_delay_ >= timing::kMinBacklogDelay) extend_backlog(now);
+
   if (!trunk_reads_.has_backlog && !core_reads_.has_backlog) reading_since_.reset();
   trunk_reads_ = {};
   core_reads_ = {};
   uplink_message_count_ = 0;
   core_request_count_ = 0;
+  queue_delay_ = {};
+}
 
-  // A long batch is no gap.
-  if (now - delay - last_delayed_at_ > kMaxDelayGap) first_delayed_at_ = now;
-  if (std::exchange(has_queue_backlog_, false) || is_input_delayed_) last_delayed_at_ = now;
-  is_overloaded_ = last_delayed_at_ - first_delayed_at_ >= kMinOverloadDuration;
+void OverloadMonitor::extend_backlog(MonotonicTime now) {
+  Backlog& backlog = backlog_ ? *backlog_ : backlog_.emplace(Backlog{now, now});
+  const Duration elapsed = now - std::exchange(backlog.last_seen_at, now);
+  // A short timeout prevents long delays, so it stays until the backlog ends.
+  if (queue_delay_ > kLongQueueDelay || state_.queue_timeout < 2 * kLongQueueDelay) {
+    backlog.long_delay_seen_at = now;
+  }
+  if (now - backlog.long_delay_seen_at < kMaxDelayGap) backlog.long_delay_duration += elapsed;
+
+  const Duration excess = kLongQueueDelay + backlog.long_delay_duration - timing::kMaxQueueTimeout;
+  state_.queue_timeout = std::clamp(timing::kMaxQueueTimeout - kTimeoutFallRate * excess,
+                                    timing::kMinQueueTimeout, timing::kMaxQueueTimeout);
+  state_.is_overloaded = now - backlog.started_at >= kMinOverloadDuration;
 }
 
 }  // namespace sigedge::gateway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -8,8 +9,18 @@
 
 namespace sigedge::gateway {
 
-// Measures how long input waits in a worker's sockets, where nothing can overtake it, and derives
-// how much new work the worker takes (journal/0410-one-admission-queue.md).
+struct OverloadState {
+  // Input waits in the sockets, where nothing can overtake it, so the worker needs less new work.
+  bool is_input_delayed = false;
+  // A backlog has lasted for so long that the worker should make no second copies.
+  bool is_overloaded = false;
+  // For its own AdmissionQueue and its proxies'. It is long at first, so that a burst loses
+  // nothing, and falls while long delays last, so that an overload is refused promptly.
+  Duration queue_timeout = timing::kMaxQueueTimeout;
+};
+
+// Derives a worker's OverloadState from the delays in its sockets and admission queues
+// (journal/0410-one-admission-queue.md).
 class OverloadMonitor {
  public:
   // Has no effect within a batch. The record_ methods imply it.
@@ -18,15 +29,13 @@ class OverloadMonitor {
   void record_core_message(MonotonicTime now, const sip::Peer& source, std::size_t size);
   void count_uplink_message() { ++uplink_message_count_; }
   // Of an AdmissionQueue, in the worker or in a proxy.
-  void record_queue_backlog() { has_queue_backlog_ = true; }
+  void record_queue_delay(Duration delay) { queue_delay_ = std::max(queue_delay_, delay); }
   // Returns whether this batch may forward another new request of the core.
   [[nodiscard]] bool try_admit_core_request();
   void finish_batch(MonotonicTime now);
 
-  // These two change only in finish_batch(). While the first is true, proxies shrink their windows.
-  [[nodiscard]] bool is_input_delayed() const { return is_input_delayed_; }
-  // Returns whether delays have lasted for so long that the worker should make no second copies.
-  [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
+  // It changes only in finish_batch().
+  [[nodiscard]] const OverloadState& get_state() const { return state_; }
 
  private:
   // Detects that a batch has left input on a socket, from how much it has read there.
@@ -46,6 +55,16 @@ class OverloadMonitor {
     bool has_backlog = false;
   };
 
+  // A series of batches with delayed input or a delay in an admission queue.
+  struct Backlog {
+    MonotonicTime started_at;
+    MonotonicTime last_seen_at;
+    MonotonicTime long_delay_seen_at;
+    Duration long_delay_duration{};
+  };
+
+  void extend_backlog(MonotonicTime now);
+
   // The start of the first batch since the worker last emptied its sockets.
   std::optional<MonotonicTime> reading_since_;
   // These five describe the current batch.
@@ -53,14 +72,11 @@ class OverloadMonitor {
   ReadMeter<sip::Peer> core_reads_;
   std::size_t uplink_message_count_ = 0;
   std::size_t core_request_count_ = 0;
-  bool has_queue_backlog_ = false;
+  Duration queue_delay_{};
 
-  Duration previous_delay_{};
-  bool is_input_delayed_ = false;
-  // Of the latest series of delays.
-  MonotonicTime first_delayed_at_;
-  MonotonicTime last_delayed_at_;
-  bool is_overloaded_ = false;
+  Duration previous_input_delay_{};
+  std::optional<Backlog> backlog_;
+  OverloadState state_;
 };
 
 }  // namespace sigedge::gateway

@@ -180,7 +180,7 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   return {.proxies = std::move(ranked.proxies),
           .rtt = rtt,
           .cluster_time = clock_.get_time(now),
-          .is_redundant = has_standby && !is_overloaded_ && !congestion_.is_congested(now),
+          .is_redundant = has_standby && !overload_.is_overloaded && !congestion_.is_congested(now),
           .silent_count = ranked.last_resort_count,
           .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
@@ -270,8 +270,10 @@ GatewayStatus Relay::make_status() const {
 }
 
 void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
-  if (probe.is_delayed) output_.report_proxy_backlog();
-  trunks_.send_reply(trunk_id, DelayProbe{probe.fragment_count, is_input_delayed_});
+  output_.report_queue_delay(probe.queue_delay);
+  trunks_.send_reply(trunk_id, DelayProbe{.fragment_count = probe.fragment_count,
+                                          .is_input_delayed = overload_.is_input_delayed,
+                                          .queue_timeout = overload_.queue_timeout});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

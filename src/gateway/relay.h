@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
+#include "gateway/overload_monitor.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
 #include "messaging/expiring_map.h"
@@ -44,8 +45,8 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
-  // Fragments for this worker wait in a proxy.
-  virtual void report_proxy_backlog() {}
+  // Fragments for this worker have waited that long in a proxy.
+  virtual void report_queue_delay(Duration /*delay*/) {}
 };
 
 struct RelayStatistics {
@@ -110,9 +111,7 @@ class Relay final : private SenderLink {
   void set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
-  // These two take the results of OverloadMonitor.
-  void set_input_delayed(bool is_delayed) { is_input_delayed_ = is_delayed; }
-  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  void set_overload_state(const OverloadState& state) { overload_ = state; }
 
   // Stands for the endpoint alone if no proxy has named its identity recently.
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -174,8 +173,7 @@ class Relay final : private SenderLink {
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
   bool has_unreachable_node_ = false;
-  bool is_input_delayed_ = false;
-  bool is_overloaded_ = false;
+  OverloadState overload_;
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

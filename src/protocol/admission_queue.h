@@ -3,54 +3,58 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <list>
+#include <deque>
 #include <optional>
-#include <utility>
+#include <span>
+#include <vector>
 
 #include "base/fair_pool.h"
-#include "protocol/timing.h"
+#include "protocol/message_priority.h"
 
 namespace sigedge {
 
-// Holds the work for which a gateway worker has no time yet, and decides what expires
-// (journal/0410-one-admission-queue.md). Identities take turns, so a heavy user's excess expires
-// first. Its timeout is long at first, so that a burst loses nothing, and falls while a backlog
-// lasts, so that an overload is refused promptly. Not thread-safe.
+// Holds the work for which a gateway worker has no time yet, in the worker or in a proxy. It serves
+// by priority and then by age, and a heavy user's excess last
+// (journal/0410-one-admission-queue.md). Not thread-safe.
 template <typename T>
 class AdmissionQueue {
  public:
-  explicit AdmissionQueue(ShareLimits byte_limits) : bytes_(byte_limits) {}
+  struct Label {
+    std::uint64_t key = 0;
+    IdentityHash identity{};
+    std::optional<MessagePriority> priority;  // Empty for a phone that states none.
+    std::size_t size = 0;
+  };
+
+  // `byte_limits` applies to each priority.
+  explicit AdmissionQueue(ShareLimits byte_limits)
+      : levels_(kLevelCount, {FairPool(byte_limits)}) {}
   // A copy would refer to the original's entries.
   AdmissionQueue(AdmissionQueue&&) noexcept = default;
   AdmissionQueue& operator=(AdmissionQueue&&) noexcept = default;
 
-  // Requires size > 0, and that no entry has `key`. Moves from `value` only on success.
-  [[nodiscard]] bool try_push(MonotonicTime now, IdentityHash identity, std::uint64_t key,
-                              std::size_t size, T&& value) {
-    if (!bytes_.try_acquire(identity, size)) return false;
-    update_timeout(now);
-    const auto entry = entries_.insert(entries_.end(), {std::move(value), key, size, now});
-    values_by_key_.emplace(key, &entry->value);
-    const auto [turn, is_new] = turns_by_identity_.try_emplace(identity);
-    if (is_new) turn->second = turns_.insert(turns_.end(), {identity, entry, entry});
-    std::exchange(turn->second->last_entry, entry)->next_of_identity = entry;
-    entry->turn = turn->second;
+  // Requires that no entry has label.key.
+  [[nodiscard]] bool try_push(MonotonicTime now, const Label& label, T value) {
+    Level& level = levels_[select_level(now, label)];
+    if (!level.bytes.try_acquire(label.identity, label.size)) return false;
+    level.entries.push_back({std::move(value), label, now});
+    values_by_key_.emplace(label.key, &level.entries.back().value);
     return true;
   }
 
-  // Requires !is_empty().
-  T pop_next() {
-    const auto turn = turns_.begin();
-    if (++turn->popped_count % kEntriesPerTurn == 0) turns_.splice(turns_.end(), turns_, turn);
-    return remove_first_entry(turn);
+  // Without `admits_new_work`, it skips new requests and heavy users' excess.
+  std::optional<T> pop_next(bool admits_new_work = true) {
+    for (Level& level : std::span(levels_).first(admits_new_work ? kLevelCount : kNewRequests)) {
+      if (!level.entries.empty()) return pop_oldest(level);
+    }
+    return std::nullopt;
   }
 
-  // Call it at least every 50 ms while there are entries.
-  std::optional<T> pop_expired(MonotonicTime now) {
-    if (is_empty()) return std::nullopt;
-    update_timeout(now);
-    if (get_delay(now) <= timeout_) return std::nullopt;
-    return remove_first_entry(entries_.front().turn);
+  std::optional<T> pop_expired(MonotonicTime now, Duration timeout) {
+    for (Level& level : levels_) {
+      if (level.get_delay(now) > timeout) return pop_oldest(level);
+    }
+    return std::nullopt;
   }
 
   // The result is valid until its entry is popped.
@@ -59,74 +63,65 @@ class AdmissionQueue {
     return entry == values_by_key_.end() ? nullptr : entry->second;
   }
 
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  [[nodiscard]] bool has_backlog(MonotonicTime now) const {
-    return get_delay(now) > kMinTimeout / 2;
+  [[nodiscard]] bool is_empty() const { return values_by_key_.empty(); }
+  // Returns the age of the oldest entry, or 0.
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    Duration delay{};
+    for (const Level& level : levels_) delay = std::max(delay, level.get_delay(now));
+    return delay;
   }
 
  private:
-  // Less than a phone waits beyond its round trip, so that an overload causes no retransmissions.
-  static constexpr Duration kMinTimeout = 50ms;
-  // Shorter delays also occur below a worker's capacity.
-  static constexpr Duration kToleratedDelay = 500ms;
-  static constexpr Duration kMaxDelay = timing::kMaxTakeoverDelay - 250ms;
-  // A sudden fall would stall the thread with the refusals of a whole backlog.
-  static constexpr int kTimeoutFallRate = 2;
-  static constexpr Duration kMaxTimeout =
-      kMaxDelay + kTimeoutFallRate * (kMaxDelay - kToleratedDelay);
-  // Keeps the fragments of a typical message together.
-  static constexpr std::size_t kEntriesPerTurn = 4;
-
-  struct Entry;
-  struct Turn {
-    IdentityHash identity;
-    typename std::list<Entry>::iterator first_entry;
-    typename std::list<Entry>::iterator last_entry;
-    std::size_t popped_count = 0;
+  // In the order of service.
+  enum LevelIndex : std::uint8_t {
+    kNormal,
+    kUnmarked,
+    kNewRequests,
+    kNewCalls,
+    kExcess,
+    kLevelCount
   };
-  using TurnIterator = typename std::list<Turn>::iterator;
+
+  // They admit a PBX. Both apply to one bucket, so that new requests leave tokens for calls.
+  static constexpr RateLimit kMessageLimit{.rate_per_s = 500, .burst = 2000};
+  static constexpr RateLimit kNewRequestLimit{.rate_per_s = kMessageLimit.rate_per_s, .burst = 500};
+  static constexpr std::size_t kLimiterCount = 4096;
+
   struct Entry {
     T value;
-    std::uint64_t key;
-    std::size_t size;
+    Label label;
     MonotonicTime pushed_at;
-    TurnIterator turn;
-    typename std::list<Entry>::iterator next_of_identity;  // Unused in its last entry.
+  };
+  struct Level {
+    [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+      return entries.empty() ? 0s : now - entries.front().pushed_at;
+    }
+
+    FairPool bytes;
+    std::deque<Entry> entries;
   };
 
-  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
-    return is_empty() ? 0s : now - entries_.front().pushed_at;
+  LevelIndex select_level(MonotonicTime now, const Label& label) {
+    limiters_.resize(kLimiterCount);
+    RateLimiter& limiter = limiters_[static_cast<std::uint64_t>(label.identity) % kLimiterCount];
+    const bool is_new_request = label.priority > MessagePriority::kNormal;
+    if (!limiter.try_acquire(now, is_new_request ? kNewRequestLimit : kMessageLimit))
+      return kExcess;
+    if (!is_new_request) return label.priority ? kNormal : kUnmarked;
+    return label.priority == MessagePriority::kNewCall ? kNewCalls : kNewRequests;
   }
 
-  // A short timeout hides the delay, so only an empty queue shows that the overload has ended.
-  void update_timeout(MonotonicTime now) {
-    const Duration elapsed = now - std::exchange(updated_at_, now);
-    if (is_empty()) timeout_ = std::max(timeout_, 2 * kToleratedDelay);
-    const bool is_overloaded = get_delay(now) > kToleratedDelay || timeout_ < 2 * kToleratedDelay;
-    timeout_ = std::clamp(timeout_ + (is_overloaded ? -kTimeoutFallRate * elapsed : elapsed),
-                          kMinTimeout, kMaxTimeout);
+  T pop_oldest(Level& level) {
+    Entry entry = std::move(level.entries.front());
+    level.entries.pop_front();
+    level.bytes.release(entry.label.identity, entry.label.size);
+    values_by_key_.erase(entry.label.key);
+    return std::move(entry.value);
   }
 
-  T remove_first_entry(TurnIterator turn) {
-    const auto entry = std::exchange(turn->first_entry, turn->first_entry->next_of_identity);
-    bytes_.release(turn->identity, entry->size);
-    values_by_key_.erase(entry->key);
-    if (entry == turn->last_entry) {
-      turns_by_identity_.erase(turn->identity);
-      turns_.erase(turn);
-    }
-    T value = std::move(entry->value);
-    entries_.erase(entry);
-    return value;
-  }
-
-  FairPool bytes_;
-  std::list<Entry> entries_;  // Oldest first.
-  std::list<Turn> turns_;     // One for each identity with entries, in the order of service.
-  absl::flat_hash_map<IdentityHash, TurnIterator> turns_by_identity_;
+  std::vector<Level> levels_;
   absl::flat_hash_map<std::uint64_t, T*> values_by_key_;
-  Duration timeout_ = kMaxTimeout;
-  MonotonicTime updated_at_;
+  std::vector<RateLimiter> limiters_;  // Identities that collide share one. Empty until first used.
 };
 
 }  // namespace sigedge

@@ -80,7 +80,9 @@ struct TrunkBodyWriter {
   }
   void operator()(const DelayProbe& probe) const {
     writer.write_u32(probe.fragment_count);
-    write_flag(writer, probe.is_delayed);
+    writer.write_u16(static_cast<std::uint16_t>(probe.queue_delay / 1ms));
+    write_flag(writer, probe.is_input_delayed);
+    writer.write_u16(static_cast<std::uint16_t>(probe.queue_timeout / 1ms));
   }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
@@ -267,7 +269,8 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return report;
     }
     case DelayProbe::kType:
-      return DelayProbe{reader.read_u32(), read_flag(reader)};
+      return DelayProbe{reader.read_u32(), reader.read_u16() * 1ms, read_flag(reader),
+                        reader.read_u16() * 1ms};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     default:

@@ -195,7 +195,10 @@ struct DelayProbe {
   static constexpr std::uint8_t kType = 0x1b;
 
   std::uint32_t fragment_count = 0;  // Of those that precede it on the trunk. It wraps around.
-  bool is_delayed = false;           // Input waits in the proxy's queue, or the gateway's sockets.
+  Duration queue_delay{};  // Set by a proxy that has a backlog of fragments for this trunk.
+  // These two are set by the gateway, from its OverloadMonitor.
+  bool is_input_delayed = false;
+  Duration queue_timeout{};
 };
 
 // A message of a later version, which the receiver ignores.

@@ -3,19 +3,17 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace sigedge::proxy {
 namespace {
 
 constexpr std::uint32_t kFragmentsPerProbe = 16;
+// Beyond the window, for the messages of calls that were already admitted.
+constexpr std::uint32_t kReservedFragmentCount = 32;
 // Both are per round trip.
 constexpr double kWindowIncrease = 8;
 constexpr double kWindowDecreaseFraction = 0.25;
-
-std::size_t get_class_index(std::optional<MessagePriority> priority) {
-  if (!priority) return 1;
-  return priority == MessagePriority::kNormal ? 0 : 1 + static_cast<std::size_t>(*priority);
-}
 
 IdentityHash hash_sender(const TrunkMessage& message) {
   return hash_identity(find_relayed_frame(message)->identity);
@@ -26,75 +24,62 @@ IdentityHash hash_sender(const TrunkMessage& message) {
 void UplinkScheduler::submit_fragment(MonotonicTime now, TrunkWriter& writer, const FlowId& flow_id,
                                       const TrunkMessage& message, const FragmentFrame& fragment,
                                       std::optional<MessagePriority> priority) {
-  const bool keeps_priority = has_room(classes_.back()) || priority == MessagePriority::kNewCall ||
-                              priority_limiter_.try_acquire(now, hash_sender(message));
-  PriorityClass& priority_class =
-      keeps_priority ? classes_[get_class_index(priority)] : classes_.back();
-  // If it has room, neither this class nor a preceding one has queued fragments.
-  if (has_room(priority_class)) return send_fragment(writer, flow_id, message);
+  if (count_unread_fragments() < window_) return send_fragment(writer, flow_id, message);
 
-  request_window_update(writer);
-  drop_expired_fragments(now);
   FragmentOutcome outcome{flow_id, DropReason::kGatewayOverload};
   if (priority > MessagePriority::kNormal && fragment.index + 1 == fragment.count) {
     outcome.refusal = {fragment.message_id.number};
   }
   const std::uint64_t key = absl::HashOf(flow_id, fragment.message_id.number, fragment.index);
   // A refusal concerns one copy, so the phone keeps waiting for the queued one.
-  if (priority_class.queue.find_value(key) != nullptr) return on_outcome_(outcome);
+  if (queue_.find_value(key) != nullptr) return on_outcome_(outcome);
 
   TrunkMessageBuffer buffer;
   const ByteView encoding = encode_trunk_message(message, buffer);
-  if (!priority_class.queue.try_push(now, hash_sender(message), key, encoding.size(),
-                                     {copy_bytes(encoding), outcome})) {
+  if (!queue_.try_push(now, {key, hash_sender(message), priority, encoding.size()},
+                       {copy_bytes(encoding), outcome})) {
     on_outcome_({flow_id, DropReason::kOverload});  // Its retransmission may still be in time.
   }
+  serve_queue(now, writer);
 }
 
 void UplinkScheduler::handle_probe_reply(MonotonicTime now, TrunkWriter& writer,
                                          const DelayProbe& reply) {
-  const double unread_count = sent_count_ - read_count_;
+  const double unread_count = count_unread_fragments();
   const double newly_read_count =
       reply.fragment_count - std::exchange(read_count_, reply.fragment_count);
-  window_ =
-      reply.is_delayed
-          ? std::max(std::min(window_, unread_count) - kWindowDecreaseFraction * newly_read_count,
-                     1.0)
-          : window_ + kWindowIncrease * newly_read_count / std::max(window_, unread_count);
-
-  drop_expired_fragments(now);
-  for (PriorityClass& priority_class : classes_) {
-    while (!priority_class.queue.is_empty()) {
-      if (!has_room(priority_class)) return request_window_update(writer);
-      const QueuedFragment fragment = priority_class.queue.pop_next();
-      send_fragment(writer, fragment.expiry_outcome.flow_id,
-                    *decode_trunk_message(fragment.encoding));
-    }
+  if (reply.is_input_delayed) {
+    const double decrease = kWindowDecreaseFraction * newly_read_count;
+    window_ = std::max(std::min(window_, unread_count) - decrease, 1.0);
+  } else {
+    window_ += kWindowIncrease * newly_read_count / std::max(window_, unread_count);
   }
+  queue_timeout_ = reply.queue_timeout;
+  serve_queue(now, writer);
 }
 
 void UplinkScheduler::handle_tick(MonotonicTime now, TrunkWriter& writer) {
+  serve_queue(now, writer);
   // This also replaces a probe or reply that a full trunk has dropped.
-  if (has_backlog(now)) send_probe(writer, /*is_delayed=*/true);
-  drop_expired_fragments(now);
-}
-
-void UplinkScheduler::drop_expired_fragments(MonotonicTime now) {
-  for (PriorityClass& priority_class : classes_) {
-    while (const auto fragment = priority_class.queue.pop_expired(now)) {
-      on_outcome_(fragment->expiry_outcome);
-    }
-  }
+  if (has_backlog(now)) send_probe(writer, queue_.get_delay(now));
 }
 
 bool UplinkScheduler::has_backlog(MonotonicTime now) const {
-  return std::ranges::any_of(classes_, [now](const PriorityClass& priority_class) {
-    return priority_class.queue.has_backlog(now);
-  });
+  return !queue_.is_empty() && queue_.get_delay(now) >= timing::kMinBacklogDelay;
 }
 
-bool UplinkScheduler::has_room(const PriorityClass& priority_class) const {
-  return sent_count_ - read_count_ < window_ + priority_class.reserved_count;
+void UplinkScheduler::serve_queue(MonotonicTime now, TrunkWriter& writer) {
+  while (const auto fragment = queue_.pop_expired(now, queue_timeout_)) {
+    on_outcome_(fragment->expiry_outcome);
+  }
+  while (count_unread_fragments() < window_ + kReservedFragmentCount) {
+    const auto fragment = queue_.pop_next(count_unread_fragments() < window_);
+    if (!fragment) break;
+    send_fragment(writer, fragment->expiry_outcome.flow_id,
+                  *decode_trunk_message(fragment->encoding));
+  }
+  // Only a reply makes room, and a small window can fill before the next probe is due.
+  if (!queue_.is_empty() && probed_count_ == read_count_) send_probe(writer);
 }
 
 void UplinkScheduler::send_fragment(TrunkWriter& writer, const FlowId& flow_id,
@@ -106,13 +91,8 @@ void UplinkScheduler::send_fragment(TrunkWriter& writer, const FlowId& flow_id,
   on_outcome_({flow_id});
 }
 
-// Only a reply makes room, and a small window can fill before the next probe is due.
-void UplinkScheduler::request_window_update(TrunkWriter& writer) {
-  if (probed_count_ == read_count_) send_probe(writer);
-}
-
-void UplinkScheduler::send_probe(TrunkWriter& writer, bool is_delayed) {
-  if (writer.send_message(DelayProbe{sent_count_, is_delayed})) probed_count_ = sent_count_;
+void UplinkScheduler::send_probe(TrunkWriter& writer, Duration queue_delay) {
+  if (writer.send_message(DelayProbe{sent_count_, queue_delay})) probed_count_ = sent_count_;
 }
 
 }  // namespace sigedge::proxy

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <limits>
 #include <optional>
@@ -8,7 +7,6 @@
 #include "protocol/admission_queue.h"
 #include "protocol/drop_reason.h"
 #include "protocol/frames.h"
-#include "protocol/priority_limiter.h"
 #include "protocol/trunk_writer.h"
 
 namespace sigedge::proxy {
@@ -44,26 +42,17 @@ class UplinkScheduler {
     Bytes encoding;  // Of its trunk message.
     FragmentOutcome expiry_outcome;
   };
-  struct PriorityClass {
-    // The part of the trunk that it may use beyond the window.
-    std::uint32_t reserved_count = 0;
-    // It holds what a gateway worker reads in 5 s.
-    AdmissionQueue<QueuedFragment> queue{
-        {.capacity = std::size_t{256} << 20, .max_share = std::size_t{2} << 20}};
-  };
 
-  static constexpr std::uint32_t kReservedFragmentCount = 32;
-
-  [[nodiscard]] bool has_room(const PriorityClass& priority_class) const;
-  void drop_expired_fragments(MonotonicTime now);
+  [[nodiscard]] std::uint32_t count_unread_fragments() const { return sent_count_ - read_count_; }
+  void serve_queue(MonotonicTime now, TrunkWriter& writer);
   void send_fragment(TrunkWriter& writer, const FlowId& flow_id, const TrunkMessage& message);
-  void request_window_update(TrunkWriter& writer);
-  void send_probe(TrunkWriter& writer, bool is_delayed = false);
+  void send_probe(TrunkWriter& writer, Duration queue_delay = {});
 
   FragmentCallback on_outcome_;
-  // In the order of service: kNormal, no priority, kNewRequest, kNewCall.
-  std::array<PriorityClass, 4> classes_{{{kReservedFragmentCount}, {kReservedFragmentCount}}};
-  PriorityLimiter priority_limiter_;
+  // Empty unless the window is full. It holds what a gateway worker reads in 5 s.
+  AdmissionQueue<QueuedFragment> queue_{
+      {.capacity = std::size_t{256} << 20, .max_share = std::size_t{2} << 20}};
+  Duration queue_timeout_ = timing::kMaxQueueTimeout;
   double window_ = std::numeric_limits<double>::infinity();
   // These three count fragments, and wrap around.
   std::uint32_t sent_count_ = 0;

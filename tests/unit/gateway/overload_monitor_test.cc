@@ -16,6 +16,14 @@ class GatewayOverloadMonitorTest : public testing::Test {
     }
   }
 
+  // A proxy reports `delay`, or the timeout if that is shorter. Returns the final timeout.
+  Duration report_queue_delay(Duration duration, Duration delay) {
+    for (const MonotonicTime end = now_ + duration; now_ < end; run_batches(50ms, 5ms)) {
+      monitor_.record_queue_delay(std::min(delay, monitor_.get_state().queue_timeout));
+    }
+    return monitor_.get_state().queue_timeout;
+  }
+
   int count_admitted_requests(int uplink_message_count) {
     for (int index = 0; index < uplink_message_count; ++index) monitor_.count_uplink_message();
     int request_count = 0;
@@ -30,36 +38,50 @@ class GatewayOverloadMonitorTest : public testing::Test {
 TEST_F(GatewayOverloadMonitorTest, ReportsDelayUntilSocketsAreEmptiedInShortBatch) {
   run_batches(1s, 5ms);
   run_batches(15ms, 5ms, kFullReadSize);
-  EXPECT_FALSE(monitor_.is_input_delayed());
+  EXPECT_FALSE(monitor_.get_state().is_input_delayed);
   run_batches(15ms, 5ms, kFullReadSize);
-  EXPECT_TRUE(monitor_.is_input_delayed());
+  EXPECT_TRUE(monitor_.get_state().is_input_delayed);
   run_batches(100ms, 50ms);
-  EXPECT_TRUE(monitor_.is_input_delayed());
+  EXPECT_TRUE(monitor_.get_state().is_input_delayed);
   run_batches(5ms, 5ms);
-  EXPECT_FALSE(monitor_.is_input_delayed());
+  EXPECT_FALSE(monitor_.get_state().is_input_delayed);
 }
 
 TEST_F(GatewayOverloadMonitorTest, SeriesOfDelaysIsOverloadButPauseIsNot) {
   run_batches(20s, 20s);
-  EXPECT_FALSE(monitor_.is_input_delayed());
-  EXPECT_FALSE(monitor_.is_overloaded());
+  EXPECT_FALSE(monitor_.get_state().is_input_delayed);
+  EXPECT_FALSE(monitor_.get_state().is_overloaded);
   for (int count = 0; count < 4; ++count) {
     run_batches(150ms, 5ms);
     run_batches(60ms, 30ms);
   }
-  EXPECT_TRUE(monitor_.is_overloaded());
+  EXPECT_TRUE(monitor_.get_state().is_overloaded);
   run_batches(300ms, 5ms);
-  EXPECT_FALSE(monitor_.is_overloaded());
+  EXPECT_FALSE(monitor_.get_state().is_overloaded);
 }
 
 TEST_F(GatewayOverloadMonitorTest, LastingQueueBacklogIsOverload) {
   for (int count = 0; count < 6; ++count) {
-    EXPECT_FALSE(monitor_.is_overloaded());
-    monitor_.record_queue_backlog();
+    EXPECT_FALSE(monitor_.get_state().is_overloaded);
+    monitor_.record_queue_delay(30ms);
     run_batches(50ms, 5ms);
   }
-  EXPECT_TRUE(monitor_.is_overloaded());
-  EXPECT_FALSE(monitor_.is_input_delayed());
+  EXPECT_TRUE(monitor_.get_state().is_overloaded);
+  EXPECT_FALSE(monitor_.get_state().is_input_delayed);
+}
+
+TEST_F(GatewayOverloadMonitorTest, ShortDelaysNeverLowerTimeout) {
+  EXPECT_EQ(report_queue_delay(60s, 400ms), 4750ms);
+}
+
+TEST_F(GatewayOverloadMonitorTest, TimeoutFallsAfterLongestBurstAndRecoversWithEndOfBacklog) {
+  for (int count = 0; count < 2; ++count) {
+    report_queue_delay(500ms, 400ms);
+    EXPECT_EQ(report_queue_delay(4200ms, 4s), 4750ms);
+    EXPECT_EQ(report_queue_delay(2500ms, 4s), 50ms);
+    EXPECT_EQ(report_queue_delay(30s, 4s), 50ms);
+    EXPECT_EQ(report_queue_delay(250ms, 10ms), 4750ms);
+  }
 }
 
 TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {

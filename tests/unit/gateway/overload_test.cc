@@ -160,7 +160,7 @@ class GatewayOverloadTest : public testing::Test, public RelayOutput {
     for (const MessageKey& key : std::exchange(unconfirmed_, {}))
       relay_.confirm_delivery(now_, key);
     monitor_.finish_batch(now_);
-    relay_.set_input_delayed(monitor_.is_input_delayed());
+    relay_.set_overload_state(monitor_.get_state());
     now_ = std::max(now_, earliest_end);
   }
 

@@ -424,7 +424,7 @@ TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringOverload) {
     EXPECT_EQ(makes_second_copy(), !is_busy);
   }
   for (const bool is_overloaded : {true, false}) {
-    relay_.set_overloaded(is_overloaded);
+    relay_.set_overload_state({.is_overloaded = is_overloaded});
     EXPECT_EQ(makes_second_copy(), !is_overloaded);
   }
 }

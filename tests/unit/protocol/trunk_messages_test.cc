@@ -84,7 +84,7 @@ TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
   expect_encodings(DetourReport{{detour}}, "", "19", "00000001 00000002");
   expect_encodings(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "", "1a",
                    "00000001 00000002 E 00 f1f2");
-  expect_encodings(DelayProbe{9, true}, "", "1b", "00000009 01");
+  expect_encodings(DelayProbe{9, 30ms, true, 50ms}, "", "1b", "00000009 001e 01 0032");
 }
 
 TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {

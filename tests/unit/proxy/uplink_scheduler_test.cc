@@ -33,7 +33,7 @@ class UplinkSchedulerTest : public testing::Test, public TrunkOutput {
 
   void answer_probes(bool is_delayed) {
     for (const DelayProbe& probe : std::exchange(probes_, {})) {
-      scheduler_.handle_probe_reply(now_, writer_, {probe.fragment_count, is_delayed});
+      scheduler_.handle_probe_reply(now_, writer_, {probe.fragment_count, {}, is_delayed, 100ms});
     }
   }
 
@@ -84,18 +84,6 @@ TEST_F(UplinkSchedulerTest, NewRequestsLeaveRoomForAdmittedCalls) {
   EXPECT_THAT(sent_numbers_, ElementsAre(2));
 }
 
-TEST_F(UplinkSchedulerTest, HeavyUserCannotStarveNewCallsWithHighestPriority) {
-  fill_minimum_window(1);
-  for (std::uint64_t number = 1; number <= 5000; ++number) {
-    scheduler_.submit_fragment(now_, writer_, {},
-                               RelayedFrame{.identity = "0", .frame = to_byte_view("frame")},
-                               {.message_id = {1, number}, .count = 1}, kNormal);
-  }
-  submit_fragment(9999, kNewCall);
-  while (sent_numbers_.size() < 2100) answer_probes(true);
-  EXPECT_THAT(sent_numbers_, testing::Contains(9999));
-}
-
 TEST_F(UplinkSchedulerTest, WindowGrowsAdditivelyAndShrinksMultiplicatively) {
   fill_minimum_window(1);
   for (int number = 0; number < 20'000; ++number) submit_fragment(number, kNewRequest);
@@ -137,10 +125,10 @@ TEST_F(UplinkSchedulerTest, RefusesOnlyLastFragmentOfExpiredNewRequest) {
   submit_fragment(1, kNewCall, 1, 2);
   submit_fragment(2, std::nullopt);
   submit_fragment(3, kNormal);
-  scheduler_.handle_tick(now_ += 4s, writer_);
+  scheduler_.handle_tick(now_ += 90ms, writer_);
   EXPECT_EQ(drop_count_, 0);
-  EXPECT_TRUE(scheduler_.has_backlog(now_));
-  scheduler_.handle_tick(now_ += 1s, writer_);
+  EXPECT_EQ(probes_.back().queue_delay, 90ms);
+  scheduler_.handle_tick(now_ += 20ms, writer_);
   answer_probes(false);
   EXPECT_EQ(drop_count_, 4);
   EXPECT_THAT(refused_numbers_, ElementsAre(1));
