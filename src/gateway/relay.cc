@@ -20,6 +20,7 @@ constexpr ReceiverLimits kUplinkLimits{.max_message_count = 8'000'000,
 
 // A phone whose path drops large datagrams learns of a lost message only from a small notice.
 constexpr std::size_t kMinSizeForLossNotice = 400;
+constexpr int kTimeoutsBeforeLossNotice = 2;
 constexpr int kMaxLossNoticeCount = 2;
 
 // The latest time that the wire format can carry.
@@ -215,7 +216,8 @@ void Relay::handle_transmission(const EndpointId& peer, const Transmission& tran
   if (transmission.kind == TransmissionKind::kFirst) {
     output_.report_transmission(transmission.message_number, transmission.message);
   }
-  if (transmission.timeout_count != 0 && transmission.timeout_count <= kMaxLossNoticeCount &&
+  if (transmission.timeout_count >= kTimeoutsBeforeLossNotice &&
+      transmission.timeout_count < kTimeoutsBeforeLossNotice + kMaxLossNoticeCount &&
       transmission.message.size() >= kMinSizeForLossNotice) {
     send_frame(peer, transmission.proxy_id, LossNoticeFrame{});
   }
