@@ -58,13 +58,14 @@ std::string make_node_script(const Plan& plan, std::size_t core_index) {
   const std::string host = address.substr(0, colon_index);
   const int port = std::stoi(address.substr(colon_index + 1));
   std::string text = fmt::format(
-      "#!substdef \"!NODE_ADDRESS!{}!g\"\n"
-      "#!define NODE_PORT {}\n"
+      "#!substdef \"!NODE_ADDRESS!{0}:{1}!g\"\n"
+      "#!define NODE_PORT {1}\n"
       "# A UDP port that only this node uses.\n"
-      "#!substdef \"!SELECTOR_ADDRESS!{}:{}!g\"\n"
+      "#!substdef \"!SELECTOR_ADDRESS!{0}:{2}!g\"\n"
+      "#!define SELECTOR_PORT {2}\n"
       "# Differs on each node, so that the IDs of bindings do.\n"
-      "server_id={}\n",
-      address, port, host, port == UINT16_MAX ? port - 1 : port + 1, core_index + 1);
+      "server_id={3}\n",
+      host, port, port == UINT16_MAX ? port - 1 : port + 1, core_index + 1);
   if (const Result<SocketAddress> literal = parse_socket_address(address)) {
     text += fmt::format("tcp_source_ipv{}={}\n", literal->ip.is_ipv4() ? 4 : 6, host);
   }
