@@ -34,7 +34,7 @@ class KamailioProcess(ChildProcess):
         self.directory = directory
         self.address = address
         super().__init__(
-            [*command_prefix, "/usr/sbin/kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E",
+            [*command_prefix, "kamailio", "-f", directory / "kamailio.cfg", "-DD", "-E",
              "-n", 1, "-m", 256, "-Y", directory, "-w", directory, *options],
             directory / "kamailio.log",
         )
