@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration kTargetDelay = 25ms;
 constexpr Duration kOverloadDelay = 100ms;
-// With more waiting loads, their keepalives time out.
-constexpr std::size_t kOverloadLoadCount = 32'768;
+// Of waiting loads. With more than the first count, phones repeat their keepalives. With more than
+// the last, reading those repetitions would take most of the capacity that is left for loads.
+constexpr std::size_t kTargetLoadCount = 8192;
+constexpr std::size_t kOverloadLoadCount = 65'536;
 // Longer than a round trip, in which shedding takes effect. kNotices is not held.
 constexpr Duration kLevelHoldTime = 500ms;
 
@@ -24,7 +26,9 @@ void OverloadMonitor::set_backlog(MonotonicTime now, InputQueue queue, bool has_
 
 void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
   using enum ShedLevel;
-  ShedLevel level = load_count > kOverloadLoadCount ? kKeepalives : kNothing;
+  has_excess_loads_ = load_count > kOverloadLoadCount;
+  ShedLevel level = load_count > kTargetLoadCount ? kNotices : kNothing;
+  if (has_excess_loads_) level = kKeepalives;
   for (Queue& queue : queues_) {
     // Second copies are a tenth of the load and make a takeover free, so only messages shed them.
     const bool has_messages = &queue == &get_queue(InputQueue::kMessages);
@@ -47,6 +51,13 @@ void OverloadMonitor::update_level(MonotonicTime now, std::size_t load_count) {
 bool OverloadMonitor::has_backlog() const {
   return std::ranges::any_of(
       queues_, [](const Queue& queue) { return queue.backlog_started_at != kNoDeadline; });
+}
+
+bool OverloadMonitor::admits_new_routes() const {
+  const Queue& new_routes = queues_[static_cast<std::size_t>(InputQueue::kNewRoutes)];
+  return !has_excess_loads_ && std::ranges::all_of(queues_, [&](const Queue& queue) {
+    return &queue == &new_routes || queue.backlog_started_at == kNoDeadline;
+  });
 }
 
 }  // namespace sigedge::proxy

@@ -20,6 +20,7 @@ class OverloadMonitor {
   void update_level(MonotonicTime now, std::size_t load_count);
 
   [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] bool admits_new_routes() const;
   [[nodiscard]] ShedLevel get_level() const { return level_; }
 
  private:
@@ -34,6 +35,7 @@ class OverloadMonitor {
   Queue& get_queue(InputQueue queue) { return queues_[static_cast<std::size_t>(queue)]; }
 
   std::array<Queue, kInputQueueCount> queues_;
+  bool has_excess_loads_ = false;
   ShedLevel level_ = ShedLevel::kNothing;
   MonotonicTime level_expires_at_;
 };

@@ -18,6 +18,8 @@ constexpr std::size_t kReceiveBatchSize = 64;
 // These bound how long a flood on one socket can delay the others, trunks and timers.
 constexpr std::size_t kMaxMessagesPerIteration = 4 * kReceiveBatchSize;
 constexpr std::size_t kMaxDiscardsPerIteration = 16 * kReceiveBatchSize;
+// Unless the worker admits new routes, one batch of them is read in this many iterations.
+constexpr std::size_t kIterationsPerNewRouteBatch = 16;
 constexpr std::size_t kMinBufferBytesPerDatagram = 768;
 // Keepalives are read when this many are expected to be waiting, but after at most this delay,
 // which phones see as a part of their round-trip time.
@@ -112,7 +114,13 @@ void PhoneSocket::read_input(Input& input) {
   const bool has_messages = input.queue == InputQueue::kMessages;
   const bool is_stale = input.delay_limiter.should_discard(now);
   std::size_t max_count = has_messages ? kMaxMessagesPerIteration : kReceiveBatchSize;
-  if (is_stale) max_count = kMaxDiscardsPerIteration;
+  if (is_stale) {
+    max_count = kMaxDiscardsPerIteration;
+  } else if (input.queue == InputQueue::kNewRoutes && !callbacks_.admits_new_routes() &&
+             ++contended_iteration_count_ % kIterationsPerNewRouteBatch != 0) {
+    // A backlog that is left on purpose must not delay the loads.
+    return callbacks_.on_read(now, input.queue, /*has_backlog=*/false);
+  }
   std::size_t count = 0;
   bool has_backlog = true;
   while (has_backlog && count < max_count) {

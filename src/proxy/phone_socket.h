@@ -31,6 +31,8 @@ struct PhoneSocketCallbacks {
   DatagramHandler on_datagram;
   // Follows each read. With `has_backlog`, more datagrams are probably waiting.
   std::function<void(MonotonicTime now, InputQueue queue, bool has_backlog)> on_read;
+  // While it returns false, the kernel drops most new routes, at no cost to the worker.
+  std::function<bool()> admits_new_routes;
 };
 
 // A worker's UDP sockets. It receives and sends in batches, and replies from the local address that
@@ -69,6 +71,7 @@ class PhoneSocket {
   LocalAddresses local_addresses_;
   net::DeferredTask flush_task_;
   std::deque<Input> inputs_;
+  std::size_t contended_iteration_count_ = 0;
 };
 
 }  // namespace sigedge::proxy

@@ -50,6 +50,8 @@ class Worker {
   // tick that it has dropped some.
   void set_backlog(MonotonicTime now, InputQueue queue, bool has_backlog);
   void record_drop(InputQueue queue) { overload_.record_drop(queue); }
+  // Returns whether InputQueue::kNewRoutes should be read as often as the others.
+  [[nodiscard]] bool admits_new_routes() const { return overload_.admits_new_routes(); }
 
   // Call every kTickInterval.
   void handle_tick(MonotonicTime now);

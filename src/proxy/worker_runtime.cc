@@ -138,6 +138,9 @@ PhoneSocketCallbacks WorkerRuntime::make_socket_callbacks() {
   callbacks.on_read = [this](MonotonicTime now, InputQueue queue, bool has_backlog) {
     if (Worker* worker = lifecycle_.get_worker()) worker->set_backlog(now, queue, has_backlog);
   };
+  callbacks.admits_new_routes = [this] {
+    return lifecycle_.get_worker() == nullptr || get_worker().admits_new_routes();
+  };
   return callbacks;
 }
 

@@ -44,9 +44,20 @@ TEST_F(OverloadMonitorTest, IgnoresDropsWithoutBacklog) {
 
 TEST_F(OverloadMonitorTest, WaitingLoadsShedNoSecondCopies) {
   monitor_.update_level(now_, /*load_count=*/10'000);
-  EXPECT_EQ(monitor_.get_level(), ShedLevel::kNothing);
+  EXPECT_EQ(monitor_.get_level(), ShedLevel::kNotices);
   monitor_.update_level(now_, /*load_count=*/100'000);
   EXPECT_EQ(monitor_.get_level(), ShedLevel::kKeepalives);
+}
+
+TEST_F(OverloadMonitorTest, AdmitsNewRoutesUnlessOtherWorkIsWaiting) {
+  monitor_.set_backlog(now_, kNewRoutes, true);
+  monitor_.update_level(now_, /*load_count=*/50'000);
+  EXPECT_TRUE(monitor_.admits_new_routes());
+  monitor_.update_level(now_, /*load_count=*/100'000);
+  EXPECT_FALSE(monitor_.admits_new_routes());
+  monitor_.update_level(now_, /*load_count=*/0);
+  monitor_.set_backlog(now_, kKeepalives, true);
+  EXPECT_FALSE(monitor_.admits_new_routes());
 }
 
 class WorkerOverloadTest : public WorkerTest {
@@ -192,7 +203,8 @@ class PhoneSocketTest : public testing::Test {
     return {
         [this](std::span<const ByteView>) { std::this_thread::sleep_for(batch_delay_); },
         [this](MonotonicTime, const PhonePath&, ByteView bytes) { sizes_.push_back(bytes.size()); },
-        [this](MonotonicTime, InputQueue, bool has_backlog) { has_backlog_ = has_backlog; }};
+        [this](MonotonicTime, InputQueue, bool has_backlog) { has_backlog_ = has_backlog; },
+        [] { return false; }};
   }
 
   const SocketAddress loopback_{IpAddress::from_ipv4({127, 0, 0, 1})};
@@ -217,6 +229,17 @@ TEST_F(PhoneSocketTest, MessageOvertakesWaitingControlDatagrams) {
     const auto first = sizes_.begin() + first_index;
     EXPECT_LE(std::find(first, sizes_.end(), kMessageSize) - first, 64) << size;
   }
+}
+
+TEST_F(PhoneSocketTest, KeepalivesOvertakeNewRoutes) {
+  const std::size_t new_route_size =
+      std::ranges::find(kControlDatagramSizes, kNewRoutes, [](auto entry) {
+        return entry.second;
+      })->first;
+  send_datagrams(200, new_route_size);
+  send_datagrams(400, kMinKeepaliveSize);
+  ASSERT_TRUE(receive_all_datagrams());
+  EXPECT_LE(std::ranges::count(std::span(sizes_).first(400), new_route_size), 64);
 }
 
 TEST_F(PhoneSocketTest, SlowWorkerDiscardsOldKeepalivesButNoMessage) {
