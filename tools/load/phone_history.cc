@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <source_location>
-
 #include "base/quote.h"
 #include "checker/datagram_decryption.h"
 
@@ -50,7 +48,7 @@ std::pair<std::string_view, bool> get_main_flag(const Frame& frame) {
 // Returns "Ack" for sigedge::AckFrame.
 template <typename T>
 std::string_view get_frame_name() {
-  std::string_view name = std::source_location::current().function_name();
+  std::string_view name = __PRETTY_FUNCTION__;
   name = name.substr(0, name.rfind("Frame"));
   return name.substr(name.rfind(':') + 1);
 }
