@@ -20,6 +20,9 @@ constexpr Duration kMinOverloadDuration = 250ms;
 constexpr Duration kLongQueueDelay = 500ms;
 // A sudden fall would stall the worker and its proxies with the refusals of a whole backlog.
 constexpr int kTimeoutFallRate = 2;
+// A call causes most of its work seconds after its admission, so an overload with calls has gaps.
+constexpr Duration kRecoveryTime = 10s;
+constexpr Duration kTimeoutAfterOverload = 2 * kLongQueueDelay;
 
 }  // namespace
 
@@ -53,8 +56,10 @@ void OverloadMonitor::finish_batch(MonotonicTime now) {
   const Duration input_delay = now - reading_since_.value_or(now);
   if (backlog_ && now - input_delay - backlog_->last_seen_at > kMaxDelayGap) {
     backlog_.reset();
-    state_ = {};
+    state_.is_overloaded = false;
+    state_.queue_timeout = std::max(state_.queue_timeout, kTimeoutAfterOverload);
   }
+  if (now - long_delay_seen_at_ > kRecoveryTime) state_.queue_timeout = timing::kMaxQueueTimeout;
   // One long batch has other causes than load, such as a table's growth.
   state_.is_input_delayed =
       std::min(input_delay, std::exchange(previous_input_delay_, input_delay)) > kTargetInputDelay;
@@ -71,16 +76,17 @@ void OverloadMonitor::finish_batch(MonotonicTime now) {
 void OverloadMonitor::extend_backlog(MonotonicTime now) {
   Backlog& backlog = backlog_ ? *backlog_ : backlog_.emplace(Backlog{now, now});
   const Duration elapsed = now - std::exchange(backlog.last_seen_at, now);
-  // A short timeout prevents long delays, so it stays until the backlog ends.
-  if (queue_delay_ > kLongQueueDelay || state_.queue_timeout < 2 * kLongQueueDelay) {
-    backlog.long_delay_seen_at = now;
-  }
-  if (now - backlog.long_delay_seen_at < kMaxDelayGap) backlog.long_delay_duration += elapsed;
-
-  const Duration excess = kLongQueueDelay + backlog.long_delay_duration - timing::kMaxQueueTimeout;
-  state_.queue_timeout = std::clamp(timing::kMaxQueueTimeout - kTimeoutFallRate * excess,
-                                    timing::kMinQueueTimeout, timing::kMaxQueueTimeout);
   state_.is_overloaded = now - backlog.started_at >= kMinOverloadDuration;
+
+  Duration& timeout = state_.queue_timeout;
+  // A short timeout prevents long delays, so it stands for them until the backlog ends.
+  if (queue_delay_ > kLongQueueDelay || timeout < kTimeoutAfterOverload) long_delay_seen_at_ = now;
+  if (now - long_delay_seen_at_ >= kMaxDelayGap) return;
+  backlog.long_delay_duration += elapsed;
+  const bool may_be_burst = timeout == timing::kMaxQueueTimeout &&
+                            kLongQueueDelay + backlog.long_delay_duration <= timeout;
+  if (!may_be_burst)
+    timeout = std::max(timeout - kTimeoutFallRate * elapsed, timing::kMinQueueTimeout);
 }
 
 }  // namespace sigedge::gateway

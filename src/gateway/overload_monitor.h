@@ -59,7 +59,6 @@ class OverloadMonitor {
   struct Backlog {
     MonotonicTime started_at;
     MonotonicTime last_seen_at;
-    MonotonicTime long_delay_seen_at;
     Duration long_delay_duration{};
   };
 
@@ -76,6 +75,7 @@ class OverloadMonitor {
 
   Duration previous_input_delay_{};
   std::optional<Backlog> backlog_;
+  MonotonicTime long_delay_seen_at_;
   OverloadState state_;
 };
 

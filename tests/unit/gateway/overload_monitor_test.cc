@@ -74,14 +74,21 @@ TEST_F(GatewayOverloadMonitorTest, ShortDelaysNeverLowerTimeout) {
   EXPECT_EQ(report_queue_delay(60s, 400ms), 4750ms);
 }
 
-TEST_F(GatewayOverloadMonitorTest, TimeoutFallsAfterLongestBurstAndRecoversWithEndOfBacklog) {
+TEST_F(GatewayOverloadMonitorTest, TimeoutFallsAfterLongestBurstAndRecovers) {
   for (int count = 0; count < 2; ++count) {
     report_queue_delay(500ms, 400ms);
     EXPECT_EQ(report_queue_delay(4200ms, 4s), 4750ms);
     EXPECT_EQ(report_queue_delay(2500ms, 4s), 50ms);
     EXPECT_EQ(report_queue_delay(30s, 4s), 50ms);
-    EXPECT_EQ(report_queue_delay(250ms, 10ms), 4750ms);
+    EXPECT_EQ(report_queue_delay(250ms, 10ms), 1s);
+    EXPECT_EQ(report_queue_delay(10s, 400ms), 4750ms);
   }
+}
+
+TEST_F(GatewayOverloadMonitorTest, BacklogSoonAfterOverloadIsNoBurst) {
+  report_queue_delay(10s, 4s);
+  report_queue_delay(3s, 10ms);
+  EXPECT_EQ(report_queue_delay(600ms, 4s), 50ms);
 }
 
 TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {
