@@ -29,6 +29,7 @@ const Route* find_route(const RouteAnnouncements& announcements, std::size_t pro
 struct ChangeCounts {
   int list_count = 0;
   int epoch_count = 0;
+  std::bitset<64> discovered_proxies;
   int challenge_count = 0;  // A proxy challenges a phone on each new route, and in each new epoch.
 };
 
@@ -45,7 +46,10 @@ ChangeCounts count_changes(const RouteAnnouncements& previous, const RouteAnnoun
     const bool has_new_epoch =
         known != nullptr ? route.epoch_hash != old_route.epoch_hash : !route.is_listed;
     if (route.is_open && route.is_minority != old_route.is_minority) ++counts.list_count;
-    if (has_new_epoch) ++counts.epoch_count;
+    if (has_new_epoch && known != nullptr) ++counts.epoch_count;
+    if (has_new_epoch && known == nullptr) {
+      counts.discovered_proxies.set(route.proxy_index % counts.discovered_proxies.size());
+    }
     if (route.is_open && (has_new_epoch || !old_route.is_open)) ++counts.challenge_count;
   }
   return counts;
@@ -90,7 +94,12 @@ void ControlRateChecker::record_announcements(std::uint32_t phone_index, Monoton
       kMaxDatagramsPerNodeChange * node_change_count_ - phone.announced_token_count);
   phone.announced_token_count += announced_count;
   const int flow_count = now < phone.renewed_at + kPreviousFlowLifetime ? 2 : 1;
-  const int token_count = announced_count + kDatagramsPerChallenge * changes.challenge_count;
+  // A proxy that a silent phone finds for the first time has a new epoch, although no node changed.
+  const auto discovery_count =
+      static_cast<int>((changes.discovered_proxies & ~phone.discovered_proxies).count());
+  phone.discovered_proxies |= changes.discovered_proxies;
+  const int token_count = announced_count + kDatagramsPerEpoch * discovery_count +
+                          kDatagramsPerChallenge * changes.challenge_count;
   if (token_count > 0) add_change(phone_index, now, flow_count * token_count);
 }
 

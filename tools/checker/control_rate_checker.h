@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "base/prefetch.h"
 #include "checker/route_ledger.h"
 
@@ -61,6 +63,7 @@ class ControlRateChecker {
     MonotonicTime refilled_at;
     MonotonicTime changed_at;
     MonotonicTime renewed_at;
+    std::bitset<64> discovered_proxies;  // By proxy index, modulo its size.
     float token_count = kBurstSize;
     std::uint16_t announced_token_count = 0;  // In the whole run.
     bool has_lost_mapping = false;

@@ -86,6 +86,18 @@ TEST_F(ControlRateCheckerTest, CreditsOnlyRealChangesOfThePhone) {
   EXPECT_EQ(count_allowed_datagrams(0s), 1);
 }
 
+TEST_F(ControlRateCheckerTest, CreditsEpochOfDiscoveredProxyOnce) {
+  count_allowed_datagrams(0s);
+  for (const int expected_count : {3, 0}) {
+    RouteAnnouncements announcements;
+    announcements.add_route({0, 0, /*is_listed=*/true});
+    checker.record_announcements(0, kOrigin, announcements);
+    announcements.add_route({1, 1, /*is_listed=*/false});
+    checker.record_announcements(0, kOrigin, announcements);
+    EXPECT_EQ(count_allowed_datagrams(0s), expected_count);
+  }
+}
+
 TEST_F(ControlRateCheckerTest, UnusedCreditExpires) {
   checker.record_handshake(0, kOrigin);
   EXPECT_EQ(count_allowed_datagrams(10s), 26);
