@@ -88,9 +88,7 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   Flow* flow = get_newest_flow();
   if (flow == nullptr) return;
   if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
-  // One configured address and one route have then been tried.
-  if (retry_after || handshake_failure_count_ % 2 == 0)
-    flow->get_paths().record_failed_connection(random_);
+  flow->get_paths().record_failed_connection(random_);
 }
 
 void Client::handle_admission(MonotonicTime now) {

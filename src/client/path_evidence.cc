@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kTimeoutsBeforeFailure = 3;
 constexpr int kAttemptsAfterAdmission = 4;
+constexpr int kMaxAttemptsBetweenConnections = 32;
 constexpr Duration kMaxSurplusLifetime = 10s;
 constexpr Duration kAckGracePeriod = 2s;
 
@@ -191,12 +192,15 @@ void PathModel::record_admission() {
   search_at_ = {};
 }
 
-// The next connection follows a timeout, so that it is not made once the network is back.
+// The next connection follows a timeout, so that it is not made once the network is back. The
+// longer an outage lasts, the fewer are pending at its end.
 void PathModel::record_failed_connection(RandomSource& random) {
   if (!is_admitted_ && get_silence_deadline() == kNoDeadline) return;
   is_admitted_ = false;
+  failed_connection_count_ =
+      std::min(failed_connection_count_ + 1, kMaxAttemptsBetweenConnections - 1);
   max_unanswered_count_ =
-      unanswered_count_ + 1 + random.generate_u64() % kAttemptsBeforeAdmissionCheck;
+      unanswered_count_ + 1 + random.generate_u64() % (failed_connection_count_ + 1);
 }
 
 void PathModel::record_doubt() {
@@ -247,7 +251,7 @@ void PathModel::record_reply(MonotonicTime now, Route& route) {
       other.path.probe_count = 1;
       other.path.retry_at = now;
     }
-    unanswered_count_ = search_count_ = 0;
+    unanswered_count_ = search_count_ = failed_connection_count_ = 0;
     max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
     is_admitted_ = false;
     search_at_ = {};

@@ -149,6 +149,7 @@ class PathModel {
   // These describe the time since the latest reply on any path.
   bool is_admitted_ = false;
   bool is_search_prepaid_ = false;
+  std::uint8_t failed_connection_count_ = 0;
   std::uint16_t search_count_ = 0;
   std::uint32_t unanswered_count_ = 0;
   std::uint32_t max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;

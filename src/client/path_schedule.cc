@@ -90,6 +90,7 @@ void PathModel::start_round(MonotonicTime now) {
     Path& path = routes_[index].path;
     if (absl::c_linear_search(ranking.in_use, index)) {
       path.is_round_due = true;
+      if (!path.is_failing() && !path.is_probing) path.probe_count = 0;
     } else if (std::ranges::any_of(ranking.active,
                                    [&](std::uint8_t other) { return index <= other; })) {
       path.request_keepalive(Priority::kOptional);
@@ -148,7 +149,8 @@ Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
   }
   if (path.validation != Path::Validation::kComplete) return Priority::kRepair;
   // One retry keeps the NAT mapping. The next round shows whether the path has failed.
-  return path.unanswered_count == 0 || path.probe_count >= 2 ? Priority::kNone : Priority::kRoutine;
+  if (path.unanswered_count == 0 || path.probe_count >= 2) return Priority::kNone;
+  return was_silent_in_round_ ? Priority::kSuspicion : Priority::kRoutine;
 }
 
 // A proxy alerts the phones whose other route is lost, until they report a different one.

@@ -35,7 +35,7 @@ void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership)
 void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                                 std::span<const ProxyId> proxy_ids) {
   const MonotonicTime reliable_at = is_link_unreliable_ ? now + kTrunkProbationTime : now;
-  const Reporter new_reporter{now + timing::kJoinPropagationTime, reliable_at, reliable_at};
+  const Reporter new_reporter{now + timing::kJoinPropagationTime, reliable_at};
   Reporter& reporter = reporters_.try_emplace(trunk_id, new_reporter).first->second;
   for (const ProxyId proxy_id : proxy_ids) {
     if (is_live) {
@@ -49,15 +49,26 @@ void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_liv
   }
 }
 
-void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id) {
+void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id, GatewayId gateway_id) {
   const auto entry = reporters_.find(trunk_id);
   if (entry == reporters_.end()) return;
   Reporter& reporter = entry->second;
-  if (std::exchange(reporter.heartbeat_deadline, now + timing::kMaxHeartbeatGap) >= now) return;
-  // One late heartbeat may only show a pause of either process.
-  if (std::exchange(reporter.late_until, now + kTrunkProbationTime) > now) {
-    reporter.reliable_at = now + kTrunkProbationTime;
+  reporter.gateway_id = gateway_id;
+  const MonotonicTime deadline =
+      std::exchange(reporter.heartbeat_deadline, now + timing::kMaxHeartbeatGap);
+  if (deadline >= now) return;
+  // A pause of either process makes each trunk late once, and all of them together.
+  const auto [lateness, is_first] = late_gateways_.try_emplace(gateway_id);
+  if (!is_first && lateness->second.arrived_at < deadline) {
+    lateness->second.reliable_at = now + kTrunkProbationTime;
   }
+  lateness->second.arrived_at = now;
+}
+
+bool PeerMonitor::is_reliable(MonotonicTime now, const Reporter& reporter) const {
+  const auto lateness = late_gateways_.find(reporter.gateway_id);
+  return reporter.reliable_at <= now &&
+         (lateness == late_gateways_.end() || lateness->second.reliable_at <= now);
 }
 
 void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed) {
@@ -70,10 +81,13 @@ void PeerMonitor::remove_trunks_if(const std::function<bool(TrunkId)>& is_closed
 }
 
 PeerMonitor::Changes PeerMonitor::update_peers(MonotonicTime now, bool has_flows) {
+  std::erase_if(late_gateways_, [&](const auto& entry) {
+    return entry.second.arrived_at + kTrunkProbationTime <= now;
+  });
   bool has_complete_report = false;
   is_link_unreliable_ |= !reporters_.empty();
   for (auto& [trunk_id, reporter] : reporters_) {
-    if (reporter.reliable_at > now || reporter.heartbeat_deadline < now) continue;
+    if (!is_reliable(now, reporter) || reporter.heartbeat_deadline < now) continue;
     is_link_unreliable_ = false;
     has_complete_report |= reporter.complete_at <= now;
   }
@@ -123,7 +137,7 @@ bool PeerMonitor::update_liveness(MonotonicTime now, Peer& peer, bool has_comple
     has_failed = has_complete_report && !is_reported_live && !peer.is_lost;
   } else if (now >= peer.suspicion->confirm_at) {
     const auto reporter = reporters_.find(peer.suspicion->trunk_id);
-    has_failed = reporter != reporters_.end() && reporter->second.reliable_at <= now;
+    has_failed = reporter != reporters_.end() && is_reliable(now, reporter->second);
     peer.suspicion.reset();
   }
   // Gateways of the first trunk version would never report its return.

@@ -36,7 +36,7 @@ class PeerMonitor {
   void set_membership(std::shared_ptr<const RoutePlanner> membership);
   void handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                      std::span<const ProxyId> proxy_ids);
-  void handle_heartbeat(MonotonicTime now, TrunkId trunk_id);
+  void handle_heartbeat(MonotonicTime now, TrunkId trunk_id, GatewayId gateway_id);
   void remove_trunks_if(const std::function<bool(TrunkId)>& is_closed);
 
   // Without `has_flows`, no phone is assumed to have an older route list.
@@ -60,12 +60,16 @@ class PeerMonitor {
  private:
   struct Reporter {
     MonotonicTime complete_at;  // By then, every running proxy has connected to its gateway.
-    // A trunk that misses heartbeats shows congestion, which also closes the trunks of proxies that
-    // are running. Moving their phones would prolong it (journal/0302-saturated-links.md).
     MonotonicTime reliable_at;
-    MonotonicTime late_until;  // Until then, a late heartbeat is not the first.
+    GatewayId gateway_id{};
     MonotonicTime heartbeat_deadline = kNoDeadline;
     absl::flat_hash_set<ProxyId> live_proxies;
+  };
+  // Late heartbeats show congestion, which also closes the trunks of proxies that are running.
+  // Moving their phones would prolong it (journal/0302-saturated-links.md).
+  struct Lateness {
+    MonotonicTime arrived_at;  // Of the latest late heartbeat on any trunk to the gateway.
+    MonotonicTime reliable_at;
   };
   struct Suspicion {
     MonotonicTime confirm_at;
@@ -84,6 +88,7 @@ class PeerMonitor {
     MonotonicTime in_use_until;
   };
 
+  [[nodiscard]] bool is_reliable(MonotonicTime now, const Reporter& reporter) const;
   // Returns whether `peer` has failed since the previous call.
   bool update_liveness(MonotonicTime now, Peer& peer, bool has_complete_report);
   void update_listing(MonotonicTime now, bool has_flows);
@@ -94,8 +99,9 @@ class PeerMonitor {
   const Duration settling_time_;
   std::shared_ptr<const RoutePlanner> membership_;
   std::map<TrunkId, Reporter> reporters_;
-  bool is_link_unreliable_ =
-      false;  // Trunks have been late or have timed out, and none is reliable.
+  std::map<GatewayId, Lateness> late_gateways_;
+  // Trunks have been late or have timed out, and none is reliable.
+  bool is_link_unreliable_ = false;
   std::map<ProxyId, Peer> peers_;
 
   std::set<ProxyId> unlisted_;                         // The lost or flapping members.

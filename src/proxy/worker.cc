@@ -108,7 +108,8 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
       Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
                  [&](const GatewayStatus& status) {
                    trunks_.update_status(now, trunk_id, status);
-                   peers_.handle_heartbeat(now, trunk_id);
+                   peers_.handle_heartbeat(now, trunk_id,
+                                           make_gateway_id(status.worker.process_id));
                  },
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
                  [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },

@@ -190,7 +190,7 @@ TEST_F(ClientTest, RepairsAfterAnAlertThatFollowsAnOutage) {
   EXPECT_LE(run_until_reachable_through(1, 2), 2s);
 }
 
-TEST_F(ClientTest, RetriesAnotherRouteWhenTheThirdEndsASilence) {
+TEST_F(ClientTest, RetriesBothRoutesWhenTheThirdEndsASilence) {
   connect_phone();
   run_for(5min);
   has_ipv4 = false;
@@ -199,7 +199,7 @@ TEST_F(ClientTest, RetriesAnotherRouteWhenTheThirdEndsASilence) {
   run_for(kRtt);
   has_ipv4 = true;
   run_for(2s);
-  EXPECT_EQ(get_status().answering_route_count, 2);
+  EXPECT_EQ(get_status().answering_route_count, 3);
 }
 
 TEST_F(ClientTest, RetriesALostKeepaliveAfterAnOutageHasLoweredItsBudget) {

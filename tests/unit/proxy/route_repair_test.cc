@@ -32,7 +32,7 @@ Duration measure_loss_delay(int late_heartbeat_count) {
   const auto run_heartbeat = [&](Duration gap) {
     now += gap;
     monitor.update_peers(now, /*has_flows=*/true);
-    monitor.handle_heartbeat(now, kTestTrunkId);
+    monitor.handle_heartbeat(now, kTestTrunkId, GatewayId{1});
   };
   monitor.handle_report(now, kTestTrunkId, true, std::array{get_proxy_id(1), get_proxy_id(2)});
   run_heartbeat(5s);
@@ -48,6 +48,22 @@ TEST(PeerMonitorTest, DefersALossOnlyWhileItsOwnTrunkIsRepeatedlyLate) {
   EXPECT_EQ(measure_loss_delay(0), 500ms);
   EXPECT_EQ(measure_loss_delay(1), 500ms);
   EXPECT_EQ(measure_loss_delay(2), 8s);
+}
+
+TEST(PeerMonitorTest, OnePunctualTrunkDoesNotHideThatTheOthersAreLateInTurn) {
+  PeerMonitor monitor(get_proxy_id(0), 60s);
+  monitor.set_membership(make_membership(3));
+  MonotonicTime now(1h);
+  for (const TrunkId trunk_id : {1, 2, 3}) monitor.handle_report(now, trunk_id, true, {});
+  for (const TrunkId late_trunk_id : {0, 1, 0, 2, 0}) {
+    EXPECT_FALSE(monitor.is_link_unreliable());
+    now += 500ms;
+    for (const TrunkId trunk_id : {1, 2, 3}) {
+      if (trunk_id != late_trunk_id) monitor.handle_heartbeat(now, trunk_id, GatewayId{1});
+    }
+    monitor.update_peers(now, /*has_flows=*/true);
+  }
+  EXPECT_TRUE(monitor.is_link_unreliable());
 }
 
 // The worker belongs to the phone's first proxy of nine.
