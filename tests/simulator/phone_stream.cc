@@ -65,7 +65,9 @@ void PhoneStream::accept_connection() {
 // No machine restarts sooner after a power loss, so a shorter silence is a partition.
 void PhoneStream::send_fin(Duration elapsed) {
   if (try_transmit(Direction::kDownlink)) return close_stream(one_way_delay_);
-  if (elapsed > timing::kTrunkSilenceTimeout) return;
+  const Duration now = world_.scheduler.get_time();
+  const bool is_phone_offline = world_.access_network.get_link(phone_).has_outage(now, now);
+  if (elapsed > timing::kTrunkSilenceTimeout && !is_phone_offline) return;
   const Duration timeout = kMinSegmentTimeout + elapsed;
   world_.scheduler.schedule_task(timeout, [=, this] { send_fin(elapsed + timeout); });
 }
