@@ -114,6 +114,10 @@ def pool(tmp_path_factory, module_ports):
         yield started_pool
 
 
+def get_free_size(core):
+    return int(re.search(r"free: (\d+)", core.run_rpc("core.shmmem"))[1])
+
+
 def test_first_bindings_of_two_nodes_stay_with_their_users(pool):
     users = ["+15550000000", "+15550010003"]  # Kamailio's hash of their addresses is equal.
     for index, user in enumerate(users):
@@ -229,9 +233,6 @@ def test_refusal_is_not_final_while_another_gateway_has_a_copy(pool):
 
 @pytest.mark.parametrize("kind", ["forked body", "Via parameters", "CSeq method"])
 def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
-    def get_free_size():
-        return int(re.search(r"free: (\d+)", pool.cores[0].run_rpc("core.shmmem"))[1])
-
     pool.restart_core(0)
     pool.cores[0].wait_until_ready()
     gateway = pool.enter_context(SipSocket(ports.allocate_address(), pool.gateway.default_peer))
@@ -239,7 +240,7 @@ def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
     uri = f"sip:{user}@{DOMAIN}"
     for number in range(10):
         pool.register_contact(0, user, f"host{number}", device=number)
-    initial_size = get_free_size()
+    initial_size = get_free_size(pool.cores[0])
     for _ in range(400):
         time.sleep(0.01 if kind == "forked body" else 0)
         headers = [f"P-Asserted-Identity: <{uri}>"]
@@ -256,10 +257,10 @@ def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
         gateway.receive_message(probe)
     # The limit is half of what is free, as measured up to 250 ms earlier.
     min_free_fraction = 0.95 if kind == "CSeq method" else 0.45
-    assert get_free_size() > min_free_fraction * initial_size
+    assert get_free_size(pool.cores[0]) > min_free_fraction * initial_size
 
 
-# It runs last, because its bindings delay every later restart by 2 s.
+# These run last, because their bindings delay every later restart by 2 s.
 def test_nodes_agree_after_a_restart_during_registrations(pool):
     def count_bindings(core):
         return int(core.run_rpc("stats.get_statistics", "location_contacts").rpartition("=")[2])
@@ -283,3 +284,14 @@ def test_nodes_agree_after_a_restart_during_registrations(pool):
         f"every node has {expected_count} bindings",
         timeout_s=10,
     )
+
+
+@pytest.mark.slow
+def test_binding_takes_no_more_than_its_documented_memory(pool):
+    binding_count = 10_000
+    initial_sizes = list(map(get_free_size, pool.cores))
+    for number in range(binding_count):
+        pool.register_contact(number % 3, f"sized{number}", "host")
+    pool.wait_for_hosts(f"sized{binding_count - 1}", ["host"])
+    for core, initial_size in zip(pool.cores, initial_sizes):
+        assert (initial_size - get_free_size(core)) / binding_count <= 2300

@@ -1,4 +1,4 @@
-"""OpenSIPS and Asterisk as the core. Debian 12 has neither, so each must be on the PATH."""
+"""Cores without the shipped configuration. One that is not on the PATH is skipped."""
 
 import contextlib
 import shutil
@@ -15,7 +15,11 @@ from harness.waiting import wait_until
 
 pytestmark = pytest.mark.slow
 
-ARGUMENTS = {"opensips": ["-F", "-f", "opensips.cfg"], "asterisk": ["-fn", "-C", "asterisk.conf"]}
+ARGUMENTS = {
+    "asterisk": ["-fn", "-C", "asterisk.conf"],
+    "kamailio": ["-DD", "-E", "-n1", "-Y.", "-f", "kamailio.cfg"],
+    "opensips": ["-F", "-f", "opensips.cfg"],
+}
 
 
 def wait_for_core(cluster):
@@ -76,7 +80,7 @@ def subscribers(core, ports):
         yield alice, bob
 
 
-@pytest.mark.parametrize("core", ARGUMENTS, indirect=True)
+@pytest.mark.parametrize("core", ["asterisk", "opensips"], indirect=True)
 def test_calls_are_answered_and_cancelled_before_and_after_the_gateways_restart(core, subscribers):
     caller, callee = subscribers
     caller.start_call(callee)
@@ -92,7 +96,7 @@ def test_calls_are_answered_and_cancelled_before_and_after_the_gateways_restart(
     assert "No matching endpoint found" not in core.read_log()
 
 
-@pytest.mark.parametrize("core", ARGUMENTS, indirect=True)
+@pytest.mark.parametrize("core", ["asterisk", "opensips"], indirect=True)
 def test_call_is_cancelled_through_a_gateway_that_did_not_carry_it(core, subscribers):
     caller, callee = subscribers
     caller.start_call(callee)
@@ -100,7 +104,7 @@ def test_call_is_cancelled_through_a_gateway_that_did_not_carry_it(core, subscri
     caller.end_call(callee)
 
 
-@pytest.mark.parametrize("core", ["opensips"], indirect=True)
+@pytest.mark.parametrize("core", ["kamailio", "opensips"], indirect=True)
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_core_ends_the_dialog_of_a_dead_phone(scripted_phones, signal_number):
     caller, callee = scripted_phones
@@ -108,11 +112,11 @@ def test_core_ends_the_dialog_of_a_dead_phone(scripted_phones, signal_number):
     callee.agent.send_signal(signal_number)
 
     def answer_request():
-        request = caller.receive_message(answer)
+        request = caller.receive_message(answer, timeout_s=60)
         caller.send_response(request, 200)
         return request.start_line.startswith("BYE ")
 
-    wait_until(answer_request, "the caller gets a BYE", timeout_s=20)
+    wait_until(answer_request, "the caller gets a BYE", timeout_s=60)
 
 
 @pytest.mark.parametrize("core", ["opensips"], indirect=True)
