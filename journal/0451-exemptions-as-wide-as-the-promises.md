@@ -32,6 +32,7 @@ Each made the checker stricter than the promise, and the phones' histories showe
   `restart-without-etcd` had 3,258 violations.
 - For 5 s after a renewal, a phone has two flows, and both see a change.
 - A partition changes the list and a minority flag, which is 8. The old bound of 7 had held only through the handshake's unused credit.
+- A saturated proxy can lose its trunks, which really changes its epoch and the route lists. Without a credit for that, one `network-surge` had 363 violations.
 - The exact adapted interval cannot be derived from the NAT's idle time, because the phone measures from its last received datagram.
 
 ## What the narrower checks found
@@ -44,8 +45,10 @@ Each made the checker stricter than the promise, and the phones' histories showe
 The old checks would also have reported two other phones. One had lost a round in a radio gap, and did not probe its two routes for 27 s. The
 other's alerts were all filtered by its NAT, which had dropped only the standby's mapping.
 
-Two results were the checker's fault:
+Three results were the checker's fault:
 
+- One message in a surge was "neither delivered nor reported". The gateways counted exactly one `no_trunk` 10 s after it. The core had then tried the other gateway, and
+  the checker judged 2 s later. It now waits for that gateway's report.
 - We first let a lost datagram add nothing. No protocol can meet that, and the docs of 0.2.0 exempt such a repair altogether.
 - **One exclusion became wider.** The excuse of an expired mapping ended when the phone sent to any proxy. But a datagram through the primary's open mapping
   keeps the phone's address, so it neither renews the standby's nor reveals anything. Now only a datagram that needs a new mapping ends the excuse.

@@ -188,8 +188,9 @@ RunTime FaultTimeline::find_overload_cause_end(RunTime time) const {
 std::size_t FaultTimeline::count_node_changes(RunTime time) const {
   std::size_t count = 0;
   for (const Fault& fault : faults_) {
-    const bool is_unlisted = fault.is_zone_partition && fault.node.role == Role::kProxy;
-    if ((!fault.stops_service() && !is_unlisted) ||
+    const bool may_lose_trunks = (fault.is_zone_partition || fault.kind == FaultKind::kOverload) &&
+                                 fault.node.role == Role::kProxy;
+    if ((!fault.stops_service() && !may_lose_trunks) ||
         (fault.node.role != Role::kProxy && fault.node.role != Role::kGateway))
       continue;
     count += (fault.interval.start >= 0s && fault.interval.start <= time ? 1 : 0) +

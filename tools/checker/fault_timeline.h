@@ -117,8 +117,8 @@ class FaultTimeline {
   [[nodiscard]] RunTime compute_connect_deadline(RunTime time) const;
   // Returns the first end of an overload's cause after `time`, or kNever.
   [[nodiscard]] RunTime find_overload_cause_end(RunTime time) const;
-  // Counts the failures, returns, drains and additions of nodes, and the partitions of proxies, up
-  // to `time`. Each can change a phone's epoch or routes.
+  // Counts the failures, returns, drains and additions of nodes, and the partitions and overloads
+  // of proxies, up to `time`. Each can change a phone's epoch or routes.
   [[nodiscard]] std::size_t count_node_changes(RunTime time) const;
 
   // Returns whether fewer than 2 stores worked throughout `interval`.

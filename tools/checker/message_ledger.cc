@@ -329,8 +329,9 @@ void MessageLedger::judge_message(const Entry& entry, const FaultTimeline& timel
       !timeline.has_failure({Role::kGateway, entry.latest_gateway_index},
                             {message.scheduled_at, message.scheduled_at + kRetention}) &&
       !is_in_outage) {
-    // On a gateway's congested link, the request and its response can take any time.
-    if (cluster_exemption == Exemption::kOverload) {
+    // On a gateway's congested link, the request and its response can take any time. After a
+    // 503, the second gateway has its own send timeout.
+    if (cluster_exemption == Exemption::kOverload || entry.has_failed_over) {
       unreported_.emplace(first_index_, entry);
     } else {
       record_.add_phone_violation(kUnreportedLossRule, make_incident(message));

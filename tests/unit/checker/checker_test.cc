@@ -59,6 +59,14 @@ TEST(FaultTimelineTest, PartialCutAndOverloadRecoveryExcuseNoDownlinkDuplicate) 
   }
 }
 
+TEST(FaultTimelineTest, OnlyOverloadOfProxyCanChangeRoutes) {
+  const FaultTimeline timeline(
+      make_topology(), {{{Role::kProxy, 0}, FaultKind::kOverload, {5s, 10s}, /*lost_peers=*/0},
+                        {{Role::kGateway, 0}, FaultKind::kOverload, {5s, 10s}, /*lost_peers=*/0}});
+  EXPECT_EQ(timeline.count_node_changes(4s), 0);
+  EXPECT_EQ(timeline.count_node_changes(10s), 2);
+}
+
 TEST(FaultTimelineTest, OutageNeedsAllGatewaysDownAtOnce) {
   const FaultTimeline timeline(make_topology(), {make_fault(Role::kGateway, 0, {10s, 11s}),
                                                  make_fault(Role::kGateway, 1, {12s}),
@@ -221,6 +229,18 @@ TEST_F(MessageLedgerTest, OverloadedGatewayMayReportFailureLateButMustReportIt) 
   ledger.retire_messages(3s, timeline);
   ledger.record_rejection(index, 20s, /*is_not_sent=*/false);
   EXPECT_THAT(finish_run(), ElementsAre(testing::EndsWith("of phone 1 at 2.000 s")));
+}
+
+TEST_F(MessageLedgerTest, SecondGatewayMayReportFailureLateButMustReportIt) {
+  for (const std::uint32_t index : {0, 1}) {
+    ledger.record_gateway(send_message(1s, index, Direction::kDownlink), 0);
+    ledger.record_exclusion(index);
+    ASSERT_TRUE(ledger.record_failover(index));
+    ledger.record_gateway(index, 1);
+  }
+  ledger.retire_messages(3s, {make_topology(), {}});
+  ledger.record_rejection(0, 21s, /*is_not_sent=*/false);
+  EXPECT_THAT(finish_run(), ElementsAre(testing::EndsWith("of phone 1 at 1.000 s")));
 }
 
 TEST_F(MessageLedgerTest, OnlyLossOfItsOwnConnectionExcusesMissingLateReport) {
