@@ -287,6 +287,12 @@ void Client::start_handshake(MonotonicTime now) {
                                                        : HandshakeReason::kAdmissionCheck;
     }
   }
+  // The SYNs that TCP retransmits would all arrive together when an outage ends. Every fourth check
+  // allows for a round-trip time that has grown.
+  if (request.reason == HandshakeReason::kAdmissionCheck && handshake_failure_count_ % 4 != 3) {
+    const RttEstimator rtt = get_newest_flow()->get_routes(now).rtt;
+    if (rtt.has_estimate()) request.verdict_timeout = 2 * rtt.get_timeout(0) + 500ms;
+  }
   // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
   if (request.reason == HandshakeReason::kSilence) output_.replace_udp_sockets();
   handshake_ip_version_ = get_ip_version(request.proxy_address);

@@ -47,10 +47,14 @@ enum class HandshakeReason : std::uint8_t {
   kAdmissionCheck,
 };
 
+// A verdict takes two round trips and no public-key work.
+inline constexpr Duration kVerdictTimeout = 3s;
+
 struct HandshakeRequest {
   SocketAddress proxy_address;
   Preamble preamble;
   HandshakeReason reason{};
+  Duration verdict_timeout = kVerdictTimeout;
 };
 
 // TCP's retransmission backoff would outlast an outage by as long again. A new connection recovers

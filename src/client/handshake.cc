@@ -7,9 +7,6 @@
 namespace sigedge::client {
 namespace {
 
-// A verdict takes two round trips and no public-key work.
-constexpr Duration kVerdictTimeout = 3s;
-
 HandshakeFailure describe_denial(FlowDenial denial) {
   switch (denial) {
     case FlowDenial::kInvalidIdentity:
@@ -86,7 +83,7 @@ Bytes Handshake::take_output() {
 }
 
 Duration Handshake::get_timeout() const {
-  return has_verdict() ? timing::kHandshakeTimeout : kVerdictTimeout;
+  return has_verdict() ? timing::kHandshakeTimeout : options_.verdict_timeout;
 }
 
 HandshakeFailure Handshake::make_timeout_failure() const {

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "client/client_types.h"
 #include "net/tls_session.h"
 #include "protocol/handshake_messages.h"
 
@@ -28,6 +29,7 @@ struct HandshakeOptions {
   bool waits_for_verdict = false;
   // For HandshakeReason::kAdmissionCheck: sends no ClientHello, and fails at the verdict.
   bool stops_at_verdict = false;
+  Duration verdict_timeout = kVerdictTimeout;
   TlsEngineFactory create_tls_engine = create_tls_session;
 };
 

@@ -213,6 +213,7 @@ void Session::send_datagram(const SocketAddress& destination, Transport transpor
 
 void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
+  options.verdict_timeout = request.verdict_timeout;
   options.stops_at_verdict = request.reason == HandshakeReason::kAdmissionCheck;
   handshake_.emplace(RunningHandshake{++last_stream_id_, request, now_,
                                       Handshake(std::move(options), request.preamble)});

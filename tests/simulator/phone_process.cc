@@ -3,8 +3,6 @@
 namespace sigedge::simulator {
 namespace {
 
-// As client::Handshake's timeout for the verdict, which detects a dead proxy.
-constexpr Duration kHandshakeTimeout = 3s;
 // The TCP and TLS handshakes take two round trips, and the flow request follows.
 constexpr int kOneWayTripsPerRequest = 5;
 
@@ -99,7 +97,7 @@ void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
 
   const Duration delay = world_.access_network.get_link(host_).one_way_delay;
   const std::uint64_t number = handshake_number_;
-  host_.post_task(kHandshakeTimeout, [this, number] { finish_handshake(number, {}); });
+  host_.post_task(request.verdict_timeout, [this, number] { finish_handshake(number, {}); });
   if (request.reason == client::HandshakeReason::kAdmissionCheck) {
     return host_.post_task(4 * delay,
                            [this, number, &proxy] { finish_admission_check(number, proxy); });

@@ -312,7 +312,8 @@ void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
        .options = {.instance = get_instance(current_index_),
                    .waits_for_verdict =
                        state_.scenario.generator.is_batching() && has_latest_handshake_failed_,
-                   .stops_at_verdict = is_admission_check},
+                   .stops_at_verdict = is_admission_check,
+                   .verdict_timeout = request.verdict_timeout},
        .preamble = request.preamble,
        .on_result = handle_result});
 }
