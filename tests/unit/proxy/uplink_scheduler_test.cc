@@ -84,6 +84,21 @@ TEST_F(UplinkSchedulerTest, NewRequestsLeaveRoomForAdmittedCalls) {
   EXPECT_THAT(sent_numbers_, ElementsAre(2));
 }
 
+TEST_F(UplinkSchedulerTest, RefusesHeavyIdentityBeforeOthers) {
+  fill_minimum_window(1);
+  for (std::uint64_t number = 1; number <= 5000; ++number) {
+    scheduler_.submit_fragment(now_, writer_, {},
+                               RelayedFrame{.identity = "0", .frame = to_byte_view("frame")},
+                               {.message_id = {1, number}, .count = 1}, kNewCall);
+  }
+  for (int number = 6000; number < 7000; ++number) submit_fragment(number, kNewCall);
+  while (sent_numbers_.size() < 1500) answer_probes(true);
+  scheduler_.handle_tick(now_ += 1s, writer_);
+  EXPECT_EQ(refused_numbers_.size(), 4500);
+  // One identity in 4,096 shares the heavy one's limiter.
+  EXPECT_LT(std::ranges::count_if(refused_numbers_, [](auto number) { return number > 5000; }), 10);
+}
+
 TEST_F(UplinkSchedulerTest, WindowGrowsAdditivelyAndShrinksMultiplicatively) {
   fill_minimum_window(1);
   for (int number = 0; number < 20'000; ++number) submit_fragment(number, kNewRequest);
