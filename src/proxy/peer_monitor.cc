@@ -28,6 +28,7 @@ void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership)
   for (const auto& [proxy_id, member] : membership_->get_members()) {
     Peer& peer = peers_[proxy_id];
     peer.zone = member.zone;
+    peer.epoch = member.epoch;
     peer.is_member = true;
   }
 }
@@ -99,6 +100,7 @@ PeerMonitor::Changes PeerMonitor::update_peers(MonotonicTime now, bool has_flows
     bool needs_alert = lacks_standby && peer.is_lost && peer.live_report_count != 0;
     if (update_liveness(now, peer, has_complete_report)) {
       ++peer.recent_loss_count;
+      peer.lost_epoch = peer.epoch;
       peer.loss_count_expires_at = now + settling_time_;
       needs_alert |= now < peer.in_use_until;
       if (peer.recent_loss_count > kFlappingLossCount && !unlisted_.contains(proxy_id)) {
@@ -190,8 +192,12 @@ void PeerMonitor::update_listing(MonotonicTime now, bool has_flows) {
 bool PeerMonitor::update_joining_proxies(MonotonicTime now) {
   const std::vector<Placement::Node> previous = std::exchange(joining_, {});
   for (const auto& [proxy_id, peer] : peers_) {
-    if (proxy_id != own_id_ && now < peer.settled_at && peer.settled_at != kNoDeadline &&
-        peer.live_report_count != 0 && peer.recent_loss_count <= kFlappingLossCount) {
+    if (proxy_id == own_id_ || peer.settled_at <= now || peer.settled_at == kNoDeadline) continue;
+    // With its old epoch, it was cut off. It alerts no phone while its trunks are on probation.
+    const bool is_on_probation = peer.lost_epoch == peer.epoch &&
+                                 now < peer.settled_at - settling_time_ + kTrunkProbationTime;
+    if (!is_on_probation && peer.live_report_count != 0 &&
+        peer.recent_loss_count <= kFlappingLossCount) {
       joining_.push_back({proxy_id, peer.zone});
     }
   }

@@ -77,6 +77,8 @@ class PeerMonitor {
   };
   struct Peer {
     std::string zone;
+    Epoch epoch;
+    std::optional<Epoch> lost_epoch;  // At its latest loss.
     bool is_member = false;
     std::size_t live_report_count = 0;
     std::optional<Suspicion> suspicion;

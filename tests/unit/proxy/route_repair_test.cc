@@ -343,6 +343,7 @@ TEST_F(RouteRepairTest, InvitesPhoneToReturnedProxyUntilItReportsIt) {
   report_other_proxy(routes_[2]);
   EXPECT_EQ(count_notices(10s), 0);
   report_proxies(true, {routes_[1]});
+  EXPECT_EQ(count_notices(8s), 0);  // It has its old epoch.
   ASSERT_EQ(count_notices(1500ms), 2);
   EXPECT_EQ(list_proxy_ids(replies_[0].get_frame<RoutesFrame>().value().routes), routes_);
   EXPECT_FALSE(replies_[0].get_frame<RouteAlertFrame>());
