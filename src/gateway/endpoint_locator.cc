@@ -213,6 +213,14 @@ SearchResult EndpointLocator::interpret_absence(MonotonicTime now, const Endpoin
   return losses.may_lack_routes ? SearchResult::kUndecided : SearchResult::kNoFlow;
 }
 
+bool EndpointLocator::lacks_trunk(MonotonicTime now, const EndpointId& endpoint) {
+  const SearchState& search = get_search_state(get_state(now, endpoint));
+  const bool has_asked_all =
+      trunks_.get_proxy_count() == 0 || (search.is_exhaustive && search.awaited_absence_count == 0);
+  return has_asked_all && rank_proxies(now, endpoint).proxies.empty() &&
+         interpret_absence(now, endpoint) == SearchResult::kNoTrunk;
+}
+
 void EndpointLocator::remove_unused_states(MonotonicTime now) {
   sweep_segment_index_ = (sweep_segment_index_ + 1) % segments_.size();
   absl::erase_if(segments_[sweep_segment_index_],

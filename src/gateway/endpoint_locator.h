@@ -74,6 +74,9 @@ class EndpointLocator {
                                            const PresenceReport& report);
   // Returns what follows if no proxy with a trunk has the endpoint.
   [[nodiscard]] SearchResult interpret_absence(MonotonicTime now, const EndpointId& endpoint);
+  // Returns whether the result is kNoTrunk without a further search: no proxy has a trunk, or all
+  // have answered the latest search. Requires a preceding start_search().
+  [[nodiscard]] bool lacks_trunk(MonotonicTime now, const EndpointId& endpoint);
 
   // Visits a part of the table on each call.
   void remove_unused_states(MonotonicTime now);

@@ -119,16 +119,15 @@ void Relay::handle_timeout(MonotonicTime now) {
     locator_.remove_unused_states(now);
     diversions_.remove_expired(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
-    for (const EndpointId& endpoint : std::exchange(endpoints_without_trunks_, {})) {
-      if (!has_trunk() && locator_.interpret_absence(now, endpoint) == SearchResult::kNoTrunk) {
-        sender_.fail_unsent_messages(endpoint);
-      }
-    }
   }
   sender_.handle_timeout(now);
+  for (const EndpointId& endpoint : std::exchange(endpoints_without_trunks_, {})) {
+    if (locator_.lacks_trunk(now, endpoint)) sender_.fail_unsent_messages(endpoint);
+  }
 }
 
 MonotonicTime Relay::get_next_deadline() const {
+  if (!endpoints_without_trunks_.empty()) return now_;
   return std::min(next_maintenance_at_, sender_.get_next_deadline());
 }
 
@@ -233,8 +232,8 @@ SendOutcome Relay::get_unsent_outcome(const EndpointId& peer) {
 }
 
 void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
-  if (has_trunk()) return locator_.start_search(now, peer);
-  endpoints_without_trunks_.insert(peer);
+  locator_.start_search(now, peer);
+  if (locator_.lacks_trunk(now, peer)) endpoints_without_trunks_.insert(peer);
 }
 
 void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,

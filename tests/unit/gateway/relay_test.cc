@@ -348,6 +348,17 @@ TEST_F(RelayTest, ReportsMissingTrunkOnlyForUnsentMessage) {
   EXPECT_EQ(without_fast_failure.delay, kSendTimeout);
 }
 
+TEST_F(RelayTest, ReportsMissingTrunkAtOnceForSuccessiveCalls) {
+  start_proxies(3);
+  const Phone& phone = add_phone("alice");
+  for (const ProxyId proxy_id : phone.holders) kill_proxy(proxy_id);
+  advance_time(2s);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kNoTrunk, 20ms));
+    advance_time(30ms);
+  }
+}
+
 TEST_F(RelayTest, WaitsOneSecondForClosedTrunks) {
   start_proxies(2);
   const Phone& phone = add_phone("alice");
