@@ -59,3 +59,10 @@ With it, three runs had no duplicate at the end of the cut, but one had two faul
 
 A second copy is therefore no evidence that the other side has failed. A minority's gateway that lacks a core node now leaves every request to the other side for 3 s, and after that
 a retransmission until it is 2 s old. This replaces the special cases for CANCEL and dialogs, and covers the seventh INVITE above. Old phones mark no retransmissions, so it delays all their requests while two zones are dead, which we prefer to a second execution.
+
+## Nor was the second
+
+One of about 20 runs of `partitions/zone-inbound.toml` executed a new phone's INVITE twice, 0.6 s after the cut ended. We have only the nodes' logs of it: the isolated proxy had
+regained one of its two trunks. It had therefore cleared its minority flag, and without that a phone lets it divert a retransmission. It could divert to its own zone's gateway,
+because a trunk that was still waiting for its first status had been put on probation too. A unit test of such a retransmission failed in all ten orders. The flag now lasts
+until the proxy has all trunks, for at most 3 s, and only trunks with a status get the probation.

@@ -27,7 +27,7 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   Trunk* trunk = find_trunk(trunk_id);
   if (trunk == nullptr) return;
   trunk->last_heard_at = now;
-  if (!selector_.has_status(trunk_id) && is_returning_gateway(now, status)) {
+  if (!selector_.has_status(trunk_id) && is_returning_gateway(status)) {
     selector_.start_probation(trunk_id, now + kGatewayProbationTime);
   }
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
@@ -125,7 +125,7 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
 
   // A copy without a name must wait for another if other proxies may select a different gateway.
   const bool is_choice_disputed =
-      choice->is_substitute || now < rejoined_at_ || is_minority(count_live_trunks());
+      choice->is_substitute || rejoin_deadline_ || is_minority(count_live_trunks());
   const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
                                                  : choice->is_recent && is_choice_disputed;
   Trunk& trunk = *find_trunk(choice->trunk_id);
@@ -156,7 +156,9 @@ void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
 GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
   GatewayOfferFrame offer;
   if (is_serving_) offer = selector_.make_offer(endpoint, compute_new_deadline());
-  offer.is_minority = is_minority(count_live_trunks());
+  // Without this flag, a phone lets the proxy divert a retransmission whose gateway it still lacks.
+  offer.is_minority = is_minority(count_live_trunks()) ||
+                      (rejoin_deadline_ && count_live_trunks() < expected_count_);
   return offer;
 }
 
@@ -187,11 +189,11 @@ bool GatewayTrunks::is_minority(std::size_t trunk_count) const {
 
 // A gateway that joins announces one deadline from which all proxies use it. After this worker's
 // own start or isolation, the other proxies are already using the gateway.
-bool GatewayTrunks::is_returning_gateway(MonotonicTime now, const GatewayStatus& status) const {
+bool GatewayTrunks::is_returning_gateway(const GatewayStatus& status) const {
   const bool is_joining =
       compute_new_deadline() < status.min_deadline && status.min_deadline <= status.max_deadline;
-  return !is_joining && is_serving_ && count_live_trunks() < expected_count_ &&
-         now >= rejoined_at_ && !is_link_unreliable_;
+  return !is_joining && is_serving_ && count_live_trunks() < expected_count_ && !rejoin_deadline_ &&
+         !is_link_unreliable_;
 }
 
 // A silent trunk counts as missing, because the other side may close its trunks before this one.
@@ -199,11 +201,15 @@ void GatewayTrunks::detect_partition(MonotonicTime now) {
   const std::size_t responsive_count = std::ranges::count_if(trunks_, [&](const Trunk& trunk) {
     return now - trunk.last_heard_at <= timing::kMaxHeartbeatGap;
   });
+  if (rejoin_deadline_ <= now) rejoin_deadline_.reset();
   if (!is_minority(responsive_count)) return;
-  rejoined_at_ = now + timing::kJoinPropagationTime;
+  rejoin_deadline_ = now + timing::kJoinPropagationTime;
   if (!is_minority(count_live_trunks())) return;
-  for (const Trunk& trunk : trunks_)
-    selector_.start_probation(trunk.id, now + kGatewayProbationTime);
+  for (const Trunk& trunk : trunks_) {
+    if (selector_.has_status(trunk.id)) {
+      selector_.start_probation(trunk.id, now + kGatewayProbationTime);
+    }
+  }
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

@@ -80,7 +80,7 @@ class GatewayTrunks {
   // Returns whether phones may reach another side of a partition, which can serve them better.
   [[nodiscard]] bool is_minority(std::size_t trunk_count) const;
   // Returns whether a new trunk's gateway may have been serving the other side of a partition.
-  [[nodiscard]] bool is_returning_gateway(MonotonicTime now, const GatewayStatus& status) const;
+  [[nodiscard]] bool is_returning_gateway(const GatewayStatus& status) const;
   void detect_partition(MonotonicTime now);
   void update_serving(MonotonicTime now);
   void set_own_status(const ProxyStatus& own_status);
@@ -96,8 +96,8 @@ class GatewayTrunks {
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
-  // Until then, this worker may lack a gateway that the other side of a partition selects.
-  MonotonicTime rejoined_at_;
+  // Set while this worker may lack a gateway that the other side of a partition selects.
+  std::optional<MonotonicTime> rejoin_deadline_;
   bool is_serving_ = false;
   bool is_link_unreliable_ = false;
   bool needs_detour_report_ = false;

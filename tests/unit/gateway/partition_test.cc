@@ -19,10 +19,13 @@
 namespace sigedge::gateway {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
 using testing::Each;
 using testing::ElementsAre;
 using testing::Key;
 using testing::Le;
+using testing::Not;
 
 // Each zone has one proxy and one gateway with two workers. The parameter seeds the phase of each
 // trunk's heartbeats, and the order in which trunks reopen.
@@ -132,8 +135,8 @@ class PartitionTest : public testing::TestWithParam<int> {
     for (const MonotonicTime end = now_ + duration; now_ < end;) {
       now_ += kStep;
       for (GatewayNode& gateway : gateways_) gateway.relay.handle_timeout(now_);
-      for (ProxyNode& proxy : proxies_) proxy.trunks.handle_tick(now_, make_status(proxy));
       for (Link& link : links_) open_trunk(link);
+      for (ProxyNode& proxy : proxies_) proxy.trunks.handle_tick(now_, make_status(proxy));
       deliver_packets();
       run_step();
     }
@@ -179,6 +182,25 @@ class PartitionTest : public testing::TestWithParam<int> {
       start_message();
       const GatewayNameFrame name{get_route_trunks(0).make_offer(endpoint_).gateway_ids[0], 2};
       for (const std::size_t index : {0, 1}) send_copy(index, has_name ? &name : nullptr);
+      zones.insert(delivering_zones_.begin(), delivering_zones_.end());
+    });
+    return zones;
+  }
+
+  // Returns the zones that deliver a retransmission through the isolated zone's proxy. It names a
+  // gateway of another zone, and has the quorum that docs/protocol.md gives it.
+  std::set<std::size_t> collect_retransmission_zones(Duration duration) {
+    std::set<std::size_t> zones;
+    advance_time(duration, [&] {
+      start_message();
+      for (std::size_t index = 0; index < kZoneCount; ++index) {
+        const proxy::GatewayTrunks& trunks = get_route_trunks(index);
+        if (&trunks != &proxies_[kIsolatedZone].trunks) continue;
+        const std::uint8_t quorum = trunks.make_offer(endpoint_).is_minority ? 0 : 1;
+        const GatewayNameFrame name{make_gateway_id(kZoneCount), quorum,
+                                    /*is_retransmission=*/true};
+        send_copy(index, &name);
+      }
       zones.insert(delivering_zones_.begin(), delivering_zones_.end());
     });
     return zones;
@@ -271,6 +293,13 @@ TEST_P(PartitionTest, AvoidsReturningZoneUntilGatewaysAgreeOnCoreNodes) {
     advance_time(4s);
     EXPECT_EQ(collect_delivering_zones(3s, has_name), (std::set<std::size_t>{0, 1, 2}));
   }
+}
+
+TEST_P(PartitionTest, DivertsNoRetransmissionToReturningZone) {
+  cut_off_zone();
+  advance_time(5s);
+  restore_links();
+  EXPECT_THAT(collect_retransmission_zones(9s), AllOf(Contains(2), Not(Contains(kIsolatedZone))));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartitionTest, testing::Range(0, 10));
