@@ -1,0 +1,58 @@
+# A gateway worker's capacity, and its admission under load
+
+**Problem.** The gateway's scenarios assumed 100,000 messages/s for a core, and 6,000 for 10% of one, without a measurement. They
+overloaded the worker before their fault.
+
+## Calibration
+
+The load rises every 5 s, half in each direction, with two proxies and 800 bytes a message. The capacity is the last step before a
+message is lost, or a second's p99 exceeds 500 ms. We took the median. The three runs of each row used successive builds of
+[0410](0410-one-admission-queue.md), and only the last full one was `congestion/gateway-capacity.toml` itself.
+
+| Gateway | Runs | Capacity | The admission of 0312 |
+|---|---|---|---|
+| One worker on a 32-vCPU AMD EPYC VM | 85,000; 70,000; 80,000 | **80,000** | Not run |
+| 10% of a core on a shared machine | 3,750; 4,000; 4,250 | **4,000** | 4,750 at a quieter time; 4,250 beside the second run |
+| The same, calls/s | None failed at 140. Offered 170 and 200, about 145 and 140 completed | **145** | |
+
+**A virtual CPU has no constant capacity.** At one offered load, successive seconds delivered from 43,000 to 83,000 messages. In two ramps, the
+generator's CPU time for the same work differed by a third. Pinning the worker, with its likely SMT siblings idle, did not help.
+
+## Results
+
+Three runs each. No phone handshook.
+
+| Scenario | Full size | `small` |
+|---|---|---|
+| Surge: lost from 15 s after it | **7,122**; 0; 0 of 1.7 million | 0; 0; 0 |
+| Outage: the same | **1,546**; 0; **42,654**, the last with a p99 of 655 ms | 0; 0; 0 |
+| Twice the capacity: delivered/s | 80,600; 77,800; 96,500 | 5,490; 4,860; 4,930 |
+| Its refusals' p99 in the worst second, with the round trip | 123 ms | 360 ms |
+| 400 calls/s: completed/s | Not run | 172; 194; 158 |
+| Its phones left ringing, and failures of admitted calls | | 0 |
+
+**Three full runs miss the goal.** The first two had recovered, to a p99 under 15 ms, 6 and 9 s after the cause. Then the worker, at a full core, fell below
+the offered 68,000/s for one to six seconds, presumably with its host. Within 10 s of an overload, a delay of 0.5 s lowers the timeout at once, so that
+became refusals. The third lost messages from 33 s after the outage; we did not examine its time series. A threshold of 1 s might turn those
+losses into delays, at the cost of slower refusals of calls. It was not tried.
+
+Goodput above the capacity also reflects the host. To cancel that, one run alternated between 80,000 and 140,000 messages/s every 3 s, twelve times,
+on the shared machine. It delivered 65,800 and 60,900: **92% of the peak.**
+
+## Other builds in the small scenarios
+
+Single runs, unless stated.
+
+| | 0312 | 701cdaf |
+|---|---|---|
+| Surge | Passed | 19,826 lost, p99 of 20 s; the generator also lagged |
+| Outage | 2,004 lost | Not run |
+| Twice the capacity | Passed, with 5,930/s | No prompt refusal; p99 of 12 s from 15 s after its end |
+| Calls | Passed, with 137/s. 1,082 calls went to voicemail, against 92 to 211 now | Not run |
+
+So much of 0312's failure at this size was its calibration, and these runs do not show that it loses CANCELs; 0312 found closed connections in half
+of its runs. Its goodput is no lower than 0410's: side by side at 9,500/s, it delivered 4,150 against 3,920. With a surge from
+4,040/s, which is the whole capacity, both failed three runs: 0312 lost 322 to 3,716 messages, and 0410 lost 1,872 to 6,387.
+
+`small/gateway-burst.toml` lost nothing in three runs of either admission on two exclusive CPUs. On shared ones, one run of three
+needed over 4.75 s, and refused 26 of its 14,700 messages.
