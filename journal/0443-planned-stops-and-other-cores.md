@@ -18,6 +18,9 @@ So the phones must leave first. SIGHUP now applies `core.address`, and a removed
 
 With both, and without the two exemptions, 0 of 3,400 and 0 of 3,426 calls failed. In each run, a library of 0.2.0 got one request twice, as it may.
 
+The restart test then failed in one of nine runs. Its call had reached the node before the callee's binding, and so had visited a second node, whose
+2xx the first one dropped. A peer's 2xx now passes if its next Via is a listed host, and the test always has such a call.
+
 ## Real OpenSIPS, Asterisk and Kamailio 6
 
 All were built from source: OpenSIPS 3.6.11, Kamailio 6.0.9, and Asterisk 22.11.0 with pjproject 2.17 and Asterisk's `config_site.h`.

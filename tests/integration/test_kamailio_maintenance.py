@@ -30,8 +30,14 @@ def test_dialogs_leave_a_node_that_is_about_to_stop(network, start_phone):
 
 
 def test_invites_in_progress_are_answered_after_a_restart(network, start_phone):
-    phones, carrier = [start_phone() for _ in range(4)], network.carrier
-    calls = [(*parties, *start_call(*parties)) for parties in (phones[:2], (carrier, phones[2]))]
+    phones, carrier = [start_phone() for _ in range(5)], network.carrier
+    # The carrier's node lacks this binding, so the call also visits the other.
+    aor = phones[4].uri.removeprefix("sip:")
+    for core in network.cores:
+        wait_until(lambda: "Path:" in core.run_rpc("ul.lookup", "location", aor), "replication")
+    network.cores[0].run_rpc("ul.rm", "location", aor)
+    party_pairs = [phones[:2], (carrier, phones[2]), (carrier, phones[4])]
+    calls = [(*parties, *start_call(*parties)) for parties in party_pairs]
     invite = phones[3].send_request("INVITE", f"sip:+15550100@{DOMAIN}")
     calls.append((phones[3], carrier, invite, carrier.receive_request(invite)))
     for index, core in enumerate(network.cores):

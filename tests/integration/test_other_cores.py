@@ -104,19 +104,19 @@ def test_call_is_cancelled_through_a_gateway_that_did_not_carry_it(core, subscri
     caller.end_call(callee)
 
 
-@pytest.mark.parametrize("core", ["kamailio", "opensips"], indirect=True)
+@pytest.mark.parametrize("core, timeout_s", [("kamailio", 60), ("opensips", 20)], indirect=["core"])
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
-def test_core_ends_the_dialog_of_a_dead_phone(scripted_phones, signal_number):
+def test_core_ends_the_dialog_of_a_dead_phone(scripted_phones, signal_number, timeout_s):
     caller, callee = scripted_phones
     answer = answer_call(caller, callee, *start_call(caller, callee))
     callee.agent.send_signal(signal_number)
 
     def answer_request():
-        request = caller.receive_message(answer, timeout_s=60)
+        request = caller.receive_message(answer, timeout_s)
         caller.send_response(request, 200)
         return request.start_line.startswith("BYE ")
 
-    wait_until(answer_request, "the caller gets a BYE", timeout_s=60)
+    wait_until(answer_request, "the caller gets a BYE", timeout_s)
 
 
 @pytest.mark.parametrize("core", ["opensips"], indirect=True)
