@@ -20,6 +20,8 @@ struct Carrier {
 
 // What a phone knows about one proxy, as reached over the flow's carrier.
 struct Path {
+  static constexpr int kTimeoutsBeforeFailure = 3;
+
   enum class Validation : std::uint8_t {
     kComplete,
     kPending,     // The proxy may not know the phone's address.

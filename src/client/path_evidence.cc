@@ -8,18 +8,20 @@
 namespace sigedge::client {
 namespace {
 
-constexpr int kTimeoutsBeforeFailure = 3;
 constexpr int kAttemptsAfterAdmission = 4;
 constexpr int kMaxAttemptsBetweenConnections = 32;
 constexpr Duration kMaxSurplusLifetime = 10s;
 constexpr Duration kAckGracePeriod = 2s;
 
 // Other frames can be unprompted, so they do not show that this phone's datagrams arrive.
-bool is_reply(const Frame& frame) {
-  return std::holds_alternative<AckFrame>(frame) || std::holds_alternative<RefusalFrame>(frame) ||
-         std::holds_alternative<KeepaliveReplyFrame>(frame) ||
-         std::holds_alternative<PathChallengeFrame>(frame) ||
-         std::holds_alternative<UnavailableFrame>(frame);
+bool is_reply(const FrameList& frames) {
+  return std::ranges::any_of(frames, [&](const Frame& frame) {
+    return std::holds_alternative<AckFrame>(frame) || std::holds_alternative<RefusalFrame>(frame) ||
+           std::holds_alternative<KeepaliveReplyFrame>(frame) ||
+           std::holds_alternative<PathChallengeFrame>(frame) ||
+           std::holds_alternative<UnavailableFrame>(frame) ||
+           (std::holds_alternative<GatewayOfferFrame>(frame) && frames.size() == 1);
+  });
 }
 
 }  // namespace
@@ -61,10 +63,13 @@ void PathModel::record_datagram(MonotonicTime now, Route& route, Carrier carrier
     change_carrier({Transport::kUdp, carrier_.ip_version});
   }
 
-  if (std::ranges::any_of(frames, is_reply)) {
-    if (carrier != carrier_) record_other_carrier(route, carrier, challenge);
-    // An answer to a challenge on another carrier would move the proxy's downlink there.
-    if (carrier != carrier_) return;
+  if (is_reply(frames)) {
+    if (carrier != carrier_) {
+      record_other_carrier(route, carrier, challenge);
+      // An answer to a challenge on another carrier would move the proxy's downlink there. Any
+      // other reply may predate such an answer, so it validates nothing.
+      if (carrier != carrier_ || challenge == nullptr) return;
+    }
     // Each datagram in flight gets the same challenge.
     if (challenge != nullptr && path.is_probing && path.challenge_token == challenge->token) return;
     if (challenge != nullptr) {
@@ -326,7 +331,7 @@ void PathModel::record_timeouts(MonotonicTime now) {
       is_udp_too_small_ = false;
     }
     if (!path.has_failed) idle_since_ = kNoDeadline;
-    path.unanswered_count = std::min(path.unanswered_count + 1, kTimeoutsBeforeFailure);
+    path.unanswered_count = std::min(path.unanswered_count + 1, Path::kTimeoutsBeforeFailure);
     path.reply_deadline = kNoDeadline;
     path.is_probing = false;
     // This also slows a path that replaces a failed one while the phone's link is down.
@@ -340,7 +345,7 @@ void PathModel::record_timeouts(MonotonicTime now) {
       // Loss on every path suggests congestion, to which a new route would add.
       const bool is_excused =
           was_silent_in_round_ && path.validation == Path::Validation::kComplete;
-      if (path.unanswered_count < kTimeoutsBeforeFailure || is_excused) continue;
+      if (path.unanswered_count < Path::kTimeoutsBeforeFailure || is_excused) continue;
       routes_[index].path.has_failed = true;
       routes_[index].configured_address_number = 0;
     }

@@ -82,6 +82,7 @@ std::optional<GatewayId> select_gateway(const RouteTable& routes, const RouteInd
 // Two copies could reach two gateways if only one of their proxies honoured the gateway name.
 bool can_carry_one_of_two_copies(const Route& route) {
   return (route.path.offer || route.path.lacks_extension) &&
+         route.path.unanswered_count < Path::kTimeoutsBeforeFailure &&
          get_standing(route) < Standing::kUnavailable;
 }
 

@@ -142,7 +142,7 @@ void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
 Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
   if (path.has_failed) return Priority::kSuspicion;
   // In a gateway outage every proxy is unavailable, and messages notice its end by themselves.
-  if (path.is_unavailable) {
+  if (path.is_unavailable && path.is_responsive()) {
     if (!is_best) return Priority::kNone;
     if (!has_connected_) return Priority::kRepair;
     return path_count_ == 1 && path.unavailable_count < 2 ? Priority::kRoutine : Priority::kNone;

@@ -73,6 +73,8 @@ void BudgetChecker::check_uplink(const Datagram& datagram) {
 }
 
 void BudgetChecker::check_unprompted(const Host& proxy, const Datagram& datagram) {
+  // It answers a fragment that has waited in a queue.
+  if (find_frame<RefusalFrame>(datagram.frames) != nullptr) return;
   world_.count_event("unprompted datagram");
   const std::size_t change_count = count_node_changes() - initial_change_count_;
   const std::size_t count = ++routes_[{&proxy, datagram.header.flow_id}].unprompted_count;

@@ -132,7 +132,8 @@ class EvidenceRecorder:
             if challenge:
                 self._record_other_carrier(route, challenge.token)
             return
-        if any(isinstance(frame, REPLY_FRAMES) for frame in frames):
+        is_lone_offer = len(frames) == 1 and isinstance(frames[0], GatewayOffer)
+        if is_lone_offer or any(isinstance(frame, REPLY_FRAMES) for frame in frames):
             self._record_availability(now, route, frames)
         if challenge:
             self._record_challenge(now, route, challenge)
