@@ -22,8 +22,8 @@ That run's last phone took 34.6 s, so it showed the mechanism but no late phone.
 | Restart of all | Five keepalives were dropped, and a resync came 15 s later | A worker opened 23,000 routes a second, of 34,000 that arrived |
 
 That run lost no message, but it dropped up to 19,600 path checks a second. `congestion/small/successive-faults.toml`, on a machine too busy for its CPU limit, showed
-how a message is then lost: a called phone's PATH_RESPONSE is dropped, and its budget, spent on the silence, pays for no further prompt. We infer, but did not see,
-that 0332's one loss was the same. Loads now yield to path checks, and a prompt's answer has the phone's highest priority.
+how a message is then lost: a called phone's PATH_RESPONSE is dropped, and its budget, spent on the silence, pays for no further prompt.
+Entry 0421 has a second cause, and the runs. Loads now yield to path checks, and a prompt's answer has the phone's highest priority.
 
 ## The target
 
