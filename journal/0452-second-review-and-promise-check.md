@@ -28,6 +28,7 @@ of 0451, so nobody else has reviewed those.
 | P8 credits a discovered proxy's first epoch, once for each phone | The protocol states that constant |
 | The network audit parses datagrams out of TCP segments | P8 counts datagrams, not retransmitted segments |
 | A simulated proxy's FIN outlasts a radio gap | A real kernel retransmits it |
+| After 60c61b4: the simulator does not count REFUSAL as unprompted | It answers a fragment of the phone |
 | The tests of the gateway's overload levels, and of the proxy's alert rate and loads | They asserted replaced mechanisms, and the new ones have tests |
 | An anonymous INVITE is matched as the first with a new Call-ID | The gateway replaces that header |
 | The theft tests, the rolling upgrade, and phones left ringing | Stricter: real Kamailio, and no exemptions |
