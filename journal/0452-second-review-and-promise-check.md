@@ -47,8 +47,8 @@ One run each.
 | Call audit | **Fails** in a valid run, whose largest lag was 11 ms: one callee was left ringing |
 
 That call was placed during the outage of 20 s. Its phone sent CANCEL at the first provisional response, 0.3 ms before the carrier read the INVITE. The
-CANCEL got 200 after 2 ms, but never reached the carrier, and the INVITE got no final response. The times point to a race in Kamailio; we did not find its
-path. The audit had passed at 5be7ad3.
+CANCEL got 200 after 2 ms, but never reached the carrier, and the INVITE got no final response. Since 01a2380, Kamailio sends its 100 before
+`t_newtran()`, so a prompt CANCEL can find no transaction. That fits the times, but we did not reproduce it. The audit had passed at 5be7ad3, which has that change too.
 
 `short-nat-timeout` passed here, but failed once at 5be7ad3, and that cause remains. After a NAT rebinding, an idle phone's only retry was answered by a
 challenge that the network lost. Nothing repeats either, so eight messages for it were lost before its next round.
