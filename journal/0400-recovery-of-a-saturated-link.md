@@ -50,3 +50,25 @@ The phones' histories showed three causes, all in the retry rule.
 | A route that had used its retry a minute earlier became active, and waited for the next round | Every change of the route list calls for validation of the routes with a timeout |
 
 Three of 100,000 seeds had exceeded P8 by one datagram, because a discovery earned the credit for an epoch that the phone had used before.
+
+## The margin was smaller than we thought
+
+With a core for each run, the chosen row gave 10 and 13: starved nodes batch more, which had flattered it. These variants are in
+`alternatives/0400-dropping-the-backlog.patch`.
+
+| Change | Last loss |
+|---|---|
+| **No route fails in the round of a silence (F); loss notices from the second timeout (L)** | 9, 11 |
+| That, and no record loads on a congested link (n) | 8, 8 |
+| That, and the proxy drops expired and repeated fragments (e) | 9, 13 |
+| That, and no retransmission after 4.5 s, in the gateway (o) or at both ends (O) | 12, 13; 9, 11 |
+| **That, and the first retransmission also needs a credit (Q)** | 9, 9, 9 |
+
+F took the simulator's congestion profile from 3 failures in 2,000 seeds to none: a new route costs about eight packets. We rejected n because a proxy
+that has just returned would delay a real takeover. The product has Q, with two initial credits, so that one call's messages never wait.
+
+One `network-surge` run then took 31 s to recover. One of a proxy's eight trunks had stayed punctual, so it believed that a running proxy was lost.
+Lateness now counts per gateway.
+
+**What F broke.** In `faults/gateway-and-two-proxies.toml`, messages kept cycling through the two dead routes, and took 8 s in three of six runs. A route
+with three timeouts now carries no second copy, failed or not, and the survivor's gateway offer counts as a reply. Twelve runs then took at most 4.6 s.

@@ -74,13 +74,14 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
 }
 
 bool GatewayWorker::try_detour(const UplinkMessage& message, const sip::UplinkDecision& decision) {
-  if (message.detour) return false;
   const PeerMessageId id{message.key.peer, message.key.id};
-  if (pool_.has_unreachable_node() && detours_.find_value(id) == nullptr) {
+  if (!message.detour && pool_.has_unreachable_node() && detours_.find_value(id) == nullptr) {
     if (const auto detour = select_detour(message, decision)) detours_.set_value(id, {*detour});
   }
   const MessageDetour* entry = detours_.find_value(id);
   if (entry == nullptr) return false;
+  // A third gateway's detour can lead back to the worker that has already sent a copy (I8).
+  if (message.detour) return entry->has_stalled_copy;
   // A trunk can delay the second copy beyond the phone's timeout (P5).
   if (!entry->has_stalled_copy || !message.is_first_transmission) {
     relay_.send_on_detour(message, entry->detour);
