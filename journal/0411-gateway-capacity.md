@@ -33,8 +33,35 @@ Three runs each. No phone handshook.
 
 **Three full runs miss the goal.** The first two had recovered, to a p99 under 15 ms, 6 and 9 s after the cause. Then the worker, at a full core, fell below
 the offered 68,000/s for one to six seconds, presumably with its host. Within 10 s of an overload, a delay of 0.5 s lowers the timeout at once, so that
-became refusals. The third lost messages from 33 s after the outage; we did not examine its time series. A threshold of 1 s might turn those
-losses into delays, at the cost of slower refusals of calls. It was not tried.
+became refusals. The third lost messages from 33 s after the outage; we did not examine its time series. The next section tests a threshold of 1 s.
+
+## A threshold of 1 s
+
+On 10 exclusive CPUs of the shared machine, one run of `gateway-capacity.toml` measured 85,000 messages/s. Copies of both scenarios then
+offered 72,250/s, alternating between `kLongQueueDelay` of 0.5 s and 1 s. Losses count from 15 s after the cause.
+"Throughput" is the gateway's count of forwarded messages while it used all of its CPU time.
+
+| Scenario | Threshold | Lost | Failure | Throughput at the failure |
+|---|---|---|---|---|
+| Surge | 0.5 s | 0 | None | |
+| | 0.5 s | 0 | P8 for one phone, at 13.8 s | Below the load: 2,700/s |
+| | 1 s | 0 | Invalid: generator lag of 139 ms at p99 | Below: the lag peaked at the surge's end |
+| | 1 s | 0 | Invalid: lag of 383 ms. P8 for 1,229 phones | The same |
+| Outage | 0.5 s | **54,007** | Losses from 73, 77, 83 and 92 s | Below: 62,800; 62,900; 60,000; 66,900/s |
+| | 1 s | 0 | None; no second of the window was below 68,800/s | |
+| `small` outage at 3,400/s, four concurrent runs on shared CPUs | 0.5 s | **2,157; 2,449** | Losses after 85 s; p99 of 1,049 and 1,311 ms | Below: 3,140/s in both |
+| | 1 s | 0; 0 | p99 of 1,180 and 786 ms | Below: 3,130 and 3,250/s |
+| The same, beside the other four `small` scenarios, which passed | 1 s | **924** | Losses from 65 s; p99 of 721 ms | Below: 3,200/s from 59 to 65 s |
+
+Every late loss followed a fall of the throughput below the offered load. These runs do not show whether the host caused the fall.
+With 0.5 s, a deficit of 7 to 17% for one or two seconds restarts refusals, and each restart extends the 10 s in which the next can occur.
+
+**The threshold stays at 0.5 s.** In the concurrent runs, 1 s avoided or postponed the losses, but the small outage failed with both values, and
+the full runs are too few to separate the threshold from the host. The constant also determines the timeout after an overload (2 s instead of 1 s) and
+how long delays above it count as a burst (3.75 s instead of 4.25 s), so two tests of `OverloadMonitor` fail with it.
+
+In all four surge runs, the throughput also fell below 4,000/s for one or two seconds, 5 s after the surge began. Its backlog reaches the
+timeout then, so the refusals are the likely cause; we did not profile it, or trace the P8 violations.
 
 Goodput above the capacity also reflects the host. To cancel that, one run alternated between 80,000 and 140,000 messages/s every 3 s, twelve times,
 on the shared machine. It delivered 65,800 and 60,900: **92% of the peak.**
