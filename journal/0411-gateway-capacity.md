@@ -48,15 +48,17 @@ offered 72,250/s, alternating between `kLongQueueDelay` of 0.5 s and 1 s. Losses
 | | 1 s | 0 | Invalid: generator lag of 139 ms at p99 | Below: the lag peaked at the surge's end |
 | | 1 s | 0 | Invalid: lag of 383 ms. P8 for 1,229 phones | The same |
 | Outage | 0.5 s | **54,007** | Losses from 73, 77, 83 and 92 s | Below: 62,800; 62,900; 60,000; 66,900/s |
+| | 0.5 s | **35,843** | Losses from 69, 79 and 87 s | Below: 65,400; 62,800; 59,000/s |
 | | 1 s | 0 | None; no second of the window was below 68,800/s | |
+| | 1 s | **42,773** | Losses from 83 s; p99 of 918 ms | Below: 60,800 to 69,100/s from 80 to 86 s |
 | `small` outage at 3,400/s, four concurrent runs on shared CPUs | 0.5 s | **2,157; 2,449** | Losses after 85 s; p99 of 1,049 and 1,311 ms | Below: 3,140/s in both |
 | | 1 s | 0; 0 | p99 of 1,180 and 786 ms | Below: 3,130 and 3,250/s |
 | The same, beside the other four `small` scenarios, which passed | 1 s | **924** | Losses from 65 s; p99 of 721 ms | Below: 3,200/s from 59 to 65 s |
 
 Every late loss followed a fall of the throughput below the offered load. These runs do not show whether the host caused the fall.
-With 0.5 s, a deficit of 7 to 17% for one or two seconds restarts refusals, and each restart extends the 10 s in which the next can occur.
+With 0.5 s, a deficit of 7 to 18% for one or two seconds restarts refusals, and each restart extends the 10 s in which the next can occur.
 
-**The threshold stays at 0.5 s.** In the concurrent runs, 1 s avoided or postponed the losses, but the small outage failed with both values, and
+**The threshold stays at 0.5 s.** In the concurrent runs, 1 s avoided or postponed the losses, but the outage failed with both values at both sizes, and
 the full runs are too few to separate the threshold from the host. The constant also determines the timeout after an overload (2 s instead of 1 s) and
 how long delays above it count as a burst (3.75 s instead of 4.25 s), so two tests of `OverloadMonitor` fail with it.
 
