@@ -238,3 +238,22 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 ## The promise check behind a network
 
 - [0390](0390-audit-behind-a-network.md) The promise audit behind delay, loss and cut links
+
+## Recovery from overload, and the last faults of calls
+
+- [0400](0400-recovery-of-a-saturated-link.md) The last ten seconds of a saturated link
+- [0401](0401-long-outages.md) The end of an outage of over a minute
+- [0402](0402-checks-after-the-overload-work.md) Checks after the overload work
+- [0410](0410-one-admission-queue.md) One admission queue for a gateway's overload
+- [0411](0411-gateway-capacity.md) A gateway worker's capacity, and its admission under load
+- [0420](0420-pacing-repair.md) Pacing a repair by its target
+- [0421](0421-takeover-runs.md) Takeover and worker runs with paced repair
+- [0430](0430-end-of-a-partition.md) Old phones at both ends of a partition
+- [0431](0431-callees-of-a-failed-core-node.md) Callees of a failed core node
+- [0440](0440-call-aliases.md) Hiding an anonymous call at the gateway
+- [0441](0441-missing-evidence.md) Checks that had never failed, or never run
+- [0442](0442-cpu-time-of-the-core.md) Kamailio's CPU time per call
+- [0443](0443-planned-stops-and-other-cores.md) Planned stops of a core node, and other cores
+- [0450](0450-generator-descriptors-and-histories.md) The generator's file descriptors, and one phone's history
+- [0451](0451-exemptions-as-wide-as-the-promises.md) Exemptions as wide as the promises
+- [0452](0452-second-review-and-promise-check.md) Second review of changed tests, and the promise check
