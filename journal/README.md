@@ -257,3 +257,4 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0450](0450-generator-descriptors-and-histories.md) The generator's file descriptors, and one phone's history
 - [0451](0451-exemptions-as-wide-as-the-promises.md) Exemptions as wide as the promises
 - [0452](0452-second-review-and-promise-check.md) Second review of changed tests, and the promise check
+- [0432](0432-calls-at-full-size.md) Calls at 2,000 a second
