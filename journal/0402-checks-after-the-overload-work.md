@@ -29,4 +29,4 @@ One scenario at a time on a 32-core VM, on successive builds up to about a010d81
 | `access-outages` | 3,250 of 139,451 | Passes | Failed P8 until the checker credited a discovered proxy's epoch |
 | `zone-power-loss` | 5,476 of 89,422 | Passes | |
 | `two-zones-dead` | 4,735 of 99,707 | Passes | 12 and 17 late repairs, until phones took a minority's list sooner |
-| `zone-kill` | 4,292 of 89,422 | **Fails:** 246 phones exceed P8; untraced | 357 did |
+| `zone-kill` | 4,292 of 89,422 | **Fails:** 246 violations of P8; untraced | 357 did |
