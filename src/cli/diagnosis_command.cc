@@ -6,8 +6,9 @@
 #include <algorithm>
 #include <map>
 
-#include "cli/revocation_commands.h"
+#include "cli/identity_aliases.h"
 #include "cli/table.h"
+#include "cluster/admin_connection.h"
 #include "control/phone_reports.h"
 #include "net/message_channel.h"
 
@@ -106,20 +107,6 @@ void print_phone_events(Diagnosis& diagnosis) {
   }
   fmt::print("\n");
   print_table(table);
-}
-
-std::string describe_revocation(const Result<Revocations>& revocations,
-                                const std::set<std::string>& aliases) {
-  if (!revocations) return fmt::format("may be revoked: {}", revocations.error().message);
-  std::set<std::string> serials;
-  for (const std::string& alias : aliases) {
-    if (revocations->is_blocked(alias)) return "is revoked";
-    const auto entry = revocations->revoked_serials.find(canonicalize_identity(alias));
-    if (entry != revocations->revoked_serials.end())
-      serials.insert(entry->second.begin(), entry->second.end());
-  }
-  if (serials.empty()) return "is not revoked";
-  return fmt::format("has revoked certificates: {}", fmt::join(serials, ", "));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/flow_commands.h"
 
+#include "cli/identity_aliases.h"
 #include "cli/table.h"
 #include "cluster/operations.h"
 #include "service/key_ring_file.h"
@@ -11,21 +12,23 @@ namespace {
 struct IdentityState {
   cluster::AdminConnection admin;
   Revocations revocations;
+  std::set<std::string> aliases;
 };
 
 Result<IdentityState> read_identity_state(const cluster::Plan& plan, const std::string& identity) {
-  if (const Result<> valid = validate_identity(identity); !valid) return valid.error();
+  const Result<std::set<std::string>> aliases = list_identity_aliases(plan, identity);
+  if (!aliases) return aliases.error();
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
   Result<Revocations> revocations = admin->control.read_revocations();
   if (!revocations) return revocations.error();
-  return IdentityState{*std::move(admin), *std::move(revocations)};
+  return IdentityState{*std::move(admin), *std::move(revocations), *aliases};
 }
 
 // Stores cannot read identities and so have no index of them: this decrypts every record.
 Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan,
                                                        cluster::AdminConnection& admin,
-                                                       const std::string& identity) {
+                                                       const std::set<std::string>& aliases) {
   const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
   if (!key_ring) return key_ring.error();
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
@@ -33,11 +36,13 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
   if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
   const Result<ClusterTime> now = cluster::read_cluster_time(admin);
   if (!now) return now.error();
-  const std::string canonical_identity = canonicalize_identity(identity);
+  std::set<std::string> canonical_identities;
+  for (const std::string& alias : aliases)
+    canonical_identities.insert(canonicalize_identity(alias));
   std::map<FlowId, FlowRecord> records;
   const auto visit_record = [&](const SealedRecord& sealed) {
     const std::optional<FlowRecord> record = open_record(**key_ring, sealed);
-    if (record && canonicalize_identity(record->identity) == canonical_identity &&
+    if (record && canonical_identities.contains(canonicalize_identity(record->identity)) &&
         record->expires_at > *now) {
       records.emplace(record->flow_id, *record);
     }
@@ -52,18 +57,17 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
 Result<> list_flow_records(const cluster::Plan& plan, const std::string& identity) {
   Result<IdentityState> state = read_identity_state(plan, identity);
   if (!state) return state.error();
-  const auto records = find_flow_records(plan, state->admin, identity);
+  const auto records = find_flow_records(plan, state->admin, state->aliases);
   if (!records) return records.error();
 
-  const bool is_revoked = state->revocations.is_blocked(identity);
-  fmt::print("{} is {}revoked. Unexpired flow records: {}\n", identity, is_revoked ? "" : "not ",
-             records->size());
+  fmt::print("{} {}. Unexpired flow records: {}\n", identity,
+             describe_revocation(state->revocations, state->aliases), records->size());
   Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
   for (const auto& [flow_id, record] : *records) {
     table.push_back(
         {to_string(flow_id), to_string(make_endpoint_id(record.identity, record.instance)),
          format_time(record.created_at), format_time(record.expires_at),
-         state->revocations.is_revoked(identity, record.created_at, record.certificate_tag)
+         state->revocations.is_revoked(record.identity, record.created_at, record.certificate_tag)
              ? "revoked"
              : "valid"});
   }

@@ -111,6 +111,19 @@ CLI::Option* add_text_option(CLI::App& command, const std::string& name,
       ->type_name(value_name);
 }
 
+// An unset shell variable gives an empty value, which would count as an absent option or as 0.
+void reject_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    // Unlike check(), transform() runs before the option's other validators.
+    option->transform(CLI::Validator(
+        [](const std::string& value) -> std::string {
+          return value.empty() ? "value is empty, expected at least one character" : "";
+        },
+        ""));
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
 CommandLine::CommandLine() {
   root_.set_version_flag("--version", "sigedge " + service::get_version());
   root_.formatter(std::make_shared<HelpFormatter>());
@@ -122,6 +135,7 @@ CommandLine::CommandLine() {
   add_revocation_commands();
   add_certificate_commands();
   add_key_commands();
+  reject_empty_values(root_);
   root_.footer(
       "Examples:\n"
       "  sigedge cluster up --dir edge --proxies 3 --core 127.0.0.1:5060\n"

@@ -1,14 +1,11 @@
 #include "cli/revocation_commands.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <set>
 
-#include "cluster/config_edits.h"
+#include "cli/identity_aliases.h"
 #include "cluster/exclusion.h"
-#include "protocol/flow_record.h"
-#include "sip/gateway_rules.h"
 #include "store/rebalance.h"
 
 namespace sigedge::cli {
@@ -29,16 +26,12 @@ Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
   return confirmation;
 }
 
-// Applies `change` to the record of each of `aliases`, and waits until the nodes confirm it.
-Result<> update_revocations(const cluster::Plan& plan, const std::set<std::string>& aliases,
-                            Duration timeout,
-                            const std::function<void(control::RevocationRecord&)>& change) {
+// Applies `change`, and waits until the nodes confirm it.
+Result<> update_revocations(const cluster::Plan& plan, const control::RevocationChange& change,
+                            Duration timeout) {
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
-  for (const std::string& alias : aliases) {
-    if (Result<> written = admin->control.update_revocation(alias, change); !written)
-      return written;
-  }
+  if (Result<> written = admin->control.update_revocation(change); !written) return written;
   const auto confirmation = confirm_records(plan, *admin, timeout);
   return confirmation ? Result<>() : confirmation.error();
 }
@@ -50,10 +43,8 @@ Result<> update_certificate_revocation(const cluster::Plan& plan,
   const auto aliases = list_identity_aliases(plan, arguments.target);
   if (!aliases) return aliases.error();
   Result<> result =
-      update_revocations(plan, *aliases, arguments.timeout, [&](control::RevocationRecord& record) {
-        record.serials.erase(*serial);
-        if (is_revoked) record.serials.insert(*serial);
-      });
+      update_revocations(plan, {*aliases, *serial, is_revoked ? ClusterTime::max() : ClusterTime()},
+                         arguments.timeout);
   if (result)
     fmt::print("Certificate {} of {} is {}revoked.\n", *serial, arguments.target,
                is_revoked ? "" : "not ");
@@ -88,34 +79,12 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
 
 }  // namespace
 
-Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
-                                                    const std::string& identity) {
-  std::set<std::string> aliases = {identity};
-  const std::string canonical_identity = canonicalize_identity(identity);
-  for (const cluster::Node& node : plan.nodes) {
-    if (node.role != cluster::Role::kGateway) continue;
-    const Result<std::string> domain = cluster::read_config_string(
-        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
-    if (!domain) return domain.error();
-    const std::string suffix = "@" + absl::AsciiStrToLower(*domain);
-    if (canonical_identity.ends_with(suffix)) {
-      aliases.insert(canonical_identity.substr(0, canonical_identity.size() - suffix.size()));
-    }
-    const std::string uri = sip::make_identity_uri(identity, *domain);
-    if (!identity.empty() && canonicalize_identity(uri) != canonical_identity) aliases.insert(uri);
-  }
-  std::erase_if(aliases, [](const std::string& alias) { return !validate_identity(alias); });
-  if (aliases.empty()) return validate_identity(identity).error();
-  return aliases;
-}
-
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
   if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/true);
   const auto aliases = list_identity_aliases(plan, arguments.target);
   if (!aliases) return aliases.error();
   Result<> confirmed = update_revocations(
-      plan, *aliases, arguments.timeout,
-      [](control::RevocationRecord& record) { record.revoked_until = ClusterTime::max(); });
+      plan, {.identities = *aliases, .revoked_until = ClusterTime::max()}, arguments.timeout);
   if (confirmed) fmt::print("{} is revoked.\n", arguments.target);
   return confirmed;
 }
@@ -137,8 +106,7 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
   if (aliases->empty())
     return make_error("identity is {}, expected a revoked identity", arguments.target);
   Result<> confirmed =
-      update_revocations(plan, *aliases, arguments.timeout,
-                         [&](control::RevocationRecord& record) { record.revoked_until = *now; });
+      update_revocations(plan, {.identities = *aliases, .revoked_until = *now}, arguments.timeout);
   if (confirmed)
     fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", arguments.target);
   return confirmed;
@@ -147,12 +115,22 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
 Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& arguments) {
   if (Result<> result = cluster::exclude_planned_node(plan, arguments.target); !result)
     return result;
-  const cluster::Node& node = **plan.find_node(arguments.target);
+  // update_plan() replaces the plan's nodes.
+  const cluster::Node node = **plan.find_node(arguments.target);
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> written = admin->control.write_exclusion(node.name); !written) return written;
   const auto confirmation = confirm_records(plan, *admin, arguments.timeout);
   if (!confirmation) return confirmation.error();
+  // The list that etcd checks must also have the nodes that another copy of the plan has excluded.
+  for (const std::string& name : admin->control.get_records().get_excluded_names()) {
+    if (const auto planned = plan.find_node(name); planned && (*planned)->is_excluded) continue;
+    if (const Result<> result = cluster::exclude_planned_node(plan, name); !result) {
+      return make_error(
+          "{} is excluded, but {} lacks {}, which another copy of the plan excluded: {}", node.name,
+          cluster::kNodeRevocationListFileName, name, result.error().message);
+    }
+  }
   const bool is_etcd_usable = static_cast<bool>(confirmation->etcd_result);
   if (node.role == cluster::Role::kStore && is_etcd_usable) {
     Result<> result = store::supersede_store_maps(admin->control);

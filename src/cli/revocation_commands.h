@@ -1,8 +1,6 @@
 // sigedge flow revoke, sigedge flow restore and sigedge exclude.
 #pragma once
 
-#include <set>
-
 #include "cluster/confirmation.h"
 
 namespace sigedge::cli {
@@ -12,11 +10,6 @@ struct RevocationArguments {
   std::optional<std::string> serial;  // Selects one certificate of the identity.
   Duration timeout = cluster::kDefaultConfirmationTimeout;
 };
-
-// Gateways assert a certificate's bare name with their `sip.identity_domain`, which proxies do not
-// know. Returns `identity`, and the bare name or the URI that the core cannot tell from it.
-Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
-                                                    const std::string& identity);
 
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments);
 Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arguments);

@@ -40,6 +40,12 @@ class ConfirmationPoller {
 
   Result<> poll_nodes() {
     if (confirmation_.etcd_result) confirmation_.etcd_result = read_etcd();
+    if (!confirmation_.etcd_result && has_node_with_unknown_records()) {
+      // After a failure, those nodes remain unconfirmed.
+      std::ignore = admin_.control.merge_store_records();
+    }
+    change_result_ = admin_.control.check_written_change();
+    if (!change_result_) return change_result_;
     expected_digests_.insert(admin_.control.get_records().get_digest());
     const bool may_push = !confirmation_.etcd_result || net::read_monotonic_time() >= push_time_;
     std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
@@ -54,14 +60,22 @@ class ConfirmationPoller {
   }
 
   [[nodiscard]] const Confirmation& get_confirmation() const { return confirmation_; }
+  // An error is final: another command has reversed the change.
+  [[nodiscard]] const Result<>& get_change_result() const { return change_result_; }
 
  private:
   struct NodeState {
     control::PushTarget target;
     bool is_registered = false;
-    bool has_received_push = false;
+    std::optional<std::uint64_t> pushed_digest;
+    bool has_unknown_records = false;  // Its digest differs although it has received a push.
     Result<> result = Error{};
   };
+
+  [[nodiscard]] bool has_node_with_unknown_records() const {
+    return std::ranges::any_of(nodes_,
+                               [](const auto& entry) { return entry.second.has_unknown_records; });
+  }
 
   Result<> read_etcd() {
     for (auto& [name, node] : nodes_) node.is_registered = false;
@@ -80,13 +94,16 @@ class ConfirmationPoller {
   void poll_node(NodeState& node, bool may_push) const {
     const Result<std::uint64_t> digest = fetch_record_digest(node.target.admin_address);
     node.result = digest ? Result<>() : digest.error();
+    node.has_unknown_records = false;
     if (!digest || expected_digests_.contains(*digest)) return;
     node.result = Error{"it has other records"};
-    if (!may_push || node.has_received_push) return;
+    const std::uint64_t own_digest = admin_.control.get_records().get_digest();
+    node.has_unknown_records = node.pushed_digest == own_digest;
+    if (!may_push || node.has_unknown_records) return;
     const Result<> pushed =
         control::push_records(admin_.tls_context, node.target, admin_.control.get_written_values(),
                               admin_.control.get_records());
-    node.has_received_push = static_cast<bool>(pushed);
+    if (pushed) node.pushed_digest = own_digest;
     if (!pushed) node.result = make_error("it has other records; {}", pushed.error().message);
   }
 
@@ -119,7 +136,9 @@ class ConfirmationPoller {
   AdminConnection& admin_;
   std::vector<StoreNode> stores_;
   std::map<std::string, NodeState> nodes_;
-  std::set<std::uint64_t> expected_digests_;  // Other commands can add records meanwhile.
+  // Each is of a set of records that has the change. Other commands can add records meanwhile.
+  std::set<std::uint64_t> expected_digests_;
+  Result<> change_result_;
   MonotonicTime push_time_ = net::read_monotonic_time() + kWatchDeliveryTimeout;
   Confirmation confirmation_;
 };
@@ -129,7 +148,9 @@ class ConfirmationPoller {
 Result<Confirmation> wait_for_confirmation(const Plan& plan, AdminConnection& admin,
                                            Duration timeout) {
   ConfirmationPoller poller(plan, admin);
-  const Result<> result = poll_until_success([&] { return poller.poll_nodes(); }, timeout);
+  const Result<> result = poll_until_success([&] { return poller.poll_nodes(); }, timeout,
+                                             [&] { return !poller.get_change_result(); });
+  if (!poller.get_change_result()) return poller.get_change_result().error();
   if (!result) return make_error("the change is stored, but the {}", result.error().message);
   return poller.get_confirmation();
 }

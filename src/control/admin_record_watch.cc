@@ -58,7 +58,9 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
   }
   mirror.subscribe([this] {
     merge_values(mirror_.get_values(prefix_));
-    mark_current();
+    has_unpublished_change_ |= !std::exchange(has_read_etcd_, true);
+    // A plan without signatures can have stores of release 0.1.0, which serve no records.
+    if (!config_.control.admin_public_key) mark_current();
     publish_changes();
   });
 }
@@ -68,7 +70,9 @@ void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
   if (fetcher_ && !fetcher_->has_timed_out()) return fetcher_->request_records();
   fetcher_.emplace(client_.get_loop(), tls_context_, select_record_sources(stores, config_),
                    records_.get_digest(), [this](const NamedValues& values, bool is_last) {
-                     if (!merge_values(values)) return false;
+                     // Invalid values are ignored, as they are in etcd, unless they may be all that
+                     // the node gets.
+                     if (!merge_values(values) && !has_read_etcd_) return false;
                      if (!is_last) return true;
                      has_fetched_ = true;
                      mark_current();

@@ -24,7 +24,8 @@ class AdminRecordWatch {
   void add_pushed_values(const NamedValues& values);
 
   [[nodiscard]] const AdminRecords& get_records() const { return records_; }
-  // Whether etcd or a store has answered since the process started.
+  // Whether a store has answered since the process started. etcd's answer is not enough: it lacks
+  // the records that were confirmed during its outage or lost with its data.
   [[nodiscard]] bool is_current() const { return is_current_; }
   [[nodiscard]] std::uint64_t get_saved_digest() const { return *saved_digest_; }
   [[nodiscard]] std::shared_ptr<const RecordServer> get_server() const { return server_; }
@@ -46,6 +47,7 @@ class AdminRecordWatch {
 
   AdminRecords records_;
   bool is_current_ = false;
+  bool has_read_etcd_ = false;
   bool has_fetched_ = false;
   bool has_unpublished_change_ = false;
   std::shared_ptr<std::atomic<std::uint64_t>> saved_digest_ =

@@ -48,6 +48,7 @@ Result<bool> AdminRecords::merge_value(std::string_view name, std::string_view v
 bool AdminRecords::replace_value(std::string_view name, std::string_view value,
                                  std::uint64_t version, std::uint64_t known_version) {
   const auto [known, is_new] = values_.try_emplace(std::string(name));
+  std::uint64_t hash_difference = hash_named_value(name, value);
   if (!is_new) {
     // The order is total, so that all nodes choose the same value.
     const std::string_view known_value = known->second;
@@ -55,9 +56,10 @@ bool AdminRecords::replace_value(std::string_view name, std::string_view value,
         std::tuple(has_signature(known_value), known_version, known_value)) {
       return false;
     }
-    hash_sum_ -= hash_named_value(name, known_value);
+    hash_difference -= hash_named_value(name, known_value);
   }
-  hash_sum_ += hash_named_value(name, value);
+  hash_sum_ += hash_difference;
+  if (name.starts_with(kRevocationPrefix)) revocation_hash_sum_ += hash_difference;
   known->second = value;
   return true;
 }
@@ -65,15 +67,8 @@ bool AdminRecords::replace_value(std::string_view name, std::string_view value,
 std::uint64_t AdminRecords::get_digest() const { return hash_sum_ >> 16; }
 
 Revocations AdminRecords::make_revocations() const {
-  Revocations revocations;
-  for (const auto& [spelling, record] : revocation_records_) {
-    const std::string identity = canonicalize_identity(spelling);
-    ClusterTime& revoked_until = revocations.revoked_until[identity];
-    revoked_until = std::max(revoked_until, record.revoked_until);
-    revocations.version = std::max(revocations.version, record.version);
-    for (const std::string& serial : record.serials)
-      revocations.revoked_serials[identity].insert(serial);
-  }
+  Revocations revocations = combine_revocation_records(revocation_records_);
+  if (!revocation_records_.empty()) revocations.digest = revocation_hash_sum_;
   return revocations;
 }
 

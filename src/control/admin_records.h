@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "control/records.h"
+#include "control/revocation_records.h"
 #include "control/signed_values.h"
 #include "control/value_file.h"
 
@@ -30,8 +30,7 @@ class AdminRecords {
   // Equal for equal sets of records. It has 48 bits, so that a metric represents it exactly.
   [[nodiscard]] std::uint64_t get_digest() const;
 
-  // By identity, as the administrator spelled it.
-  [[nodiscard]] const std::map<std::string, RevocationRecord>& get_revocation_records() const {
+  [[nodiscard]] const RevocationRecords& get_revocation_records() const {
     return revocation_records_;
   }
   [[nodiscard]] Revocations make_revocations() const;
@@ -46,7 +45,8 @@ class AdminRecords {
   ValueVerifier verifier_;
   NamedValues values_;
   std::uint64_t hash_sum_ = 0;
-  std::map<std::string, RevocationRecord> revocation_records_;
+  std::uint64_t revocation_hash_sum_ = 0;
+  RevocationRecords revocation_records_;
   std::set<std::string> excluded_names_;
   std::optional<StoreList> store_list_;
 };

@@ -17,9 +17,11 @@ constexpr std::array kRegisteredRoles = {net::NodeRole::kProxy, net::NodeRole::k
 // Any node's key can make every write conflict.
 constexpr int kMaxRecordWriteAttempts = 10;
 
-// The time also orders a write after any that both etcd and the durable copy have lost.
-std::uint64_t make_next_version(std::uint64_t version) {
-  return std::max<std::uint64_t>(net::read_wall_time().time_since_epoch().count(), version + 1);
+NamedValues encode_revocation_objects(const RevocationRecords& records) {
+  NamedValues objects;
+  for (const auto& [key, record] : records)
+    objects[std::string(kRevocationPrefix) + key] = encode_revocation_record(record);
+  return objects;
 }
 
 }  // namespace
@@ -155,6 +157,9 @@ struct ControlAdmin::State {
     for (int attempt = 0; attempt < kMaxRecordWriteAttempts; ++attempt) {
       const Result<std::vector<KeyValue>> missing_entries = read_records(records);
       if (!missing_entries) return missing_entries.error();
+      const Result<bool> has_corrections = correct_summaries();
+      if (!has_corrections) return has_corrections.error();
+      if (*has_corrections) continue;
       bool has_conflict = false;
       for (const KeyValue& entry : *missing_entries) {
         const Result<EtcdResponse> response = send_request(make_compare_and_swap_request(entry));
@@ -177,6 +182,23 @@ struct ControlAdmin::State {
     return make_error("cannot supersede the stored {}; run `sigedge cluster upgrade`", name);
   }
 
+  Result<> add_records(const NamedValues& objects) {
+    for (const auto& [name, object] : objects) {
+      if (Result<> result = add_record(name, object); !result) return result;
+    }
+    return {};
+  }
+
+  // Adds the decisions of concurrent commands to the summaries of `revocation_change`. Returns
+  // whether any lacked one.
+  Result<bool> correct_summaries() {
+    const RevocationRecords corrections =
+        make_corrected_summaries(records.get_revocation_records(), revocation_change);
+    if (const Result<> added = add_records(encode_revocation_objects(corrections)); !added)
+      return added.error();
+    return !corrections.empty();
+  }
+
   // Runs `update` between loading and saving the durable copy. Other commands that use it wait.
   Result<> update_durable_copy(const std::function<Result<>()>& update) {
     if (files.record_path.empty()) return update();
@@ -193,13 +215,14 @@ struct ControlAdmin::State {
   Result<> update_records(const std::function<NamedValues()>& make_objects) {
     return update_durable_copy([&]() -> Result<> {
       const auto etcd_entries = read_records(records);
-      if (!etcd_entries && !fetch_records()) {
+      // etcd can lack records after an outage. A plan without signatures can have stores of release
+      // 0.1.0, which serve none.
+      const bool has_fetched = (!etcd_entries || verifier.requires_signatures()) && fetch_records();
+      if (!etcd_entries && !has_fetched) {
         return make_error("cannot read the records from etcd or a store: {}",
                           etcd_entries.error().message);
       }
-      for (const auto& [name, object] : make_objects()) {
-        if (Result<> result = add_record(name, object); !result) return result;
-      }
+      if (Result<> added = add_records(make_objects()); !added) return added;
       const Result<> written = etcd_entries ? write_missing_records() : etcd_entries.error();
       return files.record_path.empty() ? written : Result<>();
     });
@@ -211,6 +234,7 @@ struct ControlAdmin::State {
   AdminRecords records;
   NamedValues saved_values;  // Of the durable copy, as of load_records().
   NamedValues written_values;
+  RevocationChange revocation_change;  // The latest that this object has written.
   std::vector<StoreNode> stores;
   net::EventLoop loop;
   EtcdClient etcd;
@@ -334,28 +358,16 @@ Result<Revocations> ControlAdmin::read_revocations() {
   return state_->records.make_revocations();
 }
 
-Result<> ControlAdmin::update_revocation(const std::string& identity,
-                                         const std::function<void(RevocationRecord&)>& change) {
+Result<> ControlAdmin::update_revocation(const RevocationChange& change) {
+  state_->revocation_change = change;
   return state_->update_records([&] {
-    std::map<std::string, RevocationRecord> records_by_spelling = {{identity, {}}};
-    const std::string canonical_identity = canonicalize_identity(identity);
-    for (const auto& [spelling, record] : state_->records.get_revocation_records()) {
-      if (canonicalize_identity(spelling) == canonical_identity)
-        records_by_spelling[spelling] = record;
-    }
-    NamedValues objects;
-    for (auto& [spelling, record] : records_by_spelling) {
-      change(record);
-      record.version = make_next_version(record.version);
-      objects[std::string(kRevocationPrefix) + spelling] = encode_revocation_record(record);
-    }
-    return objects;
+    return encode_revocation_objects(
+        make_change_records(state_->records.get_revocation_records(), change));
   });
 }
 
 Result<> ControlAdmin::write_revocation(const std::string& identity, ClusterTime revoked_until) {
-  return update_revocation(identity,
-                           [&](RevocationRecord& record) { record.revoked_until = revoked_until; });
+  return update_revocation({.identities = {identity}, .revoked_until = revoked_until});
 }
 
 Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
@@ -367,6 +379,18 @@ Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
 
 Result<> ControlAdmin::synchronize_records() {
   return state_->update_durable_copy([&] { return state_->write_missing_records(); });
+}
+
+Result<> ControlAdmin::merge_store_records() {
+  return state_->update_durable_copy([&]() -> Result<> {
+    if (!state_->fetch_records()) return Error{"no store has supplied its records"};
+    const Result<bool> corrected = state_->correct_summaries();
+    return corrected ? Result<>() : corrected.error();
+  });
+}
+
+Result<> ControlAdmin::check_written_change() const {
+  return check_change_applied(state_->records.make_revocations(), state_->revocation_change);
 }
 
 const AdminRecords& ControlAdmin::get_records() const { return state_->records; }
@@ -394,12 +418,8 @@ Result<> ControlAdmin::sign_existing_records() {
   if (Result<> result = state_->load_records(unverified_records); !result) return result;
   if (const auto result = state_->read_records(unverified_records); !result) return result.error();
   return state_->update_records([&] {
-    NamedValues objects;
-    for (auto [identity, record] : unverified_records.get_revocation_records()) {
-      record.version = make_next_version(0);
-      objects[std::string(kRevocationPrefix) + identity] = encode_revocation_record(record);
-    }
-    return objects;
+    return encode_revocation_objects(
+        renew_record_versions(unverified_records.get_revocation_records()));
   });
 }
 

@@ -53,14 +53,17 @@ class ControlAdmin {
   // The next three succeed without etcd if a store answers and there is a durable copy. The caller
   // must then push the records to the nodes.
   //
-  // Applies `change` to the record of `identity`, and to those of its other spellings.
-  Result<> update_revocation(const std::string& identity,
-                             const std::function<void(RevocationRecord&)>& change);
+  // Also applies `change` to the other known spellings of its identities.
+  Result<> update_revocation(const RevocationChange& change);
   // Pass ClusterTime::max() to revoke `identity`, and the cluster time to restore it.
   Result<> write_revocation(const std::string& identity, ClusterTime revoked_until);
   Result<> write_exclusion(std::string_view node_name);
   // Completes etcd and the durable copy from each other.
   Result<> synchronize_records();
+  // Completes the durable copy from a store, without etcd.
+  Result<> merge_store_records();
+  // Fails if a record that was read since update_revocation() has reversed its change.
+  Result<> check_written_change() const;
   // Return all that this object has read or written, and the latter alone.
   [[nodiscard]] const AdminRecords& get_records() const;
   [[nodiscard]] const NamedValues& get_written_values() const;

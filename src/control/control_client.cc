@@ -16,6 +16,7 @@ namespace sigedge::control {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kStartupPollInterval = 50ms;
 constexpr Duration kWriteCheckInterval = 5s;
 
 }  // namespace
@@ -27,7 +28,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
         verifier{config.control.admin_public_key, tls_context},
         etcd(loop, config.control.endpoints, tls_context),
         record_watch(etcd, shared_mirror, files, config, tls_context) {
-    poll_stores();
+    poll_stores_until_current();
     maintenance_timer.start_periodic(kMaintenanceInterval);
     write_check_timer.start_periodic(kWriteCheckInterval);
   }
@@ -95,6 +96,11 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
     if (!stores.empty()) record_watch.poll_stores(stores);
   }
 
+  void poll_stores_until_current() {
+    poll_stores();
+    if (!record_watch.is_current()) startup_poll_timer.start_after(kStartupPollInterval);
+  }
+
   service::NodeConfig config;
   ValueVerifier verifier;
   StateFiles files{config.state_directory};
@@ -115,6 +121,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   std::vector<StoreNode> offered_stores;
   bool has_restored_views = false;
   net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
+  net::Timer startup_poll_timer{etcd.get_loop(), [this] { poll_stores_until_current(); }};
   // Reveals an unwritable state directory before a revocation depends on it.
   net::Timer write_check_timer{etcd.get_loop(), [this] {
                                  files.write_values("write-check", {{"name", config.name}});

@@ -61,7 +61,7 @@ class ControlClient {
 
   // These two views never go back to an older state. If an etcd restore loses a change, the
   // watchers write it again. While etcd is unavailable, a node gets revocations from the stores. A
-  // proxy's first view waits for etcd or a store.
+  // proxy's first view waits for a store, or without `admin_public_key` for that or etcd.
   void watch_revocations(ViewCallback<Revocations> callback);
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);

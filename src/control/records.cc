@@ -152,6 +152,7 @@ std::string encode_revocation_record(const RevocationRecord& record) {
   json object{{"version", record.version},
               {"revoked_until_us", record.revoked_until.time_since_epoch().count()}};
   if (!record.serials.empty()) object["serials"] = record.serials;
+  if (record.base_version) object["base_version"] = *record.base_version;
   return object.dump();
 }
 
@@ -159,10 +160,15 @@ Result<RevocationRecord> decode_revocation_record(std::string_view text) {
   try {
     const json object = json::parse(text);
     const auto version = decode_integer<std::uint64_t>(object, "version");
-    return RevocationRecord{
+    RevocationRecord record{
         version <= kMaxRevocationVersion ? version : 0,
         ClusterTime(Duration(decode_integer<std::int64_t>(object, "revoked_until_us"))),
         object.value("serials", std::set<std::string>())};
+    if (object.contains("base_version")) {
+      record.base_version =
+          std::min(decode_integer<std::uint64_t>(object, "base_version"), record.version);
+    }
+    return record;
   } catch (const std::exception& exception) {
     return make_error("malformed revocation record: {}", exception.what());
   }

@@ -43,10 +43,13 @@ std::string sign_node_record(const net::TlsContext& tls_context, const NodeRecor
 Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRole role,
                                       std::string_view name, std::string_view value);
 
+// A decision or a summary; see revocation_records.h.
 struct RevocationRecord {
   std::uint64_t version = 0;  // Increases with each write for one identity.
   ClusterTime revoked_until;
   std::set<std::string> serials;  // Of revoked certificates.
+  // Decisions with a higher version override a summary. If absent, it equals `version`.
+  std::optional<std::uint64_t> base_version;
 };
 
 std::string encode_revocation_record(const RevocationRecord& record);

@@ -46,7 +46,8 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   Trunk& trunk = entry->second;
   if (trunk.proxy_id.value_or(status.proxy_id) != status.proxy_id) return false;
   trunk.proxy_id = status.proxy_id;
-  trunk.revocation_version = status.revocation_version;
+  trunk.revocations = {status.revocation_version, status.revocation_digest};
+  compare_revocations(trunk);
   trunk.is_busy = status.is_busy;
   trunk.live_trunk_count = status.live_trunk_count;
   min_live_trunk_count_ =
@@ -120,13 +121,26 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
   }
 }
 
-// A proxy that reports no version cannot describe its flows either.
+void ProxyTrunks::set_revocations(const RevocationState& revocations) {
+  if (std::exchange(revocations_, revocations) == revocations) return;
+  ++revocation_version_;
+  for (auto& [trunk_id, trunk] : trunks_) compare_revocations(trunk);
+}
+
+// A proxy of release 0.3.0 reports no digest. One that reports no version cannot describe its flows
+// either.
+void ProxyTrunks::compare_revocations(Trunk& trunk) const {
+  const auto& [version, digest] = trunk.revocations;
+  if (digest ? digest == revocations_.digest : !version || version >= revocations_.version) {
+    trunk.revocation_version = revocation_version_;
+  }
+}
+
 bool ProxyTrunks::is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
                                   std::uint64_t checked_version) const {
   if (checked_version >= required_revocation_version_) return true;
   const Trunk* trunk = find_trunk(proxy_id, endpoint);
-  return trunk == nullptr ||
-         trunk->revocation_version.value_or(UINT64_MAX) >= required_revocation_version_;
+  return trunk == nullptr || trunk->revocation_version >= required_revocation_version_;
 }
 
 TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint) {

@@ -68,8 +68,16 @@ class ProxyTrunks {
   [[nodiscard]] bool reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
                                            const EndpointId& endpoint, TrunkId trunk_id) const;
 
-  // Proxies have 1 to 2 s to reach the gateway's Revocations::version. It is then the required one.
-  void set_revocation_version(std::uint64_t version) { revocation_version_ = version; }
+  // Identifies a node's Revocations.
+  struct RevocationState {
+    std::optional<std::uint64_t> version;
+    std::optional<std::uint64_t> digest;
+
+    friend bool operator==(const RevocationState&, const RevocationState&) = default;
+  };
+  // Proxies have 1 to 2 s to get the gateway's revocations. These are then the required ones.
+  void set_revocations(const RevocationState& revocations);
+  // Counts the changes of the gateway's revocations. Other nodes do not know it.
   [[nodiscard]] std::uint64_t get_revocation_version() const { return revocation_version_; }
   // Returns whether the proxy has checked its flow of `endpoint` against the required revocations,
   // or the gateway has, when its own version was `checked_version`.
@@ -111,7 +119,9 @@ class ProxyTrunks {
     MonotonicTime last_answered_at;
     std::vector<Detour> detours;
     std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
-    std::optional<std::uint64_t> revocation_version;
+    RevocationState revocations;
+    std::uint64_t revocation_version =
+        0;  // The gateway's, when the proxy last had its revocations.
   };
   struct Proxy {
     [[nodiscard]] bool is_live() const;
@@ -131,6 +141,7 @@ class ProxyTrunks {
   void detach_trunk(MonotonicTime now, const Trunk& trunk);
   [[nodiscard]] std::size_t count_responsive_zones() const;
   void send_live_proxies(Trunk& trunk);
+  void compare_revocations(Trunk& trunk) const;
   [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
 
   TrunkOutput& output_;
@@ -146,6 +157,7 @@ class ProxyTrunks {
   // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
   std::uint32_t min_live_trunk_count_ = UINT32_MAX;
   std::uint32_t max_live_trunk_count_ = 0;
+  RevocationState revocations_{.version = 0};
   std::uint64_t revocation_version_ = 0;
   std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.
   std::uint64_t required_revocation_version_ = 0;

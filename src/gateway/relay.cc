@@ -143,7 +143,7 @@ void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
 
 void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
-  trunks_.set_revocation_version(revocations_->version);
+  trunks_.set_revocations({revocations_->version, revocations_->digest});
 }
 
 void Relay::set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node) {

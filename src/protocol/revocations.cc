@@ -30,20 +30,35 @@ std::string convert_to_lower_case(std::string_view text) {
   return absl::AsciiStrToLower(std::string(text));
 }
 
+std::string remove_visual_separators(std::string number) {
+  std::erase_if(number, [](char character) {
+    return std::string_view("-.()").find(character) != std::string_view::npos;
+  });
+  return number;
+}
+
+// Returns those of a tel: URI's `parameters` that distinguish two phones, in a fixed order.
+std::string select_number_parameters(const std::string& parameters) {
+  std::string selection;
+  for (const std::string_view prefix : {";ext=", ";isub=", ";phone-context="}) {
+    const std::size_t index = parameters.find(prefix);
+    if (index == std::string::npos) continue;
+    selection += parameters.substr(index, parameters.find(';', index + 1) - index);
+  }
+  return selection;
+}
+
 }  // namespace
 
 std::string canonicalize_identity(std::string_view identity) {
   const bool is_uri = has_phone_uri_scheme(identity);
   const std::string_view address = is_uri ? identity.substr(identity.find(':') + 1) : identity;
   if (is_uri && absl::ascii_tolower(identity.front()) == 't') {
-    // RFC 3966 section 4. The parameters stay, because they can hold an extension.
-    std::string number = convert_to_lower_case(decode_uri_escapes(address));
-    const std::string parameters = number.substr(std::min(number.find(';'), number.size()));
-    number.resize(number.size() - parameters.size());
-    std::erase_if(number, [](char character) {
-      return std::string_view("-.()").find(character) != std::string_view::npos;
-    });
-    return "tel:" + number + parameters;
+    // RFC 3966 section 4.
+    const std::string text = convert_to_lower_case(decode_uri_escapes(address));
+    const std::size_t parameter_index = std::min(text.find(';'), text.size());
+    return "tel:" + remove_visual_separators(text.substr(0, parameter_index)) +
+           select_number_parameters(text.substr(parameter_index));
   }
   const std::size_t host_index = address.rfind('@') + 1;  // 0 without a user.
   const std::string_view user = address.substr(0, host_index);

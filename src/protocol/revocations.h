@@ -13,8 +13,8 @@ namespace sigedge {
 
 // Returns one text for all spellings of an identity that a SIP core treats as one user: with or
 // without the sip: or sips: scheme, with escapes or URI parameters, with the host in any letter
-// case, and a tel: number with any visual separators. "sip:%62ob@Example.org;x" is
-// "bob@example.org".
+// case, and a tel: number with any visual separators. Its ext, isub and phone-context parameters
+// stay. "sip:%62ob@Example.org;x" is "bob@example.org".
 std::string canonicalize_identity(std::string_view identity);
 
 // Returns the nonzero hash by which a flow remembers its certificate's serial number.
@@ -30,6 +30,8 @@ struct Revocations {
   std::map<std::string, std::set<std::string>, std::less<>> revoked_serials;
   // Of the newest record. A node with a lower one has missed a change.
   std::uint64_t version = 0;
+  // Equal for equal sets of records. Absent if there are none.
+  std::optional<std::uint64_t> digest;
 
   // A `certificate_tag` of 0 is from a record that has none, and matches every revoked certificate
   // of `identity`. An absent argument, which an old proxy does not report, counts as valid.

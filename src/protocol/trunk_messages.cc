@@ -30,6 +30,7 @@ enum class ExtensionType : std::uint8_t {
   kFirstTransmission = 0x0d,
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
+  kRevocationDigest = 0x22,
 };
 
 struct TrunkBodyWriter {
@@ -125,6 +126,10 @@ struct TrunkExtensionWriter {
       write_header(ExtensionType::kRevocationVersion, 8);
       writer.write_u64(*status.revocation_version);
     }
+    if (status.revocation_digest) {
+      write_header(ExtensionType::kRevocationDigest, 8);
+      writer.write_u64(*status.revocation_digest);
+    }
   }
   void operator()(const GatewayStatus& status) const {
     if (status.zone) {
@@ -185,6 +190,8 @@ struct TrunkExtensionReader {
       status.is_busy = true;
     } else if (type == ExtensionType::kRevocationVersion) {
       status.revocation_version = value.read_u64();
+    } else if (type == ExtensionType::kRevocationDigest) {
+      status.revocation_digest = value.read_u64();
     }
   }
   void operator()(GatewayStatus& status) const {

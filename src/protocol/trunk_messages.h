@@ -58,6 +58,7 @@ struct ProxyStatus {
   std::optional<std::uint32_t> live_trunk_count;  // Of this proxy worker.
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
   std::optional<std::uint64_t> revocation_version;  // Revocations::version.
+  std::optional<std::uint64_t> revocation_digest;   // Revocations::digest.
 };
 
 struct GatewayWorkerId {

@@ -43,6 +43,8 @@ void ProxyLifecycle::start_drain() {
 }
 
 Result<> ProxyLifecycle::check_readiness() const {
+  if (inputs_.partition_map && !inputs_.revocations)
+    return Error{"waiting for revocations from an up-to-date store"};
   if (!has_started_) return Error{"waiting for a generation and the partition map from etcd"};
   const WorkerState state = environment_.get_thread_status().worker_state;
   if (state == WorkerState::kWaitingForStore) return Error{"no store has answered"};

@@ -28,6 +28,7 @@ class RelayTest : public testing::Test, public RelayOutput {
     std::set<ProxyId> live_proxies;  // As reported by the Relay.
     int redirected_frame_count = 0;
     std::uint64_t revocation_version = 0;
+    std::optional<std::uint64_t> revocation_digest;
   };
   struct Phone {
     EndpointId endpoint;
@@ -119,9 +120,9 @@ class RelayTest : public testing::Test, public RelayOutput {
   void send_status(ProxyId proxy_id) {
     const Proxy& proxy = proxies_[proxy_id];
     const ClusterSummary cluster{static_cast<std::uint32_t>(proxies_.size()), 2, 30s};
-    send_to_relay(proxy_id,
-                  ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id), cluster,
-                              proxy.live_trunk_count, proxy.is_busy, proxy.revocation_version});
+    send_to_relay(proxy_id, ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id),
+                                        cluster, proxy.live_trunk_count, proxy.is_busy,
+                                        proxy.revocation_version, proxy.revocation_digest});
   }
 
   void send_to_relay(ProxyId proxy_id, const TrunkMessage& message) {
@@ -204,6 +205,24 @@ MATCHER_P2(EndsWithin, outcome, max_delay, "") {
   *result_listener << "outcome " << static_cast<int>(arg.outcome) << " after " << arg.delay / 1ms
                    << " ms";
   return arg.outcome == outcome && arg.delay <= max_delay;
+}
+
+TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatHaveOnlyANewerRevocation) {
+  start_proxies(3);
+  for (auto& [proxy_id, proxy] : proxies_) {
+    proxy.revocation_version = 7;
+    proxy.revocation_digest = 1;
+  }
+  relay_.set_revocations(std::make_shared<Revocations>(Revocations{.version = 7, .digest = 1}));
+  Phone& stolen_phone = add_phone("alice");
+  stolen_phone.certificate_tag = make_certificate_tag("5E");
+  EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
+
+  relay_.set_revocations(std::make_shared<Revocations>(
+      Revocations{.revoked_serials = {{"alice", {"5E"}}}, .version = 7, .digest = 2}));
+  advance_time(2s);
+  EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kUnreachable, 10ms));
+  EXPECT_EQ(stolen_phone.received_count, 2);
 }
 
 TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatMissedTheRevocation) {

@@ -1,0 +1,151 @@
+#include "cli/identity_aliases.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/phone_uri.h"
+#include "base/quote.h"
+#include "cluster/config_edits.h"
+#include "protocol/flow_record.h"
+#include "protocol/revocations.h"
+#include "sip/gateway_rules.h"
+
+namespace sigedge::cli {
+namespace {
+
+// Escapes, parameters and a display name make an argument longer than kMaxIdentitySize.
+constexpr std::size_t kMaxArgumentSize = 1024;
+
+bool is_telephone_number(std::string_view text) {
+  const std::string uri = canonicalize_identity(fmt::format("tel:{}", text));
+  const std::string number = uri.substr(0, uri.find(';')).substr(uri.find(':') + 1);
+  return uri.find(";phone-context=") != std::string::npos ||
+         (!number.empty() && number.find_first_not_of("+*#0123456789") == std::string::npos);
+}
+
+// Returns what a header's value has in angle brackets, or else `text`.
+std::string extract_address(const std::string& text) {
+  const std::size_t start_index = text.rfind('<');
+  const std::size_t end_index = text.find('>', start_index);
+  if (has_phone_uri_scheme(text) || end_index == std::string::npos) return text;
+  return text.substr(start_index + 1, end_index - start_index - 1);
+}
+
+// Returns how many words of `text` start with a URI scheme.
+std::size_t count_uri_schemes(std::string_view text) {
+  std::size_t scheme_count = 0;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const bool is_word_start =
+        index == 0 || std::string_view(" <\"',:").find(text[index - 1]) != std::string_view::npos;
+    if (is_word_start && has_phone_uri_scheme(text.substr(index))) ++scheme_count;
+  }
+  return scheme_count;
+}
+
+// Rejects the remains of copying an identity from a log or a message, which would match nothing.
+bool is_single_identity(const std::string& text, const std::string& address) {
+  const auto is_delimiter = [](char character) {
+    return std::string_view(" \"<>,").find(character) != std::string_view::npos;
+  };
+  if (address.empty() || is_delimiter(address.front()) || is_delimiter(address.back()) ||
+      std::ranges::any_of(text, absl::ascii_iscntrl)) {
+    return false;
+  }
+  if (!has_phone_uri_scheme(address)) return count_uri_schemes(text) == 0;
+  return count_uri_schemes(text) == 1 && !address.ends_with(':') && !address.ends_with('@') &&
+         address.find(' ', address.rfind('@') + 1) == std::string::npos;
+}
+
+Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan) {
+  std::set<std::string> domains;
+  for (const cluster::Node& node : plan.nodes) {
+    if (node.role != cluster::Role::kGateway) continue;
+    const Result<std::string> domain = cluster::read_config_string(
+        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
+    if (!domain) return domain.error();
+    domains.insert(*domain);
+  }
+  return domains;
+}
+
+// Returns `address` with and without each scheme that it can have.
+std::vector<std::string> list_scheme_variants(const std::string& address) {
+  if (has_phone_uri_scheme(address)) {
+    if (address.find('@') != std::string::npos) return {address};
+    return {address, address.substr(address.find(':') + 1)};
+  }
+  std::vector<std::string> variants = {address};
+  if (address.find(' ') == std::string::npos) variants.push_back("sip:" + address);
+  if (is_telephone_number(address)) variants.push_back("tel:" + address);
+  return variants;
+}
+
+// Keeps one spelling of each of `candidates` that a certificate can have.
+std::set<std::string> select_valid_aliases(const std::vector<std::string>& candidates) {
+  std::set<std::string> aliases;
+  std::set<std::string> canonical_identities;
+  for (const std::string& candidate : candidates) {
+    const std::string canonical_identity = canonicalize_identity(candidate);
+    const std::string& alias = validate_identity(candidate) ? candidate : canonical_identity;
+    if (validate_identity(alias) && canonicalize_identity(alias) == canonical_identity &&
+        canonical_identities.insert(canonical_identity).second) {
+      aliases.insert(alias);
+    }
+  }
+  return aliases;
+}
+
+}  // namespace
+
+Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
+                                                    const std::string& text) {
+  if (text.size() > kMaxArgumentSize) return validate_identity(text).error();
+  const std::string address = extract_address(text);
+  if (!is_single_identity(text, address)) {
+    if (const Result<> valid = validate_identity(text); !valid) return valid.error();
+    return make_error(
+        "identity is {}, expected one URI, <URI> or common name without surrounding spaces, quotes "
+        "or other text; give an unusual name as the URI that the core sees",
+        quote_text(text));
+  }
+  const Result<std::set<std::string>> domains = read_identity_domains(plan);
+  if (!domains) return domains.error();
+
+  std::vector<std::string> variants = list_scheme_variants(address);
+  variants.push_back(text);  // A common name can contain angle brackets.
+  std::vector<std::string> candidates = variants;
+  for (const std::string& domain : *domains) {
+    candidates.push_back(sip::make_identity_uri(address, domain));
+    const std::string suffix = "@" + absl::AsciiStrToLower(domain);
+    for (const std::string& variant : variants) {
+      const std::string identity = canonicalize_identity(variant);
+      if (identity.ends_with(suffix))
+        candidates.push_back(identity.substr(0, identity.size() - suffix.size()));
+    }
+  }
+  std::set<std::string> aliases = select_valid_aliases(candidates);
+  if (aliases.empty()) return validate_identity(text).error();
+  return aliases;
+}
+
+std::string describe_revocation(const Result<Revocations>& revocations,
+                                const std::set<std::string>& aliases) {
+  if (!revocations) return fmt::format("may be revoked: {}", revocations.error().message);
+  std::set<std::string> serials;
+  std::set<std::string> blocked_aliases;
+  for (const std::string& alias : aliases) {
+    if (revocations->is_blocked(alias)) blocked_aliases.insert(alias);
+    const auto entry = revocations->revoked_serials.find(canonicalize_identity(alias));
+    if (entry != revocations->revoked_serials.end())
+      serials.insert(entry->second.begin(), entry->second.end());
+  }
+  if (blocked_aliases == aliases) return "is revoked";
+  if (!blocked_aliases.empty())
+    return fmt::format("is revoked only as {}", fmt::join(blocked_aliases, ", "));
+  if (serials.empty()) return "is not revoked";
+  return fmt::format("has revoked certificates: {}", fmt::join(serials, ", "));
+}
+
+}  // namespace sigedge::cli

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "cluster/plan.h"
+#include "protocol/revocations.h"
+
+namespace sigedge::cli {
+
+// Returns every certificate identity that the argument `text` can stand for, in one spelling each.
+// Text without a scheme can be a common name or any kind of URI. Gateways assert a common name with
+// their `sip.identity_domain`, which proxies do not know.
+Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
+                                                    const std::string& text);
+
+// Returns a sentence's predicate, such as "is not revoked".
+std::string describe_revocation(const Result<Revocations>& revocations,
+                                const std::set<std::string>& aliases);
+
+}  // namespace sigedge::cli

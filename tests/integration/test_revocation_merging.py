@@ -1,0 +1,119 @@
+"""A confirmed revocation holds, whatever other commands do and whatever etcd has missed."""
+
+import re
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cryptography import x509
+
+from harness.processes import run_command, run_sigedge
+from harness.waiting import wait_until
+
+ADMINISTRATOR_COUNT = 3
+
+
+def copy_plan(cluster, directory):
+    for name in ("credentials", "config"):
+        shutil.copytree(cluster.directory / name, directory / name)
+    shutil.copy(cluster.directory / "plan.json", directory)
+    return directory
+
+
+def assert_denied(config_path):
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+
+
+def replace_setting(node, key, value):
+    text = node.config_path.read_text()
+    node.config_path.write_text(re.sub(rf"(?m)^{key} = .*", f"{key} = {value!r}", text))
+
+
+def has_reached_etcd(node):
+    try:
+        return node.get_metric("sigedge_control_connected") == 1
+    except OSError:
+        return False
+
+
+@pytest.mark.parametrize("has_etcd", [True, False])
+def test_concurrent_revocations_of_one_identity_all_hold(start_cluster, tmp_path, has_etcd):
+    cluster = start_cluster(proxies=1)
+    directories = [copy_plan(cluster, tmp_path / str(i)) for i in range(ADMINISTRATOR_COUNT)]
+    if not has_etcd:
+        cluster.nodes["control:0"].kill()
+    config_paths = []
+    for round_index in range(6):
+        identity = f"sip:user{round_index}@example.test"
+        commands = []
+        for directory in directories:
+            certificate_path, key_path = cluster.issue_phone_credential(identity)
+            config_paths.append(cluster.write_agent_config(certificate_path, key_path))
+            serial = run_command("openssl", "x509", "-noout", "-serial", "-in", certificate_path)
+            flags = ["--serial", serial.stdout.strip()] if commands or round_index % 2 else []
+            commands.append(
+                ["flow", "revoke", identity, "--dir", directory, "--timeout-s", 40, *flags]
+            )
+        with ThreadPoolExecutor(ADMINISTRATOR_COUNT) as pool:
+            list(pool.map(lambda command: run_sigedge(*command), commands))
+    for config_path in config_paths:
+        assert_denied(config_path)
+
+
+def test_certificate_list_has_the_exclusions_of_another_copy_of_the_plan(cluster, tmp_path):
+    copy_plan(cluster, tmp_path)
+    cluster.run_admin_command("exclude", "proxy:1")
+    run_sigedge("exclude", "proxy:2", "--dir", tmp_path)
+    revocation_list = x509.load_der_x509_crl((tmp_path / "credentials/node-ca.crl").read_bytes())
+    paths = [cluster.credential_directory / f"proxy-{index}.crt" for index in (1, 2)]
+    assert {entry.serial_number for entry in revocation_list} == {
+        x509.load_pem_x509_certificate(path.read_bytes()).serial_number for path in paths
+    }
+
+
+def test_starting_proxy_does_not_rely_on_an_etcd_that_missed_a_revocation(start_cluster, ports):
+    cluster = start_cluster(proxies=1)
+    (proxy,), etcd = cluster.proxies, cluster.nodes["control:0"]
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    # These nodes cannot write the revocation back to etcd.
+    for node in cluster.stores:
+        replace_setting(node, "endpoints", [str(ports.allocate_address())])
+        node.restart()
+    for node in (etcd, proxy, *cluster.gateways):
+        node.kill()
+    cluster.run_admin_command("flow", "revoke", "alice")
+    etcd.restart()
+    # With another public key, the gateway does not write the revocation back either.
+    (gateway,) = cluster.gateways
+    replace_setting(gateway, "admin_public_key", "58" + "66" * 31)
+    gateway.restart(wait=False)
+    wait_until(lambda: has_reached_etcd(gateway), "the gateway has reached etcd")
+    # A saved partition map would let the proxy ask the stores before etcd.
+    shutil.rmtree(cluster.directory / "data/state/proxy-0")
+    proxy.restart()
+    assert_denied(config_path)
+
+
+def test_starting_store_does_not_rely_on_an_etcd_that_missed_a_revocation(start_cluster):
+    cluster = start_cluster(proxies=1)
+    (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    for node in (etcd, proxy, stores[0]):
+        node.kill()
+    cluster.run_admin_command("flow", "revoke", "alice")
+
+    # No node that has the revocation can write it back to etcd.
+    informed_nodes = [*stores[1:], *cluster.gateways]
+    for node in informed_nodes:
+        node.pause()
+    etcd.restart()
+    for node in (stores[0], proxy):
+        node.restart(wait=False)
+    wait_until(lambda: has_reached_etcd(proxy), "the proxy has reached etcd")
+    time.sleep(2)  # The proxy asks the restarted store many times in this interval.
+    assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
+    for node in informed_nodes:
+        node.resume()
+    proxy.wait_until_ready()
+    assert_denied(config_path)
