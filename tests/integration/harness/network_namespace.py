@@ -43,6 +43,9 @@ def enter_network_namespace() -> None:
     """Move this thread, and the threads and processes that it starts, to an empty network."""
     _call_libc("unshare", CLONE_NEWNET)
     run_command("ip", "link", "set", "lo", "up")
+    # A new namespace inherits these. The tests answer ARP for addresses of other interfaces.
+    for interface in ("all", "default"):
+        Path(f"/proc/sys/net/ipv4/conf/{interface}/arp_ignore").write_text("0")
 
 
 class NetworkNamespace:
