@@ -14,15 +14,16 @@ struct HeaderDefinition {
   std::string_view compact_name;
   std::string_view missing_error;   // Empty if the header is optional.
   std::string_view repeated_error;  // Empty if the header may be repeated.
+  std::string_view empty_error;     // Empty if the header may lack a value.
 };
 
 // Indexed by HeaderType.
 constexpr auto kHeaderDefinitions = std::to_array<HeaderDefinition>({
     {},
-    {"Via", "v", "Missing Via"},
-    {"From", "f", "Missing From", "Repeated From"},
-    {"To", "t", "Missing To", "Repeated To"},
-    {"Call-ID", "i", "Missing Call-ID", "Repeated Call-ID"},
+    {"Via", "v", "Missing Via", "", "Empty Via"},
+    {"From", "f", "Missing From", "Repeated From", "Empty From"},
+    {"To", "t", "Missing To", "Repeated To", "Empty To"},
+    {"Call-ID", "i", "Missing Call-ID", "Repeated Call-ID", "Empty Call-ID"},
     {"CSeq", "", "Missing CSeq", "Repeated CSeq"},
     {"Max-Forwards", "", "", "Repeated Max-Forwards"},
     {"Content-Length", "l"},
@@ -39,6 +40,12 @@ constexpr auto kHeaderDefinitions = std::to_array<HeaderDefinition>({
     {"Sigedge-Phone-Address"},
 });
 static_assert(kHeaderDefinitions.size() == static_cast<int>(HeaderType::kPhoneAddress) + 1);
+
+// A header with nothing but parameters would be empty once a rule has removed its tag.
+bool lacks_value(HeaderType type, std::string_view value) {
+  return value.empty() || (type != HeaderType::kCallId && value.starts_with(';')) ||
+         (type == HeaderType::kVia && value.ends_with(','));
+}
 
 class MessageParser {
  public:
@@ -110,9 +117,12 @@ class MessageParser {
     }
     const HeaderType type = get_header_type(name);
     ++header_counts_[static_cast<std::size_t>(type)];
-    message_.headers.push_back({type, name, trim_whitespace(remainder.substr(1)), line});
-    const std::string_view value = message_.headers.back().value;
-    if (type == HeaderType::kVia && (value.empty() || value.ends_with(','))) set_error("Empty Via");
+    // Trimming the end first keeps an empty value at the colon, and so inside `line`.
+    const std::string_view value = trim_whitespace(trim_whitespace(remainder).substr(1));
+    message_.headers.push_back({type, name, value, line});
+    if (lacks_value(type, value)) {
+      set_error(kHeaderDefinitions[static_cast<std::size_t>(type)].empty_error);
+    }
   }
 
   void check_header_counts() {

@@ -40,7 +40,7 @@ std::string_view get_header_name(HeaderType type);
 struct Header {
   HeaderType type = HeaderType::kOther;
   std::string_view name;
-  std::string_view value;  // Without surrounding whitespace. May contain folded lines.
+  std::string_view value;  // In `line`, without surrounding whitespace. May be folded.
   std::string_view line;   // From the name to the final line terminator, inclusive.
 };
 
