@@ -28,7 +28,7 @@ else()
 endif()
 
 set(sources
-  base/bytes base/fair_pool base/phone_uri base/socket_address
+  base/bytes base/fair_pool base/phone_uri base/quote base/socket_address
   crypto/aead_backends/openssl crypto/hash_backends/openssl crypto/key_ring crypto/system_random
   protocol/datagram protocol/frames protocol/handshake_messages protocol/identifiers
   protocol/renewal_proof protocol/route_list

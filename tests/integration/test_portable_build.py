@@ -1,0 +1,11 @@
+"""src/client/portable has its own list of source files, which the main build does not check."""
+
+import subprocess
+
+from harness.processes import REPOSITORY_ROOT
+
+
+def test_portable_library_links_into_a_program(tmp_path):
+    source_directory = REPOSITORY_ROOT / "src/client/portable"
+    subprocess.run(["cmake", "-G", "Ninja", "-S", source_directory, "-B", tmp_path], check=True)
+    subprocess.run(["cmake", "--build", tmp_path, "--target", "session_bridge"], check=True)
