@@ -97,9 +97,11 @@ typedef enum sigedge_event_type {
   /* `message` arrived. It is acknowledged when the callback returns. A SIP request is reported
      once: the client answers its copies with the application's latest response. */
   SIGEDGE_EVENT_MESSAGE = 0,
-  /* Message `message_id` was delivered. */
+  /* A gateway has delivered message `message_id` to the core, or rejected it by a SIP rule. Only a
+   * SIP response says which. */
   SIGEDGE_EVENT_SEND_ACKNOWLEDGED = 1,
-  /* Message `message_id` was not acknowledged within 10 s. It may have been delivered. */
+  /* Message `message_id` was not acknowledged within 10 s, and may have been delivered. Or an
+   * overloaded gateway refused it or an earlier copy, which can be reported at once. */
   SIGEDGE_EVENT_SEND_FAILED = 2,
   /* The flow or its routes changed; see sigedge_get_status(). */
   SIGEDGE_EVENT_STATUS_CHANGED = 3,

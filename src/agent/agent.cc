@@ -1,6 +1,8 @@
 #include "agent/agent.h"
 
 #include "service/descriptor_guard.h"
+#include "sip/contact_alias.h"
+#include "sip/trusted_headers.h"
 #include "sip_transport/config_values.h"
 
 namespace sigedge::agent {
@@ -34,9 +36,13 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
   if (!tcp_socket) return tcp_socket.error();
 
   const client::HandshakeOptions& handshake = connection_options.handshake;
-  const SecretKey device_key(
-      compute_sha256({to_byte_view("sigedge device"), handshake.instance.bytes,
-                      to_byte_view(handshake.tls_context->get_certificate_info().identity)}));
+  const std::string identity = handshake.tls_context->get_certificate_info().identity;
+  const SecretKey device_key(compute_sha256(
+      {to_byte_view("sigedge device"), handshake.instance.bytes, to_byte_view(identity)}));
+  connection_options.binding_query = sip::BindingQuery{
+      sip::make_identity_uri(identity, "sigedge.invalid"), [device_key](const sip::Uri& contact) {
+        return sip::restore_host_alias(device_key, contact.host_port).has_value();
+      }};
   std::unique_ptr<Agent> agent(new Agent(loop, {address, device_key, config.phone_ips},
                                          *std::move(udp_socket), *std::move(tcp_socket), metrics));
   auto connection = client::Connection::open(loop, std::move(connection_options),

@@ -104,7 +104,7 @@ struct ClientStatus {
   SocketAddress serving_address;  // The proxy through which the next message goes first.
   std::size_t answering_route_count = 0;
   bool is_probing = false;  // A keepalive is unanswered, so the route count may still change.
-  // Of the flows that replaced one at a proxy's request. The phone should then register again.
+  // Of the flows that replaced one at a proxy's request.
   std::uint32_t requested_renewal_count = 0;
 };
 

@@ -35,6 +35,7 @@ class Connection::State final : public std::enable_shared_from_this<State> {
                   .has_tcp_fallback = options.has_tcp_fallback,
                   .silence_timeout = options.silence_timeout},
                  std::move(options.handshake), get_system_random()) {
+    if (options.binding_query) session_.set_binding_query(*std::move(options.binding_query));
     timer_.start_after({});
   }
 

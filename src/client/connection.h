@@ -15,6 +15,7 @@ struct ConnectionOptions {
   HandshakeOptions handshake;
   bool has_tcp_fallback = true;
   Duration silence_timeout = ClientOptions().silence_timeout;
+  std::optional<sip::BindingQuery> binding_query;  // See Session::set_binding_query().
 };
 
 // Each is optional, and may call or destroy the Connection.

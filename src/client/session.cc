@@ -113,6 +113,8 @@ void Session::handle_timeout(MonotonicTime now) {
   while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
     internal_messages_.push_back(*std::move(request));
   }
+  std::ranges::move(registration_renewer_.take_due_requests(now),
+                    std::back_inserter(internal_messages_));
   while (auto request = ringing_monitor_.take_due_request(now)) {
     if (request->destination == sip::Side::kFlow) {
       internal_messages_.push_back(std::move(request->content));
@@ -125,7 +127,8 @@ void Session::handle_timeout(MonotonicTime now) {
 MonotonicTime Session::get_next_deadline() const {
   MonotonicTime deadline =
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
-                request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline()});
+                request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
+                registration_renewer_.get_next_deadline()});
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -215,8 +218,9 @@ void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
   options.verdict_timeout = request.verdict_timeout;
   options.stops_at_verdict = request.reason == HandshakeReason::kAdmissionCheck;
-  handshake_.emplace(RunningHandshake{++last_stream_id_, request, now_,
-                                      Handshake(std::move(options), request.preamble)});
+  handshake_.emplace(RunningHandshake{
+      ++last_stream_id_, request, now_, Handshake(std::move(options), request.preamble),
+      handshake_options_.tls_context->get_certificate_info().serial});
   const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
   driver_events_.emplace_back(OpenStream{last_stream_id_, request.proxy_address,
                                          suspects_mtu ? kSafeSegmentSize : 0,
@@ -230,7 +234,7 @@ void Session::deliver_message(ByteView content) {
 
 void Session::deliver_isolated_message(Bytes message) {
   const sip::Message parsed = sip::parse_message(to_string_view(message));
-  if (sip::RegistrationRenewer::is_renewal_response(parsed)) return;
+  if (!registration_renewer_.receive_message(now_, parsed)) return;
   request_repeater_.record_received_message(parsed);
   auto [is_delivered, response] = request_filter_.receive_message(now_, parsed);
   counters_.requests = request_filter_.get_statistics();
@@ -302,6 +306,7 @@ void Session::advance_handshake(ByteView input) {
 
 void Session::finish_handshake(const HandshakeResult& result) {
   const HandshakeRequest request = handshake_->request;
+  if (result) certificate_serial_ = handshake_->certificate_serial;
   driver_events_.emplace_back(CloseStream{handshake_->stream_id});
   handshake_.reset();
   if (result) {
@@ -328,14 +333,20 @@ void Session::finish_handshake(const HandshakeResult& result) {
 void Session::update_status() {
   const ClientStatus status = get_status();
   if (get_reported_fields(status) == get_reported_fields(reported_status_)) return;
-  if (status.requested_renewal_count != reported_status_.requested_renewal_count) {
-    std::ranges::move(registration_renewer_.make_renewals(now_, encode_hex(status.flow_id.bytes)),
-                      std::back_inserter(internal_messages_));
-  }
+  if (status.connectivity == Connectivity::kConnected) update_registration_flow(status);
   reported_status_ = status;
   if (status.connectivity == Connectivity::kInterrupted)
     driver_events_.emplace_back(ResolveNames{});
   application_events_.emplace_back(StatusChanged{status});
+}
+
+void Session::update_registration_flow(const ClientStatus& status) {
+  registration_renewer_.set_flow(now_, encode_hex(status.flow_id.bytes));
+  const std::pair credentials(certificate_serial_, status.requested_renewal_count);
+  const auto previous = std::exchange(connected_credentials_, credentials);
+  if (binding_query_ && credentials != previous.value_or(std::pair(certificate_serial_, 0U))) {
+    registration_renewer_.recover_bindings(now_, *binding_query_);
+  }
 }
 
 Duration Session::get_stream_idle_timeout() const {

@@ -56,6 +56,9 @@ class Session final : private ClientOutput {
   void handle_wake(MonotonicTime now);
   // Renews the flow under `tls_context`, whose certificate must have the current identity.
   Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context);
+  // For an application that can outlive the Session's process without registering again. The query
+  // runs when a proxy has asked for a new flow, and when the certificate has changed.
+  void set_binding_query(sip::BindingQuery query) { binding_query_ = std::move(query); }
   // `addresses` must not be empty.
   void set_proxy_addresses(std::vector<SocketAddress> addresses);
   void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
@@ -85,6 +88,7 @@ class Session final : private ClientOutput {
     HandshakeRequest request;
     MonotonicTime started_at;
     Handshake state;
+    std::string certificate_serial;
   };
 
   // Carries one flow's datagrams to one proxy (protocol/handshake_messages.h).
@@ -117,6 +121,7 @@ class Session final : private ClientOutput {
   void advance_handshake(ByteView input);
   void finish_handshake(const HandshakeResult& result);
   void update_status();
+  void update_registration_flow(const ClientStatus& status);
   [[nodiscard]] Duration get_stream_idle_timeout() const;
   [[nodiscard]] MonotonicTime get_handshake_deadline() const;
 
@@ -132,9 +137,14 @@ class Session final : private ClientOutput {
   sip::RequestRepeater request_repeater_;
   sip::RingingMonitor ringing_monitor_;
   sip::RegistrationRenewer registration_renewer_;
-  // The messages of those three: unsent, and pending. The application gets no event for them.
+  // The messages of those four: unsent, and pending. The application gets no event for them.
   std::vector<Bytes> internal_messages_;
   std::set<std::uint64_t> internal_message_numbers_;
+
+  std::optional<sip::BindingQuery> binding_query_;
+  std::string certificate_serial_;  // Of the newest flow.
+  // The certificate's serial number and requested_renewal_count, when a flow was last connected.
+  std::optional<std::pair<std::string, std::uint32_t>> connected_credentials_;
 
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;

@@ -1,98 +1,322 @@
 #include "sip/registration_renewer.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <utility>
+
+#include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
 namespace {
 
 constexpr std::string_view kRenewalCallIdPrefix = "sigedge-renewal-";
-constexpr std::uint32_t kDefaultRegistrationSeconds = 3600;
-// Further Contacts are renewed only by the application.
-constexpr std::size_t kMaxRegistrationBytes = std::size_t{4} << 20;
+constexpr std::chrono::seconds kDefaultRegistrationLifetime = 3600s;
+// Further addresses of record are renewed only by the application.
+constexpr std::size_t kMaxRegistrationCount = 8192;
+constexpr Duration kRenewalRepeatInterval = 5s;
+constexpr int kMaxRenewalBackoffExponent = 3;
 
-std::chrono::seconds get_requested_lifetime(const Message& request, const NameAddress& contact) {
-  std::string_view text = get_parameter_value(contact.parameters, "expires");
-  if (const Header* header = request.find_header("Expires"); text.empty() && header != nullptr) {
-    text = header->value;
-  }
-  return std::chrono::seconds(parse_decimal(text).value_or(kDefaultRegistrationSeconds));
+// RFC 3261 section 10.3, step 5.
+std::string get_address_of_record(const Message& message) {
+  const std::string_view text = parse_name_address(message.get_value(HeaderType::kTo)).uri;
+  const std::optional<Uri> uri = parse_uri(text);
+  if (!uri) return std::string(text);
+  return unescape_uri_text(uri->user) + "@" +
+         absl::AsciiStrToLower(std::string(uri->host_port.host));
 }
 
-// Returns `request` as a new transaction with the Call-ID `call_id`, for one of its Contacts.
-Bytes make_renewal(const Message& request, std::string_view contact_uri, std::string_view call_id) {
-  std::string text;
-  append_parts(text, {"REGISTER ", request.request_uri, " SIP/2.0\r\n"});
-  const std::string_view branch = request.top_via.branch;
-  for (const Header& header : request.headers) {
-    std::string line(header.line);
-    if (&header == request.find_header(HeaderType::kVia)) {
-      line.insert(branch.data() + branch.size() - header.line.data(), call_id);
+std::optional<std::chrono::seconds> parse_leading_seconds(std::string_view text) {
+  const auto count = parse_decimal(consume_token(text));
+  return count ? std::optional(std::chrono::seconds(*count)) : std::nullopt;
+}
+
+std::optional<std::chrono::seconds> find_header_seconds(const Message& message,
+                                                        std::string_view name) {
+  const Header* header = message.find_header(name);
+  return header == nullptr ? std::nullopt : parse_leading_seconds(header->value);
+}
+
+std::optional<std::chrono::seconds> find_contact_lifetime(const Message& message,
+                                                          std::string_view contact) {
+  const auto lifetime =
+      parse_leading_seconds(get_parameter_value(parse_name_address(contact).parameters, "expires"));
+  return lifetime ? lifetime : find_header_seconds(message, "Expires");
+}
+
+bool has_identical_uri(std::string_view contact, std::string_view other_contact) {
+  return parse_name_address(contact).uri == parse_name_address(other_contact).uri;
+}
+
+// A registrar may list a URI in another notation, and with more or fewer parameters.
+bool has_equivalent_uri(std::string_view contact, std::string_view other_contact) {
+  const auto uri = parse_uri(parse_name_address(contact).uri);
+  const auto other_uri = parse_uri(parse_name_address(other_contact).uri);
+  if (!uri || !other_uri || uri->host_port != other_uri->host_port ||
+      unescape_uri_text(uri->user) != unescape_uri_text(other_uri->user)) {
+    return false;
+  }
+  std::string_view parameters = uri->parameters;
+  while (const auto parameter = consume_parameter(parameters)) {
+    const auto other = find_parameter(other_uri->parameters, parameter->name);
+    if (other && !is_equal_ignoring_case(unescape_uri_text(parameter->value),
+                                         unescape_uri_text(other->value))) {
+      return false;
     }
-    if (header.type != HeaderType::kCallId && header.type != HeaderType::kContact) text += line;
   }
-  for (const std::string_view contact : request.get_elements(HeaderType::kContact)) {
-    if (parse_name_address(contact).uri == contact_uri)
-      append_parts(text, {"Contact: ", contact, kCrlf});
+  return true;
+}
+
+void append_contact_header(std::string& text, std::string_view contact,
+                           std::chrono::seconds lifetime) {
+  std::string element(contact);
+  if (const auto expires = find_parameter(parse_name_address(contact).parameters, "expires")) {
+    element.erase(expires->text.data() - contact.data(), expires->text.size());
   }
-  append_parts(text, {"Call-ID: ", call_id, kCrlf, kCrlf, request.body});
-  return copy_bytes(to_byte_view(text));
+  append_parts(text, {"Contact: ", element, ";expires=", std::to_string(lifetime.count()), kCrlf});
+}
+
+bool is_temporary_failure(std::uint32_t status_code) {
+  return status_code == 408 || status_code == 423 || status_code == 480 || status_code / 100 == 5;
 }
 
 }  // namespace
 
 void RegistrationRenewer::record_sent_message(MonotonicTime now, const Message& message) {
   if (!message.is_valid() || message.method != "REGISTER") return;
-  const std::string user(parse_name_address(message.get_value(HeaderType::kTo)).uri);
-  if (request_byte_count_ >= kMaxRegistrationBytes) remove_expired_registrations(now);
-  for (const std::string_view element : message.get_elements(HeaderType::kContact)) {
-    const NameAddress contact = parse_name_address(element);
-    const std::pair key(user, std::string(element == "*" ? "" : contact.uri));
-    for (auto entry = registrations_.lower_bound(key);
-         entry != registrations_.end() &&
-         (element == "*" ? entry->first.first == user : entry->first == key);) {
-      entry = erase_registration(entry);
+  const std::string address = get_address_of_record(message);
+  if (!registrations_.contains(address) && registrations_.size() >= kMaxRegistrationCount) {
+    remove_expired_state(now);
+    if (registrations_.size() >= kMaxRegistrationCount) return;
+  }
+  Registration& registration = registrations_[address];
+  const auto contacts = message.get_elements(HeaderType::kContact);
+  Transaction transaction = make_transaction(now, message);
+  std::optional<Transaction>& pending = registration.application_transaction;
+  if (pending && (pending->key == transaction.key || contacts.empty())) return;
+  pending = std::move(transaction);
+
+  if (registration.renewal && !contacts.empty()) {
+    registration.is_renewal_superseded = true;
+    const Message renewal = parse_message(registration.renewal->request);
+    const auto renewed_contacts = renewal.get_elements(HeaderType::kContact);
+    registration.overlapped_contacts = {renewed_contacts.begin(), renewed_contacts.end()};
+  }
+  // A removal counts without a response, which may be lost.
+  for (const std::string_view contact : contacts) {
+    if (find_contact_lifetime(message, contact) != 0s) continue;
+    std::erase_if(registration.bindings, [&](const Binding& binding) {
+      return contact == "*" || has_identical_uri(binding.contact, contact);
+    });
+  }
+}
+
+bool RegistrationRenewer::receive_message(MonotonicTime now, const Message& message) {
+  if (!message.is_valid() || message.is_request() || message.cseq_method != "REGISTER") return true;
+  const auto entry = registrations_.find(get_address_of_record(message));
+  if (entry != registrations_.end() && message.status_code >= 200) {
+    Registration& registration = entry->second;
+    const RequestKey key = make_request_key(message, "REGISTER");
+    if (registration.application_transaction && registration.application_transaction->key == key) {
+      if (message.status_code < 300) confirm_bindings(now, registration, message);
+      registration.application_transaction.reset();
+    } else if (registration.renewal && registration.renewal->key == key) {
+      complete_renewal(now, registration, message);
     }
-    const std::chrono::seconds lifetime = get_requested_lifetime(message, contact);
-    if (element == "*" || lifetime == 0s || message.top_via.branch.empty() ||
-        request_byte_count_ >= kMaxRegistrationBytes) {
+    next_deadline_ = std::min(next_deadline_, std::max(now, get_deadline(registration)));
+  }
+  return !message.get_value(HeaderType::kCallId).starts_with(kRenewalCallIdPrefix);
+}
+
+void RegistrationRenewer::set_flow(MonotonicTime now, std::string flow_name) {
+  const std::string previous_name = std::exchange(flow_name_, std::move(flow_name));
+  if (previous_name.empty() || previous_name == flow_name_) return;
+  ++flow_number_;
+  if (!registrations_.empty()) next_deadline_ = now;
+}
+
+void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query) {
+  const std::string& address = query.address_of_record;
+  const std::optional<Uri> uri = parse_uri(address);
+  std::string text;
+  append_parts(text, {"REGISTER sip:", uri ? uri->host_port.host : "renewal.invalid",
+                      " SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\nMax-Forwards: 70\r\n",
+                      "From: <", address, ">;tag=renewal\r\nTo: <", address, ">\r\n",
+                      "Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"});
+  const Message request = parse_message(text);
+  if (!request.is_valid()) return;
+  Registration& registration = registrations_[get_address_of_record(request)];
+  if (!registration.request.empty()) return;
+  registration.request = text;
+  registration.is_own_contact = std::move(query.is_own_contact);
+  next_deadline_ = now;
+}
+
+std::vector<Bytes> RegistrationRenewer::take_due_requests(MonotonicTime now) {
+  if (now < next_deadline_) return {};
+  remove_expired_state(now);
+  next_deadline_ = kNoDeadline;
+  std::vector<Bytes> requests;
+  for (auto& [address, registration] : registrations_) {
+    if (get_deadline(registration) <= now) {
+      if (!registration.renewal) {
+        const std::string text = make_renewal(now, registration);
+        registration.renewal = make_transaction(now, parse_message(text));
+        registration.is_renewal_superseded = false;
+      }
+      requests.push_back(copy_bytes(to_byte_view(registration.renewal->request)));
+      registration.next_send_at = now + kRenewalRepeatInterval;
+    }
+    next_deadline_ = std::min(next_deadline_, get_deadline(registration));
+  }
+  return requests;
+}
+
+RegistrationRenewer::Transaction RegistrationRenewer::make_transaction(
+    MonotonicTime now, const Message& request) const {
+  return {std::string(request.text), make_request_key(request, "REGISTER"), now, flow_number_};
+}
+
+// Each Contact of a 2xx response confirms at most one binding.
+void RegistrationRenewer::confirm_bindings(MonotonicTime now, Registration& registration,
+                                           const Message& response) {
+  const Transaction& transaction = *registration.application_transaction;
+  const Message request = parse_message(transaction.request);
+  std::vector<Binding> candidates = std::exchange(registration.bindings, {});
+  for (const std::string_view contact : request.get_elements(HeaderType::kContact)) {
+    registration.request = transaction.request;
+    registration.is_own_contact = nullptr;
+    const auto lifetime =
+        find_contact_lifetime(request, contact).value_or(kDefaultRegistrationLifetime);
+    if (lifetime == 0s) continue;
+    candidates.push_back({std::string(contact), now + lifetime, transaction.flow_number});
+  }
+
+  std::map<std::ptrdiff_t, Binding> confirmed_by_index;
+  for (const std::string_view contact : response.get_elements(HeaderType::kContact)) {
+    const auto find_newest = [&](auto is_match) {
+      return std::find_if(candidates.rbegin(), candidates.rend(), [&](const Binding& candidate) {
+        return is_match(candidate.contact, contact);
+      });
+    };
+    auto match = find_newest(has_identical_uri);
+    const bool is_identical = match != candidates.rend();
+    if (!is_identical) match = find_newest(has_equivalent_uri);
+    if (match == candidates.rend()) continue;
+    const auto [entry, is_new] = confirmed_by_index.emplace(candidates.rend() - match, *match);
+    const auto lifetime = find_contact_lifetime(response, contact);
+    if (lifetime && (is_new || is_identical)) entry->second.expires_at = now + *lifetime;
+  }
+  for (auto& [index, binding] : confirmed_by_index) {
+    registration.bindings.push_back(std::move(binding));
+  }
+}
+
+void RegistrationRenewer::complete_renewal(MonotonicTime now, Registration& registration,
+                                           const Message& response) {
+  if (is_temporary_failure(response.status_code)) {
+    registration.min_lifetime =
+        find_header_seconds(response, "Min-Expires").value_or(registration.min_lifetime);
+    return schedule_retry(now, registration,
+                          find_header_seconds(response, "Retry-After").value_or(0s));
+  }
+  const std::uint64_t flow_number = registration.renewal->flow_number;
+  registration.renewal.reset();
+  registration.failure_count = 0;
+  registration.next_send_at = now;
+  if (registration.is_renewal_superseded) return;
+
+  // Only the application can answer a challenge or a refusal, so those end the renewal too.
+  registration.overlapped_contacts.clear();
+  for (Binding& binding : registration.bindings) binding.flow_number = flow_number;
+  const auto is_own_contact = std::exchange(registration.is_own_contact, nullptr);
+  if (!is_own_contact || response.status_code >= 300) return;
+  for (const std::string_view contact : response.get_elements(HeaderType::kContact)) {
+    const auto uri = parse_uri(parse_name_address(contact).uri);
+    const auto lifetime = find_contact_lifetime(response, contact);
+    if (uri && lifetime && is_own_contact(*uri)) {
+      registration.bindings.push_back({std::string(contact), now + *lifetime});
+    }
+  }
+}
+
+void RegistrationRenewer::schedule_retry(MonotonicTime now, Registration& registration,
+                                         Duration min_delay) {
+  const int exponent = std::min(registration.failure_count++, kMaxRenewalBackoffExponent);
+  registration.renewal.reset();
+  registration.next_send_at = now + std::max(min_delay, kRenewalRepeatInterval * (1 << exponent));
+}
+
+std::string RegistrationRenewer::make_renewal(MonotonicTime now, const Registration& registration) {
+  const Message request = parse_message(registration.request);
+  std::string call_id;
+  append_parts(call_id, {kRenewalCallIdPrefix, flow_name_, "-", std::to_string(++renewal_count_)});
+  std::string text;
+  append_parts(text, {"REGISTER ", request.request_uri, " SIP/2.0\r\n"});
+  for (const Header& header : request.headers) {
+    if (header.type == HeaderType::kCallId || header.type == HeaderType::kContact ||
+        is_equal_ignoring_case(header.name, "Expires")) {
       continue;
     }
-    registrations_[key] = {std::string(message.text), now, now + lifetime};
-    request_byte_count_ += message.text.size();
+    std::string line(header.line);
+    if (&header == request.find_header(HeaderType::kVia)) {
+      const std::string_view via = request.top_via.text;
+      const auto branch = find_parameter(request.top_via.parameters, "branch");
+      const std::string_view range = branch ? branch->text : via.substr(via.size());
+      line.replace(range.data() - header.line.data(), range.size(), ";branch=z9hG4bK" + call_id);
+    }
+    text += line;
   }
-}
-
-std::vector<Bytes> RegistrationRenewer::make_renewals(MonotonicTime now,
-                                                      std::string_view unique_id) {
-  remove_expired_registrations(now);
-  std::multimap<MonotonicTime, Bytes> renewals_by_time;
-  for (const auto& [key, registration] : registrations_) {
-    std::string call_id;
-    append_parts(call_id,
-                 {kRenewalCallIdPrefix, unique_id, "-", std::to_string(renewals_by_time.size())});
-    renewals_by_time.emplace(registration.sent_at, make_renewal(parse_message(registration.request),
-                                                                key.second, call_id));
+  // A registrar that matches by instance ID would apply a later removal to the renewed binding.
+  for (const std::string& contact : registration.overlapped_contacts) {
+    const bool is_bound = std::ranges::any_of(registration.bindings, [&](const Binding& binding) {
+      return has_identical_uri(binding.contact, contact);
+    });
+    if (!is_bound) append_contact_header(text, contact, 0s);
   }
-  std::vector<Bytes> renewals;
-  renewals.reserve(renewals_by_time.size());
-  for (auto& [sent_at, renewal] : renewals_by_time) renewals.push_back(std::move(renewal));
-  return renewals;
+  for (const Binding& binding : registration.bindings) {
+    const auto lifetime = std::chrono::ceil<std::chrono::seconds>(binding.expires_at - now);
+    append_contact_header(text, binding.contact, std::max(lifetime, registration.min_lifetime));
+  }
+  append_parts(text, {"Call-ID: ", call_id, kCrlf, kCrlf, request.body});
+  return text;
 }
 
-bool RegistrationRenewer::is_renewal_response(const Message& message) {
-  return message.status_code != 0 && message.cseq_method == "REGISTER" &&
-         message.get_value(HeaderType::kCallId).starts_with(kRenewalCallIdPrefix);
+bool RegistrationRenewer::needs_renewal(const Registration& registration) const {
+  return registration.is_own_contact || !registration.overlapped_contacts.empty() ||
+         std::ranges::any_of(registration.bindings, [this](const Binding& binding) {
+           return binding.flow_number != flow_number_;
+         });
 }
 
-RegistrationRenewer::Registrations::iterator RegistrationRenewer::erase_registration(
-    Registrations::iterator entry) {
-  request_byte_count_ -= entry->second.request.size();
-  return registrations_.erase(entry);
+// A registrar orders only requests with one Call-ID, so no renewal starts during another REGISTER.
+MonotonicTime RegistrationRenewer::get_deadline(const Registration& registration) const {
+  if (const auto& renewal = registration.renewal) {
+    const bool is_repeated = !registration.is_renewal_superseded &&
+                             registration.next_send_at <= renewal->started_at + kResubmissionPeriod;
+    return is_repeated ? registration.next_send_at : renewal->started_at + kTransactionTimeout;
+  }
+  if (!needs_renewal(registration)) return kNoDeadline;
+  const auto& pending = registration.application_transaction;
+  return pending ? std::max(registration.next_send_at, pending->started_at + kTransactionTimeout)
+                 : registration.next_send_at;
 }
 
-void RegistrationRenewer::remove_expired_registrations(MonotonicTime now) {
+void RegistrationRenewer::remove_expired_state(MonotonicTime now) {
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {
-    entry = entry->second.expires_at <= now ? erase_registration(entry) : std::next(entry);
+    Registration& registration = entry->second;
+    const auto has_timed_out = [now](const std::optional<Transaction>& transaction) {
+      return transaction && transaction->started_at + kTransactionTimeout <= now;
+    };
+    if (has_timed_out(registration.renewal)) schedule_retry(now, registration, {});
+    if (has_timed_out(registration.application_transaction)) {
+      registration.application_transaction.reset();
+    }
+    std::erase_if(registration.bindings,
+                  [now](const Binding& binding) { return binding.expires_at <= now; });
+    const bool is_unused = registration.bindings.empty() && !registration.renewal &&
+                           !registration.application_transaction && !needs_renewal(registration);
+    entry = is_unused ? registrations_.erase(entry) : std::next(entry);
   }
 }
 

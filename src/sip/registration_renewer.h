@@ -1,41 +1,92 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "sip/message.h"
+#include "sip/request_key.h"
 
 namespace sigedge::sip {
 
-// Registers an application's Contacts again when the cluster replaces its key, so that the core
-// stores a Path under the new one. It performs no I/O and reads no clock. Not thread-safe.
+// How to find the bindings that an earlier process of this endpoint has registered.
+struct BindingQuery {
+  std::string address_of_record;
+  std::function<bool(const Uri& contact)> is_own_contact;
+};
+
+// Registers an application's bindings again on each new flow. A binding's Path depends on the
+// cluster key, the certificate and the creation time of the flow that carried its REGISTER, and the
+// operator can invalidate each of those. It performs no I/O and reads no clock. Not thread-safe.
+//
+// A renewal has the Contacts that the registrar last confirmed, with their remaining lifetimes. Its
+// own Call-ID keeps the application's CSeq numbers valid (RFC 3261 section 10.3).
 class RegistrationRenewer {
  public:
   // Takes a message of the application.
   void record_sent_message(MonotonicTime now, const Message& message);
+  // Returns false for the response to a renewal, which is not for the application.
+  bool receive_message(MonotonicTime now, const Message& message);
 
-  // Returns a REGISTER for each unexpired Contact, oldest first. Their Call-IDs contain the token
-  // `unique_id`, so the application's own CSeq numbers stay valid (RFC 3261 section 10.3).
-  std::vector<Bytes> make_renewals(MonotonicTime now, std::string_view unique_id);
-  // Such a response is not for the application.
-  static bool is_renewal_response(const Message& message);
+  // Call it when the flow with the unique token `flow_name` is connected. It may be repeated.
+  void set_flow(MonotonicTime now, std::string flow_name);
+  // Also renews the bindings that `query` finds, unless the application has registered that
+  // address itself.
+  void recover_bindings(MonotonicTime now, BindingQuery query);
+
+  std::vector<Bytes> take_due_requests(MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
 
  private:
-  struct Registration {
-    std::string request;
-    MonotonicTime sent_at;
+  struct Binding {
+    std::string contact;  // An element of the Contact header.
     MonotonicTime expires_at;
+    std::uint64_t flow_number = 0;  // Of the oldest flow that may have carried its REGISTER.
   };
-  // The keys are the URIs of To and Contact.
-  using Registrations = std::map<std::pair<std::string, std::string>, Registration>;
 
-  Registrations::iterator erase_registration(Registrations::iterator entry);
-  void remove_expired_registrations(MonotonicTime now);
+  struct Transaction {
+    std::string request;
+    RequestKey key;
+    MonotonicTime started_at;
+    std::uint64_t flow_number = 0;
+  };
 
-  Registrations registrations_;
-  std::size_t request_byte_count_ = 0;
+  // The state of one address of record.
+  struct Registration {
+    std::string request;            // The source of a renewal's other headers.
+    std::vector<Binding> bindings;  // The oldest is first.
+    // Of a renewal that the registrar may have executed after a later REGISTER of the application.
+    // The next renewal removes those that are not in `bindings`.
+    std::vector<std::string> overlapped_contacts;
+    std::function<bool(const Uri&)> is_own_contact;  // Set until a BindingQuery has its result.
+
+    std::optional<Transaction> application_transaction;  // The latest, until its final response.
+    std::optional<Transaction> renewal;
+    bool is_renewal_superseded = false;
+    MonotonicTime next_send_at;
+    int failure_count = 0;
+    std::chrono::seconds min_lifetime{};  // From a 423 response.
+  };
+
+  [[nodiscard]] Transaction make_transaction(MonotonicTime now, const Message& request) const;
+  static void confirm_bindings(MonotonicTime now, Registration& registration,
+                               const Message& response);
+  static void complete_renewal(MonotonicTime now, Registration& registration,
+                               const Message& response);
+  static void schedule_retry(MonotonicTime now, Registration& registration, Duration min_delay);
+  std::string make_renewal(MonotonicTime now, const Registration& registration);
+  [[nodiscard]] bool needs_renewal(const Registration& registration) const;
+  [[nodiscard]] MonotonicTime get_deadline(const Registration& registration) const;
+  void remove_expired_state(MonotonicTime now);
+
+  std::map<std::string, Registration> registrations_;  // By canonical address of record.
+  std::string flow_name_;
+  std::uint64_t flow_number_ = 1;
+  std::uint64_t renewal_count_ = 0;
+  MonotonicTime next_deadline_ = kNoDeadline;  // No registration has an earlier one.
 };
 
 }  // namespace sigedge::sip

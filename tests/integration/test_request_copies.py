@@ -1,17 +1,11 @@
 """Through every kind of client, a request reaches its receiver exactly once (P5)."""
 
-import contextlib
-
 import pytest
 
-from harness.library_phone import LibraryPhone, make_phone_config, open_tcp_core
-from harness.platforms import PLATFORMS, get_bridge_command
-from harness.processes import ChildProcess
-from harness.python_phone import PythonPhone
-from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.client_phones import CLIENT_KINDS, PhoneFactory
+from harness.library_phone import open_tcp_core
+from harness.sip_socket import Peer, complete_transaction
 from harness.waiting import wait_until
-
-CLIENT_KINDS = ["agent", "library", "python", *PLATFORMS]
 
 
 @pytest.fixture(scope="module")
@@ -27,29 +21,8 @@ def core(cluster):
 
 @pytest.fixture
 def open_phone(cluster, ports, tmp_path):
-    with contextlib.ExitStack() as cleanup:
-
-        def open_phone(kind, core):
-            """Return a phone that is registered with `core`, and its binding."""
-            if kind == "python":
-                phone = PythonPhone(cluster, cleanup, core)
-                return phone, phone.binding
-            phone = LibraryPhone(cluster) if kind == "library" else open_socket(kind)
-            return phone, register_phone(cleanup.enter_context(phone), core)
-
-        def open_socket(kind):
-            address = ports.allocate_address()
-            if kind == "agent":
-                return SipSocket(address, Peer(cluster.start_agent().address, "tcp"))
-            peer = Peer(ports.allocate_address())
-            arguments = [*make_phone_config(cluster).values(), peer.address.port, address.port]
-            bridge = cleanup.enter_context(
-                ChildProcess([*get_bridge_command(kind), *arguments], tmp_path / "bridge.log")
-            )
-            wait_until(lambda: "routes=2" in bridge.read_log(), "two routes answer", 180)
-            return SipSocket(address, peer)
-
-        yield open_phone
+    with PhoneFactory(cluster, ports, tmp_path) as factory:
+        yield factory.open_phone
 
 
 def assert_nothing_is_pending(phone, core, binding, gateway):

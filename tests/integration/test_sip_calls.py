@@ -104,11 +104,16 @@ def test_call_completes_across_proxy_fault(
 def test_registration_and_call_survive_flow_renewal(start_network):
     network = start_network(flow_lifetime_s=10, keepalive_interval_s=1)
     alice, bob = network.alice, network.bob
-    register_count = network.core.count_requests("REGISTER")
+
+    def count_phone_registers():
+        trace = alice.phone.get_sip_trace() + bob.phone.get_sip_trace()
+        return sum(line.startswith("REGISTER") for _, line in trace)
 
     def count_flows(agent):
         return agent.get_metric("sigedge_agent_handshakes_total", result="established")
 
+    register_count = count_phone_registers()
+    assert register_count > 0
     alice.start_call(bob)
     bob.answer_call(alice)
     flow_counts = {agent: count_flows(agent) for agent in (alice.agent, bob.agent)}
@@ -120,7 +125,7 @@ def test_registration_and_call_survive_flow_renewal(start_network):
     alice.start_call(bob)
     alice.end_call(bob)
     assert network.core.count_requests("CANCEL") > 0
-    assert network.core.count_requests("REGISTER") == register_count
+    assert count_phone_registers() == register_count
 
 
 @pytest.mark.parametrize("transport", ["udp", "tcp"])

@@ -56,7 +56,6 @@ class Client:
         self._handshake_addresses = itertools.cycle(self._addresses)
         self._last_handshake_error: OSError | None = None
         self._flows: list[Flow] = []  # Newest first.
-        self._needs_registration = False  # The newest flow was obtained because of RENEW.
         self._clock = ClusterClock()
         self._transport = UdpTransport(self._handle_datagram)
         self._sender = MessageSender(self._clock, self._get_current_flow)
@@ -177,10 +176,9 @@ class Client:
             grant, cipher, self._addresses,
             self._clock, self._transport, self._sender, self._receiver, is_ipv6_address(address),
         )
-        if self._flows:
-            self._needs_registration |= self._flows[0].is_renewal_requested
-            if self._flows[0].grant.keepalive_interval_ms == grant.keepalive_interval_ms:
-                flow.schedule.interval = self._flows[0].schedule.interval
+        interval_ms = grant.keepalive_interval_ms
+        if self._flows and self._flows[0].grant.keepalive_interval_ms == interval_ms:
+            flow.schedule.interval = self._flows[0].schedule.interval
         self._flows.insert(0, flow)
 
     async def _recover_flow(self, flow: Flow, address: Address) -> bool:
@@ -240,6 +238,5 @@ class Client:
                     is_superseded = answer_time <= overlap_start_time
                     for older_flow in self._flows[self._flows.index(flow) + 1:]:
                         older_flow.stop_keepalives()
-                    if self._needs_registration and index == 0:
-                        self._needs_registration = False
-                        self._transactions.renew_registrations()
+                    if index == 0:
+                        self._transactions.update_registrations(flow.grant.flow_id)

@@ -1,60 +1,256 @@
-"""Registers the application's Contacts again when the cluster replaces its key."""
+"""Registers the application's bindings again on each new flow; docs/client.md has the rules."""
 
+import math
 import re
 import secrets
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from urllib.parse import unquote
 
 from sigedge.clock import SECOND
-from sigedge.sip_message import SipMessage, find_parameter, join_lines, split_address
+from sigedge.request_filter import make_request_key
+from sigedge.sip_message import SipMessage, find_parameter, join_lines, parse_message, split_address
 
 CALL_ID_PREFIX = "sigedge-renewal-"
 DEFAULT_LIFETIME_S = 3600
-CONTACT = re.compile(r'(?:"(?:\\.|[^"\\])*"?|<[^>]*>?|[^,"<])+', re.S)
+MAX_REGISTRATION_COUNT = 8192
+REPEAT_INTERVAL = 5 * SECOND
+REPEAT_PERIOD = 22 * SECOND
+TRANSACTION_TIMEOUT = 32 * SECOND
+MAX_BACKOFF_EXPONENT = 3
+SIP_URI = re.compile(r"sips?:(?:([^@]*)@)?(\[[^\]]*\]|[^:;?]*)(?::([0-9]+))?([^?]*)", re.I)
+# Group 1 is text in which ";expires" would not be a header parameter.
+EXPIRES_PARAMETER = re.compile(r'("(?:\\.|[^"\\])*"|<[^>]*>)|;\s*expires\s*=[^;]*', re.I | re.S)
+BRANCH_PARAMETER = re.compile(r";\s*branch\s*=[^;,]*|$", re.I)
 
 
-def is_renewal_response(response: SipMessage) -> bool:
-    return response.get_value("call-id").startswith(CALL_ID_PREFIX)
+@dataclass(slots=True)
+class _Binding:
+    contact: str
+    expiry_time: int
+    flow_number: int  # Of the oldest flow that may have carried its REGISTER.
+
+
+@dataclass(slots=True)
+class _Transaction:
+    request: SipMessage
+    start_time: int
+    flow_number: int
+    is_superseded: bool = False
+
+    def is_answered_by(self, response: SipMessage) -> bool:
+        return make_request_key(self.request) == make_request_key(response)
+
+
+@dataclass(slots=True)
+class _Registration:
+    """The state of one address of record."""
+
+    request: SipMessage  # The source of a renewal's other headers.
+    bindings: list[_Binding] = field(default_factory=list)  # The oldest is first.
+    # Of a renewal that the registrar may have executed after a later REGISTER of the application.
+    # The next renewal removes those that are not in `bindings`.
+    overlapped_contacts: list[str] = field(default_factory=list)
+    application_transaction: _Transaction | None = None  # The latest, until its final response.
+    renewal: _Transaction | None = None
+    next_send_time: int = 0
+    failure_count: int = 0
+    min_lifetime_s: int = 0  # From a 423 response.
+
+    def record_request(self, transaction: _Transaction) -> None:
+        request, pending = transaction.request, self.application_transaction
+        contacts = request.get_elements("contact")
+        if pending and (
+            not contacts or make_request_key(pending.request) == make_request_key(request)
+        ):
+            return
+        self.application_transaction = transaction
+        if self.renewal and contacts:
+            self.renewal.is_superseded = True
+            self.overlapped_contacts = self.renewal.request.get_elements("contact")
+        # A removal counts without a response, which may be lost.
+        for contact in contacts:
+            if _find_lifetime_s(request, contact) == 0:
+                self.bindings = [
+                    binding
+                    for binding in self.bindings
+                    if contact != "*" and not _has_identical_uri(binding.contact, contact)
+                ]
+
+    def receive_final_response(self, now: int, response: SipMessage) -> None:
+        if (transaction := self.application_transaction) and transaction.is_answered_by(response):
+            self.application_transaction = None
+            if response.status_code < 300:
+                self._confirm_bindings(now, transaction, response)
+        elif self.renewal and self.renewal.is_answered_by(response):
+            self._complete_renewal(now, self.renewal, response)
+
+    def take_due_request(self, now: int, flow_number: int) -> bytes | None:
+        self.bindings = [binding for binding in self.bindings if binding.expiry_time > now]
+        if _has_timed_out(now, self.application_transaction):
+            self.application_transaction = None
+        if _has_timed_out(now, self.renewal):
+            self._schedule_retry(now, 0)
+        if now < self.next_send_time:
+            return None
+        if self.renewal is None:
+            is_stale = any(binding.flow_number != flow_number for binding in self.bindings)
+            # A registrar orders only requests with one Call-ID.
+            if self.application_transaction or not (is_stale or self.overlapped_contacts):
+                return None
+            self.renewal = _Transaction(self._make_renewal(now), now, flow_number)
+        elif self.renewal.is_superseded or now > self.renewal.start_time + REPEAT_PERIOD:
+            return None
+        self.next_send_time = now + REPEAT_INTERVAL
+        return self.renewal.request.content
+
+    def is_in_use(self) -> bool:
+        transactions = self.application_transaction, self.renewal
+        return any((self.bindings, self.overlapped_contacts, *transactions))
+
+    def _confirm_bindings(self, now: int, transaction: _Transaction, response: SipMessage) -> None:
+        """Each Contact of `response` confirms at most one binding."""
+        candidates = self.bindings
+        for contact in transaction.request.get_elements("contact"):
+            self.request = transaction.request
+            if (lifetime_s := _find_lifetime_s(self.request, contact)) != 0:
+                expiry_time = now + (lifetime_s or DEFAULT_LIFETIME_S) * SECOND
+                candidates.append(_Binding(contact, expiry_time, transaction.flow_number))
+
+        def find_indexes(is_match: Callable[[str, str], bool], contact: str) -> list[int]:
+            entries = enumerate(candidates)
+            return [index for index, binding in entries if is_match(binding.contact, contact)]
+
+        confirmed_indexes: set[int] = set()
+        for contact in response.get_elements("contact"):
+            identical_indexes = find_indexes(_has_identical_uri, contact)
+            for index in (identical_indexes or find_indexes(_has_equivalent_uri, contact))[-1:]:
+                lifetime_s = _find_lifetime_s(response, contact)
+                if lifetime_s is not None and (identical_indexes or index not in confirmed_indexes):
+                    candidates[index].expiry_time = now + lifetime_s * SECOND
+                confirmed_indexes.add(index)
+        self.bindings = [candidates[index] for index in sorted(confirmed_indexes)]
+
+    def _complete_renewal(self, now: int, renewal: _Transaction, response: SipMessage) -> None:
+        if response.status_code in (408, 423, 480) or response.status_code // 100 == 5:
+            min_lifetime_s = _parse_seconds(response.get_value("min-expires"))
+            self.min_lifetime_s = min_lifetime_s or self.min_lifetime_s
+            return self._schedule_retry(now, _parse_seconds(response.get_value("retry-after")) or 0)
+        self.renewal, self.failure_count, self.next_send_time = None, 0, now
+        # Only the application can answer a challenge or a refusal, so those end the renewal too.
+        if not renewal.is_superseded:
+            self.overlapped_contacts = []
+            for binding in self.bindings:
+                binding.flow_number = renewal.flow_number
+
+    def _schedule_retry(self, now: int, min_delay_s: int) -> None:
+        backoff = REPEAT_INTERVAL << min(self.failure_count, MAX_BACKOFF_EXPONENT)
+        self.renewal, self.next_send_time = None, now + max(backoff, min_delay_s * SECOND)
+        self.failure_count += 1
+
+    def _make_renewal(self, now: int) -> SipMessage:
+        """Use another Call-ID, so that the application's CSeq numbers stay valid."""
+        call_id = CALL_ID_PREFIX + secrets.token_hex(16)
+        top_via = next(header for header in self.request.headers if header.name == "via")
+        lines = [
+            BRANCH_PARAMETER.sub(f";branch=z9hG4bK{call_id}", header.line, count=1)
+            if header is top_via
+            else header.line
+            for header in self.request.headers
+            if header.name not in ("call-id", "contact", "expires")
+        ]
+        # A registrar that matches by instance ID would apply a later removal to the new binding.
+        for contact in self.overlapped_contacts:
+            if not any(_has_identical_uri(binding.contact, contact) for binding in self.bindings):
+                lines.append(_make_contact_line(contact, 0))
+        for binding in self.bindings:
+            lifetime_s = max(math.ceil((binding.expiry_time - now) / SECOND), self.min_lifetime_s)
+            lines.append(_make_contact_line(binding.contact, lifetime_s))
+        section = join_lines([self.request.start_line, *lines, f"Call-ID: {call_id}"])
+        return parse_message(section + self.request.body)
 
 
 class Registrations:
     """`now` is in microseconds."""
 
     def __init__(self) -> None:
-        # The expiry time, the Contact and the request, by the URIs of To and Contact; oldest first.
-        self._entries: dict[tuple[str, str], tuple[int, str, SipMessage]] = {}
+        self._entries: dict[str, _Registration] = {}  # By canonical address of record.
+        self._flow_id = b""
+        self._flow_number = 0
 
     def record_request(self, now: int, request: SipMessage) -> None:
-        user = split_address(request.get_value("to"))[0]
-        contacts = ",".join(header.value for header in request.headers if header.name == "contact")
-        for contact in map(str.strip, CONTACT.findall(contacts)):
-            uri, parameters = split_address(contact)
-            self._entries = {
-                key: entry
-                for key, entry in self._entries.items()
-                if entry[0] > now and not (key[0] == user and uri in ("*", key[1]))
-            }
-            expires = find_parameter(parameters, "expires") or request.get_value("expires")
-            is_number = re.fullmatch("[0-9]{1,10}", expires)
-            lifetime_s = int(expires) if is_number else DEFAULT_LIFETIME_S
-            if uri != "*" and request.branch:
-                self._entries[user, uri] = now + lifetime_s * SECOND, contact, request
+        """Take a REGISTER of the application."""
+        address = _get_address_of_record(request)
+        if address in self._entries or len(self._entries) < MAX_REGISTRATION_COUNT:
+            entry = self._entries.setdefault(address, _Registration(request))
+            entry.record_request(_Transaction(request, now, self._flow_number))
 
-    def make_renewals(self, now: int) -> list[bytes]:
-        return [
-            _make_renewal(contact, request)
-            for expiry_time, contact, request in self._entries.values()
-            if expiry_time > now
-        ]
+    def receive_response(self, now: int, response: SipMessage) -> bool:
+        """Return False for the response to a renewal, which is not for the application."""
+        if response.method != "REGISTER":
+            return True
+        entry = self._entries.get(_get_address_of_record(response))
+        if entry and response.status_code >= 200:
+            entry.receive_final_response(now, response)
+        return not response.get_value("call-id").startswith(CALL_ID_PREFIX)
+
+    def set_flow(self, flow_id: bytes) -> None:
+        self._flow_number += self._flow_id not in (b"", flow_id)
+        self._flow_id = flow_id
+
+    def take_due_requests(self, now: int) -> list[bytes]:
+        requests = []
+        for address, entry in list(self._entries.items()):
+            if request := entry.take_due_request(now, self._flow_number):
+                requests.append(request)
+            elif not entry.is_in_use():
+                del self._entries[address]
+        return requests
 
 
-def _make_renewal(contact: str, request: SipMessage) -> bytes:
-    """Use another Call-ID, so that the application's CSeq numbers stay valid."""
-    call_id = CALL_ID_PREFIX + secrets.token_hex(16)
-    lines = [
-        header.line.replace(request.branch, request.branch + call_id)
-        if header.name == "via"
-        else header.line
-        for header in request.headers
-        if header.name not in ("call-id", "contact")
-    ]
-    lines += f"Contact: {contact}", f"Call-ID: {call_id}"
-    return join_lines([request.start_line, *lines]) + request.body
+def _has_timed_out(now: int, transaction: _Transaction | None) -> bool:
+    return transaction is not None and transaction.start_time + TRANSACTION_TIMEOUT <= now
+
+
+def _get_address_of_record(message: SipMessage) -> str:
+    text = split_address(message.get_value("to"))[0]
+    uri = SIP_URI.match(text)
+    return f"{unquote(uri[1] or '')}@{uri[2].lower()}" if uri else text
+
+
+def _parse_seconds(text: str) -> int | None:
+    match = re.match(r"[0-9]{1,10}\b", text)
+    return int(match[0]) if match else None
+
+
+def _find_lifetime_s(message: SipMessage, contact: str) -> int | None:
+    parameter = find_parameter(split_address(contact)[1], "expires")
+    return _parse_seconds(parameter or message.get_value("expires"))
+
+
+def _has_identical_uri(contact: str, other_contact: str) -> bool:
+    return split_address(contact)[0] == split_address(other_contact)[0]
+
+
+def _parse_contact_uri(contact: str) -> tuple[tuple[str, ...], dict[str, str]]:
+    """Return the user, host and port, and the URI's parameters."""
+    text = split_address(contact)[0]
+    if (uri := SIP_URI.match(text)) is None:
+        return (text,), {}
+    parameters = (unquote(part).lower().partition("=") for part in uri[4].split(";")[1:])
+    address = unquote(uri[1] or ""), uri[2].lower(), uri[3] or "5060"
+    return address, {name: value for name, _, value in parameters}
+
+
+def _has_equivalent_uri(contact: str, other_contact: str) -> bool:
+    """A registrar may list a URI in another notation, and with more or fewer parameters."""
+    address, parameters = _parse_contact_uri(contact)
+    other_address, other_parameters = _parse_contact_uri(other_contact)
+    return address == other_address and all(
+        other_parameters.get(name, value) == value for name, value in parameters.items()
+    )
+
+
+def _make_contact_line(contact: str, lifetime_s: int) -> str:
+    element = EXPIRES_PARAMETER.sub(lambda match: match[1] or "", contact)
+    return f"Contact: {element};expires={lifetime_s}"

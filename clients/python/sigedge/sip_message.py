@@ -9,6 +9,7 @@ TRANSACTION_HEADERS = ("via", "from", "to", "call-id", "cseq")
 START_LINE = re.compile(r"SIP/2\.0 ([1-6][0-9]{2})(?: .*)?|([^ ]+) ([^ ]+) SIP/2\.0", re.I)
 CSEQ = re.compile(r"0*([0-9]{1,10})\s+(\S+)")
 QUOTED_STRING = re.compile(r'"(?:\\.|[^"\\])*"?', re.S)
+ELEMENT = re.compile(r'(?:"(?:\\.|[^"\\])*"?|<[^>]*>?|[^,"<])+', re.S)
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,11 @@ class SipMessage:
 
     def get_value(self, name: str) -> str:
         return next((header.value for header in self.headers if header.name == name), "")
+
+    def get_elements(self, name: str) -> list[str]:
+        """Return the comma-separated elements of all `name` headers, in order."""
+        values = (header.value for header in self.headers if header.name == name)
+        return [element.strip() for value in values for element in ELEMENT.findall(value)]
 
     @property
     def body(self) -> bytes:

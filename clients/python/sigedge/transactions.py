@@ -10,7 +10,7 @@ from sigedge.call_isolator import CallIsolator
 from sigedge.clock import SECOND, get_local_time
 from sigedge.frames import Priority
 from sigedge.messages import MessageRefusedError
-from sigedge.registrations import Registrations, is_renewal_response
+from sigedge.registrations import Registrations
 from sigedge.request_filter import RequestFilter, make_request_key
 from sigedge.sip_message import SipMessage, parse_message
 
@@ -70,8 +70,10 @@ class TransactionLayer:
             return await self._send_request(message)
         await self._send_on_flow(content, Priority.NORMAL)
 
-    def renew_registrations(self) -> None:
-        for request in self._registrations.make_renewals(get_local_time()):
+    def update_registrations(self, flow_id: bytes) -> None:
+        """Call this periodically with the ID of the flow that carries new messages."""
+        self._registrations.set_flow(flow_id)
+        for request in self._registrations.take_due_requests(get_local_time()):
             self._start_task(self._send_copy(request))
 
     def accept_message(self, content: bytes) -> bytes | None:
@@ -83,7 +85,8 @@ class TransactionLayer:
         if message.status_code:
             if sent_request := self._sent_requests.get(make_request_key(message)):
                 sent_request.is_answered |= message.status_code >= 200 or message.method == "INVITE"
-            return None if is_renewal_response(message) else content
+            is_delivered = self._registrations.receive_response(get_local_time(), message)
+            return content if is_delivered else None
         if (isolated_content := self._isolator.isolate_request(message)) != message.content:
             content, message = isolated_content, parse_message(isolated_content)
         verdict = self._filter.receive_request(get_local_time(), message)
@@ -99,7 +102,11 @@ class TransactionLayer:
         key = make_request_key(request, "INVITE" if is_ack else None)
         if sent_request := self._sent_requests.get(key):
             if sent_request.is_refused:
-                return  # The application was told that no copy was sent.
+                # The application was told that no copy will be sent.
+                raise MessageRefusedError(
+                    f"the transaction with branch {request.branch!r} was refused, so its "
+                    f"{request.method} was not sent; a retry needs a new branch"
+                )
             sent_request.is_repeated = True
         elif not is_ack:
             return await self._send_new_request(key, request)

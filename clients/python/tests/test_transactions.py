@@ -26,7 +26,8 @@ def test_refused_call_gets_a_local_503_and_is_never_sent_later():
     with pytest.raises(MessageRefusedError):
         asyncio.run(layer.send_message(invite))
     for request in (invite, make_request("ACK", 1)):
-        asyncio.run(layer.send_message(request))
+        with pytest.raises(MessageRefusedError, match="was not sent"):
+            asyncio.run(layer.send_message(request))
     send_on_flow.assert_awaited_once_with(invite, Priority.NEW_CALL)
     assert [parse_message(response).status_code for response in responses] == [503]
 
@@ -39,21 +40,3 @@ def test_emergency_call_and_repeated_request_cannot_be_refused():
         asyncio.run(layer.send_message(request))
     priorities = [call.args[1] for call in send_on_flow.await_args_list]
     assert priorities == [Priority.NORMAL, Priority.NEW_REQUEST, Priority.NORMAL]
-
-
-def test_only_registered_contacts_are_renewed_and_the_response_is_discarded():
-    async def renew_registrations():
-        contacts = 'm: "A, a" <sip:a@x>;q=1, <sip:b@x>\r\n'
-        await layer.send_message(make_request("REGISTER", 1, contacts))
-        await layer.send_message(make_request("REGISTER", 2, "Contact: sip:b@x;expires=0\r\n"))
-        send_on_flow.reset_mock()
-        layer.renew_registrations()
-        await asyncio.sleep(0)
-
-    send_on_flow = mock.AsyncMock()
-    layer = TransactionLayer(send_on_flow, mock.Mock())
-    asyncio.run(renew_registrations())
-    (renewal,) = [parse_message(call.args[0]) for call in send_on_flow.await_args_list]
-    assert renewal.get_value("contact") == '"A, a" <sip:a@x>;q=1'
-    assert renewal.get_value("call-id") != "1" and renewal.branch != "z9hG4bK1"
-    assert not layer.accept_message(renewal.make_response("200 OK", "registrar"))

@@ -15,8 +15,9 @@ from harness.kamailio_network import SERVER_SETS, UserAgent, answer_call, end_ca
 from harness.node import Node
 from harness.ports import PortAllocator
 from harness.processes import SIGEDGE, run_sigedge
+from harness.sip_dialog import get_contact_uri
 from harness.sip_message import SipMessage
-from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction, register_phone
+from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 
 MAP_KEY = "/sigedge/shared/partition-map"
@@ -59,7 +60,13 @@ class Site(contextlib.ExitStack):
         return phone
 
     def register_phone(self, phone: UserAgent) -> Binding:
-        return register_phone(phone, self.core)
+        request = phone.send_request("REGISTER", phone.uri)
+        received_request = self.core.receive_message(like=request)
+        contact = received_request.get_value("Contact")
+        response = received_request.make_response(200, [f"Contact: {contact}"])
+        self.core.send_message(response, self.core.last_source)
+        assert phone.receive_response(request).status_code == 200
+        return Binding(contact.strip("<>"), received_request.get_value("Path"))
 
     def wait_for_new_registrations(self) -> None:
         stale_phones = {binding.contact_uri: phone for phone, binding in self.bindings.items()}
@@ -68,7 +75,7 @@ class Site(contextlib.ExitStack):
             if not register.data.startswith(b"REGISTER "):
                 continue
             self.core.send_message(register.make_response(), self.core.last_source)
-            if owner := stale_phones.pop(register.get_value("Contact").strip("<>"), None):
+            if owner := stale_phones.pop(get_contact_uri(register), None):
                 path = register.get_value("Path")
                 self.bindings[owner] = self.bindings[owner]._replace(path=path)
 

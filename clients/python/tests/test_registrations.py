@@ -1,0 +1,125 @@
+"""The cases of tests/unit/sip/registration_renewer_test.cc."""
+
+import itertools
+
+import pytest
+
+from sigedge.clock import SECOND
+from sigedge.registrations import Registrations
+from sigedge.sip_message import parse_message
+
+
+class Phone:
+    def __init__(self):
+        self.now, self.registrations, self.numbers = 0, Registrations(), itertools.count(1)
+        self.renewal = None
+        self.replace_flow()
+
+    def replace_flow(self):
+        self.registrations.set_flow(b"%d" % next(self.numbers))
+
+    def send_register(self, header_lines, user="alice"):
+        number = next(self.numbers)
+        request = parse_message(
+            f"REGISTER sip:example.org SIP/2.0\r\n"
+            f"Via: SIP/2.0/UDP phone.invalid;branch=z9hG4bK{number};rport\r\n"
+            f"From: <sip:{user}@example.org>;tag=1\r\nTo: <sip:{user}@example.org>\r\ni: own\r\n"
+            f"CSeq: {number} REGISTER\r\n{header_lines}\r\nContent-Length: 0\r\n\r\n".encode()
+        )
+        self.registrations.record_request(self.now, request)
+        return request
+
+    def answer_request(self, request, status_code, *lines):
+        response = parse_message(request.make_response(f"{status_code} Test", "2", *lines))
+        return self.registrations.receive_response(self.now, response)
+
+    def register_contacts(self, header_lines, user="alice"):
+        assert self.answer_request(self.send_register(header_lines, user), 200, header_lines)
+
+    def take_renewed_contacts(self, delay_s=0):
+        self.now += delay_s * SECOND
+        contacts = []
+        for request in self.registrations.take_due_requests(self.now):
+            self.renewal = parse_message(request)
+            contacts += self.renewal.get_elements("contact")
+        return contacts
+
+
+@pytest.fixture
+def phone():
+    return Phone()
+
+
+def test_renewal_is_a_new_transaction_whose_response_is_discarded(phone):
+    phone.register_contacts('m: "A, a;expires=1" <sip:a@h;expires=2>;q=1\r\nExpires: 600')
+    assert phone.take_renewed_contacts(100) == []
+    phone.replace_flow()
+    expected_contact = '"A, a;expires=1" <sip:a@h;expires=2>;q=1;expires=500'
+    assert phone.take_renewed_contacts() == [expected_contact]
+    assert phone.renewal.get_value("call-id") != "own"
+    assert phone.renewal.branch.startswith("z9hG4bKsigedge")
+    assert phone.renewal.top_via.endswith(";rport")
+    assert not phone.answer_request(phone.renewal, 200)
+    assert phone.take_renewed_contacts(60) == phone.take_renewed_contacts(60) == []
+
+
+def test_no_removed_or_expired_contact_is_renewed(phone):
+    phone.register_contacts("Contact: <sip:a1@h>;expires=60;q=1, <sip:a2@h>, sip:a3@h")
+    phone.register_contacts("Contact: <sip:b@h>", "bob")
+    phone.send_register("Contact: sip:a2@h;expires=0")
+    phone.send_register("Contact: *\r\nExpires: 0", "%62ob")
+    phone.replace_flow()
+    assert phone.take_renewed_contacts(40) == ["<sip:a1@h>;q=1;expires=20", "sip:a3@h;expires=3560"]
+    phone.take_renewed_contacts(35)
+    assert phone.take_renewed_contacts(5) == ["sip:a3@h;expires=3520"]
+
+
+def test_only_own_contacts_of_the_latest_response_are_renewed(phone):
+    phone.register_contacts("Contact: <sip:a@h>")
+    phone.register_contacts("Contact: <sip:a@h;token=old>")
+    listing = "Contact: <sip:other@h>, <sip:%61@H:5060;token=new;x>;expires=90"
+    phone.answer_request(phone.send_register("Contact: <sip:a@h;token=new>"), 200, listing)
+    phone.answer_request(phone.send_register("Contact: <sip:refused@h>"), 403)
+    phone.send_register("Contact: <sip:unanswered@h>")
+    phone.replace_flow()
+    assert phone.take_renewed_contacts(31) == []
+    assert phone.take_renewed_contacts(1) == ["<sip:a@h;token=new>;expires=58"]
+
+
+def test_register_that_was_pending_when_the_flow_changed_is_renewed(phone):
+    request = phone.send_register("Contact: <sip:a@h>")
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == []
+    phone.answer_request(request, 200, "Contact: <sip:a@h>;expires=60")
+    assert phone.take_renewed_contacts() == ["<sip:a@h>;expires=60"]
+
+
+def test_renewal_is_repeated_until_a_response_that_is_no_temporary_failure(phone):
+    phone.register_contacts("Contact: <sip:a@h>;expires=600")
+    phone.replace_flow()
+    phone.take_renewed_contacts()
+    first_request = phone.renewal
+    assert phone.take_renewed_contacts(5) and phone.renewal == first_request
+    assert phone.take_renewed_contacts(27) == []
+    assert phone.take_renewed_contacts(5) == ["<sip:a@h>;expires=563"]
+    phone.answer_request(phone.renewal, 503, "Retry-After: 63 (busy)")
+    assert phone.take_renewed_contacts(62) == []
+    assert phone.take_renewed_contacts(1) == ["<sip:a@h>;expires=500"]
+    phone.answer_request(phone.renewal, 423, "Min-Expires: 550")
+    assert phone.take_renewed_contacts(20) == ["<sip:a@h>;expires=550"]
+    phone.answer_request(phone.renewal, 401)
+    assert phone.take_renewed_contacts(60) == phone.take_renewed_contacts(60) == []
+
+
+@pytest.mark.parametrize(
+    ("contact", "expected_bindings"),
+    [("<sip:old@h>;expires=0", []), ("<sip:new@h>", ["<sip:new@h>;expires=3595"])],
+)
+def test_renewal_that_may_have_overtaken_a_register_is_undone(phone, contact, expected_bindings):
+    phone.register_contacts("Contact: <sip:old@h>")
+    phone.replace_flow()
+    phone.take_renewed_contacts()
+    phone.register_contacts(f"Contact: {contact}")
+    assert phone.take_renewed_contacts(5) == []
+    phone.answer_request(phone.renewal, 200, "Contact: <sip:old@h>")
+    assert phone.take_renewed_contacts() == ["<sip:old@h>;expires=0", *expected_bindings]

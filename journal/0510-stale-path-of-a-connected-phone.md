@@ -1,0 +1,41 @@
+# A connected phone lost its registration
+
+**Found by** two testers (models) on 0.3.0, with five scripts.
+
+**How it showed.** Calls to a connected phone got 403, or 480 and then 404, until its next refresh:
+
+| After | Because the stored Path had |
+|---|---|
+| `key remove`, if the phone had renewed its flow between `activate` and `deprecate` | A token under the removed key |
+| The same, if its agent had restarted since the REGISTER | The same |
+| `flow revoke --serial` of its replaced certificate | That certificate's tag |
+| `flow revoke` and `flow restore` | The time of a flow from before the restoration |
+
+**Cause.** A Path depends on three properties of the flow that carried the REGISTER, but clients registered again only if a proxy had sent
+RENEW on the previous flow. That REGISTER was also sent once, so a lost request or a 5xx had the same result; the tester had listed this as a
+lead, and a test confirmed it. A restarted agent had nothing to repeat.
+
+**Fix.**
+
+- Clients register their confirmed bindings (0509) again on every new flow, and repeat that until a final response that is no temporary failure.
+- An agent that has seen no REGISTER asks the registrar for its identity's bindings, after RENEW or a change of its certificate. It recognizes
+  its own by their host alias, and renews those.
+- The documented wait before `key remove` now includes the registration expiry. The old one, for a count of *flows*, could never be enough:
+  a phone may be asleep, be challenged, or register through a gateway that has yet to activate the new key.
+
+**Considered and not built.**
+
+| Option | Why not |
+|---|---|
+| A key ID in the grant, to register only when it changes | Released clients reject a longer grant, and it says nothing about a restoration. |
+| The gateway delivers to a revoked Path if the endpoint has a valid flow | While a proxy is unreachable it cannot tell, the core times out, and the revoked device gets a push. |
+| The agent queries at every start | Every core would get a REGISTER that no phone sent, also from agents whose phone never registers. |
+
+**Cost.** One REGISTER per address of record and handshake, so one more every 3 to 4.5 hours, and one per phone after a loss of all flow
+records. `test_registration_and_call_survive_flow_renewal` required that the core get none. It now requires that of the softphones, and
+`test_binding_needs_no_renewal_to_outlive_its_flow` checks that an old Path works after its flow has expired, with every renewal refused.
+
+**What remains.** A client that *restarts* into a new certificate, or between `revoke` and `restore`, and whose phone does not register
+afterwards, still has the stale Path until the next refresh. So does a restarted agent's binding whose Contact has a host name, and thus no alias.
+
+**Tests.** `test_registration_renewal.py`.
