@@ -146,7 +146,14 @@ Decision ProxiedMessage::forward_message(std::size_t max_message_size) {
   if (editor_.get_size() > max_message_size) {
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);
   }
-  return {Outcome::kForwarded, editor_.apply_edits()};
+  Bytes edited_text = editor_.apply_edits();
+  const Message edited = parse_message(to_string_view(edited_text));
+  // The next hop may be a TCP stream that many phones share.
+  if (!edited.is_valid() || edited.text.size() != edited_text.size() ||
+      edited.body.size() != message_.body.size()) {
+    return answer_message(Outcome::kMalformed, kMalformedAfterEdits);
+  }
+  return {Outcome::kForwarded, std::move(edited_text)};
 }
 
 Decision ProxiedMessage::answer_message(Outcome outcome, Status status,

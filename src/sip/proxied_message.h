@@ -14,6 +14,7 @@ namespace sigedge::sip {
 
 inline constexpr Status kUnavailable = {480, "Temporarily Unavailable"};
 inline constexpr Status kMessageTooLarge = {513, "Message Too Large"};
+inline constexpr Status kMalformedAfterEdits = {400, "Malformed After Rewriting"};
 // Added to an agent's 480. It is the only header with this prefix that a gateway accepts from a
 // flow.
 inline constexpr std::string_view kPhoneSilentHeader = "Sigedge-Reason: phone-silent\r\n";
@@ -79,6 +80,7 @@ class ProxiedMessage {
   // Returns the next Via, or nothing if it is missing or malformed.
   std::optional<Via> remove_top_via();
 
+  // Refuses the edited text unless it is exactly one well-formed message with the received body.
   Decision forward_message(std::size_t max_message_size = kMaxMessageSize);
   // The decision has no response if the message is a response or an ACK, or has no Via.
   [[nodiscard]] Decision answer_message(Outcome outcome, Status status,

@@ -109,7 +109,13 @@ class SipHops {
     const Message original = parse_message(input);
     // The 400 response to a malformed request repeats its headers.
     (original.is_valid() ? check_syntax : check_framing)(input, decision.message);
-    if (!decision.is_forwarded()) return {};
+    if (!decision.is_forwarded()) {
+      const std::string status_line =
+          fmt::format("SIP/2.0 400 {}", kMalformedAfterEdits.reason_phrase);
+      expect_true(!to_string_view(decision.message).starts_with(status_line),
+                  "a rule has made the request malformed", input, decision.message);
+      return {};
+    }
     ++forwarded_count_;
     const Message message = parse_message(to_string_view(decision.message));
     expect_true(original.is_valid() && decision.message.size() <= kMaxMessageSize &&
