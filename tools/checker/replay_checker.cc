@@ -18,8 +18,7 @@ void ReplayChecker::add_flow(const FlowId& flow_id, const SecretKey& secret) {
   flows_[flow_id].secret = secret;
 }
 
-void ReplayChecker::capture_uplink(const DatagramHeader& header, ByteView datagram,
-                                   std::size_t proxy_index, std::size_t socket_index) {
+void ReplayChecker::count_keepalive(const DatagramHeader& header, ByteView datagram) {
   const auto entry = flows_.find(header.flow_id);
   if (entry == flows_.end()) return;
   MonitoredFlow& flow = entry->second;
@@ -29,6 +28,13 @@ void ReplayChecker::capture_uplink(const DatagramHeader& header, ByteView datagr
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++flow.unanswered_counts_by_timestamp[keepalive->timestamp];
   }
+}
+
+void ReplayChecker::capture_uplink(const DatagramHeader& header, ByteView datagram,
+                                   std::size_t proxy_index, std::size_t socket_index) {
+  const auto entry = flows_.find(header.flow_id);
+  if (entry == flows_.end()) return;
+  MonitoredFlow& flow = entry->second;
   CapturedDatagram& capture =
       flow.captures.size() < 2 * kCaptureCount
           ? flow.captures.emplace_back()

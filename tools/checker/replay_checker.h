@@ -21,6 +21,8 @@ class ReplayChecker {
   explicit ReplayChecker(RunRecord& record) : record_(record) {}
 
   void add_flow(const FlowId& flow_id, const SecretKey& secret);
+  // Call it for the uplink datagrams of every transport, as check_downlink() sees all replies.
+  void count_keepalive(const DatagramHeader& header, ByteView datagram);
   void capture_uplink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index,
                       std::size_t socket_index);
   void check_downlink(const DatagramHeader& header, ByteView datagram);

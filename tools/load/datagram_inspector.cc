@@ -21,8 +21,13 @@ void DatagramInspector::add_flow(const FlowId& flow_id, const SecretKey& secret)
 }
 
 void DatagramInspector::inspect_uplink(const DatagramHeader& header, ByteView datagram,
-                                       std::size_t proxy_index, std::size_t socket_index) {
-  if (replays_) replays_->capture_uplink(header, datagram, proxy_index, socket_index);
+                                       Transport transport, std::size_t proxy_index,
+                                       std::size_t socket_index) {
+  if (!replays_) return;
+  replays_->count_keepalive(header, datagram);
+  if (transport == Transport::kUdp) {
+    replays_->capture_uplink(header, datagram, proxy_index, socket_index);
+  }
 }
 
 void DatagramInspector::inspect_downlink(const DatagramHeader& header, ByteView datagram,

@@ -4,6 +4,7 @@
 #include "checker/nonce_checker.h"
 #include "checker/replay_checker.h"
 #include "protocol/message_id.h"
+#include "protocol/transport.h"
 
 namespace sigedge::load {
 
@@ -15,8 +16,8 @@ class DatagramInspector {
                     bool captures_replays);
 
   void add_flow(const FlowId& flow_id, const SecretKey& secret);
-  void inspect_uplink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index,
-                      std::size_t socket_index);
+  void inspect_uplink(const DatagramHeader& header, ByteView datagram, Transport transport,
+                      std::size_t proxy_index, std::size_t socket_index);
   void prefetch_downlink(const DatagramHeader& header) const { nonces_.prefetch_slot(header); }
   void inspect_downlink(const DatagramHeader& header, ByteView datagram, std::size_t proxy_index);
 

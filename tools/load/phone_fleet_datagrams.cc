@@ -47,9 +47,9 @@ void PhoneFleet::send_datagram(const SocketAddress& destination, Transport trans
 
   state_.routes.record_uplink(current_index_, now_ - state_.origin);
   const std::uint8_t socket_index = select_socket(*proxy_index, transport);
-  if (transport == Transport::kUdp) {
-    state_.inspector.inspect_uplink(header, datagram, *proxy_index, socket_index);
-    if (keeps_latest_uplink_) latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
+  state_.inspector.inspect_uplink(header, datagram, transport, *proxy_index, socket_index);
+  if (transport == Transport::kUdp && keeps_latest_uplink_) {
+    latest_uplink_ = {copy_bytes(datagram), *proxy_index, socket_index};
   }
   enter_network(now_, get_one_way_delay(current_index_),
                 {Direction::kUplink, socket_index, *proxy_index, current_index_, datagram});
