@@ -283,6 +283,7 @@ bool Flow::apply_resync(MonotonicTime now, const ResyncFrame& resync, const Epoc
     route = &routes_.add_unlisted_route(
         {resync.proxy_id, get_configured_address(discovery_address_index_)});
   }
+  if (route == nullptr) paths_.record_resync_of_unknown_proxy(epoch);
   if (route == nullptr || trigger < route->min_echo) return false;
   // Anyone can trigger this resync by copying another route's datagram to the proxy. Reopening the
   // epoch would raise `min_echo`, and so discard the downlink datagrams in flight.

@@ -377,6 +377,10 @@ void PathModel::change_carrier(Carrier carrier) {
     route.path.is_probing = false;
     route.path.require_validation(Path::Validation::kNewCarrier);
   }
+  // UDP may only have been the first to answer after an outage.
+  if (carrier.transport == Transport::kUdp && is_udp_too_small_) {
+    size_check_.request = std::min(size_check_.request, Priority::kRepair);
+  }
   request_validations();
 }
 

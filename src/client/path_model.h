@@ -47,6 +47,9 @@ class PathModel {
   // `frames` are those of an accepted datagram from `route`.
   void record_datagram(MonotonicTime now, Route& route, Carrier carrier, const FrameList& frames);
   void record_resync(MonotonicTime now, Route& route, Carrier carrier, bool is_new_epoch);
+  // It answers a replayed or obsolete datagram, so its epoch adds nothing to the budget, now or
+  // later.
+  void record_resync_of_unknown_proxy(const Epoch& epoch) { add_known_epoch(epoch); }
   void record_change(MonotonicTime now, Change change);
   // `notifier` is the sender of an unprompted alert, and null for one in a reply.
   void record_alert(Route* notifier, ProxyId lost_id, bool has_failed);

@@ -128,10 +128,14 @@ void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
             .offer = keeps_evidence ? path.offer : std::nullopt};
     return;
   }
+  const bool is_active = absl::c_linear_search(pass.ranking.active, index);
+  // An unused path gets neither keepalives nor alerts, so its proxy can restart unnoticed.
+  if (!is_active && !absl::c_linear_search(pass.ranking.in_use, index)) {
+    path.require_validation(Path::Validation::kPending);
+  }
   const bool is_round_due = std::exchange(path.is_round_due, false);
   if (path.is_probing) return;
-  const bool may_retry =
-      !pass.ranking.is_silent && absl::c_linear_search(pass.ranking.active, index);
+  const bool may_retry = !pass.ranking.is_silent && is_active;
   if (is_round_due || budget_.try_spend(path.request) ||
       (may_retry && try_spend_at(pass.now, path.retry_at,
                                  get_retry_priority(path, index == pass.ranking.active.front())))) {

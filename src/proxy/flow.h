@@ -48,6 +48,16 @@ struct Flow {
     return static_cast<std::int16_t>(confirmed_cause - cause) >= 0;
   }
 
+  // Call it after `window` has accepted `sequence_number`. A delayed status does not replace a
+  // newer one.
+  void record_status(std::uint32_t sequence_number, const PhoneStatusFrame& status) {
+    const std::uint16_t current_status_age = window.get_highest() - status_number;
+    if (reports_routes && current_status_age < window.get_highest() - sequence_number) return;
+    reports_routes = true;
+    other_proxy = status.other_proxy;
+    status_number = sequence_number;
+  }
+
   FlowId id;
   [[no_unique_address]] DenseReplayWindow window;
   CoarseClusterTime expires_at;
@@ -67,6 +77,7 @@ struct Flow {
 
   std::uint32_t epoch_number = 0;       // The worker's, when `window` last accepted a datagram.
   std::uint16_t revocation_number = 0;  // Of the view that `is_revoked` and `key_state` reflect.
+  std::uint16_t status_number = 0;      // The low bits of the sequence number of `other_proxy`.
   bool has_path : 1 = false;
   bool is_revoked : 1 = false;
   bool is_endpoint_flow : 1 = false;  // It receives its endpoint's downlink messages.
@@ -78,7 +89,7 @@ struct Flow {
   KeyId key_id = 0;  // Of the cluster key that sealed its record.
 
   std::uint8_t identity_size = 0;
-  std::array<char, 5> identity_start{};  // FlowArena allocates the rest after the struct.
+  std::array<char, 3> identity_start{};  // FlowArena allocates the rest after the struct.
 };
 static_assert(sizeof(Flow) == 208, "a proxy has two flows per phone, which are most of its memory");
 

@@ -95,10 +95,11 @@ class Worker {
   [[nodiscard]] std::optional<DropReason> check_loadability(const FlowId& flow_id) const;
   void receive_datagram(Flow& flow, const DatagramHeader& header, const PhonePath& source,
                         ByteView datagram, Duration load_time = {});
-  void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames, bool is_newest);
+  void handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
+                     std::uint32_t sequence_number);
   void handle_path_response(Flow& flow, const PhonePath& source, std::uint64_t token);
   void answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
-                        FrameList& reply);
+                        std::uint32_t sequence_number, FrameList& reply);
   void add_route_updates(const Flow& flow, const FrameList& frames, FrameList& reply) const;
   FrameList relay_fragment(const Flow& flow, const PhonePath& source, const FragmentFrame& fragment,
                            const GatewayNameFrame* name);

@@ -142,13 +142,14 @@ void Worker::receive_datagram(Flow& flow, const DatagramHeader& header, const Ph
                                 }),
                  frames.end());
   }
-  handle_frames(flow, source, frames, header.sequence_number == flow.window.get_highest());
+  handle_frames(flow, source, frames, header.sequence_number);
 }
 
 // Unless `source` is validated, the replies to it total less than twice
 // the size of the datagram, and nothing else is sent there (I7).
 void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList& frames,
-                           bool is_newest) {
+                           std::uint32_t sequence_number) {
+  const bool is_newest = sequence_number == flow.window.get_highest();
   FrameList reply;
   for (const Frame& frame : frames) {
     if (const auto* ack = std::get_if<AckFrame>(&frame)) relay_ack(flow, *ack);
@@ -186,7 +187,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
 
-  if (keepalive != nullptr) answer_keepalive(flow, source, frames, reply);
+  if (keepalive != nullptr) answer_keepalive(flow, source, frames, sequence_number, reply);
   // The scan skips a flow without a path, and only a reported route gets alerts in later replies.
   if (flow.has_path && !had_path && !flow.reports_routes) {
     for (const ProxyId proxy_id : find_failed_routes(flow, /*includes_confirmed=*/true)) {
@@ -201,8 +202,10 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   // that has missed a keepalive therefore loses the endpoint to any flow that still sends them.
   if (flow.is_endpoint_flow || keepalive == nullptr || !flow.is_validated_path(source)) return;
   Flow& endpoint_flow = *flows_.find_endpoint_flow(flow.endpoint);
-  if (now_ - endpoint_flow.datagram_limiter.get_refill_time() >
-      options_.idle_timeout / kKeepalivesPerIdleTimeout) {
+  const Duration max_keepalive_gap =
+      std::max(options_.idle_timeout, timing::compute_idle_timeout(options_.keepalive.interval)) /
+      kKeepalivesPerIdleTimeout;
+  if (now_ - endpoint_flow.datagram_limiter.get_refill_time() > max_keepalive_gap) {
     evict_flow(endpoint_flow, "replaced by an older flow");
     offer_endpoint_flow(flow);
   }
@@ -221,12 +224,11 @@ void Worker::handle_path_response(Flow& flow, const PhonePath& source, std::uint
 }
 
 void Worker::answer_keepalive(Flow& flow, const PhonePath& source, const FrameList& frames,
-                              FrameList& reply) {
+                              std::uint32_t sequence_number, FrameList& reply) {
   ++statistics_.keepalive_count;
   const auto* status = find_frame<PhoneStatusFrame>(frames);
   if (status != nullptr) {
-    flow.reports_routes = true;
-    flow.other_proxy = status->other_proxy;
+    flow.record_status(sequence_number, *status);
   } else if (now_ >= latest_failure_at_ + timing::kMaxTakeoverDelay && !is_draining_) {
     // This phone checks all of its routes in each round. That is slower than a prompt alert.
     flow.confirmed_cause = notices_.get_latest_cause();

@@ -204,6 +204,8 @@ class Flow:
             route = Route(proxy_id, OpenEpoch(self._cipher, epoch))
             self.table.routes.append(route)
         else:
+            if route is None:
+                self._recorder.record_resync_of_unknown_proxy(epoch)
             return False
         if discovered_address:
             self._discoveries.remove((echo, discovered_address))

@@ -123,6 +123,10 @@ class EvidenceRecorder:
             route.evidence.keepalive_deadline = math.inf
         route.evidence.is_prompted = True
 
+    def record_resync_of_unknown_proxy(self, epoch: bytes) -> None:
+        """It answers a replayed or obsolete datagram, so `epoch` never adds to the budget."""
+        self._schedule.budget.known_epochs.add(epoch)
+
     def record_frames(
         self, now: float, route: Route, frames: Sequence[DownlinkFrame], is_ipv6: bool
     ) -> None:

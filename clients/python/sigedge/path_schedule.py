@@ -95,7 +95,10 @@ class PathSchedule:
         self._wakeup_time = self._round_time = min(self._round_time, now + self.period_s)
 
         active_routes = self._table.get_active_routes()
+        maintained_routes = active_routes + self._table.get_used_routes()
         for route in self._table.routes:
+            # Without keepalives and alerts, its proxy can restart unnoticed.
+            route.evidence.needs_validation |= route not in maintained_routes
             if route.evidence.challenge_token and not route.evidence.answered_token:
                 self._send_keepalive(now, route)  # It shows a real change, so the answer is free.
             min_token_count = self._get_required_budget(now, route, route in active_routes)

@@ -233,3 +233,12 @@ def test_message_ends_only_when_every_copy_was_refused():
             await send_task
 
     run_send(SimulatedFlow(), check_send)
+
+
+def test_unused_route_is_validated_before_the_flow_relies_on_it():
+    flow = SimulatedFlow()
+    for proxy_ids in ((1, 3, 2), (1, 2, 3)):
+        flow.table.apply_route_list(make_route_list(*proxy_ids))
+        flow.advance_time(2)
+    flow.table.apply_route_list(make_route_list(1, 3, 2))
+    assert 3 in flow.advance_time(1)

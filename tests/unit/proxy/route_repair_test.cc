@@ -140,6 +140,22 @@ class RouteRepairTest : public WorkerTest {
   std::vector<ProxyId> routes_;
 };
 
+TEST_F(RouteRepairTest, AlertsAboutTheRouteOfTheNewestStatusWhateverTheOrderOfArrival) {
+  const auto seal_status = [&](ProxyId proxy_id) {
+    return seal_frames({KeepaliveFrame{}, PhoneStatusFrame{to_proxy_tag(proxy_id)}});
+  };
+  const Bytes older_status = seal_status(routes_[2]);
+  const Bytes newer_status = seal_status(routes_[1]);
+  send_from_phone(seal_frame());
+  send_from_phone(newer_status);
+  send_from_phone(older_status);
+  replies_.clear();
+  lose_proxies({routes_[1]});
+  advance_time(200ms);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_[0].get_frame<RouteAlertFrame>().value().proxy_id, routes_[1]);
+}
+
 TEST_F(RouteRepairTest, AlertsWithListThatOmitsLostStandbyUntilItReturns) {
   report_proxies(true, all_proxies_);
   report_proxies(false, {routes_[1]});

@@ -190,6 +190,19 @@ TEST_F(WorkerTest, OlderFlowReceivesDownlinkOnlyAfterNewerFlowMissesKeepalive) {
   }
 }
 
+TEST_F(WorkerTest, ShortIdleTimeoutLetsNoOlderFlowEvictALiveOne) {
+  start_worker({.idle_timeout = 45s});
+  validate_first_path();
+  record_.created_at -= 10s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  answer_challenge(replies_.at(0));
+  advance_time(29s);
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+  send_downlink_ack();
+  EXPECT_EQ(replies_.back().path, kFirstPath);
+}
+
 TEST_F(WorkerTest, RevocationStopsResidentFlowInBothDirections) {
   validate_first_path();
   view_.revocations = std::make_shared<Revocations>(Revocations{{{"alice", ClusterTime::max()}}});
