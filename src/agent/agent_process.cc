@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "agent/agent.h"
+#include "net/own_certificate.h"
 #include "net/signal_watcher.h"
 #include "service/admin_server.h"
 #include "service/descriptor_guard.h"
@@ -53,6 +54,22 @@ Result<> check_readiness(const client::Connection& connection) {
   return failure ? make_error("handshake failed: {}", failure->message) : Error{"no proxy answers"};
 }
 
+// Another identity could neither renew the flow nor receive the calls of its registration.
+Result<> check_replacement_certificate(const AgentConfig& config, const net::TlsContext& current,
+                                       const net::TlsContext& candidate) {
+  const std::string identity = candidate.get_certificate_info().identity;
+  const std::string expected_identity = current.get_certificate_info().identity;
+  if (identity != expected_identity) {
+    return make_error(
+        "cannot load {}: certificate is for {}, expected {}; restart the agent to change its "
+        "identity",
+        config.tls.certificate, identity, expected_identity);
+  }
+  const Result<> valid = net::check_own_validity_period(candidate);
+  if (valid) return {};
+  return make_error("cannot load {}: {}", config.tls.certificate, valid.error().message);
+}
+
 }  // namespace
 
 Result<client::ConnectionOptions> make_connection_options(const AgentConfig& config) {
@@ -71,7 +88,10 @@ Result<> run_agent(const AgentConfig& config) {
   const net::SignalWatcher interrupt_watcher(loop, SIGINT, [&] { loop.stop(); });
   const net::SignalWatcher termination_watcher(loop, SIGTERM, [&] { loop.stop(); });
   const net::SignalWatcher reload_watcher(loop, SIGHUP, [&] {
-    if (const Result<> result = (*tls_context)->reload()) {
+    const Result<> result = (*tls_context)->reload([&](const net::TlsContext& candidate) {
+      return check_replacement_certificate(config, **tls_context, candidate);
+    });
+    if (result) {
       service::log_info("credentials reloaded");
     } else {
       service::log_error("reload failed; the previous credentials stay in force",

@@ -61,16 +61,11 @@ class GatewayProcess {
     control_.watch_drain_request([this] { node_.start_drain(); });
     node_.set_drain_hook([this] { start_drain(); });
     node_.set_readiness_check([this] { return check_readiness(); });
-    node_.add_reload_hook([this]() -> Result<> {
-      post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring());
-      const Result<GatewayConfig> config = load_gateway_config(config_.path);
-      if (!config) return config.error();
-      resolver_thread_.get_loop().post([this, resolver = config->core_resolver] {
-        core_resolver_ = resolver;
-        post_to_workers(&WorkerRuntime::set_core_members, resolver.list_members());
-      });
-      return configure_hep(*config);
-    });
+    node_.set_reload_hooks(
+        {.load_files = [this] { return reload_config(); },
+         .on_reloaded =
+             [this] { post_to_workers(&WorkerRuntime::set_key_ring, node_.get_key_ring()); },
+         .blocking_loop = &resolver_thread_.get_loop()});
     service::log_info("gateway started", {{"sip_address", config_.sip_listen_address},
                                           {"workers", config_.worker_count}});
     return {};
@@ -120,6 +115,16 @@ class GatewayProcess {
     }
     hep_config_ = config.hep;
     post_to_workers(&WorkerRuntime::set_hep_exporter, exporter);
+    return {};
+  }
+
+  // Runs on `resolver_thread_`, because loading the file resolves its host names.
+  Result<> reload_config() {
+    const Result<GatewayConfig> config = load_gateway_config(config_.path);
+    if (!config) return config.error();
+    if (Result<> result = configure_hep(*config); !result) return result;
+    core_resolver_ = config->core_resolver;
+    post_to_workers(&WorkerRuntime::set_core_members, core_resolver_.list_members());
     return {};
   }
 

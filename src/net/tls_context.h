@@ -31,9 +31,9 @@ class TlsContext {
   static Result<std::shared_ptr<TlsContext>> parse(const TlsPem& pem);
 
   // Reads the files given to load() again, for later sessions. On an error, including one from the
-  // optional `check_certificate`, nothing changes.
-  using CertificateCheck = std::function<Result<>(const CertificateInfo&)>;
-  Result<> reload(const CertificateCheck& check_certificate = {});
+  // optional `check_candidate`, which receives the new credentials, nothing changes.
+  using CandidateCheck = std::function<Result<>(const TlsContext& candidate)>;
+  Result<> reload(const CandidateCheck& check_candidate = {});
 
   // Describes the holder's own certificate.
   [[nodiscard]] CertificateInfo get_certificate_info() const;

@@ -12,7 +12,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
   return context;
 }
 
-Result<> TlsContext::reload(const CertificateCheck& check_certificate) {
+Result<> TlsContext::reload(const CandidateCheck& check_candidate) {
   const Result<std::string> certificate = read_text_file(files_.certificate);
   if (!certificate) return certificate.error();
   const Result<std::string> key = read_text_file(files_.key);
@@ -21,10 +21,10 @@ Result<> TlsContext::reload(const CertificateCheck& check_certificate) {
   if (!authority) return authority.error();
   auto credentials = Credentials::parse({*certificate, *key, *authority}, files_);
   if (!credentials) return credentials.error();
-  if (check_certificate) {
-    if (Result<> result = check_certificate((*credentials)->certificate_info); !result) {
-      return result;
-    }
+  if (check_candidate) {
+    TlsContext candidate;
+    candidate.credentials_ = *credentials;
+    if (Result<> result = check_candidate(candidate); !result) return result;
   }
   const std::lock_guard lock(mutex_);
   if (credentials_) (*credentials)->excluded_names = credentials_->excluded_names;

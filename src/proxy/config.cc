@@ -88,7 +88,8 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
 
     config.worker.proxy_name = config.node.name;
     config.worker.zone = config.node.zone;
-    config.worker.service = make_service_id(root["service_name"].read_string());
+    config.service_name = root["service_name"].read_string();
+    config.worker.service = make_service_id(config.service_name);
     config.worker.worker_count = root["workers"].read_integer<std::size_t>(
         1, kMaxWorkerCount, service::compute_default_worker_count(config.node.cpu_share));
 

@@ -14,6 +14,7 @@ struct ProxyConfig {
   service::NodeConfig node;
   SocketAddress listen_address;  // UDP for datagrams; TCP for handshakes and datagram streams.
   std::vector<SocketAddress> advertised_addresses;
+  std::string service_name;
   net::TlsFiles phone_tls;  // Presented to phones; its authority issues their certificates.
   // How long a busy worker lets datagrams accumulate, so that they share a wake-up.
   Duration batch_interval = 400us;

@@ -1,6 +1,7 @@
 #include "proxy/proxy_process.h"
 
 #include "control/control_client.h"
+#include "net/own_certificate.h"
 #include "proxy/hint_file.h"
 #include "proxy/proxy_lifecycle.h"
 #include "proxy/proxy_threads.h"
@@ -30,10 +31,8 @@ class ProxyProcess final : private ProxyEnvironment {
         tick_timer_(node.get_loop(), [this] { handle_tick(); }) {
     node.set_readiness_check([this] { return lifecycle_.check_readiness(); });
     node.set_drain_hook([this] { lifecycle_.start_drain(); });
-    node.add_reload_hook([this] {
-      update_inputs();
-      return phone_tls_context_->reload();
-    });
+    node.set_reload_hooks({.load_files = [this] { return reload_phone_tls_context(); },
+                           .on_reloaded = [this] { update_inputs(); }});
     notify_startup_ = node.defer_startup_notification();
     tick_timer_.start_periodic(Worker::kTickInterval);
 
@@ -57,6 +56,15 @@ class ProxyProcess final : private ProxyEnvironment {
       input = std::move(view);
       update_inputs();
     };
+  }
+
+  Result<> reload_phone_tls_context() {
+    return phone_tls_context_->reload([this](const net::TlsContext& candidate) -> Result<> {
+      const Result<> checked = net::check_own_server_name(candidate, config_.service_name);
+      if (checked) return {};
+      return make_error("cannot load {}: {}", config_.phone_tls.certificate,
+                        checked.error().message);
+    });
   }
 
   void update_inputs() {

@@ -44,8 +44,6 @@ struct Node::State {
         admin_server(loop, std::move(admin_socket), metrics, [this] { return check_readiness(); }) {
     admin_server.set_tls_handler(
         std::bind_front(&AdminChannels::accept_connection, &admin_channels));
-    reload_hooks.emplace_back([this] { return reload_tls_context(); });
-    if (credentials.key_ring) reload_hooks.emplace_back([this] { return reload_key_ring(); });
     add_process_metrics(metrics, {{"role", std::string(to_string(config.role))},
                                   {"name", config.name},
                                   {"zone", config.zone}});
@@ -82,29 +80,36 @@ struct Node::State {
     return readiness_check ? readiness_check() : Error{"starting"};
   }
 
-  Result<> reload_tls_context() {
-    return credentials.tls_context->reload([this](const net::CertificateInfo& certificate) {
-      return check_node_certificate(config, certificate);
+  // Returns the key ring, which only the main loop may replace. It is null for a store.
+  [[nodiscard]] Result<std::shared_ptr<const KeyRing>> load_files() const {
+    Result<std::shared_ptr<const KeyRing>> key_ring = std::shared_ptr<const KeyRing>();
+    if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
+    if (!key_ring) return key_ring;
+    net::TlsContext& tls_context = *credentials.tls_context;
+    const Result<> reloaded = tls_context.reload([&](const net::TlsContext& candidate) {
+      const Result<> checked = check_replacement_certificate(config, tls_context, candidate);
+      return checked ? reload_hooks.load_files() : checked;
     });
+    if (!reloaded) return reloaded.error();
+    return key_ring;
   }
 
-  Result<> reload_key_ring() {
-    const auto key_ring = load_key_ring(config.key_ring_path, config.role);
-    if (!key_ring) return key_ring.error();
-    credentials.key_ring = *key_ring;
-    return {};
+  void finish_reload(const Result<std::shared_ptr<const KeyRing>>& key_ring) {
+    is_last_reload_successful = static_cast<bool>(key_ring);
+    if (key_ring) {
+      credentials.key_ring = *key_ring;
+      reload_hooks.on_reloaded();
+      log_info("credentials reloaded");
+    } else {
+      log_error("reload failed; the previous files stay in force", {{"error", key_ring.error()}});
+    }
+    reload_count.increment();
   }
 
   void reload_files() {
-    is_last_reload_successful = true;
-    for (const auto& hook : reload_hooks) {
-      if (const Result<> result = hook(); !result) {
-        log_error("reload failed; the previous file stays in force", {{"error", result.error()}});
-        is_last_reload_successful = false;
-      }
-    }
-    reload_count.increment();
-    if (is_last_reload_successful) log_info("credentials reloaded");
+    if (reload_hooks.blocking_loop == nullptr) return finish_reload(load_files());
+    reload_hooks.blocking_loop->post(
+        [this] { loop.post([this, key_ring = load_files()] { finish_reload(key_ring); }); });
   }
 
   void start_drain() {
@@ -132,7 +137,7 @@ struct Node::State {
   Counter& reload_count = metrics.add_counter("sigedge_reloads_total", "SIGHUP signals handled.");
 
   ReadinessCheck readiness_check;
-  std::vector<std::function<Result<>()>> reload_hooks;
+  ReloadHooks reload_hooks;
   net::Task drain_hook = [this] { stop({}); };
   bool is_startup_notification_deferred = false;
   bool is_draining = false;
@@ -202,9 +207,7 @@ void Node::set_admin_service(const std::string& alpn, AdminService service) {
   state_->admin_channels.set_service(alpn, std::move(service));
 }
 
-void Node::add_reload_hook(std::function<Result<>()> hook) {
-  state_->reload_hooks.push_back(std::move(hook));
-}
+void Node::set_reload_hooks(ReloadHooks hooks) { state_->reload_hooks = std::move(hooks); }
 
 void Node::set_drain_hook(net::Task hook) { state_->drain_hook = std::move(hook); }
 

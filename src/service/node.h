@@ -12,6 +12,18 @@
 
 namespace sigedge::service {
 
+// A role's part in SIGHUP, which loads either all files or none.
+struct ReloadHooks {
+  // The last step that can fail: the node's credentials are valid. On an error, it must have
+  // changed nothing.
+  std::function<Result<>()> load_files = [] { return Result<>(); };
+  // Runs on the main loop once all files are in force.
+  net::Task on_reloaded = [] {};
+  // If set, the files are read and `load_files` runs on this loop, where it may block. The loop
+  // must stop before the node is destroyed.
+  net::EventLoop* blocking_loop = nullptr;
+};
+
 // The runtime that every server role shares: main loop, credentials, admin endpoint, signals,
 // process metrics and systemd notification. It starts no thread. Hooks run on the main loop, which
 // also renews the etcd lease and therefore must not block. Use it on the main thread, except where
@@ -34,7 +46,7 @@ class Node {
   // Logs and exports whether the kernel caps socket buffers below `size` bytes.
   void check_socket_buffer_size(int size);
 
-  // Null for a store. SIGHUP replaces it, so read it again in a reload hook.
+  // Null for a store. SIGHUP replaces it, so read it again in ReloadHooks::on_reloaded.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_key_ring() const;
 
   // Returns a task that sends systemd READY=1, which run() otherwise sends at once. It must not
@@ -44,9 +56,8 @@ class Node {
   void set_readiness_check(ReadinessCheck check);
   // As AdminChannels::set_service().
   void set_admin_service(const std::string& alpn, AdminService service);
-  // `hook` runs on SIGHUP, after the TLS context and key ring were reloaded. Its error is logged
-  // and counted.
-  void add_reload_hook(std::function<Result<>()> hook);
+  // Call it before run().
+  void set_reload_hooks(ReloadHooks hooks);
   // `hook` runs once, when the drain starts, and must lead to stop(). The default calls stop().
   void set_drain_hook(net::Task hook);
 

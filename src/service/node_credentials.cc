@@ -1,6 +1,7 @@
 #include "service/node_credentials.h"
 
 #include "net/clock.h"
+#include "net/own_certificate.h"
 #include "service/key_ring_file.h"
 #include "service/secret_file.h"
 
@@ -23,6 +24,18 @@ Result<> check_node_certificate(const NodeConfig& config, const net::Certificate
                       age / 1s);
   }
   return check_secret_file_mode(config.tls.key);
+}
+
+Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsContext& current,
+                                       const net::TlsContext& candidate) {
+  const net::CertificateInfo certificate = candidate.get_certificate_info();
+  if (Result<> checked = check_node_certificate(config, certificate); !checked) return checked;
+  Result<> result = net::check_own_validity_period(candidate);
+  // Removing an authority must take effect even in a node that still has its certificate.
+  if (result && certificate.serial != current.get_certificate_info().serial)
+    result = net::check_own_issuer(candidate);
+  if (result) return {};
+  return make_error("cannot load {}: {}", config.tls.certificate, result.error().message);
 }
 
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {

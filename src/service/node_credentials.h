@@ -14,6 +14,10 @@ struct NodeCredentials {
 // key other users can read.
 Result<> check_node_certificate(const NodeConfig& config, const net::CertificateInfo& certificate);
 
+// As check_node_certificate(). It also rejects a new certificate that peers would not accept.
+Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsContext& current,
+                                       const net::TlsContext& candidate);
+
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config);
 
 }  // namespace sigedge::service

@@ -1,0 +1,97 @@
+"""A SIGHUP that rejects one file changes nothing."""
+
+import datetime
+import shutil
+import signal
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+from harness.processes import run_sigedge
+from harness.waiting import wait_until
+
+IDENTITY = "sip:alice@sigedge.test"
+
+
+def shift_validity_period(path, authority_prefix, offset_days):
+    certificate = x509.load_pem_x509_certificate(path.read_bytes())
+    start_time = datetime.datetime.utcnow() + datetime.timedelta(days=offset_days)
+    builder = x509.CertificateBuilder(
+        certificate.issuer, certificate.subject, certificate.public_key(),
+        x509.random_serial_number(), start_time, start_time + datetime.timedelta(days=1),
+        list(certificate.extensions),
+    )
+    key_pem = authority_prefix.with_suffix(".key").read_bytes()
+    certificate = builder.sign(serialization.load_pem_private_key(key_pem, None), hashes.SHA256())
+    path.write_bytes(certificate.public_bytes(serialization.Encoding.PEM))
+
+
+def copy_credential(source_prefix, target_prefix):
+    for suffix in (".crt", ".key"):
+        shutil.copy(source_prefix.with_suffix(suffix), target_prefix.with_suffix(suffix))
+
+
+def assert_reload_fails(node):
+    reload_count = node.get_metric("sigedge_reloads_total")
+    node.send_signal(signal.SIGHUP)
+    wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "the reload ends")
+    assert node.get_metric("sigedge_last_reload_successful") == 0
+
+
+@pytest.mark.parametrize("defect", ["expired", "future", "role", "service_name", "authority"])
+def test_proxy_presents_its_previous_certificate(start_cluster, tmp_path, defect):
+    cluster = start_cluster(proxies=1)
+    prefix, authority = (cluster.credential_directory / name for name in ("proxy-0", "node-ca"))
+    if defect in ("expired", "future"):
+        offset_days = -2 if defect == "expired" else 2
+        shift_validity_period(prefix.with_suffix(".crt"), authority, offset_days)
+    elif defect == "role":
+        copy_credential(cluster.credential_directory / "store-0", prefix)
+    else:
+        if defect == "authority":
+            authority = cluster.credential_directory / "phone-ca"
+        host = "other.test" if defect == "service_name" else cluster.service_name
+        flags = ("--host", host, "--authority", authority, "--out", tmp_path / "new")
+        run_sigedge("cert", "node", "proxy:0", *flags)
+        copy_credential(tmp_path / "new", prefix)
+    assert_reload_fails(cluster.proxies[0])
+    assert "proxy-0.crt" in cluster.proxies[0].read_log()
+    assert cluster.start_agent().is_ready()
+
+
+@pytest.mark.parametrize(
+    "name, file_name",
+    [
+        ("proxy:0", "credentials/phone-ca.crt"),
+        ("proxy:0", "credentials/cluster-keys.proxy.toml"),
+        ("gateway:0", "credentials/gateway-0.key"),
+        ("gateway:0", "config/gateway-0.toml"),
+    ],
+)
+def test_valid_files_are_not_loaded_beside_an_invalid_one(start_cluster, name, file_name):
+    cluster = start_cluster(proxies=1)
+    node, credentials = cluster.nodes[name], cluster.credential_directory
+    metric_names = ("sigedge_active_key_id", "sigedge_certificate_expiry_timestamp_seconds")
+    expected_values = [node.get_metric(metric_name) for metric_name in metric_names]
+    shift_validity_period(credentials / f"{node.role}-0.crt", credentials / "node-ca", -0.5)
+    for arguments in (["add"], ["activate", 2]):
+        run_sigedge("key", *arguments, "--file", credentials / "cluster-keys.toml")
+    (cluster.directory / file_name).write_text("invalid")
+    assert_reload_fails(node)
+    assert [node.get_metric(metric_name) for metric_name in metric_names] == expected_values
+
+
+@pytest.mark.parametrize("expected_error", ["expired", "not yet valid", "certificate is for"])
+def test_agent_rejects_a_certificate_that_cannot_renew_its_flow(start_cluster, expected_error):
+    cluster = start_cluster(proxies=1)
+    certificate_path, key_path = cluster.issue_phone_credential(IDENTITY)
+    agent = cluster.start_agent(config_path=cluster.write_agent_config(certificate_path, key_path))
+    if expected_error == "certificate is for":
+        copy_credential(cluster.issue_phone_credential("bob")[0], certificate_path)
+    else:
+        authority = cluster.credential_directory / "phone-ca"
+        shift_validity_period(certificate_path, authority, -2 if expected_error == "expired" else 2)
+    agent.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reload" in agent.read_log(), "the agent has handled SIGHUP")
+    assert "reload failed" in agent.read_log() and expected_error in agent.read_log()
