@@ -1,8 +1,10 @@
 #include "control/control_client.h"
 
+#include <algorithm>
 #include <list>
 
 #include "base/byte_io.h"
+#include "control/endpoint_resolver.h"
 #include "control/key_layout.h"
 #include "control/member_watch.h"
 #include "control/partition_map_storage.h"
@@ -28,6 +30,9 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
         verifier{config.control.admin_public_key, tls_context},
         etcd(loop, config.control.endpoints, tls_context),
         record_watch(etcd, shared_mirror, files, config, tls_context) {
+    const auto has_host_name = [](const auto& entry) { return !parse_socket_address(entry.first); };
+    if (std::ranges::any_of(config.control.endpoints_by_name, has_host_name))
+      endpoint_resolver.emplace(etcd, config.control.endpoints_by_name);
     poll_stores_until_current();
     maintenance_timer.start_periodic(kMaintenanceInterval);
     write_check_timer.start_periodic(kWriteCheckInterval);
@@ -106,6 +111,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   StateFiles files{config.state_directory};
   KeyLayout keys{config.control.prefix};
   EtcdClient etcd;
+  std::optional<EndpointResolver> endpoint_resolver;
   Registration registration{etcd, keys.get_node_prefix(config.role) + config.name,
                             config.control.lease_ttl};
   PrefixMirror shared_mirror{etcd, keys.get_shared_prefix(),

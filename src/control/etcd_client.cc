@@ -24,6 +24,21 @@ EtcdClient::EtcdClient(net::EventLoop& loop, std::vector<SocketAddress> members,
       response_timeout_(kMinResponseTimeout),
       timer_(loop, [this] { handle_timeout(); }) {}
 
+void EtcdClient::set_members(std::vector<SocketAddress> members) {
+  const SocketAddress current_member = members_[member_index_];
+  members_ = std::move(members);
+  member_index_ = std::ranges::find(members_, current_member) - members_.begin();
+  if (member_index_ < members_.size()) return;
+  if (is_connected_) {
+    // The watches use it, and only the requests to it reveal its failure.
+    members_.push_back(current_member);
+    return;
+  }
+  member_index_ = 0;
+  connection_.reset();
+  if (!queue_.empty()) start_request();
+}
+
 void EtcdClient::send_request(EtcdRequest request, ResponseCallback callback) {
   queue_.push_back({std::move(request), std::move(callback)});
   if (queue_.size() == 1) start_request();

@@ -15,6 +15,9 @@ class EtcdClient {
   EtcdClient(net::EventLoop& loop, std::vector<SocketAddress> members,
              std::shared_ptr<const net::TlsContext> tls_context);
 
+  // `members` must not be empty. A member that is answering stays in use.
+  void set_members(std::vector<SocketAddress> members);
+
   // Tries each member at most once, so etcd may apply `request` more than once. If the result is an
   // error and is_connected() holds, etcd rejected the request. Each caller has one request
   // outstanding, which bounds the queue.

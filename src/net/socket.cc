@@ -74,9 +74,9 @@ SocketAddress from_system_address(const SystemAddress& address) {
   return {std::bit_cast<IpAddress>(address.ipv6.sin6_addr), ntohs(address.ipv6.sin6_port)};
 }
 
-Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_port) {
-  if (const auto literal = parse_socket_address(host_and_port)) return std::vector{*literal};
+namespace {
 
+Result<std::pair<std::string, std::uint16_t>> parse_named_address(std::string_view host_and_port) {
   const std::size_t colon_index = host_and_port.find(':');
   std::uint32_t port = 0;
   if (colon_index == 0 || colon_index == std::string_view::npos ||
@@ -91,6 +91,22 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_p
   if (host.find_first_not_of("0123456789.") == std::string::npos) {
     return make_error("host is \"{}\", expected a host name or an IPv4 address of 4 octets", host);
   }
+  return std::pair(host, static_cast<std::uint16_t>(port));
+}
+
+}  // namespace
+
+Result<> check_address_syntax(std::string_view host_and_port) {
+  if (parse_socket_address(host_and_port)) return {};
+  const auto named_address = parse_named_address(host_and_port);
+  return named_address ? Result<>() : named_address.error();
+}
+
+Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_port) {
+  if (const auto literal = parse_socket_address(host_and_port)) return std::vector{*literal};
+  const auto named_address = parse_named_address(host_and_port);
+  if (!named_address) return named_address.error();
+  const auto& [host, port] = *named_address;
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   errno = 0;
@@ -104,8 +120,7 @@ Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_p
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
     SystemAddress system_address{};
     std::memcpy(&system_address, entry->ai_addr, entry->ai_addrlen);
-    const SocketAddress address{from_system_address(system_address).ip,
-                                static_cast<std::uint16_t>(port)};
+    const SocketAddress address{from_system_address(system_address).ip, port};
     if (std::find(addresses.begin(), addresses.end(), address) == addresses.end()) {
       addresses.push_back(address);
     }

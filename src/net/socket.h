@@ -28,6 +28,8 @@ int get_address_family(const IpAddress& address);
 SystemAddress to_system_address(const SocketAddress& address, int family);
 SocketAddress from_system_address(const SystemAddress& address);
 
+// Fails if resolve_addresses() would, whatever DNS answers.
+Result<> check_address_syntax(std::string_view host_and_port);
 // Returns at least one address for "HOST:PORT". Blocks on DNS unless HOST is an IP address.
 Result<std::vector<SocketAddress>> resolve_addresses(std::string_view host_and_port);
 

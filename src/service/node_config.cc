@@ -1,8 +1,27 @@
 #include "service/node_config.h"
 
+#include "net/socket.h"
 #include "service/node_credentials.h"
 
 namespace sigedge::service {
+namespace {
+
+// A name that does not resolve is like a member that is down, so it does not stop a node's start.
+void read_endpoints(const ConfigValue& value, ControlConfig& config) {
+  const bool is_list = value.is_array() || !value.is_present();
+  for (const ConfigValue& entry : is_list ? value.read_array(1) : std::vector{value}) {
+    const std::string name = entry.read_string();
+    if (const Result<> valid = net::check_address_syntax(name); !valid)
+      return entry.reject(fmt::format("a valid address: {}", valid.error().message));
+    config.endpoints_by_name.try_emplace(name);
+  }
+  const auto endpoints = resolve_endpoints(config.endpoints_by_name);
+  if (!endpoints)
+    return value.reject(fmt::format("a valid address: {}", endpoints.error().message));
+  config.endpoints = *endpoints;
+}
+
+}  // namespace
 
 Result<PublicKey> parse_public_key(std::string_view text) {
   const std::optional<Bytes> bytes = decode_hex(text);
@@ -16,8 +35,26 @@ net::TlsFiles read_tls_files(const ConfigValue& table) {
           .authority = table["authority"].read_path()};
 }
 
+Result<std::vector<SocketAddress>> resolve_endpoints(AddressesByName& endpoints_by_name) {
+  std::vector<SocketAddress> endpoints;
+  Error last_error;
+  for (auto& [name, addresses] : endpoints_by_name) {
+    if (auto resolved = net::resolve_addresses(name)) {
+      addresses = *std::move(resolved);
+    } else {
+      last_error = resolved.error();
+    }
+    endpoints.insert(endpoints.end(), addresses.begin(), addresses.end());
+  }
+  if (endpoints.empty()) return last_error;
+  if (!last_error.message.empty())
+    log_warning("cannot resolve an entry of control.endpoints", {{"error", last_error}});
+  return endpoints;
+}
+
 ControlConfig read_control_config(const ConfigValue& table) {
-  ControlConfig config{.endpoints = table["endpoints"].read_addresses()};
+  ControlConfig config;
+  read_endpoints(table["endpoints"], config);
   config.prefix = table["prefix"].read_string(config.prefix);
   if (!config.prefix.ends_with('/')) table["prefix"].reject("a string that ends in \"/\"");
   // etcd raises a shorter TTL to 2 s.

@@ -20,6 +20,7 @@
 //   lease_ttl_s = 10                  # optional
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,12 +32,20 @@
 
 namespace sigedge::service {
 
+using AddressesByName = std::map<std::string, std::vector<SocketAddress>>;
+
+// Blocks on DNS. A name that does not resolve keeps its addresses. Returns those of all names, or
+// the last error if there are none.
+Result<std::vector<SocketAddress>> resolve_endpoints(AddressesByName& endpoints_by_name);
+
 struct ControlConfig {
   std::vector<SocketAddress> endpoints;
   std::string prefix = "/sigedge/";  // Of every etcd key.
   Duration lease_ttl = 10s;
   // With it, a record in etcd counts only if the administrator or its own node has signed it.
   std::optional<PublicKey> admin_public_key;
+  // Each HOST:PORT that `endpoints` was resolved from, with its addresses, which may be none.
+  AddressesByName endpoints_by_name;
 };
 
 struct NodeConfig {
