@@ -27,8 +27,10 @@ bool MemberTracker::update_members(
     const auto registration = registrations.find(name);
     if (registration != registrations.end() && registration->second == entry.encoded) {
       entry.expired_at.reset();
+      entry.absent_since.reset();
     } else if (!entry.expired_at || were_all_expired) {
       entry.expired_at = now;
+      entry.absent_since = entry.absent_since.value_or(now);
     }
   }
   count_expired_entries();
@@ -80,7 +82,7 @@ bool MemberTracker::apply_registration(MonotonicTime now, std::string_view name,
   Result<NodeRecord> record = decode_record_(name, encoded);
   // An older record is a replay, which a running node overwrites, or else its clock was set back.
   if (record && entry != entries_.end() && record->sequence < entry->second.sequence &&
-      now < entry->second.expired_at.value_or(now) + lease_ttl_ / 2) {
+      now < entry->second.absent_since.value_or(now) + lease_ttl_ / 2) {
     record = make_error("sequence is {}, expected at least {}", record->sequence,
                         entry->second.sequence);
   }

@@ -53,7 +53,8 @@ class MemberTracker {
     std::string encoded;
     Member member;
     std::uint64_t sequence = 0;
-    std::optional<MonotonicTime> expired_at;
+    std::optional<MonotonicTime> expired_at;    // Advances while no node is registered.
+    std::optional<MonotonicTime> absent_since;  // When etcd first lacked `encoded`.
   };
 
   bool apply_registration(MonotonicTime now, std::string_view name, std::string_view encoded);

@@ -82,6 +82,16 @@ TEST_F(MemberTrackerTest, IgnoresReplayOfEarlierRegistration) {
   EXPECT_TRUE(tracker_.update_members(MonotonicTime(6s), {{"a", earlier}}));
 }
 
+TEST_F(MemberTrackerTest, AcceptsOnlyMemberThatRestartsWithAnEarlierClock) {
+  const std::string first = encode_node_record({.member = make_proxy("a", 1), .sequence = 2});
+  const std::string second = encode_node_record({.member = make_proxy("a", 2), .sequence = 1});
+  tracker_.update_members({}, {{"a", first}});
+  for (MonotonicTime now(1s); now <= MonotonicTime(6s); now = tracker_.get_next_deadline()) {
+    tracker_.update_members(now, {{"a", second}});
+  }
+  EXPECT_EQ(tracker_.get_members<ProxyMember>(), std::vector{make_proxy("a", 2)});
+}
+
 // Has one client, the observer, whose latest views it records.
 class ControlTest : public testing::Test {
  protected:
