@@ -7,6 +7,7 @@
 #include "base/quote.h"
 #include "cluster/exclusion.h"
 #include "protocol/flow_record.h"
+#include "service/directory_lock.h"
 
 namespace sigedge::cli {
 namespace {
@@ -29,6 +30,8 @@ Result<> issue_certificate(const CertificateArguments& arguments,
 
 Result<> update_key_ring(const std::string& path,
                          const std::function<Result<>(service::KeyRingFile&)>& change) {
+  const auto lock = service::lock_directory(std::filesystem::absolute(path).parent_path());
+  if (!lock) return lock.error();
   Result<service::KeyRingFile> ring = service::read_key_ring_file(path);
   if (!ring) return ring.error();
   Result<> result = change(*ring);
@@ -97,7 +100,10 @@ Result<> list_keys(const std::string& path) {
 
 Result<> add_key(const std::string& path) {
   return update_key_ring(path, [](service::KeyRingFile& ring) -> Result<> {
-    const KeyId highest_id = std::ranges::max_element(ring.keys, {}, &ClusterKey::id)->id;
+    const KeyId highest_id = std::max(std::ranges::max_element(ring.keys, {}, &ClusterKey::id)->id,
+                                      ring.highest_removed_key_id);
+    if (highest_id == std::numeric_limits<KeyId>::max())
+      return make_error("highest key ID is {}, expected a lower one", highest_id);
     ring.keys.push_back(service::generate_cluster_key(highest_id + 1));
     return {};
   });
@@ -122,6 +128,7 @@ Result<> remove_key(const std::string& path, KeyId key_id) {
   return update_key_ring(path, [&](service::KeyRingFile& ring) {
     Result<> result = check_key_is_inactive(ring, key_id, path);
     if (result) std::erase_if(ring.keys, [&](const ClusterKey& key) { return key.id == key_id; });
+    ring.highest_removed_key_id = std::max(ring.highest_removed_key_id, key_id);
     return result;
   });
 }

@@ -1,5 +1,6 @@
 #include "service/key_ring_file.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "crypto/system_random.h"
@@ -8,6 +9,8 @@
 
 namespace sigedge::service {
 namespace {
+
+constexpr std::string_view kRemovedKeyIdName = "highest_removed_key_id";
 
 struct PurposeDescription {
   KeyPurpose purpose;
@@ -21,8 +24,8 @@ constexpr std::array<PurposeDescription, kKeyPurposeCount> kPurposeDescriptions 
      {KeyPurpose::kRenewal, "renewal", net::NodeRole::kProxy},
      {KeyPurpose::kSipToken, "sip_token", net::NodeRole::kGateway}}};
 
-KeyId read_key_id(const ConfigValue& value) {
-  return value.read_integer<KeyId>(0, std::numeric_limits<KeyId>::max());
+KeyId read_key_id(const ConfigValue& value, std::optional<KeyId> default_value = {}) {
+  return value.read_integer<KeyId>(0, std::numeric_limits<KeyId>::max(), default_value);
 }
 
 KeyPhase read_key_phase(const ConfigValue& table) {
@@ -68,6 +71,11 @@ std::string format_secret(const SecretKey& secret) {
 
 std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, net::NodeRole role) {
   std::string text = fmt::format("active_key_id = {}\n", contents.active_key_id);
+  if (role == net::NodeRole::kAdmin &&
+      contents.highest_removed_key_id >
+          std::ranges::max_element(contents.keys, {}, &ClusterKey::id)->id) {
+    text += fmt::format("{} = {}\n", kRemovedKeyIdName, contents.highest_removed_key_id);
+  }
   for (const ClusterKey& key : contents.keys) {
     const KeyPhase phase = contents.get_phase(key.id);
     if (phase == KeyPhase::kRetired && role == net::NodeRole::kProxy) continue;
@@ -101,6 +109,7 @@ Result<KeyRingFile> read_key_ring_file(const std::string& path) {
   KeyRingFile contents;
   const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
     contents.active_key_id = read_key_id(root["active_key_id"]);
+    contents.highest_removed_key_id = read_key_id(root[kRemovedKeyIdName], 0);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       contents.keys.push_back({read_key_id(key["id"]), read_secret(key["secret"])});
       contents.phases[contents.keys.back().id] = read_key_phase(key);
@@ -117,15 +126,18 @@ Result<> write_key_ring_file(const std::string& path, const KeyRingFile& content
                              net::IfExists if_exists) {
   const Result<KeyRing> ring = KeyRing::create(contents.keys, contents.active_key_id);
   if (!ring) return make_error("cannot write {}: {}", path, ring.error().message);
-  Result<> result = net::write_file_atomically(
-      path, format_key_ring(contents, *ring, net::NodeRole::kAdmin), 0600, if_exists);
-  for (const net::NodeRole role : {net::NodeRole::kProxy, net::NodeRole::kGateway}) {
-    if (!result) break;
-    result = net::write_file_atomically(get_role_key_ring_path(path, role),
-                                        format_key_ring(contents, *ring, role), 0600,
-                                        net::IfExists::kReplace);
+  using enum net::NodeRole;
+  // A change reaches the administrator's file last, so that an interrupted one can be repeated.
+  const auto roles = if_exists == net::IfExists::kReplace ? std::array{kProxy, kGateway, kAdmin}
+                                                          : std::array{kAdmin, kProxy, kGateway};
+  for (const net::NodeRole role : roles) {
+    Result<> written =
+        net::write_file_atomically(role == kAdmin ? path : get_role_key_ring_path(path, role),
+                                   format_key_ring(contents, *ring, role), 0600,
+                                   role == kAdmin ? if_exists : net::IfExists::kReplace);
+    if (!written) return written;
   }
-  return result;
+  return {};
 }
 
 std::string get_role_key_ring_path(const std::string& path, net::NodeRole role) {
@@ -137,6 +149,7 @@ Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path, ne
   std::vector<PurposeKeys> keys;
   const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
     active_key_id = read_key_id(root["active_key_id"]);
+    std::ignore = read_key_id(root[kRemovedKeyIdName], 0);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       keys.push_back(read_purpose_keys(key, role));
       const KeyPhase phase = read_key_phase(key);

@@ -38,6 +38,8 @@ struct KeyRingFile {
   std::vector<ClusterKey> keys;
   KeyId active_key_id = 0;
   std::map<KeyId, KeyPhase> phases;  // A key without an entry is accepted.
+  // No later key may have the ID of a removed one. It is saved while it exceeds every ID in `keys`.
+  KeyId highest_removed_key_id = 0;
 };
 
 ClusterKey generate_cluster_key(KeyId key_id);
