@@ -1,0 +1,52 @@
+"""etcd should reject an excluded node's certificate that 0.2.0 replaced without a record."""
+
+import json
+import shutil
+import ssl
+from http.client import HTTPException, HTTPSConnection
+
+import pytest
+
+from harness.processes import SIGEDGE
+
+
+def fetch_version_status(address, cluster, credential_prefix):
+    context = ssl.create_default_context(cafile=cluster.credential_directory / "node-ca.crt")
+    context.load_cert_chain(f"{credential_prefix}.crt", f"{credential_prefix}.key")
+    connection = HTTPSConnection(address, context=context, timeout=30)
+    try:
+        connection.request("GET", "/version")
+        return connection.getresponse().status
+    finally:
+        connection.close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="etcd rejects only serial numbers, and this one is unknown",
+)
+def test_exclusion_rejects_an_unrecorded_certificate(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1, etcd_members=3)
+    credentials, plan_path = cluster.credential_directory, cluster.directory / "plan.json"
+    for suffix in (".crt", ".key"):
+        shutil.copy(credentials / f"control-2{suffix}", tmp_path)
+    # Leave the plan as release 0.2.0 would.
+    cluster.run_admin_command("cert", "renew")
+    (credentials / "node-ca.issued").unlink()
+    plan = json.loads(plan_path.read_text())
+    released_keys = ("options", "nodes", "cluster_id", "admin_public_key")
+    plan_path.write_text(json.dumps({key: plan[key] for key in released_keys}))
+
+    cluster.run_admin_command("exclude", "control:2")
+    cluster.nodes.pop("control:2").close()
+    members = cluster.get_nodes("control")
+    for member in members:
+        member.command = [SIGEDGE, "cluster", "exec", member.name, "--dir", cluster.directory]
+        member.restart(wait=False)
+    for member in members:
+        member.wait_until_ready()
+    for address in (plan["nodes"][0]["address"], plan["nodes"][0]["peer_address"]):
+        assert fetch_version_status(address, cluster, credentials / "control-1") == 200
+        with pytest.raises((OSError, HTTPException)):
+            fetch_version_status(address, cluster, tmp_path / "control-2")
