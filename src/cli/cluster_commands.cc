@@ -284,21 +284,24 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
     host = *resolved;
     host->zone_index = arguments.zone_index;
   }
-  const Result<Node> node =
+  const Result<cluster::ActivatedNode> activated =
       cluster::activate_node(plan, arguments.target, host, [](const std::string& key) {
-        fmt::print(stderr, "Warning: {} differs among the other nodes, and was not copied.\n", key);
+        fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n",
+                   key);
       });
-  if (!node) return node.error();
-  print_nodes({&*node});
+  if (!activated) return activated.error();
+  const Node& node = activated->node;
+  print_nodes({&node});
   const cluster::OperationOptions options = make_operation_options(arguments);
   // In a host's export, which has no administrator's key, the command only starts the node.
-  if (node->is_joining && fs::exists(plan.get_credential_path("admin.key"))) {
+  if (node.role == cluster::Role::kControl && node.is_joining &&
+      fs::exists(plan.get_credential_path("admin.key"))) {
     if (Result<> added = cluster::announce_etcd_members(plan, options); !added) return added;
   }
   notify_supervisor(plan.directory);
   if (!arguments.wait_until_ready) return {};
-  const Result<> joined = cluster::join_node(plan, *node, options);
-  return joined && node->is_joining ? cluster::finish_etcd_join(plan, node->name) : joined;
+  const Result<> joined = cluster::join_node(plan, node, options);
+  return joined && node.is_joining ? cluster::finish_join(plan, node.name) : joined;
 }
 
 Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {

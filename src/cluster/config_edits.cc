@@ -61,6 +61,15 @@ std::size_t find_text_offset(std::string_view text, toml::source_position positi
   return offset;
 }
 
+// Writes `text` to `path`, with `replacement` in place of `value`, which was parsed from it.
+Result<> replace_toml_value(const std::string& path, std::string text, const toml::node& value,
+                            const std::string& replacement) {
+  const std::size_t begin_offset = find_text_offset(text, value.source().begin);
+  const std::size_t end_offset = find_text_offset(text, value.source().end);
+  text.replace(begin_offset, end_offset - begin_offset, replacement);
+  return net::write_file_atomically(path, text, 0644, net::IfExists::kReplace);
+}
+
 // Equal values have equal text in the result.
 Result<Settings> parse_settings(const Result<std::string>& text, const std::string& path) {
   const Result<toml::table> table = parse_toml_text(text, path);
@@ -119,7 +128,6 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
   }
   const Result<EditedConfig> config = read_edited_config(plan, node);
   if (!config) return config.error();
-  for (const std::string& key : config->edited_keys) keys.erase(key);
   for (const char* key : kNodeSpecificKeys) keys.erase(key);
 
   Settings settings = config->settings;
@@ -128,8 +136,11 @@ Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const No
   std::vector<std::string> differing_keys;
   for (const std::string& key : keys) {
     const std::string value = get_setting(peer_settings.front(), key);
-    if (std::ranges::any_of(
-            peer_settings, [&](const Settings& peer) { return get_setting(peer, key) != value; })) {
+    if (config->edited_keys.contains(key)) {
+      if (get_setting(settings, key) != value) differing_keys.push_back(key);
+    } else if (std::ranges::any_of(peer_settings, [&](const Settings& peer) {
+                 return get_setting(peer, key) != value;
+               })) {
       differing_keys.push_back(key);
     } else if (value.empty()) {
       settings.erase(key);
@@ -177,10 +188,40 @@ Result<> update_control_endpoints(const Plan& plan, const Node& node) {
   const toml::array* const endpoints = table->at_path(kKey).as_array();
   if (endpoints == nullptr)
     return make_error("cannot update {}: expected an array at {}", path, kKey);
-  const std::size_t begin_offset = find_text_offset(*text, endpoints->source().begin);
-  const std::size_t end_offset = find_text_offset(*text, endpoints->source().end);
-  text->replace(begin_offset, end_offset - begin_offset, make_node_settings(plan, node)[kKey]);
-  return net::write_file_atomically(path, *text, 0644, net::IfExists::kReplace);
+  return replace_toml_value(path, *text, *endpoints, make_node_settings(plan, node)[kKey]);
+}
+
+Result<> update_advertised_addresses(const Plan& plan, const Node& proxy) {
+  const std::string path = plan.get_config_path(proxy);
+  const Result<std::string> text = net::read_text_file(path);
+  const Result<toml::table> table = parse_toml_text(text, path);
+  if (!table) return table.error();
+  const std::string value = make_node_settings(plan, proxy)[kAdvertisedAddressesKey];
+  if (const toml::node* const addresses = table->get(kAdvertisedAddressesKey))
+    return replace_toml_value(path, *text, *addresses, value);
+  return net::write_file_atomically(path, format_toml({{kAdvertisedAddressesKey, value}}) + *text,
+                                    0644, net::IfExists::kReplace);
+}
+
+Result<> update_agent_proxies(const Plan& previous_plan, const Plan& plan) {
+  constexpr const char* kKey = "proxies";
+  const std::string path = plan.directory / kAgentConfigFileName;
+  const std::string value = make_agent_settings(plan, path)[kKey];
+  if (value == make_agent_settings(previous_plan, path)[kKey]) return {};
+  const Result<std::string> text = net::read_text_file(path);
+  const Result<toml::table> table = parse_toml_text(text, path);
+  // A host's export has no such file, and `probe` reports an invalid one.
+  const toml::array* const entries = table ? table->at_path(kKey).as_array() : nullptr;
+  if (entries == nullptr) return {};
+  std::set<std::string> planned_addresses;
+  for (const Node& node : previous_plan.nodes) {
+    if (node.role == Role::kProxy)
+      planned_addresses.insert(to_string(get_public_address(previous_plan, node)));
+  }
+  for (const toml::node& entry : *entries) {
+    if (!planned_addresses.contains(entry.value_or(std::string()))) return {};
+  }
+  return replace_toml_value(path, *text, *entries, value);
 }
 
 Result<> upgrade_config_file(const Plan& plan, const Node& node) {

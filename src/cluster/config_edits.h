@@ -10,7 +10,8 @@ Result<std::string> read_config_string(const Plan& plan, const Node& node, std::
                                        std::string_view default_value);
 
 // Applies to the file of `node` each edit that all other active nodes of its role share, except
-// their own addresses and files. Returns the keys whose values differ among those nodes.
+// their own addresses and files. Returns the keys whose values differ among those nodes, or
+// which `node` has with another edit.
 Result<std::vector<std::string>> inherit_config_edits(const Plan& plan, const Node& node);
 
 // Fails if `proxy` would advertise its own address, whereas no other active proxy does.
@@ -18,6 +19,13 @@ Result<> check_public_address(const Plan& plan, const Node& proxy);
 
 // Replaces the value of control.endpoints in the file of `node` with the plan's etcd members.
 Result<> update_control_endpoints(const Plan& plan, const Node& node);
+
+// Sets advertised_addresses in the file of `proxy` to the public addresses of its host.
+Result<> update_advertised_addresses(const Plan& plan, const Node& proxy);
+
+// Lists the proxies of `plan` in its agent.toml, unless the operator has entered addresses there
+// that no proxy of `previous_plan` has.
+Result<> update_agent_proxies(const Plan& previous_plan, const Plan& plan);
 
 // Gives a file of release 0.1.0 the keys of make_cluster_settings() and its role's key ring. The
 // rest of the text stays as it is.

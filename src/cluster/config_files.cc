@@ -201,19 +201,27 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
   return write_toml_file(plan.get_config_path(node), make_node_settings(plan, node));
 }
 
-Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path) {
+SocketAddress get_public_address(const Plan& plan, const Node& proxy) {
+  const std::vector<SocketAddress> public_addresses = list_public_addresses(plan, proxy);
+  return public_addresses.empty() ? proxy.address : public_addresses.front();
+}
+
+Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path) {
   std::vector<SocketAddress> proxies;
   for (const Node& node : plan.nodes) {
-    if (node.role != Role::kProxy || node.is_spare) continue;
-    const std::vector<SocketAddress> public_addresses = list_public_addresses(plan, node);
-    proxies.push_back(public_addresses.empty() ? node.address : public_addresses.front());
+    if (node.role == Role::kProxy && !node.is_spare)
+      proxies.push_back(get_public_address(plan, node));
   }
   proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
   Settings settings = make_tls_settings(plan, path, "phone");
   settings["proxies"] = format_value(proxies);
   settings["service_name"] = format_value(plan.options.service_name);
   apply_overrides(plan, kAgentTarget, settings);
-  return write_toml_file(path, settings);
+  return settings;
+}
+
+Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path) {
+  return write_toml_file(path, make_agent_settings(plan, path));
 }
 
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,

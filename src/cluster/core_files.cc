@@ -1,6 +1,11 @@
 #include "cluster/core_files.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
 
 #include "base/quote.h"
 #include "crypto/system_random.h"
@@ -92,31 +97,77 @@ std::string generate_key_script() {
       encode_hex(key));
 }
 
-Result<> write_node_files(const Plan& plan, std::size_t core_index, std::string_view key_script) {
-  namespace filesystem = std::filesystem;
-  const filesystem::path directory = get_core_directory(plan, core_index);
-  const auto write_file = [&](std::string_view name, std::string_view text,
-                              mode_t mode = 0644) -> Result<> {
-    const std::string path = directory / name;
-    std::error_code error;
-    filesystem::create_directories(directory, error);
-    if (!error && filesystem::exists(path, error)) {
-      filesystem::copy_file(path, path + ".old", filesystem::copy_options::skip_existing, error);
-    }
-    if (error) return make_error("cannot write {}: {}", path, error.message());
-    return net::write_file_atomically(path, text, mode, net::IfExists::kReplace);
-  };
+// A new key would invalidate the Contacts of established calls.
+Result<std::string> read_or_generate_key_script(const Plan& plan) {
+  for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
+    const std::filesystem::path path = get_core_directory(plan, index) / kKeyScriptName;
+    if (std::filesystem::exists(path)) return net::read_text_file(path);
+  }
+  return generate_key_script();
+}
 
-  Result<> result = write_file("node.cfg", make_node_script(plan, core_index));
-  for (const auto& [name, text] : kKamailioScripts) {
-    if (result) result = write_file(name, text);
+// Saves other contents of `path` under the first backup name that is unused.
+Result<> replace_with_backup(const std::string& path, std::string_view text) {
+  if (std::filesystem::exists(path)) {
+    const Result<std::string> previous_text = net::read_text_file(path);
+    if (previous_text && *previous_text == text) return {};
+    std::string backup_path = path + ".old";
+    for (int number = 2; std::filesystem::exists(backup_path); ++number)
+      backup_path = fmt::format("{}.old.{}", path, number);
+    std::error_code error;
+    std::filesystem::copy_file(path, backup_path, error);
+    if (error) return make_error("cannot write {}: {}", backup_path, error.message());
   }
-  if (std::error_code error;
-      result && !filesystem::exists(directory / kDispatcherListName, error)) {
-    result = write_file(kDispatcherListName,
-                        make_dispatcher_list(plan, plan.options.core_addresses[core_index]));
+  return net::write_file_atomically(path, text, 0644, net::IfExists::kReplace);
+}
+
+std::vector<std::pair<std::string, std::string>> list_scripts_by_path(const Plan& plan,
+                                                                      std::size_t core_index) {
+  const std::filesystem::path directory = get_core_directory(plan, core_index);
+  std::vector<std::pair<std::string, std::string>> scripts = {
+      {directory / "node.cfg", make_node_script(plan, core_index)}};
+  for (const auto& [name, text] : kKamailioScripts) scripts.emplace_back(directory / name, text);
+  return scripts;
+}
+
+bool has_script_file(const std::pair<std::string, std::string>& script) {
+  return std::filesystem::exists(script.first);
+}
+
+bool has_all_node_files(const Plan& plan, std::size_t core_index) {
+  return std::filesystem::exists(get_core_directory(plan, core_index) / kKeyScriptName) &&
+         std::ranges::all_of(list_scripts_by_path(plan, core_index), has_script_file);
+}
+
+// It writes the missing files last, so that repeating an interrupted upgrade completes it.
+Result<> write_node_files(const Plan& plan, std::size_t core_index, std::string_view key_script) {
+  const std::filesystem::path directory = get_core_directory(plan, core_index);
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_error("cannot create {}: {}", directory.string(), error.message());
+  auto scripts = list_scripts_by_path(plan, core_index);
+  std::stable_partition(scripts.begin(), scripts.end(), has_script_file);
+  for (const auto& [path, text] : scripts) {
+    if (Result<> written = replace_with_backup(path, text); !written) return written;
   }
-  return result ? write_file(kKeyScriptName, key_script, 0640) : result;
+
+  const auto create_file = [&](std::string_view name, std::string_view text, mode_t mode) {
+    return std::filesystem::exists(directory / name)
+               ? Result<>()
+               : net::write_file_atomically(directory / name, text, mode, net::IfExists::kFail);
+  };
+  const Result<> created =
+      create_file(kDispatcherListName,
+                  make_dispatcher_list(plan, plan.options.core_addresses[core_index]), 0644);
+  return created ? create_file(kKeyScriptName, key_script, 0640) : created;
+}
+
+// Returns the set and the URI without parameters of a line of dispatcher.list.
+std::string parse_dispatcher_entry(const std::string& line) {
+  std::string set_id;
+  std::string uri;
+  std::istringstream(line) >> set_id >> uri;
+  return fmt::format("{} {}", set_id, uri.substr(0, uri.find(';')));
 }
 
 }  // namespace
@@ -126,18 +177,20 @@ std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_inde
 }
 
 Result<> write_core_files(const Plan& plan) {
-  const std::string key_script = generate_key_script();
+  const Result<std::string> key_script = read_or_generate_key_script(plan);
+  if (!key_script) return key_script.error();
   for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
-    if (Result<> written = write_node_files(plan, index, key_script); !written) return written;
+    if (has_all_node_files(plan, index)) continue;
+    if (Result<> written = write_node_files(plan, index, *key_script); !written) return written;
   }
   return {};
 }
 
-// write_core_files() writes this file last, and release 0.2.0 did not have it.
 bool has_current_core_files(const Plan& plan) {
-  std::error_code error;
-  return std::filesystem::exists(
-      get_core_directory(plan, plan.options.core_addresses.size() - 1) / kKeyScriptName, error);
+  for (std::size_t index = 0; index < plan.options.core_addresses.size(); ++index) {
+    if (!has_all_node_files(plan, index)) return false;
+  }
+  return true;
 }
 
 Result<> append_core_gateway(const Plan& plan, const Node& gateway) {
@@ -147,8 +200,14 @@ Result<> append_core_gateway(const Plan& plan, const Node& gateway) {
     Result<std::string> text = net::read_text_file(path);
     if (!text) return text.error();
     if (!text->ends_with('\n')) *text += '\n';
-    Result<> written = net::write_file_atomically(path, *text + format_gateway_lines(plan, gateway),
-                                                  0644, net::IfExists::kReplace);
+    std::set<std::string> entries;
+    for (const auto line : absl::StrSplit(*text, '\n'))
+      entries.insert(parse_dispatcher_entry(std::string(line)));
+    std::istringstream gateway_lines(format_gateway_lines(plan, gateway));
+    for (std::string line; std::getline(gateway_lines, line);) {
+      if (!entries.contains(parse_dispatcher_entry(line))) *text += line + '\n';
+    }
+    Result<> written = net::write_file_atomically(path, *text, 0644, net::IfExists::kReplace);
     if (!written) return written;
   }
   return {};

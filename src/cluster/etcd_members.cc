@@ -67,13 +67,6 @@ Result<> announce_etcd_members(const Plan& plan, const OperationOptions& options
   return {};
 }
 
-Result<> finish_etcd_join(Plan& plan, const std::string& name) {
-  return update_plan(plan, [&]() -> Result<> {
-    for (Node& node : plan.nodes) node.is_joining = node.is_joining && node.name != name;
-    return {};
-  });
-}
-
 Result<> remove_etcd_member(Plan& plan, const std::string& name, const OperationOptions& options) {
   return update_plan(plan, [&]() -> Result<> {
     for (Node& node : plan.nodes) node.is_spare = node.is_spare || node.name == name;

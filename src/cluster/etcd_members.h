@@ -7,8 +7,6 @@ namespace sigedge::cluster {
 
 // Makes etcd accept the joining members of `plan`, and lists them in the files in config/.
 Result<> announce_etcd_members(const Plan& plan, const OperationOptions& options);
-// Call it once the member `name` is ready. It can then also found a new etcd cluster.
-Result<> finish_etcd_join(Plan& plan, const std::string& name);
 // Removes the member `name` from etcd and from the files in config/, and makes it a spare.
 Result<> remove_etcd_member(Plan& plan, const std::string& name, const OperationOptions& options);
 

@@ -18,6 +18,7 @@
 #include "base/time.h"
 #include "crypto/signature.h"
 #include "net/certificate.h"
+#include "net/file_descriptor.h"
 #include "protocol/transport.h"
 
 namespace sigedge::cluster {
@@ -87,7 +88,7 @@ struct Node {
   std::string host_name;
   bool is_spare = false;
   bool is_excluded = false;          // By `sigedge exclude`. It is then a spare for ever.
-  bool is_joining = false;           // An added etcd member that has not been seen ready.
+  bool is_joining = false;           // Added, and not yet seen ready by `sigedge add`.
   std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
   // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
   SocketAddress address;
@@ -142,7 +143,8 @@ Result<Plan> load_plan(const std::filesystem::path& directory);
 Result<> create_key_ring(const std::string& path);
 // Sets `cluster_id` and `admin_public_key`, and creates the signing key unless its file exists.
 Result<> create_cluster_identity(Plan& plan);
-// Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it.
+// Applies `change` to the plan as it is on disk, excluding concurrent changes, and saves it. The
+// proxies in agent.toml follow the change.
 Result<> update_plan(Plan& plan, const std::function<Result<>()>& change);
 // Replaces the key and certificate of every node and of the admin.
 Result<> renew_node_credentials(const Plan& plan);
@@ -152,13 +154,21 @@ std::vector<std::filesystem::path> list_plan_entries(const std::filesystem::path
 Result<> export_plan(const Plan& plan, std::string_view host_name,
                      const std::filesystem::path& output_directory);
 
+struct ActivatedNode {
+  Node node;
+  net::FileDescriptor lock;  // While it is open, no other command selects `node` by its role.
+};
+
 // Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
-// ROLE selects the first spare, or else a new node. A new node runs on `host` if that is given.
-// It inherits the edits in the files of its role; `report_differing_key` receives each other key.
-Result<Node> activate_node(
+// ROLE selects a joining node, or else the first spare, or else a new node, on `host` if that is
+// given. It inherits the edits in the files of its role; `report_differing_key` receives each other
+// key.
+Result<ActivatedNode> activate_node(
     Plan& plan, std::string_view target, const std::optional<Host>& host,
     const std::function<void(const std::string&)>& report_differing_key = [](const std::string&) {
     });
+// Call it once the node `name` is ready. An etcd member can then also found a new etcd cluster.
+Result<> finish_join(Plan& plan, const std::string& name);
 // Makes the node `name` a spare.
 Result<> deactivate_node(Plan& plan, std::string_view name);
 

@@ -150,8 +150,40 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
   if (!authority) return authority.error();
   Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
-  if (result) result = write_node_files(plan, plan.nodes.back(), *authority);
-  return result && role == Role::kGateway ? append_core_gateway(plan, plan.nodes.back()) : result;
+  return result ? write_node_files(plan, plan.nodes.back(), *authority) : result;
+}
+
+// The certificate is the file of a node that `add` never replaces.
+Result<net::FileDescriptor> try_lock_node(const Plan& plan, const Node& node) {
+  return service::try_lock_path(plan.get_credential_path(node.get_file_stem() + ".crt"));
+}
+
+std::vector<Node>::iterator select_planned_node(Plan& plan, std::string_view target,
+                                                const std::optional<Host>& host) {
+  const auto matches_target = [&](const Node& node) {
+    return !node.is_excluded && to_string(node.role) == target &&
+           (!host || host->name == node.host_name);
+  };
+  // etcd admits one member at a time, so concurrent commands follow the same one.
+  const auto unfinished = std::ranges::find_if(plan.nodes, [&](const Node& node) {
+    return node.name == target || (matches_target(node) && node.is_joining && !node.is_spare &&
+                                   (node.role == Role::kControl || try_lock_node(plan, node)));
+  });
+  if (unfinished != plan.nodes.end()) return unfinished;
+  // A drained etcd member cannot rejoin with its old data, so only its name selects it.
+  return std::ranges::find_if(plan.nodes, [&](const Node& node) {
+    return matches_target(node) && node.is_spare && node.role != Role::kControl;
+  });
+}
+
+// Gives the public addresses of the host of `added_node` to it and to the host's spare proxies.
+Result<> apply_public_addresses(const Plan& plan, const Node& added_node) {
+  for (const Node& node : plan.nodes) {
+    if (node.role != Role::kProxy || node.host_name != added_node.host_name) continue;
+    if (!node.is_spare && node.name != added_node.name) continue;
+    if (Result<> updated = update_advertised_addresses(plan, node); !updated) return updated;
+  }
+  return {};
 }
 
 }  // namespace
@@ -182,8 +214,10 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
   if (!stored) return stored.error();
   stored->port_reservation = plan.port_reservation;
   plan = *std::move(stored);
-  const Result<> changed = change();
-  return changed ? save_plan(plan) : changed;
+  const Plan previous_plan = plan;
+  Result<> result = change();
+  if (result) result = save_plan(plan);
+  return result ? update_agent_proxies(previous_plan, plan) : result;
 }
 
 Result<> renew_node_credentials(const Plan& plan) {
@@ -275,23 +309,18 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   return {};
 }
 
-Result<Node> activate_node(Plan& plan, std::string_view target, const std::optional<Host>& host,
-                           const std::function<void(const std::string&)>& report_differing_key) {
+Result<ActivatedNode> activate_node(
+    Plan& plan, std::string_view target, const std::optional<Host>& host,
+    const std::function<void(const std::string&)>& report_differing_key) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
   if (!role)
     return make_error("node is {}, expected a proxy, store, gateway or control",
                       quote_text(target));
   auto node = plan.nodes.end();
+  net::FileDescriptor lock;
   const Result<> updated = update_plan(plan, [&]() -> Result<> {
     if (Result<> merged = host ? merge_host(plan, *host) : Result<>(); !merged) return merged;
-    node = std::ranges::find_if(plan.nodes, [&](const Node& planned) {
-      // A drained etcd member cannot rejoin with its old data, so only its name selects it.
-      const bool is_candidate =
-          *role == Role::kControl ? planned.is_joining && !planned.is_spare : planned.is_spare;
-      return planned.name == target ||
-             (is_candidate && !planned.is_excluded && to_string(planned.role) == target &&
-              (!host || host->name == planned.host_name));
-    });
+    node = select_planned_node(plan, target, host);
     const bool was_active = node != plan.nodes.end() && !node->is_spare;
     if (node == plan.nodes.end()) {
       if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
@@ -306,9 +335,16 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
     if (node->is_spare && *role == Role::kProxy) {
       if (Result<> checked = check_public_address(plan, *node); !checked) return checked;
     }
-    if (!was_active && *role == Role::kControl) {
-      node->is_joining = true;
-    } else if (!was_active) {
+    if (host && !host->public_ips.empty()) {
+      if (Result<> applied = apply_public_addresses(plan, *node); !applied) return applied;
+    }
+    if (*role == Role::kGateway) {
+      if (Result<> listed = append_core_gateway(plan, *node); !listed) return listed;
+    }
+    // A command that names the node may share it with the holder of the lock.
+    if (auto locked = try_lock_node(plan, *node)) lock = *std::move(locked);
+    node->is_joining = node->is_joining || !was_active;
+    if (!was_active && *role != Role::kControl) {
       const auto differing_keys = inherit_config_edits(plan, *node);
       if (!differing_keys) return differing_keys.error();
       std::ranges::for_each(*differing_keys, report_differing_key);
@@ -318,7 +354,14 @@ Result<Node> activate_node(Plan& plan, std::string_view target, const std::optio
     return {};
   });
   if (!updated) return updated.error();
-  return *node;
+  return ActivatedNode{*node, std::move(lock)};
+}
+
+Result<> finish_join(Plan& plan, const std::string& name) {
+  return update_plan(plan, [&]() -> Result<> {
+    for (Node& node : plan.nodes) node.is_joining = node.is_joining && node.name != name;
+    return {};
+  });
 }
 
 Result<> deactivate_node(Plan& plan, std::string_view name) {

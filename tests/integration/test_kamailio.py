@@ -53,10 +53,9 @@ def test_upgrade_replaces_older_scripts_and_keeps_the_operators_files(network):
     assert (directory / "kamailio.cfg").read_text().startswith("#!KAMAILIO")
     assert (directory / "kamailio.cfg.old").read_text() == "edited"
     assert (directory / "dispatcher.list").read_text() == list_text
-    assert key_paths[0].read_text() == key_paths[1].read_text() != key_text
+    assert key_paths[0].read_text() == key_paths[1].read_text() == key_text
     for path in key_paths:
         assert path.stat().st_mode & 0o007 == 0
-        path.write_text(key_text)  # The running nodes have this one.
 
 
 def test_phone_cannot_use_another_identity(start_phone):

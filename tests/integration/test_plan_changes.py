@@ -1,0 +1,92 @@
+"""What `add`, `drain` and `cluster upgrade` do to a plan that has a history."""
+
+import json
+import tomllib
+
+import pytest
+
+from harness.processes import SIGEDGE, ChildProcess, run_sigedge
+
+
+@pytest.fixture
+def plan_path(tmp_path):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path / "edge", "--core", "127.0.0.8:5060,127.0.0.9:5060",
+        "--hosts", "a=127.0.0.2@127.0.1.2", "--spare-gateways", 1, "--spare-proxies", 2,
+    )
+    return tmp_path / "edge"
+
+
+def list_active_names(directory, role):
+    nodes = json.loads((directory / "plan.json").read_text())["nodes"]
+    return [node["name"] for node in nodes if node["role"] == role and not node["is_spare"]]
+
+
+def test_added_spare_gateway_is_in_each_dispatcher_list_once(plan_path):
+    paths = sorted(plan_path.glob("kamailio/*/dispatcher.list"))
+    expected_texts = [path.read_text() for path in paths]
+    # The last two lines are the spare's, which the runbook says to delete after a drain.
+    paths[0].write_text("".join(expected_texts[0].splitlines(keepends=True)[:-2]))
+    run_sigedge("add", "gateway", "--no-wait", "--dir", plan_path)
+    assert [path.read_text() for path in paths] == expected_texts
+
+
+def test_spare_proxies_get_the_new_public_address_of_their_host(plan_path):
+    run_sigedge("add", "proxy:3", "--host", "a@127.0.1.3", "--no-wait", "--dir", plan_path)
+    run_sigedge("add", "proxy:4", "--no-wait", "--dir", plan_path)
+    for index in (3, 4):
+        config = tomllib.loads((plan_path / f"config/proxy-{index}.toml").read_text())
+        port = config["listen_address"].partition(":")[2]
+        assert config["advertised_addresses"] == [f"127.0.1.3:{port}"]
+
+
+def test_add_reports_a_setting_that_the_role_has_changed_since_the_drain(plan_path):
+    for path in plan_path.glob("config/gateway-*.toml"):
+        level = "debug" if path.stem == "gateway-3" else "error"
+        path.write_text(f'log_level = "{level}"\n{path.read_text()}')
+    result = run_sigedge("add", "gateway", "--no-wait", "--dir", plan_path)
+    assert "log_level differs" in result.stderr
+
+
+@pytest.mark.parametrize("role", ["store", "proxy", "gateway"])
+def test_add_follows_an_interrupted_command_but_not_a_running_one(plan_path, tmp_path, role):
+    command = [SIGEDGE, "add", role, "--dir", plan_path]
+    for _ in range(2):
+        with ChildProcess(command, tmp_path / "add.log") as process:
+            process.wait_for_log("Waiting for")
+    assert len(list_active_names(plan_path, role)) == 4
+    with ChildProcess(command, tmp_path / "add.log") as process:
+        process.wait_for_log(f"Waiting for {role}:3")
+        run_sigedge(*command[1:], "--no-wait")
+    assert len(list_active_names(plan_path, role)) == 5
+
+
+def test_agent_configuration_follows_the_proxies(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.run_admin_command("add", "proxy")
+    cluster.load_nodes()
+    cluster.run_admin_command("drain", "proxy:0")
+    config = tomllib.loads(cluster.agent_config_path.read_text())
+    assert config["proxies"] == [str(cluster.nodes["proxy:1"].address)]
+    assert cluster.start_agent().is_ready()
+
+
+def test_agent_configuration_keeps_the_operators_proxies(plan_path):
+    path = plan_path / "agent.toml"
+    expected_text = path.read_text().replace("127.0.1.2:", "edge.example.test:")
+    path.write_text(expected_text)
+    run_sigedge("add", "proxy", "--no-wait", "--dir", plan_path)
+    assert path.read_text() == expected_text
+
+
+@pytest.mark.parametrize("missing_name", ["key.cfg", "servers.cfg"])
+def test_upgrade_keeps_the_core_key_and_every_edited_version(plan_path, missing_name):
+    directory = plan_path / "kamailio/core-1"
+    expected_texts = {path: path.read_text() for path in plan_path.glob("kamailio/*/*")}
+    (directory / missing_name).unlink()
+    (directory / "kamailio.cfg.old").write_text("first edit")
+    (directory / "kamailio.cfg").write_text("second edit")
+    expected_texts[directory / "kamailio.cfg.old"] = "first edit"
+    expected_texts[directory / "kamailio.cfg.old.2"] = "second edit"
+    run_sigedge("cluster", "upgrade", "--dir", plan_path)
+    assert {path: path.read_text() for path in plan_path.glob("kamailio/*/*")} == expected_texts
