@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "cluster/operations.h"
+#include "cluster/initial_map.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "load_client.h"

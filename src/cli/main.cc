@@ -12,6 +12,7 @@
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
 #include "cli/status_command.h"
+#include "cluster/initial_map.h"
 #include "cluster/operations.h"
 #include "crypto/aead_support.h"
 #include "service/version.h"
@@ -340,8 +341,8 @@ void CommandLine::add_cluster_commands() {
   add_text_option(exec, "--etcd-credential", "FILE", supervisor_.etcd_credential_path,
                   "An etcd member's certificate and key, instead of the plan's files");
   add_plan_command(
-      group, {"init", "Publish the first partition map, and any revocations that etcd lacks"},
-      [](cluster::Plan& source) { return cluster::publish_initial_partition_map(source); });
+      group, {"init", "Publish or recover the partition map, and revocations that etcd lacks"},
+      [](cluster::Plan& source) { return cluster::initialize_cluster(source); });
   add_plan_command(group,
                    {"upgrade", "Add signed records and per-role keys to a plan of release 0.1.0"},
                    upgrade_cluster);

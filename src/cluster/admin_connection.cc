@@ -31,18 +31,6 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
                                                          list_active_stores(plan))};
 }
 
-Result<> publish_initial_partition_map(const Plan& plan, const std::string& credential_name) {
-  Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
-  if (!admin) return admin.error();
-  if (Result<> result = admin->control.synchronize_records(); !result) return result;
-  const Result<bool> has_map = admin->control.has_partition_map();
-  if (!has_map) return has_map.error();
-  if (*has_map) return {};
-
-  const Result<PartitionMap> map = make_initial_partition_map(list_active_stores(plan));
-  return map ? admin->control.write_partition_map(*map) : map.error();
-}
-
 Result<ClusterTime> read_cluster_time(AdminConnection& admin) {
   constexpr Duration kTimeout = 10s;
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();

@@ -16,11 +16,6 @@ struct AdminConnection {
 Result<AdminConnection> open_admin_connection(const Plan& plan,
                                               const std::string& credential_name = "admin");
 
-// Writes the partition map of the plan's stores to etcd, unless etcd has one. The credential
-// is a store's, or the administrator's, which also restores the records that etcd has lost.
-Result<> publish_initial_partition_map(const Plan& plan,
-                                       const std::string& credential_name = "admin");
-
 // Asks the stores. It can differ from every wall clock.
 Result<ClusterTime> read_cluster_time(AdminConnection& admin);
 

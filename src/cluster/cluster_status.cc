@@ -12,6 +12,7 @@
 #include "cluster/supervisor.h"
 #include "service/admin_client.h"
 #include "service/worker_monitor.h"
+#include "store/map_query.h"
 
 namespace sigedge::cluster {
 namespace {
@@ -43,6 +44,8 @@ constexpr auto kHealthChecks = std::to_array<HealthCheck>({
      "has capped socket buffers; raise net.core.rmem_max and wmem_max, and restart it",
      &NodeStatus::warnings},
     {"sigedge_store_writable", "", false, "refuses writes"},
+    {"sigedge_store_time_confirmed", "", false,
+     "has a cluster time that no majority of the stores confirms"},
     {"sigedge_store_write_quorum", "", false, "refuses handshakes: it reaches no quorum of stores"},
     {"sigedge_gateway_core_reachable", "", false, "cannot reach the SIP core"},
     {"sigedge_gateway_core_nodes", "unreachable", true, "cannot reach a node of the SIP core"},
@@ -127,11 +130,35 @@ Result<> query_registrations(control::ControlAdmin& control, ClusterStatus& stat
   return {};
 }
 
+void check_store_maps(const PartitionMap& etcd_map, const store::StoreMaps& store_maps,
+                      const StoreList* store_list, ClusterStatus& status) {
+  for (const auto& [name, map] : store_maps) {
+    if (!map || (map->version <= etcd_map.version && !have_map_conflict(*map, etcd_map))) continue;
+    status.problems.push_back(fmt::format(
+        "{} has a partition map {} that etcd's map {} is not derived from; run `sigedge cluster "
+        "init`",
+        name, map->version, etcd_map.version));
+  }
+  if (store_list != nullptr && etcd_map.version < store_list->version) {
+    status.problems.push_back(
+        fmt::format("etcd has partition map {}, expected at least {}; run `sigedge cluster init`",
+                    etcd_map.version, store_list->version));
+  }
+}
+
 Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
                              ClusterStatus& status) {
+  std::vector<StoreNode> stores;
+  for (const NodeStatus& entry : status.nodes) {
+    if (entry.node->role == Role::kStore && entry.readiness)
+      stores.push_back(make_store_node(*entry.node));
+  }
+  // Every map reaches etcd before a store, so one that is read later is at least as new.
+  const store::StoreMaps store_maps = store::fetch_store_maps(control.get_tls_context(), stores);
   const Result<std::optional<PartitionMap>> map = control.read_partition_map();
   if (!map) return map.error();
   if (!*map) return Error{"etcd has no partition map; run `sigedge cluster init`"};
+  check_store_maps(**map, store_maps, control.get_store_list().get(), status);
   status.remaining_move_count = count_remaining_moves(**map);
   status.zone_dependent_partition_count = count_zone_dependent_partitions(**map);
   for (const StoreNode& store : (*map)->nodes) {

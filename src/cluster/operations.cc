@@ -3,6 +3,7 @@
 #include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
+#include "store/map_query.h"
 #include "store/rebalance.h"
 
 namespace sigedge::cluster {
@@ -33,11 +34,17 @@ Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& 
       options.is_cancelled);
 }
 
-Result<> remove_partitions(control::ControlAdmin& control, const Node& node,
+Result<> remove_partitions(control::ControlAdmin& control, const Plan& plan, const Node& node,
                            const OperationOptions& options) {
-  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
-  if (!map) return map.error();
-  if (*map && !(*map)->find_node(node.name)) return {};
+  const Result<bool> has_map = control.has_partition_map();
+  if (!has_map) return has_map.error();
+  if (!*has_map && options.is_lost) {
+    // `sigedge cluster init` then computes a map without the store.
+    const store::StoreMaps maps =
+        store::fetch_store_maps(control.get_tls_context(), list_active_stores(plan));
+    const auto lacks_map = [](const auto& entry) { return entry.second == nullptr; };
+    if (maps.size() >= kQuorumSize && std::ranges::all_of(maps, lacks_map)) return {};
+  }
   const Result<> removed = store::remove_store(
       control, node.name, options.is_lost ? StoreState::kLost : StoreState::kDraining);
   return removed ? wait_for_moves(control, options) : removed;
@@ -94,7 +101,8 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
   if (!admin) return admin.error();
   control::ControlAdmin& control = admin->control;
   if (node.role == Role::kStore) {
-    if (Result<> removed = remove_partitions(control, node, options); !removed) return removed;
+    if (Result<> removed = remove_partitions(control, plan, node, options); !removed)
+      return removed;
   }
 
   const auto records = control.read_nodes();

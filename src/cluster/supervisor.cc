@@ -7,7 +7,7 @@
 #include <sys/wait.h>
 
 #include "cluster/config_files.h"
-#include "cluster/operations.h"
+#include "cluster/initial_map.h"
 #include "cluster/plan_file.h"
 #include "cluster/polling.h"
 #include "net/file.h"
@@ -112,10 +112,15 @@ Result<> Supervisor::start_cluster() {
   // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
   Result<> result = prepare_directories();
   if (result) result = start_roles_and_wait({Role::kControl});
-  if (const std::optional<std::string> signer = find_map_signer(plan_, *nodes); result && signer) {
+  if (!result) return result;
+  const auto stores = start_roles({Role::kStore});
+  if (!stores) return stores.error();
+  if (const std::optional<std::string> signer = find_map_signer(plan_, *nodes)) {
     result = poll_while_running([&] { return publish_initial_partition_map(plan_, *signer); });
   }
-  if (result) result = start_roles_and_wait({Role::kStore});
+  for (const Node* store : *stores) {
+    if (result) result = wait_until_ready(*store);
+  }
   if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
   const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;

@@ -332,8 +332,11 @@ Result<> ControlAdmin::write_partition_map(const PartitionMap& map,
   if (!state_->verifier.requires_signatures() || state_->files.signing_key_path.empty())
     return swap_map();
   return state_->update_durable_copy([&]() -> Result<> {
-    // The first map of an emptied etcd is only a way to the stores, which have a later one.
-    if (map.version < get_store_list()->version) return swap_map();
+    if (const auto known = state_->records.get_store_list();
+        known && map.version <= known->version && *known != StoreList{map.version, map.nodes}) {
+      return make_error("cannot sign partition map {}: the store list has version {}", map.version,
+                        known->version);
+    }
     const Result<std::string> store_list =
         state_->sign_value(kStoreListName, encode_store_list_record({map.version, map.nodes}));
     if (!store_list) return store_list.error();

@@ -76,6 +76,9 @@ Result<> PartitionMapWatch::adopt_value(const std::string& value) {
   if (!map) return map.error();
   if (Result<> result = check_map(*map); !result) return result;
   if (map_ && map->version < map_->version) return {};
+  if (map_ && map->version == map_->version && *map != *map_) {
+    return make_error("map {} differs from this node's map of that version", map->version);
+  }
   approve_first_stores(*map);
   value_ = value;
   map_ = std::make_shared<const PartitionMap>(*std::move(map));

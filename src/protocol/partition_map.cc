@@ -103,6 +103,29 @@ Result<> validate_store_nodes(const std::vector<StoreNode>& nodes) {
   return {};
 }
 
+bool have_map_conflict(const PartitionMap& first, const PartitionMap& second) {
+  if (first.version == second.version) return first != second;
+  const PartitionMap& older = first.version < second.version ? first : second;
+  const PartitionMap& newer = first.version < second.version ? second : first;
+  const auto is_same_store = [&](NodeIndex older_node, NodeIndex newer_node) {
+    return older.nodes[older_node].name == newer.nodes[newer_node].name;
+  };
+  return !std::ranges::equal(
+      older.partitions, newer.partitions, [&](const Partition& before, const Partition& after) {
+        return after.version > older.version ||
+               (after.version == before.version &&
+                std::ranges::equal(before.replicas, after.replicas, is_same_store) &&
+                std::ranges::equal(before.get_next_replicas(), after.get_next_replicas(),
+                                   is_same_store));
+      });
+}
+
+PartitionMap renumber_partition_map(PartitionMap map, std::uint64_t version) {
+  map.version = version;
+  for (Partition& partition : map.partitions) partition.version = version;
+  return map;
+}
+
 Bytes encode_partition_map(const PartitionMap& map) {
   Bytes encoded;
   ByteWriter writer(encoded);

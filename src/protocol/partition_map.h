@@ -84,6 +84,12 @@ Result<PartitionMap> decode_partition_map(ByteView encoded);
 // Accepts up to kMaxStoreCount nodes with distinct names and addresses, at least 3 of them active.
 Result<> validate_store_nodes(const std::vector<StoreNode>& nodes);
 
+// Returns whether the content proves that neither map is derived from the other: they differ in a
+// partition that the newer one has not changed since the older one's version.
+bool have_map_conflict(const PartitionMap& first, const PartitionMap& second);
+// Returns the same assignment as `version`, which conflicts with no map of a lower version.
+PartitionMap renumber_partition_map(PartitionMap map, std::uint64_t version);
+
 // Returns version 1. A partition's replicas are in as many zones as possible, and within that
 // constraint the nodes are evenly loaded.
 Result<PartitionMap> make_initial_partition_map(std::vector<StoreNode> nodes);

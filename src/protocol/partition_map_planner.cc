@@ -112,9 +112,7 @@ Result<PartitionMap> make_initial_partition_map(std::vector<StoreNode> nodes) {
   }
   start_moves(map);
   finish_all_moves(map);
-  map.version = 1;
-  for (Partition& partition : map.partitions) partition.version = 1;
-  return map;
+  return renumber_partition_map(std::move(map), 1);
 }
 
 Result<PartitionMap> add_store_node(PartitionMap map, StoreNode node) {

@@ -20,10 +20,11 @@ AdmissionDecision FlowGranter::decide_admission(MonotonicTime now, ProxyLoad loa
                                      is_renewal ? std::optional(preamble.flow_id) : std::nullopt);
 }
 
-void FlowGranter::establish_flow(const AuthenticatedPhone& phone,
+void FlowGranter::establish_flow(MonotonicTime now, const AuthenticatedPhone& phone,
                                  const FlowIssuer::SecretExporter& export_secret,
                                  std::function<void(const GrantResult&)> on_result) {
-  IssueResult result = issuer_.issue_flow(*store_.get_cluster_time(), view_, phone, export_secret);
+  IssueResult result =
+      issuer_.issue_flow(now, *store_.get_cluster_time(), view_, phone, export_secret);
   if (const auto* denial = std::get_if<FlowDenial>(&result)) return on_result(*denial);
   if (const auto* retry = std::get_if<FlowRetry>(&result)) {
     return on_result(Refusal{RefusalReason::kIdentityLimit, retry->retry_after});

@@ -40,7 +40,7 @@ class FlowGranter {
   AdmissionDecision decide_admission(MonotonicTime now, ProxyLoad load, const IpAddress& source,
                                      const Preamble& preamble);
   // Requires an admission. Invokes `on_result` once, possibly before it returns.
-  void establish_flow(const AuthenticatedPhone& phone,
+  void establish_flow(MonotonicTime now, const AuthenticatedPhone& phone,
                       const FlowIssuer::SecretExporter& export_secret,
                       std::function<void(const GrantResult&)> on_result);
 

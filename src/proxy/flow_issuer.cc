@@ -16,8 +16,8 @@ FlowIssuer::FlowIssuer(const IssuerOptions& options, RandomSource& random)
   SIGEDGE_CHECK(options.flow_lifetime <= kMaxFlowLifetime);
 }
 
-IssueResult FlowIssuer::issue_flow(ClusterTime now, const IssuerView& view,
-                                   const AuthenticatedPhone& phone,
+IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now,
+                                   const IssuerView& view, const AuthenticatedPhone& phone,
                                    const SecretExporter& export_secret) {
   if (!validate_identity(phone.identity)) return FlowDenial::kInvalidIdentity;
   if (view.revocations->is_revoked(phone.identity, now) ||
@@ -26,9 +26,7 @@ IssueResult FlowIssuer::issue_flow(ClusterTime now, const IssuerView& view,
   }
   // The chain expired after it was verified. The retry gets the TLS alert that says so.
   if (phone.certificate_expires_at <= now) return FlowRetry{kIssueRetryDelay};
-  // Cluster time never decreases, which is all that a rate limiter requires of its clock.
-  if (!identity_limiter_.try_acquire(MonotonicTime(now.time_since_epoch()),
-                                     to_byte_view(phone.identity))) {
+  if (!identity_limiter_.try_acquire(monotonic_time, to_byte_view(phone.identity))) {
     return FlowRetry{kIssueRetryDelay};
   }
 

@@ -56,8 +56,8 @@ class FlowIssuer {
   // `random` must outlive the FlowIssuer.
   FlowIssuer(const IssuerOptions& options, RandomSource& random);
 
-  IssueResult issue_flow(ClusterTime now, const IssuerView& view, const AuthenticatedPhone& phone,
-                         const SecretExporter& export_secret);
+  IssueResult issue_flow(MonotonicTime monotonic_time, ClusterTime now, const IssuerView& view,
+                         const AuthenticatedPhone& phone, const SecretExporter& export_secret);
 
  private:
   IssuerOptions options_;

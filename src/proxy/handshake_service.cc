@@ -316,7 +316,7 @@ class HandshakeService::State {
     connection.instance = request->instance;
     set_timeout(connection, options_.step_timeout);
     granter_.establish_flow(
-        phone, export_secret,
+        net::read_monotonic_time(), phone, export_secret,
         [this, weak_connection = connection.weak_from_this()](const GrantResult& result) {
           const auto live_connection = weak_connection.lock();
           if (live_connection && live_connection->phase == Phase::kStoreWrite) {

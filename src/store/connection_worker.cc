@@ -52,14 +52,14 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   Connection& connection = connections_[connection_id];
   const auto on_open = [&connection](const net::CertificateInfo& peer) {
     connection.role = peer.role;
+    connection.peer_name = peer.identity;
     connection.is_for_admin_records = connection.channel->get_alpn() == control::kRecordAlpn;
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
     if (connection.is_for_admin_records) {
       return send_reply(connection_id, admin_records_->answer_request(message, *connection.role));
     }
-    const bool is_proxy = connection.role == net::NodeRole::kProxy;
-    handle_message(connection_id, is_proxy ? Requester::kClient : Requester::kStore, message);
+    handle_message(connection_id, connection, message);
   };
   const auto on_close = [this, connection_id, &connection](const Error& reason) {
     if (!connection.role) service::log_warning("connection rejected", {{"error", reason}});
@@ -72,9 +72,11 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   metrics_.connections.add_value(1);
 }
 
-void ConnectionWorker::handle_message(ConnectionId connection_id, Requester requester,
+void ConnectionWorker::handle_message(ConnectionId connection_id, const Connection& connection,
                                       ByteView message) {
-  std::optional<Request> request = decode_permitted_request(message, requester);
+  const bool is_proxy = connection.role == net::NodeRole::kProxy;
+  std::optional<Request> request = decode_permitted_request(
+      message, is_proxy ? Requester::kClient : Requester::kStore, connection.peer_name);
   if (!request) return metrics_.invalid_requests.increment();
   if (const auto* reads = std::get_if<ReadRequest>(&request->body)) {
     split_reads(connection_id, *request, *reads);

@@ -40,11 +40,12 @@ class ConnectionWorker {
   struct Connection {
     std::optional<net::MessageChannel> channel;
     std::optional<net::NodeRole> role;  // Set once the channel is open.
+    std::string peer_name;
     bool is_for_admin_records = false;
   };
 
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
-  void handle_message(ConnectionId connection_id, Requester requester, ByteView message);
+  void handle_message(ConnectionId connection_id, const Connection& connection, ByteView message);
   void split_reads(ConnectionId connection_id, const Request& request, const ReadRequest& reads);
   void submit_queries(std::vector<ReceivedRequest> queries);
   void flush_reads();

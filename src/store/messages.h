@@ -18,6 +18,8 @@ inline constexpr const char* kStoreAlpn = "sigedge-store/2";
 inline constexpr const char* kStoreAlpnWithoutExtensions = "sigedge-store/1";
 
 inline constexpr Duration kOperationTimeout = timing::kStoreOperationTimeout;
+// Requests find a failed store sooner than heartbeats would, so an idle client asks rarely.
+inline constexpr Duration kClientStatusInterval = 10s;
 // The most records, flow IDs or digests in one message.
 inline constexpr std::size_t kMaxBatchSize = 1024;
 
@@ -28,6 +30,7 @@ struct StatusRequest {
   static constexpr std::uint8_t kTag = 0;
 
   std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
+  std::string client_name;                  // Not encoded: the store takes it from the certificate.
 };
 
 struct WriteRequest {

@@ -43,8 +43,14 @@ std::optional<FetchReply> answer_fetch(const Storage& storage, const FetchReques
 
 }  // namespace
 
-std::optional<Request> decode_permitted_request(ByteView message, Requester requester) {
+std::optional<Request> decode_permitted_request(ByteView message, Requester requester,
+                                                std::string_view requester_name) {
   std::optional<Request> request = decode_request(message);
+  if (auto* status = request ? std::get_if<StatusRequest>(&request->body) : nullptr) {
+    status->client_name = requester_name;
+    // A store's time counts once, in its replies.
+    if (requester == Requester::kStore) status->cluster_time.reset();
+  }
   if (!request || requester == Requester::kStore) return request;
   const bool is_for_clients = std::holds_alternative<StatusRequest>(request->body) ||
                               std::holds_alternative<WriteRequest>(request->body) ||
@@ -63,8 +69,8 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
   if (const auto* fetch = std::get_if<FetchRequest>(&request.body)) {
     if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
   }
-  // A replica without cluster time needs to see the requester's.
-  if (std::holds_alternative<StatusRequest>(request.body) && snapshot.status.has_cluster_time) {
+  // A replica without confirmed cluster time needs to see the requester's.
+  if (std::holds_alternative<StatusRequest>(request.body) && snapshot.is_time_confirmed) {
     return make_reply(make_status_reply(now, snapshot, request.map_version));
   }
   return std::nullopt;

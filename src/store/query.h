@@ -11,6 +11,7 @@ struct ReplicaSnapshot {
   ReplicaStatus status;
   PartitionSet complete;  // Only for these may it answer kAbsent (I11).
   Duration clock_offset{};
+  bool is_time_confirmed = false;  // By a majority of the stores.
 
   [[nodiscard]] std::uint64_t get_map_version() const { return map ? map->version : 0; }
   // Whether the partition has not changed since `map_version` (I12).
@@ -26,7 +27,8 @@ enum class Requester : std::uint8_t {
 };
 
 // Returns nothing if `message` is malformed, or of a kind that `requester` may not send.
-std::optional<Request> decode_permitted_request(ByteView message, Requester requester);
+std::optional<Request> decode_permitted_request(ByteView message, Requester requester,
+                                                std::string_view requester_name = {});
 
 // Returns nothing if `request` is for Replica::handle_request().
 std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snapshot,

@@ -5,8 +5,6 @@
 namespace sigedge::store {
 namespace {
 
-// Requests find a failed store sooner than heartbeats would, so an idle client asks rarely.
-constexpr Duration kClientStatusInterval = 10s;
 constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxHealthyDelay = 1s;
 // A clock sample is wrong by up to half of its round trip.

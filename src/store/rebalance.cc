@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "net/clock.h"
-#include "store/store_client.h"
+#include "store/map_query.h"
 
 namespace sigedge::store {
 namespace {
@@ -21,42 +21,66 @@ Result<PartitionMap> read_existing_map(control::ControlAdmin& control) {
   return **map;
 }
 
-// Returns the newest map that a write quorum of the stores of `map` has.
-Result<PartitionMap> fetch_newest_map(const control::ControlAdmin& control,
-                                      const PartitionMap& map) {
-  net::EventLoop loop;
-  StoreClient client(loop, control.get_tls_context());
-  client.set_map(std::make_shared<const PartitionMap>(map), control.get_store_list());
-  if (loop.run_until([&] { return client.has_write_quorum(); }, kMapUpdateTimeout))
-    return client.get_map();
-  return make_error("cannot verify partition map {}: its stores have no write quorum", map.version);
-}
-
+// Returns the next version of the map, or the same one if the change is already in it.
 using MapEdit = std::function<Result<PartitionMap>(const PartitionMap&)>;
 
-// The result has a version above `StoreList::get_max_map_version()` if `supersedes_all`.
-Result<> try_update_map(control::ControlAdmin& control, const MapEdit& edit, bool supersedes_all) {
-  Result<PartitionMap> map = read_existing_map(control);
-  if (!map) return map.error();
-  std::uint64_t min_version = 0;
-  if (const std::shared_ptr<const StoreList> list = control.get_store_list()) {
-    min_version = supersedes_all ? list->get_max_map_version() : list->version;
-  }
-  // A restored etcd can be behind the stores, whose finished moves a skipped version would undo.
-  if (map->version < min_version) map = fetch_newest_map(control, *map);
-  if (!map) return map.error();
-  const std::uint64_t base_version =
-      std::exchange(map->version, std::max(map->version, min_version));
-  const Result<PartitionMap> next_map = edit(*map);
-  if (!next_map) return next_map.error();
-  if (next_map->version == map->version) return {};
-  return control.write_partition_map(*next_map, base_version);
+struct UpdateOptions {
+  // The result has a version above `StoreList::get_max_map_version()`.
+  bool supersedes_all = false;
+  std::size_t min_supporter_count = 1;  // Stores pass on their maps, so one knows the newest.
+  std::vector<StoreNode> extra_stores;  // Are asked besides those that etcd and the list name.
+};
+
+std::size_t compute_majority_size(const std::vector<StoreNode>& stores) {
+  return (stores.size() - std::ranges::count(stores, StoreState::kLost, &StoreNode::state)) / 2 + 1;
 }
 
-// `edit` returns the next version of the map, or the same one if the change is already in it. An
-// attempt fails if a store finishes a move meanwhile, or has yet to replace an invalid map.
+// A restored etcd can be behind the stores. An edit of its map would reuse one of their versions,
+// or undo their moves.
+Result<> try_update_map(control::ControlAdmin& control, const MapEdit& edit,
+                        const UpdateOptions& options) {
+  Result<PartitionMap> etcd_map = read_existing_map(control);
+  if (!etcd_map) return etcd_map.error();
+  std::vector<StoreNode> stores = options.extra_stores;
+  std::ranges::copy(etcd_map->nodes, std::back_inserter(stores));
+  if (const auto list = control.get_store_list())
+    std::ranges::copy(list->stores, std::back_inserter(stores));
+  const StoreMaps store_maps = fetch_store_maps(control.get_tls_context(), stores);
+  // Moves can finish while a silent store is awaited.
+  etcd_map = read_existing_map(control);
+  if (!etcd_map) return etcd_map.error();
+  const std::shared_ptr<const StoreList> list = control.get_store_list();
+  SelectedMap current = select_current_map(*etcd_map, store_maps, list.get());
+  const std::uint64_t version = current.map.version;
+  if (!current.has_conflict && version != etcd_map->version) {
+    return make_error("a store has partition map {}, and has not written it back to etcd", version);
+  }
+
+  if (options.supersedes_all || current.has_conflict) {
+    current.map.version = std::max(etcd_map->version, list ? list->get_max_map_version() : 0);
+    for (const auto& [name, map] : store_maps) {
+      if (map && !list) current.map.version = std::max(current.map.version, map->version);
+    }
+  }
+  Result<PartitionMap> next_map = edit(current.map);
+  if (!next_map) return next_map.error();
+  std::size_t min_supporter_count = options.min_supporter_count;
+  if (current.has_conflict) {
+    *next_map = renumber_partition_map(*next_map, current.map.version + 1);
+    min_supporter_count = std::max(compute_majority_size(current.map.nodes),
+                                   list ? compute_majority_size(list->stores) : 0);
+  }
+  if (current.supporter_count < min_supporter_count) {
+    return make_error("cannot verify partition map {}: {} stores confirm it, expected at least {}",
+                      version, current.supporter_count, min_supporter_count);
+  }
+  if (next_map->version == current.map.version) return {};
+  return control.write_partition_map(*next_map, etcd_map->version);
+}
+
+// An attempt fails if a store finishes a move meanwhile, or has yet to replace etcd's map.
 Result<> update_map(control::ControlAdmin& control, const MapEdit& edit,
-                    bool supersedes_all = false) {
+                    const UpdateOptions& options = {}) {
   const MonotonicTime deadline = net::read_monotonic_time() + kMapUpdateTimeout;
   bool has_edit_failed = false;
   const MapEdit observed_edit = [&](const PartitionMap& map) {
@@ -65,7 +89,7 @@ Result<> update_map(control::ControlAdmin& control, const MapEdit& edit,
     return next_map;
   };
   while (true) {
-    Result<> result = try_update_map(control, observed_edit, supersedes_all);
+    Result<> result = try_update_map(control, observed_edit, options);
     if (result || has_edit_failed || net::read_monotonic_time() >= deadline) return result;
     std::this_thread::sleep_for(kMapPollInterval);
   }
@@ -86,25 +110,34 @@ Error describe_stall(const PartitionMap& map, Duration stall_timeout) {
 }  // namespace
 
 Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
-  return update_map(control, [&](const PartitionMap& map) -> Result<PartitionMap> {
+  const MapEdit edit = [&](const PartitionMap& map) -> Result<PartitionMap> {
     if (std::find(map.nodes.begin(), map.nodes.end(), store) != map.nodes.end()) return map;
     const std::optional<NodeIndex> node = map.find_node(store.name);
     if (node && map.nodes[*node].address != store.address) {
       return set_store_address(map, *node, store.address);
     }
     return add_store_node(map, store);
-  });
+  };
+  return update_map(control, edit, {.extra_stores = {store}});
 }
 
 Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state) {
-  return update_map(control,
-                    [&](const PartitionMap& map) { return remove_store_node(map, name, state); });
+  return update_map(control, [&](const PartitionMap& map) -> Result<PartitionMap> {
+    if (!map.find_node(name)) return map;
+    return remove_store_node(map, name, state);
+  });
+}
+
+Result<> reconcile_store_maps(control::ControlAdmin& control,
+                              const std::vector<StoreNode>& planned_stores) {
+  return update_map(control, [](const PartitionMap& map) { return map; },
+                    {.min_supporter_count = 0, .extra_stores = planned_stores});
 }
 
 Result<> supersede_store_maps(control::ControlAdmin& control) {
-  return update_map(
-      control, [](const PartitionMap& map) { return finish_partition_moves(map, {}); },
-      /*supersedes_all=*/true);
+  return update_map(control,
+                    [](const PartitionMap& map) { return finish_partition_moves(map, {}); },
+                    {.supersedes_all = true, .min_supporter_count = kQuorumSize});
 }
 
 Result<> wait_for_rebalance(control::ControlAdmin& control, Duration stall_timeout,

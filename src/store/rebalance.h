@@ -14,8 +14,13 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store);
 
 // `state` is kDraining, or kLost for a store whose disk will never return. A store that is down can
 // be drained too, unless one of its peers has restarted since. Keep a draining store running until
-// wait_for_rebalance() returns.
+// wait_for_rebalance() returns. Succeeds without a change if the map lacks the store.
 Result<> remove_store(control::ControlAdmin& control, std::string_view name, StoreState state);
+
+// Waits until etcd has the stores' map. If maps conflict, it supersedes all of them with the one
+// that a majority of the stores has, as each of the other changes does.
+Result<> reconcile_store_maps(control::ControlAdmin& control,
+                              const std::vector<StoreNode>& planned_stores);
 
 // Writes the map again, with a higher version than any that nodes have accepted from a store, and
 // starts the moves that balance it.

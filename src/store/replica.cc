@@ -17,7 +17,7 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       output_(output),
       queue_(storage, state.digests),
       links_(options_.name, kPeerStatusInterval, link_output, *this),
-      clock_(now, wall_time, queue_.get_index().find_latest_creation_time()),
+      clock_(now, wall_time, queue_.get_index().find_latest_creation_time(), options_.name, links_),
       synchronizer_(now, options_, storage, queue_, links_),
       saved_map_version_(state.map ? state.map->version : 0) {
   adopt_map(now, state.map);
@@ -25,7 +25,8 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
 }
 
 void Replica::set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) {
-  if (map && map->version > snapshot_.get_map_version() && output_.is_map_approved(*map)) {
+  if (map && map->version > snapshot_.get_map_version() && !is_conflicting_map(*map) &&
+      output_.is_map_approved(*map)) {
     adopt_map(now, std::move(map));
   }
 }
@@ -41,7 +42,7 @@ void Replica::adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> m
 
 void Replica::handle_control_map(MonotonicTime now,
                                  const std::shared_ptr<const PartitionMap>& map) {
-  if (!map) return;
+  if (!map || is_conflicting_map(*map)) return;
   set_map(now, map);
   if (has_control_map_ || snapshot_.get_map_version() < map->version) return;
   has_control_map_ = true;
@@ -63,7 +64,8 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
     set_map(now, std::move(offer->map));
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
-    if (status->cluster_time) clock_.add_client_sample(now, *status->cluster_time);
+    if (status->cluster_time)
+      clock_.add_client_sample(now, status->client_name, *status->cluster_time);
     send_reply(make_status_reply(now, snapshot_, request.map_version));
   }
 }
@@ -77,16 +79,14 @@ void Replica::handle_tick(MonotonicTime now) {
   const std::shared_ptr<const PartitionMap>& map = links_.get_map();
   if (!map) return;
   links_.check_links(now);
-  if (map->find_node(options_.name)) clock_.try_start(now, options_.name, links_);
+  clock_.update_time(now);
   advance_state(now);
 
   if (now >= next_maintenance_at_) {
     next_maintenance_at_ = now + kMaintenanceInterval;
     if (saved_map_version_ != map->version) save_map();
     if (!queue_.is_writable()) queue_.probe_disk();
-    if (clock_.has_cluster_time()) {
-      queue_.delete_expired_segment(clock_.get_time(now) - options_.expiry_margin);
-    }
+    queue_.delete_expired_segment(get_expiry_cutoff(now));
   }
   const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet copied = progress.joining & progress.caught_up;
@@ -94,6 +94,10 @@ void Replica::handle_tick(MonotonicTime now) {
     next_proposal_at_ = now + kProposalInterval;
     output_.propose_map(finish_partition_moves(*map, copied));
   }
+}
+
+bool Replica::is_conflicting_map(const PartitionMap& map) const {
+  return snapshot_.map && have_map_conflict(*snapshot_.map, map);
 }
 
 Result<> Replica::check_readiness() const {
@@ -178,6 +182,10 @@ bool Replica::is_map_confirmed() const {
   return has_control_map_ || synchronizer_.get_progress().has_map_of_every_peer;
 }
 
+ClusterTime Replica::get_expiry_cutoff(MonotonicTime now) const {
+  return clock_.is_confirmed() ? clock_.get_time(now) - options_.expiry_margin : ClusterTime();
+}
+
 void Replica::save_map() {
   queue_.insert_map(links_.get_map());
   queue_.commit_changes([this, version = links_.get_map()->version](bool is_durable) {
@@ -187,6 +195,7 @@ void Replica::save_map() {
 
 void Replica::advance_state(MonotonicTime now) {
   const bool has_time = clock_.has_cluster_time();
+  synchronizer_.set_expiry_cutoff(get_expiry_cutoff(now));
   if (has_time) synchronizer_.advance_syncs(now, clock_.get_time(now));
 
   const SyncProgress& progress = synchronizer_.get_progress();
@@ -194,6 +203,7 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.map = links_.get_map();
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
+  snapshot_.is_time_confirmed = clock_.is_confirmed();
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();
   snapshot_.status = {
       .is_ready = is_ready,

@@ -40,7 +40,7 @@ class Replica final : private LinkObserver {
           const StoredState& state, Storage& storage, LinkOutput& link_output,
           ReplicaOutput& output);
 
-  // Ignores a null or older `map`. Newer maps also arrive from peers.
+  // Ignores a null, older or conflicting `map`. Newer maps also arrive from peers.
   void set_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map) override;
   // As set_map(), for a `map` that the control plane held after this process started.
   void handle_control_map(MonotonicTime now, const std::shared_ptr<const PartitionMap>& map);
@@ -56,6 +56,8 @@ class Replica final : private LinkObserver {
 
   // Any of the calls above can change it.
   [[nodiscard]] const ReplicaSnapshot& get_snapshot() const { return snapshot_; }
+  // Such a map would give partitions other replicas without a move.
+  [[nodiscard]] bool is_conflicting_map(const PartitionMap& map) const;
   // The error says what the replica is waiting for.
   Result<> check_readiness() const;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
@@ -74,6 +76,8 @@ class Replica final : private LinkObserver {
   // A disk that was rolled back has forgotten the maps under which the replica rejects older
   // writes. The control plane has them, and so has one of each partition's other replicas (I12).
   [[nodiscard]] bool is_map_confirmed() const;
+  // Records that expired before it are neither kept nor copied.
+  [[nodiscard]] ClusterTime get_expiry_cutoff(MonotonicTime now) const;
   void save_map();
   // Continues the syncs and updates the snapshot.
   void advance_state(MonotonicTime now);

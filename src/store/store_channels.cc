@@ -4,15 +4,20 @@
 
 namespace sigedge::store {
 
+net::ChannelOptions make_store_channel_options(std::shared_ptr<const net::TlsContext> tls_context,
+                                               const StoreNode& store) {
+  return {.tls_context = std::move(tls_context),
+          .peer_roles = {net::NodeRole::kStore},
+          // Without the name, one store's key could answer for every replica.
+          .peer_name = store.name,
+          .alpn = kStoreAlpn,
+          .fallback_alpns = {kStoreAlpnWithoutExtensions}};
+}
+
 StoreChannels::StoreChannels(net::EventLoop& loop,
                              std::shared_ptr<const net::TlsContext> tls_context,
                              net::Task after_event)
-    : loop_(loop),
-      options_{.tls_context = std::move(tls_context),
-               .peer_roles = {net::NodeRole::kStore},
-               .alpn = kStoreAlpn,
-               .fallback_alpns = {kStoreAlpnWithoutExtensions}},
-      after_event_(std::move(after_event)) {}
+    : loop_(loop), tls_context_(std::move(tls_context)), after_event_(std::move(after_event)) {}
 
 void StoreChannels::open_connection(const StoreNode& store) {
   const auto on_open = [this, name = store.name](const net::CertificateInfo&) {
@@ -28,11 +33,8 @@ void StoreChannels::open_connection(const StoreNode& store) {
     links_->handle_disconnect(net::read_monotonic_time(), name);
     after_event_();
   };
-  // Without the name, one store's key could answer for every replica.
-  net::ChannelOptions options = options_;
-  options.peer_name = store.name;
   channels_.try_emplace(
-      store.name, loop_, store.address, std::move(options),
+      store.name, loop_, store.address, make_store_channel_options(tls_context_, store),
       net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_failure},
       on_failure);
 }

@@ -7,6 +7,9 @@
 
 namespace sigedge::store {
 
+net::ChannelOptions make_store_channel_options(std::shared_ptr<const net::TlsContext> tls_context,
+                                               const StoreNode& store);
+
 // Carries the connections of a StoreLinks over mutual TLS.
 class StoreChannels final : public LinkOutput {
  public:
@@ -26,7 +29,7 @@ class StoreChannels final : public LinkOutput {
 
  private:
   net::EventLoop& loop_;
-  net::ChannelOptions options_;
+  std::shared_ptr<const net::TlsContext> tls_context_;
   net::Task after_event_;
   StoreLinks* links_ = nullptr;
   std::map<std::string, net::ChannelClient> channels_;  // By store name.

@@ -1,102 +1,223 @@
 #include "store/store_clock.h"
 
+#include <algorithm>
+
 namespace sigedge::store {
 namespace {
 
 constexpr Duration kPeerSampleLifetime = 5s;
+// Every running client sends its time within this period.
+constexpr Duration kClientSampleLifetime = kClientStatusInterval + 2s;
 // Clocks that differ by more than this disagree, and a slower sample is too inexact to use.
 constexpr Duration kClockTolerance = 2s;
 // Running clients reconnect within this time.
 constexpr Duration kMinStartDelay = 600ms;
-// How long two clocks that disagree wait for a third.
+// How long wall clocks that are in doubt wait for further stores.
 constexpr Duration kThirdClockTimeout = 60s;
 constexpr Duration kFirstStoreTimeout = 6s;
-// A client cannot move cluster time further than this from the stores' wall clocks.
+// One proxy's key cannot move cluster time further than this past the stores' wall clocks.
 constexpr Duration kMaxClientDeviation = 90min;
+// A sole proxy that is behind the wall clocks by at most this is taken to have been frozen. A step
+// of this size is within the expiry margin, so it deletes no unexpired record.
+constexpr Duration kMaxClientFreeze = 60s;
+
+// Returns the values for which fewer than `count` of the sorted `offsets` are lower, and fewer than
+// `count` are higher. Requires offsets.size() / 2 < count <= offsets.size().
+std::pair<Duration, Duration> get_majority_range(const std::vector<Duration>& offsets,
+                                                 std::size_t count) {
+  return {offsets[offsets.size() - count], offsets[count - 1]};
+}
+
+// Returns the lower and the upper median. Requires that `offsets` is sorted and not empty.
+std::pair<Duration, Duration> get_medians(const std::vector<Duration>& offsets) {
+  return get_majority_range(offsets, offsets.size() / 2 + 1);
+}
 
 }  // namespace
 
-StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time)
-    : started_at_(now),
+StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time,
+                       std::string own_name, const StoreLinks& links)
+    : own_name_(std::move(own_name)),
+      links_(links),
+      started_at_(now),
+      unconfirmed_since_(now),
       offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
       min_offset_(past_time.time_since_epoch() - now.time_since_epoch()) {}
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
   if (now - sent_at > kClockTolerance) return;
-  std::erase_if(samples_, [&](const auto& entry) {
-    return now - entry.second.received_at > kPeerSampleLifetime;
-  });
   const Duration peer_time = reply.time.time_since_epoch();
-  const Sample sample{.received_at = now,
-                      .min_offset = peer_time - now.time_since_epoch(),
-                      .max_offset = peer_time - sent_at.time_since_epoch(),
-                      .is_cluster_time = reply.status.has_cluster_time};
-  samples_.insert_or_assign(peer_name, sample);
-  if (!first_sample_at_) first_sample_at_ = now;
-  if (!sample.is_cluster_time) return;
-  if (!std::exchange(has_cluster_time_, true)) {
-    offset_ = std::clamp(offset_, sample.min_offset, sample.max_offset);
-  }
-  const auto [lower, upper] = get_medians(true);
-  offset_ = std::clamp(offset_, lower, upper);
+  samples_.insert_or_assign(peer_name, Sample{.received_at = now,
+                                              .min_offset = peer_time - now.time_since_epoch(),
+                                              .max_offset = peer_time - sent_at.time_since_epoch(),
+                                              .is_cluster_time = reply.status.has_cluster_time});
 }
 
-void StoreClock::add_client_sample(MonotonicTime now, ClusterTime client_time) {
-  const std::optional offset = client_time.time_since_epoch() - now.time_since_epoch();
-  client_offset_ = std::max(client_offset_, offset);
+void StoreClock::add_client_sample(MonotonicTime now, const std::string& client_name,
+                                   ClusterTime client_time) {
+  const Duration offset = client_time.time_since_epoch() - now.time_since_epoch();
+  client_samples_.insert_or_assign(client_name, Sample{now, offset, offset, true});
 }
 
-void StoreClock::try_start(MonotonicTime now, const std::string& own_name,
-                           const StoreLinks& links) {
-  if (has_cluster_time_ || !first_sample_at_ || now - started_at_ < kMinStartDelay) return;
-  const std::optional<Duration> offset = choose_offset();
-  Duration delay = offset ? 0s : kThirdClockTimeout;
-  bool is_first = true;
-  for (NodeIndex node = 0; node < links.get_node_count(); ++node) {
-    const LinkState state = links.get_link(node).state;
-    if (state == LinkState::kUnknown) return;
-    if (state == LinkState::kUp && links.get_map()->nodes[node].name < own_name) is_first = false;
-  }
-  // Of the stores that start together, the first by name chooses, and the others adopt its time.
-  if (!is_first) delay += kFirstStoreTimeout;
-  if (now - *first_sample_at_ < delay) return;
+void StoreClock::update_time(MonotonicTime now) {
+  const PartitionMap& map = *links_.get_map();
+  std::erase_if(samples_, [&](const auto& entry) {
+    const std::optional<NodeIndex> node = map.find_node(entry.first);
+    return now - entry.second.received_at > kPeerSampleLifetime || !node ||
+           map.nodes[*node].state == StoreState::kLost;
+  });
+  std::erase_if(client_samples_, [&](const auto& entry) {
+    return now - entry.second.received_at > kClientSampleLifetime;
+  });
 
-  // Of two clocks that disagree, the earlier one cannot expire a record too soon.
-  offset_ = offset.value_or(get_medians(false).first);
+  if (!has_cluster_time_) {
+    bool has_running_peer = false;
+    for (NodeIndex node = 0; node < links_.get_node_count(); ++node) {
+      if (links_.get_link(node).state == LinkState::kUnknown) return;
+      has_running_peer |= links_.get_link(node).status.has_cluster_time;
+    }
+    if (const auto peer_offsets = list_offsets(samples_, true); !peer_offsets.empty()) {
+      adopt_peer_time(peer_offsets);
+    } else if (!has_running_peer && map.find_node(own_name_)) {
+      try_start(now);
+    }
+  }
+  if (has_cluster_time_) follow_majority(now);
+}
+
+void StoreClock::adopt_peer_time(const std::vector<Duration>& peer_offsets) {
+  const auto [lower, upper] = get_medians(peer_offsets);
+  // If the peers are evenly split, this store's choice makes a majority. Its wall clock may support
+  // the later time only by agreeing with it.
+  const bool agrees_with_upper = std::chrono::abs(upper - offset_) <= kMaxClientFreeze;
+  offset_ = agrees_with_upper && upper - offset_ <= offset_ - lower ? upper : lower;
   has_cluster_time_ = true;
 }
 
-Error StoreClock::describe_wait() const {
-  if (choose_offset()) return make_error("waiting for another store's time");
-  const auto [lower, upper] = get_medians(false);
-  return make_error(
-      "the stores' wall clocks differ by {} s, expected at most {} s; waiting up to {} s for "
-      "another store",
-      (upper - lower) / 1s, kClockTolerance / 1s, kThirdClockTimeout / 1s);
-}
-
-std::optional<Duration> StoreClock::choose_offset() const {
-  const auto [lower, upper] = get_medians(false);
-  if (client_offset_ >= lower - kMaxClientDeviation &&
-      client_offset_ <= upper + kMaxClientDeviation) {
-    // Running nodes follow a step forward at once, and a step back only slowly.
-    return std::max(client_offset_, std::optional(lower));
+void StoreClock::try_start(MonotonicTime now) {
+  std::optional<Duration> offset = samples_.empty() ? std::nullopt : choose_client_offset();
+  Duration delay = 0s;
+  if (const auto range = find_wall_clock_range(); !offset && range) {
+    // Of clocks that disagree, the earlier one cannot expire a record too soon.
+    offset = range->first;
+    if (range->second - range->first > kClockTolerance || has_single_failure_domain()) {
+      delay = kThirdClockTimeout;
+    }
   }
-  if (upper - lower <= kClockTolerance) return lower;
-  if (lower < min_offset_ && min_offset_ <= upper) return upper;
-  return std::nullopt;
+  if (!offset) return startable_since_.reset();
+  if (!startable_since_) startable_since_ = now;
+  // Of the stores that start together, the first by name chooses, and the others adopt its time.
+  if (samples_.begin()->first < own_name_) delay += kFirstStoreTimeout;
+  if (now - started_at_ < kMinStartDelay || now - *startable_since_ < delay) return;
+  offset_ = *offset;
+  has_cluster_time_ = true;
 }
 
-std::pair<Duration, Duration> StoreClock::get_medians(bool is_cluster_time) const {
-  std::vector<Duration> offsets{offset_};
-  for (const auto& [name, sample] : samples_) {
+void StoreClock::follow_majority(MonotonicTime now) {
+  const std::size_t majority_size = count_stores() / 2 + 1;
+  const std::vector<Duration> offsets = list_store_offsets();
+  if (offsets.size() >= majority_size) {
+    const auto [lower, upper] = get_majority_range(offsets, majority_size);
+    if (now - unconfirmed_since_.value_or(now) >= kClientSampleLifetime) {
+      // No majority agrees, and every running proxy has reported its time.
+      if (const auto clients = list_offsets(client_samples_, true); !clients.empty()) {
+        offset_ = get_medians(clients).first;
+      } else if (offsets.size() == count_stores()) {
+        offset_ = lower;
+      }
+    }
+    offset_ = std::clamp(offset_, lower, upper);
+  }
+  const std::size_t agreeing_count = std::ranges::count_if(
+      list_store_offsets(),
+      [&](Duration offset) { return std::chrono::abs(offset - offset_) <= kClockTolerance; });
+  if (agreeing_count >= majority_size) {
+    unconfirmed_since_.reset();
+  } else if (!unconfirmed_since_) {
+    unconfirmed_since_ = now;
+  }
+}
+
+Error StoreClock::describe_wait() const {
+  const auto range = find_wall_clock_range();
+  if (!range) {
+    return make_error("waiting for cluster time: {} of {} stores are reachable, expected {}",
+                      samples_.size() + 1, count_stores(), count_stores() / 2 + 1);
+  }
+  if (const Duration difference = range->second - range->first; difference > kClockTolerance) {
+    return make_error(
+        "the stores' wall clocks differ by {} s, expected at most {} s; waiting up to {} s for "
+        "another store",
+        difference / 1s, kClockTolerance / 1s, kThirdClockTimeout / 1s);
+  }
+  return make_error("waiting for another store's time");
+}
+
+std::optional<Duration> StoreClock::choose_client_offset() const {
+  const std::vector<Duration> clients = list_offsets(client_samples_, true);
+  if (clients.empty()) return std::nullopt;
+  const auto range = find_wall_clock_range();
+  const auto [min_wall_offset, max_wall_offset] = range.value_or(std::pair(offset_, offset_));
+  const auto [lower, upper] = get_medians(clients);
+  if (clients.size() > 1) return std::clamp(min_wall_offset, lower, upper);
+
+  if (lower > max_wall_offset + kMaxClientDeviation || lower < min_offset_ - kClockTolerance) {
+    return std::nullopt;
+  }
+  const bool was_frozen = lower < min_wall_offset && min_wall_offset - lower <= kMaxClientFreeze;
+  return range && was_frozen ? min_wall_offset : lower;
+}
+
+std::optional<std::pair<Duration, Duration>> StoreClock::find_wall_clock_range() const {
+  const std::size_t majority_size = count_stores() / 2 + 1;
+  const std::vector<Duration> offsets = list_store_offsets();
+  if (offsets.size() < majority_size) return std::nullopt;
+  auto [lower, upper] = get_majority_range(offsets, majority_size);
+  // A clock that is before a stored record's creation is wrong, unless a majority is.
+  if (lower < min_offset_ && min_offset_ <= upper) {
+    lower = *std::ranges::lower_bound(offsets, min_offset_);
+  }
+  return std::pair(lower, upper);
+}
+
+bool StoreClock::has_single_failure_domain() const {
+  const PartitionMap& map = *links_.get_map();
+  const StoreNode& own = *std::ranges::find(map.nodes, own_name_, &StoreNode::name);
+  const auto are_all_silent = [&](const auto& is_elsewhere) {
+    bool has_store = false;
+    for (const StoreNode& store : map.nodes) {
+      if (store.state == StoreState::kLost || !is_elsewhere(store)) continue;
+      if (samples_.contains(store.name)) return false;
+      has_store = true;
+    }
+    return has_store;
+  };
+  return are_all_silent([&](const StoreNode& store) { return store.zone != own.zone; }) ||
+         are_all_silent([&](const StoreNode& store) { return store.address.ip != own.address.ip; });
+}
+
+std::size_t StoreClock::count_stores() const {
+  return 1 + std::ranges::count_if(links_.get_map()->nodes, [&](const StoreNode& store) {
+           return store.name != own_name_ && store.state != StoreState::kLost;
+         });
+}
+
+std::vector<Duration> StoreClock::list_offsets(const Samples& samples, bool is_cluster_time) const {
+  std::vector<Duration> offsets;
+  for (const auto& [name, sample] : samples) {
     if (sample.is_cluster_time != is_cluster_time) continue;
     // Taking the nearest possible value keeps asymmetric delays from accumulating as drift.
     offsets.push_back(std::clamp(offset_, sample.min_offset, sample.max_offset));
   }
-  std::sort(offsets.begin(), offsets.end());
-  return {offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]};
+  std::ranges::sort(offsets);
+  return offsets;
+}
+
+std::vector<Duration> StoreClock::list_store_offsets() const {
+  std::vector<Duration> offsets = list_offsets(samples_, has_cluster_time_);
+  offsets.insert(std::ranges::lower_bound(offsets, offset_), offset_);
+  return offsets;
 }
 
 }  // namespace sigedge::store

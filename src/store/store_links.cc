@@ -36,10 +36,17 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
   link.waiting_since.reset();
   std::shared_ptr<const PartitionMap> newer_map;
   if (const auto* status = std::get_if<StatusReply>(&reply->body)) {
+    link.is_status_pending = false;
+    if (status->map && !own_name_.empty()) link.map = status->map;
+    if (link.map && have_map_conflict(*link.map, *map_)) {
+      if (std::exchange(link.state, LinkState::kDown) != LinkState::kDown) {
+        observer_.handle_link_failure(now, *node);
+      }
+      return;
+    }
     link.state = LinkState::kUp;
     link.status = status->status;
     link.map_version = reply->map_version;
-    link.is_status_pending = false;
     newer_map = status->map;
   } else if (reply->map_version > map_->version) {
     refresh_status(now, *node);
@@ -101,7 +108,12 @@ void StoreLinks::send_request(MonotonicTime now, NodeIndex node, Request::Body b
   if (!link.is_connected) return;
   if (!link.waiting_since) link.waiting_since = now;
   if (std::holds_alternative<ReadRequest>(body)) link.read_delay.add_request(now);
-  output_.send_request(map_->nodes[node], encode_request({map_->version, now, std::move(body)}));
+  std::uint64_t map_version = map_->version;
+  if (std::holds_alternative<StatusRequest>(body) && !own_name_.empty()) {
+    // The reply then has the peer's map whenever that has changed.
+    map_version = std::min(map_version, link.map ? link.map->version : 0);
+  }
+  output_.send_request(map_->nodes[node], encode_request({map_version, now, std::move(body)}));
 }
 
 void StoreLinks::refresh_status(MonotonicTime now, NodeIndex node) {

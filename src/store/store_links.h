@@ -40,6 +40,7 @@ struct StoreLink {
   // From the latest status reply on the current connection. Valid in kUp.
   ReplicaStatus status;
   std::uint64_t map_version = 0;
+  std::shared_ptr<const PartitionMap> map;  // Only a store keeps its peers' maps.
 
   ReadDelayEstimator read_delay;
   // Since when a reply, or the first connection, is awaited.
@@ -53,7 +54,8 @@ struct StoreLink {
 class StoreLinks {
  public:
   // Connects to no store named `own_name`. A healthy store is asked for its status every
-  // `status_interval`, and any other every 500 ms at the latest.
+  // `status_interval`, and any other every 500 ms at the latest. `own_name` is empty for a client.
+  // A store's link is down while the peer's map conflicts with its own.
   StoreLinks(std::string own_name, Duration status_interval, LinkOutput& output,
              LinkObserver& observer);
 

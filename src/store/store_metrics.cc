@@ -52,6 +52,9 @@ StoreMetrics::StoreMetrics(service::MetricsRegistry& registry)
       incomplete_partitions(add_partition_gauge(registry, "incomplete")),
       joining_partitions(add_partition_gauge(registry, "joining")),
       clock_offset(registry.add_gauge("sigedge_store_clock_offset_seconds",
-                                      "Cluster time minus this machine's wall clock.")) {}
+                                      "Cluster time minus this machine's wall clock.")),
+      time_confirmed(
+          registry.add_gauge("sigedge_store_time_confirmed",
+                             "Whether a majority of the stores has this store's cluster time.")) {}
 
 }  // namespace sigedge::store

@@ -28,6 +28,7 @@ struct StoreMetrics {
   service::Gauge& incomplete_partitions;
   service::Gauge& joining_partitions;
   service::Gauge& clock_offset;
+  service::Gauge& time_confirmed;
 };
 
 }  // namespace sigedge::store

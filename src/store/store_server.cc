@@ -45,6 +45,11 @@ void StoreServer::add_connection(net::FileDescriptor socket) {
 }
 
 void StoreServer::handle_control_map(const std::shared_ptr<const PartitionMap>& map) {
+  if (map && replica_.is_conflicting_map(*map)) {
+    return service::log_error(
+        "etcd's partition map conflicts with this store's; run `sigedge cluster init`",
+        {{"etcd_version", map->version}, {"version", get_map()->version}});
+  }
   replica_.handle_control_map(net::read_monotonic_time(), map);
   publish_snapshot();
   // etcd is behind the disk after a restore from an old snapshot.
@@ -77,6 +82,7 @@ void StoreServer::update_metrics() {
   metrics_.incomplete_partitions.set_value((progress.owned & ~progress.complete).count());
   metrics_.joining_partitions.set_value(progress.joining.count());
   metrics_.writable.set_value(replica_.get_snapshot().status.is_writable);
+  metrics_.time_confirmed.set_value(replica_.get_snapshot().is_time_confirmed);
   metrics_.map_version.set_value(replica_.get_snapshot().get_map_version());
   metrics_.records.set_value(replica_.count_records(now));
 }

@@ -128,7 +128,7 @@ void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, Sy
 
   SyncPlan plan{.peer_name = *best_name,
                 .partitions = stream.coverage.synced,
-                .expiry_cutoff = cluster_time - options_.expiry_margin};
+                .expiry_cutoff = expiry_cutoff_};
   if (stream.is_for_moves) plan.max_records_per_s = options_.move_records_per_s;
   if (best_rank.first == Purpose::kRepair) {
     plan.skipped_time = cluster_time;

@@ -31,6 +31,8 @@ class Synchronizer {
   void handle_map_change();
   void handle_reply(MonotonicTime now, Reply& reply);
   void handle_link_failure(NodeIndex node);
+  // Later syncs skip the records that expired before `cutoff`.
+  void set_expiry_cutoff(ClusterTime cutoff) { expiry_cutoff_ = cutoff; }
   // Ends and starts syncs, and sends their requests.
   void advance_syncs(MonotonicTime now, ClusterTime cluster_time);
 
@@ -79,6 +81,7 @@ class Synchronizer {
   CommitQueue& queue_;
   StoreLinks& links_;
   MonotonicTime started_at_;
+  ClusterTime expiry_cutoff_;
   std::uint64_t map_version_ = 0;
   std::map<std::string, Peer> peers_;  // By name.
   std::array<SyncStream, 2> streams_{SyncStream{.is_for_moves = false},

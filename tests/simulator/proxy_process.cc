@@ -170,7 +170,7 @@ void ProxyProcess::establish_flow(const proxy::AuthenticatedPhone& phone,
     send_result({grant, secret});
   };
   granter_.establish_flow(
-      phone, [&](const FlowId&) { return secret; }, handle_result);
+      host_.read_clock(), phone, [&](const FlowId&) { return secret; }, handle_result);
 }
 
 Epoch ProxyProcess::replace_epoch() {

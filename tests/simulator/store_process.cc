@@ -31,9 +31,10 @@ void StoreProcess::accept_stream(Stream& stream) {
   const bool is_store = stream.get_peer_host().role == Role::kStore;
   accepted_streams_.push_back(&stream);
   stream.on_close = [] {};
-  stream.on_message = [this, connection_id, is_store](ByteView message) {
+  stream.on_message = [this, connection_id, is_store,
+                       name = stream.get_peer_host().name](ByteView message) {
     std::optional<store::Request> request = store::decode_permitted_request(
-        message, is_store ? store::Requester::kStore : store::Requester::kClient);
+        message, is_store ? store::Requester::kStore : store::Requester::kClient, name);
     if (!request) throw Violation("protocol", "{} received a malformed request", host_.name);
     replica_.handle_request(host_.read_clock(), connection_id, *std::move(request));
   };

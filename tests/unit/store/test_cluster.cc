@@ -23,8 +23,8 @@ void TestCluster::Store::send_reply(ConnectionId connection_id, Bytes message) {
   unsent_replies.at(connection_id).push_back(std::move(message));
 }
 
-TestCluster::TestCluster() {
-  publish_map(make_test_map(3));
+TestCluster::TestCluster(std::size_t store_count, std::size_t zone_count) {
+  publish_map(make_test_map(store_count, zone_count));
   client.set_map(now, map);
 }
 
@@ -159,6 +159,7 @@ void TestCluster::run_connection(Connections& connections, StoreLinks& links,
   const auto entry = connections.by_store.find(store_index);
   Store& target = stores[store_index];
   if (entry == connections.by_store.end() || target.is_paused) return;
+  if (connections.network_side != target.connections.network_side) return;
   Connection& connection = entry->second;
   const auto get_name = [&] { return make_test_node(store_index).name; };
 

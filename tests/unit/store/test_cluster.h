@@ -22,6 +22,7 @@ class TestCluster {
   // The outgoing connections of one process, by store index.
   struct Connections final : LinkOutput {
     std::map<std::size_t, Connection> by_store;
+    int network_side = 0;  // No packet passes between processes on different sides.
 
     void open_connection(const StoreNode& store) override;
     void close_connection(const StoreNode& store) override;
@@ -45,8 +46,8 @@ class TestCluster {
     void propose_map(const PartitionMap& proposed) override { proposal = proposed; }
   };
 
-  // The map has the first 3 stores. None is running.
-  TestCluster();
+  // The map has the first `store_count` stores. None is running.
+  explicit TestCluster(std::size_t store_count = 3, std::size_t zone_count = 3);
 
   void start_stores(std::initializer_list<std::size_t> indexes);
   void kill_store(std::size_t index);

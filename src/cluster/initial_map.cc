@@ -1,0 +1,94 @@
+#include "cluster/initial_map.h"
+
+#include <fmt/format.h>
+
+#include "cluster/polling.h"
+#include "store/map_query.h"
+#include "store/rebalance.h"
+
+namespace sigedge::cluster {
+namespace {
+
+constexpr Duration kStoreStartTimeout = 30s;
+
+// Returns whether version 1 of the map is, or will be, that of the plan's active stores.
+bool has_original_stores(const Plan& plan, const StoreList& store_list) {
+  if (!store_list.stores.empty()) {
+    return store_list == StoreList{.version = 1, .stores = list_active_stores(plan)};
+  }
+  return std::ranges::all_of(plan.nodes, [&](const Node& node) {
+    return node.role != Role::kStore ||
+           (node.activation_count == 0 &&
+            node.is_spare == (node.index >= plan.options.stores.count));
+  });
+}
+
+Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<StoreNode>& stores,
+                               std::size_t min_answer_count) {
+  const store::StoreMaps maps = store::fetch_store_maps(admin.tls_context, stores);
+  for (const auto& [name, map] : maps) {
+    if (!map) continue;
+    return make_error("{} has partition map {}, and has not written it back to etcd", name,
+                      map->version);
+  }
+  if (maps.size() >= min_answer_count) return {};
+  std::vector<std::string> silent_names;
+  for (const StoreNode& store : stores) {
+    if (!maps.contains(store.name)) silent_names.push_back(store.name);
+  }
+  return make_error(
+      "etcd has no partition map, and stores that may have one do not answer: {}; start them, or "
+      "run `sigedge drain --lost` for those that are destroyed",
+      fmt::join(silent_names, ", "));
+}
+
+Result<> publish_partition_map(const Plan& plan, AdminConnection& admin) {
+  control::ControlAdmin& control = admin.control;
+  const bool is_admin = admin.tls_context->get_certificate_info().role == Role::kAdmin;
+  const std::vector<StoreNode> stores = list_active_stores(plan);
+  const Result<bool> has_map = control.has_partition_map();
+  if (!has_map) return has_map.error();
+  if (*has_map) {
+    // The stores replace an invalid map.
+    return is_admin && control.read_partition_map() ? store::reconcile_store_maps(control, stores)
+                                                    : Result<>();
+  }
+
+  const std::shared_ptr<const StoreList> signed_list = control.get_store_list();
+  const StoreList store_list = signed_list ? *signed_list : StoreList();
+  const bool is_original = has_original_stores(plan, store_list);
+  const std::size_t min_answer_count = is_original ? stores.size() / 2 + 1 : stores.size();
+  if (Result<> result = check_stores_lack_map(admin, stores, min_answer_count); !result)
+    return result;
+  Result<PartitionMap> map = make_initial_partition_map(stores);
+  if (!map) return map.error();
+  if (!is_original) {
+    if (signed_list && !is_admin) {
+      return Error{
+          "etcd has no partition map, and the plan's stores have changed; run `sigedge cluster "
+          "init` with the administrator's credentials"};
+    }
+    // Proxies can still have any map that the stores have lost.
+    *map = renumber_partition_map(*map, store_list.get_max_map_version() + 1);
+  }
+  return control.write_partition_map(*map, /*base_version=*/0);
+}
+
+}  // namespace
+
+Result<> publish_initial_partition_map(const Plan& plan, const std::string& credential_name) {
+  Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
+  if (!admin) return admin.error();
+  if (Result<> result = admin->control.synchronize_records(); !result) return result;
+  return publish_partition_map(plan, *admin);
+}
+
+Result<> initialize_cluster(const Plan& plan) {
+  Result<AdminConnection> admin = open_admin_connection(plan);
+  if (!admin) return admin.error();
+  if (Result<> result = admin->control.synchronize_records(); !result) return result;
+  return poll_until_success([&] { return publish_partition_map(plan, *admin); },
+                            kStoreStartTimeout);
+}
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,17 @@
+// `sigedge cluster init`. The functions block, and need the plan's stores to run.
+#pragma once
+
+#include "cluster/admin_connection.h"
+
+namespace sigedge::cluster {
+
+// Makes one attempt to give etcd the cluster's partition map. It computes a map only if the stores
+// show that they have none. `credential_name` is a store's, or the administrator's, which also
+// restores the records that etcd has lost and supersedes conflicting maps.
+Result<> publish_initial_partition_map(const Plan& plan,
+                                       const std::string& credential_name = "admin");
+
+// As publish_initial_partition_map(), but waits up to 30 s for the stores.
+Result<> initialize_cluster(const Plan& plan);
+
+}  // namespace sigedge::cluster

@@ -1,0 +1,144 @@
+"""One version of the partition map has one content, whatever etcd and the stores have lost."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from harness.processes import SIGEDGE, ChildProcess
+from harness.waiting import wait_until
+from test_store import Phones, replace_disk, take_disk_snapshot
+from test_theft_responses import read_map
+
+
+@pytest.fixture
+def open_phones(ports):
+    with contextlib.ExitStack() as resources:
+        yield lambda cluster: Phones(cluster, ports, resources)
+
+
+def list_servers(cluster):
+    return cluster.get_nodes("control") + cluster.stores + cluster.gateways + cluster.proxies
+
+
+def kill_servers(cluster):
+    for node in list_servers(cluster):
+        node.kill()
+
+
+def start_servers(cluster):
+    for node in list_servers(cluster):
+        if not node.is_running():
+            node.restart(wait=node.role == "control")
+
+
+def delete_store_lists(cluster):
+    """Leave the files as they are if a store has signed the first map."""
+    for path in cluster.directory.rglob("admin-records"):
+        path.unlink()
+
+
+@pytest.mark.parametrize("change", ["exclusion", "address", "pending_add"])
+def test_init_recovers_the_map_after_the_plans_stores_have_changed(start_cluster, ports, change):
+    cluster = start_cluster(proxies=1, stores=4)
+    expected_map = read_map(cluster)
+    etcd, store = cluster.nodes["control:0"], cluster.stores[0]
+    etcd.kill()
+    if change == "exclusion":
+        cluster.nodes.pop(store.name).close()
+        cluster.run_admin_command("exclude", store.name)
+    kill_servers(cluster)
+    cluster.supervisor.stop()
+    if change == "address":
+        address = ports.allocate_address()
+        for path in (store.config_path, cluster.directory / "plan.json"):
+            path.write_text(path.read_text().replace(f'"{store.address}"', f'"{address}"'))
+    if change == "pending_add":
+        delete_store_lists(cluster)
+        cluster.run_admin_command("add", "store", "--no-wait")
+    replace_disk(etcd)
+    etcd.restart()
+
+    command = [SIGEDGE, "cluster", "init", "--dir", cluster.directory]
+    with ChildProcess(command, cluster.directory / "init.log") as init:
+        with pytest.raises(subprocess.TimeoutExpired):
+            init.wait(timeout=2)
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init")
+    assert read_map(cluster) == expected_map
+
+
+def test_init_supersedes_the_map_that_proxies_have_saved(start_cluster):
+    cluster = start_cluster(proxies=1, stores=4)
+    for name in ("store:4", "store:5"):
+        cluster.run_admin_command("add", name)
+    cluster.load_nodes()
+    lost_version = cluster.stores[-1].get_metric("sigedge_store_map_version")
+    kill_servers(cluster)
+    for node in cluster.get_nodes("control") + cluster.stores:
+        replace_disk(node)
+    cluster.nodes.pop("store:0").close()
+    start_servers(cluster)
+
+    cluster.run_admin_command("cluster", "init", expected_status=1)
+    cluster.run_admin_command("drain", "store:0", "--lost")
+    cluster.run_admin_command("cluster", "init")
+    cluster.wait_until_healthy()
+    assert cluster.stores[0].get_metric("sigedge_store_map_version") > lost_version
+    for _ in range(8):
+        cluster.start_agent().close()
+
+
+def test_status_reports_conflicting_maps_and_init_keeps_the_stores_map(start_cluster, open_phones):
+    cluster = start_cluster(proxies=1, stores=4)
+    phones = open_phones(cluster)
+    phones.add_phones(4)
+
+    # The cluster starts once with its disks unmounted, from an edited copy of the new plan.
+    kill_servers(cluster)
+    data_directory = cluster.directory / "data"
+    disks = data_directory.rename(cluster.directory / "disks")
+    delete_store_lists(cluster)
+    plan_path = cluster.directory / "plan.json"
+    plan = json.loads(plan_path.read_text())
+    next(node for node in plan["nodes"] if node["name"] == "store:3")["zone_index"] = 1
+    plan_path.write_text(json.dumps(plan))
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init")
+    for store in cluster.stores:
+        store.kill()
+    for store in cluster.stores:
+        shutil.rmtree(store.data_directory, ignore_errors=True)
+        (disks / store.data_directory.name).rename(store.data_directory)
+    shutil.rmtree(disks)
+    start_servers(cluster)
+
+    expected_problem = "store:0 has a partition map 1 that etcd's map 1 is not derived from"
+    wait_until(lambda: expected_problem in " ".join(cluster.list_problems()), expected_problem)
+    cluster.run_admin_command("cluster", "init")
+    cluster.wait_until_healthy()
+    phones.check_flows_load_from_stores()
+
+
+def test_drain_after_an_etcd_restore_moves_the_stores_partitions(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    etcd = cluster.nodes["control:0"]
+    snapshot_directory = take_disk_snapshot(etcd, tmp_path / "snapshot")
+    cluster.run_admin_command("add", "store:3")
+    cluster.load_nodes()
+    nodes = cluster.stores + cluster.gateways + cluster.proxies
+    for node in nodes:
+        node.pause()
+    replace_disk(etcd, snapshot_directory)
+    shutil.rmtree(snapshot_directory)
+    etcd.restart()
+
+    result = cluster.run_admin_command("drain", "store:3", expected_status=1)
+    assert "cannot verify partition map 1" in result.stderr
+    for node in nodes:
+        node.resume()
+    cluster.wait_until_healthy()
+    cluster.run_admin_command("drain", "store:3")
+    assert b"store:3" not in read_map(cluster)
