@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sip/tokens.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -25,6 +27,16 @@ std::optional<TokenTarget> parse_token_target(std::string_view text) {
   std::string location(host, token->text.data());
   location.append(token->text.end(), text.end());
   return TokenTarget{{text.data(), host}, token->text, std::move(location), *uri};
+}
+
+bool is_gruu(const Uri& uri) {
+  return find_uri_parameter(uri, "gr") && !is_invalid_domain(uri.host_port.host);
+}
+
+// Another service can use the same parameter name.
+bool is_dialog_contact(const Uri& target) {
+  return is_invalid_domain(target.host_port.host) ||
+         decode_endpoint_token(get_target_token(target));
 }
 
 }  // namespace
@@ -49,10 +61,7 @@ bool has_contact_token(const Message& message) {
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token) {
   const std::string_view text = parse_name_address(contact).uri;
   const auto uri = parse_uri(text);
-  if (!uri || !is_invalid_domain(uri->host_port.host) ||
-      find_uri_parameter(*uri, kTokenUriParameter)) {
-    return;
-  }
+  if (!uri || is_gruu(*uri) || find_uri_parameter(*uri, kTokenUriParameter)) return;
   const bool has_brackets = text.data() != contact.data();
   const std::string_view address(text.begin(), uri->parameters.end());
   editor.replace_text(text, {has_brackets ? "" : "<", address, ";", kTokenUriParameter, "=", token,
@@ -78,7 +87,7 @@ std::string get_target_token(const Uri& target) {
 
 void direct_target_to_gateway(RouteSet& routes, std::string_view gateway) {
   const auto target = parse_token_target(routes.get_target());
-  if (!target || !is_invalid_domain(target->uri.host_port.host)) return;
+  if (!target || !is_dialog_contact(target->uri)) return;
   routes.set_target(fmt::format("{}{}{};{}={}", target->scheme_and_user, gateway,
                                 target->token_parameter, kTargetUriParameter,
                                 escape_uri_text(target->location, "-_.:")));

@@ -1,5 +1,5 @@
 // The Contact of a dialog must also work outside it, as the target of a transfer (RFC 3261 section
-// 8.1.1.8). A host under .invalid cannot be resolved, so the gateway adds the endpoint token:
+// 8.1.1.8). The core cannot reach a phone's host, so the gateway adds the endpoint token:
 //
 //   Contact:                  sip:bob@HOST.invalid:5062;edge=TOKEN
 //   a new request for it:     sip:bob@GATEWAY;edge=TOKEN;edge-target=HOST.invalid:5062
@@ -16,7 +16,7 @@ namespace sigedge::sip {
 std::string_view find_dialog_contact(const Message& message);
 
 bool has_contact_token(const Message& message);
-// Changes `contact` only if its host is under .invalid.
+// Leaves a GRUU unchanged, which the registrar routes (RFC 5627).
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token);
 // Replaces `contact` with an anonymous URI, whose private `token` contains the original one.
 void conceal_contact(MessageEditor& editor, std::string_view contact, std::string_view token);

@@ -87,6 +87,15 @@ TEST_F(CallAliasTest, CancelAndAckOfFailureMatchTheirInvite) {
   }
 }
 
+TEST_F(CallAliasTest, CancelMatchesAnInviteThatDeclinesPrivacy) {
+  const auto invite = send_phone_request({.headers = "Privacy: none\r\n"});
+  const auto cancel = send_phone_request({.method = "CANCEL"});
+  EXPECT_EQ(get_value(cancel, kCallId), get_value(invite, kCallId));
+  EXPECT_EQ(get_elements(cancel, kVia), get_elements(invite, kVia));
+  EXPECT_EQ(get_value(invite, kPrivacy), "none");
+  EXPECT_EQ(get_value(send_downlink(answer_request(invite)), kCallId), "call-1");
+}
+
 TEST_F(CallAliasTest, DialogSurvivesKeyRotationAndNeedsNeitherRouteNorPrivacy) {
   rules_.set_key_ring(make_key_ring({3, 2}));
   const auto own_bye = send_uplink(make_request({.method = "BYE", .to = get_value(answer_, kTo)}));
