@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, utils
 from harness.library_phone import LibraryPhone, SignFunction, make_phone_config, open_tcp_core
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.platforms import PLATFORMS, get_bridge_command
-from harness.processes import BINARY_DIRECTORY, ChildProcess, run_command
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
 
@@ -134,3 +134,12 @@ def test_certificate_is_replaced_before_it_expires_without_losing_a_message(clus
             complete_transaction(core, phone, binding.make_request(core))
             time.sleep(0.1)
         assert phone.expiry_times == [expiry_time]
+
+
+@pytest.mark.slow
+def test_java_listener_does_not_block_other_threads(cluster):
+    config = make_phone_config(cluster)
+    del config["key"]
+    program = REPOSITORY_ROOT / "tests/integration/programs/SendDuringEvent.java"
+    result = run_command(*get_bridge_command("java")[:-1], program, *config.values())
+    assert result.stdout.count("sent message") == 1

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A phone's connection to a sigedge cluster. One thread calls {@link #runEventLoop}, and any thread
- * may call the other methods. They throw IllegalStateException once the loop has ended.
+ * may call the other methods. They can throw IllegalStateException once it is closed.
  */
 public final class Client {
   private final LongSupplier nanosecondClock;
@@ -27,6 +27,7 @@ public final class Client {
   private DatagramChannel udpChannel;
   private long handle;
   private boolean isClosed;
+  private boolean isFinished; // The events that closing caused have been performed too.
 
   /** `nanosecondClock` must advance during suspend, as SystemClock::elapsedRealtimeNanos does. */
   public Client(Config config, LongSupplier nanosecondClock) throws IOException {
@@ -44,7 +45,8 @@ public final class Client {
 
   /**
    * Runs until {@link #close} or a CLIENT_FAILED event, and then frees the client. A message is
-   * acknowledged after `listener` has returned.
+   * acknowledged after `listener` has returned. The listener runs without a lock, so another
+   * thread's {@link #close} does not wait for it, and one more event can follow that call.
    */
   public void runEventLoop(Consumer<Event> listener) throws IOException {
     try {
@@ -112,12 +114,19 @@ public final class Client {
 
   /** Returns the handle, and wakes the loop for the events of the caller's update. */
   private long startUpdate() {
-    if (handle != 0) selector.wakeup();
-    return getHandle();
+    if (isClosed) throw new IllegalStateException("the client is closed");
+    selector.wakeup();
+    return handle;
   }
 
   /** Returns the milliseconds until the next deadline, or 0 if the client is closed. */
-  private synchronized long runIteration(Consumer<Event> listener) throws IOException {
+  private long runIteration(Consumer<Event> listener) throws IOException {
+    handleInput();
+    for (Event event; (event = takeApplicationEvent()) != null; ) listener.accept(event);
+    return computeTimeoutMs();
+  }
+
+  private synchronized void handleInput() throws IOException {
     for (SelectionKey key : selector.selectedKeys()) {
       if (isClosed || !key.isValid()) continue;
       buffer.clear();
@@ -131,8 +140,20 @@ public final class Client {
     if (!isClosed && Session.getDeadline(handle) <= readTime()) {
       Session.handleTimeout(handle, readTime());
     }
-    for (Event event; (event = Session.takeEvent(handle)) != null; ) performEvent(event, listener);
-    return isClosed ? 0 : Math.max((Session.getDeadline(handle) - readTime()) / 1000, 0) + 1;
+  }
+
+  /** Performs the session's events, up to the next one for the listener. Returns that, or null. */
+  private synchronized Event takeApplicationEvent() throws IOException {
+    for (Event event; (event = Session.takeEvent(handle)) != null; ) {
+      if (!performEvent(event)) return event;
+    }
+    isFinished = isClosed;
+    return null;
+  }
+
+  private synchronized long computeTimeoutMs() {
+    if (isClosed) return isFinished ? 0 : 1;
+    return Math.max((Session.getDeadline(handle) - readTime()) / 1000, 0) + 1;
   }
 
   private void receiveDatagram() throws IOException {
@@ -152,7 +173,8 @@ public final class Client {
     }
   }
 
-  private void performEvent(Event event, Consumer<Event> listener) throws IOException {
+  /** Returns false for an event that is for the listener. */
+  private boolean performEvent(Event event) throws IOException {
     switch (event.type) {
       case SEND_DATAGRAM:
         sendDatagram(event);
@@ -166,9 +188,11 @@ public final class Client {
         performStreamEvent(event);
         break;
       default:
-        isClosed |= event.type == Event.Type.CLIENT_FAILED;
-        listener.accept(event);
+        if (isClosed) break;
+        isClosed = event.type == Event.Type.CLIENT_FAILED;
+        return false;
     }
+    return true;
   }
 
   private void sendDatagram(Event event) {
