@@ -1,5 +1,6 @@
 #include "agent/agent.h"
 
+#include "crypto/system_random.h"
 #include "service/descriptor_guard.h"
 #include "sip/contact_alias.h"
 #include "sip/trusted_headers.h"
@@ -39,12 +40,14 @@ Result<std::unique_ptr<Agent>> Agent::create(net::EventLoop& loop, const AgentCo
   const std::string identity = handshake.tls_context->get_certificate_info().identity;
   const SecretKey device_key(compute_sha256(
       {to_byte_view("sigedge device"), handshake.instance.bytes, to_byte_view(identity)}));
+  connection_options.waits_for_names = true;
   connection_options.binding_query = sip::BindingQuery{
       sip::make_identity_uri(identity, "sigedge.invalid"), [device_key](const sip::Uri& contact) {
         return sip::restore_host_alias(device_key, contact.host_port).has_value();
       }};
-  std::unique_ptr<Agent> agent(new Agent(loop, {address, device_key, config.phone_ips},
-                                         *std::move(udp_socket), *std::move(tcp_socket), metrics));
+  std::unique_ptr<Agent> agent(
+      new Agent(loop, {address, device_key, config.phone_ips, get_system_random().generate_u64()},
+                *std::move(udp_socket), *std::move(tcp_socket), metrics));
   auto connection = client::Connection::open(loop, std::move(connection_options),
                                              agent->make_connection_callbacks());
   if (!connection) return connection.error();
@@ -64,7 +67,8 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
            .on_connection_close =
                [this](const SocketAddress& address) {
                  rules_.forget_socket({address, Transport::kTcp});
-               }}),
+               },
+           .on_keepalive = [this](const sip::Peer& source) { rules_.record_keepalive(source); }}),
       listener_(loop, std::move(tcp_socket),
                 service::guard_descriptor_reserve(std::bind_front(
                     &sip_transport::TransportLayer::accept_connection, &transport_))),

@@ -35,9 +35,7 @@ Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput&
       output_(output),
       handshake_address_number_(random.generate_u64()),
       sender_(random.generate_u64(), kMaxPendingSendBytes, *this),
-      receiver_(kReceiverLimits) {
-  SIGEDGE_CHECK(!options.proxy_addresses.empty());
-}
+      receiver_(kReceiverLimits) {}
 
 Client::~Client() = default;
 
@@ -340,6 +338,7 @@ Flow* Client::get_newest_flow() const {
 }
 
 MonotonicTime Client::get_handshake_deadline() const {
+  if (options_.proxy_addresses.empty()) return kNoDeadline;
   const Flow* flow = get_newest_flow();
   if (flow == nullptr) return handshake_allowed_at_;
   return std::max(handshake_allowed_at_,

@@ -28,7 +28,8 @@ struct ArrivalPath {
 };
 
 struct ClientOptions {
-  // Where handshakes go, and datagrams when every route is dead. Must not be empty.
+  // Where handshakes go, and datagrams when every route is dead. It may be empty only until the
+  // first handshake, which waits for that.
   std::vector<SocketAddress> proxy_addresses;
   // Whether to carry datagrams over TCP while no route answers on UDP, or while the path MTU is
   // too small.

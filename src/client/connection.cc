@@ -12,7 +12,7 @@ namespace sigedge::client {
 class Connection::State final : public std::enable_shared_from_this<State> {
  public:
   State(net::EventLoop& loop, ConnectionOptions options, ConnectionCallbacks callbacks,
-        ProxyResolver resolver, std::vector<SocketAddress> proxy_addresses)
+        ProxyResolver resolver, Result<ProxyResolver::Addresses> proxy_addresses)
       : loop_(loop),
         callbacks_(std::move(callbacks)),
         resolver_(std::move(resolver)),
@@ -29,14 +29,21 @@ class Connection::State final : public std::enable_shared_from_this<State> {
                                   session_.handle_stream_close(start_input(), stream_id,
                                                                reason.message);
                                 }}),
+        monitor_(loop, {.on_source_change = [this] { handle_network_change(); },
+                        .on_resume = [this] { session_.handle_wake(start_input()); }}),
         timer_(loop, [this] { handle_timeout(); }),
+        resolution_timer_(loop, [this] { retry_first_resolution(); }),
         flush_task_(loop, [this] { flush_events(); }),
-        session_({.proxy_addresses = std::move(proxy_addresses),
-                  .has_tcp_fallback = options.has_tcp_fallback,
+        session_({.has_tcp_fallback = options.has_tcp_fallback,
                   .silence_timeout = options.silence_timeout},
                  std::move(options.handshake), get_system_random()) {
     if (options.binding_query) session_.set_binding_query(*std::move(options.binding_query));
-    timer_.start_after({});
+    if (proxy_addresses) {
+      start_connecting(*std::move(proxy_addresses));
+    } else {
+      resolution_failure_ = HandshakeFailure{proxy_addresses.error().message};
+      resolution_timer_.start_after({});
+    }
   }
 
  private:
@@ -48,8 +55,24 @@ class Connection::State final : public std::enable_shared_from_this<State> {
     return net::read_monotonic_time();
   }
 
+  void start_connecting(ProxyResolver::Addresses proxy_addresses) {
+    monitor_.set_destination(proxy_addresses.front());
+    session_.set_proxy_addresses(std::move(proxy_addresses));
+    timer_.start_after({});
+  }
+
+  void retry_first_resolution() {
+    if (auto refresh = resolver_.take_refresh(); refresh && !refresh->addresses.empty()) {
+      return start_connecting(std::move(refresh->addresses));
+    }
+    perform_event(ResolveNames{});
+    resolution_timer_.start_after(1s);
+    const auto self = shared_from_this();  // A callback may destroy the Connection.
+    if (const auto failure = std::exchange(resolution_failure_, {})) perform_event(*failure);
+  }
+
   void handle_timeout() {
-    if (std::optional<ProxyResolver::Refresh> refresh = resolver_.take_refresh()) {
+    if (auto refresh = resolution_timer_.is_armed() ? std::nullopt : resolver_.take_refresh()) {
       if (!refresh->addresses.empty()) session_.set_proxy_addresses(std::move(refresh->addresses));
       if (refresh->nat64_prefix) session_.set_nat64_prefix(refresh->nat64_prefix);
     }
@@ -86,17 +109,8 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const StatusChanged& event) {
     if (event.status.connectivity == Connectivity::kConnected)
-      monitor_path(event.status.serving_address);
+      monitor_.set_destination(event.status.serving_address);
     if (callbacks_.on_status_change) callbacks_.on_status_change(event.status);
-  }
-
-  void monitor_path(const SocketAddress& destination) {
-    if (!monitor_) {
-      monitor_.emplace(loop_, NetworkMonitor::Callbacks{
-                                  .on_source_change = [this] { handle_network_change(); },
-                                  .on_resume = [this] { session_.handle_wake(start_input()); }});
-    }
-    monitor_->set_destination(destination);
   }
 
   void perform_event(const HandshakeFailure& failure) const {
@@ -142,8 +156,10 @@ class Connection::State final : public std::enable_shared_from_this<State> {
   ProxyResolver resolver_;
   UdpCarrier udp_carrier_;
   TcpStreams tcp_streams_;
-  std::optional<NetworkMonitor> monitor_;
+  NetworkMonitor monitor_;
   net::Timer timer_;
+  net::Timer resolution_timer_;                         // Armed until a name has resolved.
+  std::optional<HandshakeFailure> resolution_failure_;  // Until it is reported.
   net::DeferredTask flush_task_;
   bool is_closed_ = false;
   Session session_;
@@ -158,9 +174,9 @@ Result<std::unique_ptr<Connection>> Connection::open(net::EventLoop& loop,
   }
   ProxyResolver resolver(options.proxies);
   Result<std::vector<SocketAddress>> addresses = resolver.resolve_names();
-  if (!addresses) return addresses.error();
+  if (!addresses && !options.waits_for_names) return addresses.error();
   return std::unique_ptr<Connection>(new Connection(std::make_shared<State>(
-      loop, std::move(options), std::move(callbacks), std::move(resolver), *std::move(addresses))));
+      loop, std::move(options), std::move(callbacks), std::move(resolver), std::move(addresses))));
 }
 
 Connection::Connection(std::shared_ptr<State> state) : state_(std::move(state)) {}

@@ -15,6 +15,8 @@ struct ConnectionOptions {
   HandshakeOptions handshake;
   bool has_tcp_fallback = true;
   Duration silence_timeout = ClientOptions().silence_timeout;
+  // If no name resolves, open() succeeds, and on_handshake_failure reports that once.
+  bool waits_for_names = false;
   std::optional<sip::BindingQuery> binding_query;  // See Session::set_binding_query().
 };
 
@@ -47,7 +49,7 @@ class Connection {
   // Connection may only be destroyed.
   void close_flow();
   // Like close_flow(), but sends and allocates nothing, and is safe after an exception. It leaks
-  // the pending messages.
+  // the Client's index tables.
   void abandon_flow();
 
   // Returns the number that on_send_complete will report. Without a flow, the message is queued.

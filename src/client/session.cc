@@ -8,12 +8,15 @@
 #include "protocol/datagram.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/timing.h"
+#include "sip/privacy.h"
 
 namespace sigedge::client {
 namespace {
 
 // A timer that is this late shows that the device or the process was suspended.
 constexpr Duration kMinSuspendTime = 5s;
+// An application may resend a message when it fails. Without a delay, its events would never end.
+constexpr Duration kUnsentMessageDelay = 100ms;
 
 auto get_reported_fields(const ClientStatus& status) {
   return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
@@ -30,11 +33,18 @@ Session::Session(ClientOptions options, HandshakeOptions handshake_options, Rand
 
 Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes message) {
   now_ = now;
-  const sip::Message parsed = sip::parse_message(to_string_view(message));
+  sip::Message parsed = sip::parse_message(to_string_view(message));
+  if (parsed.is_valid() && private_calls_.record_sent_message(parsed) != nullptr &&
+      !sip::is_privacy_requested(parsed)) {
+    sip::MessageEditor editor(parsed);
+    sip::add_identity_privacy(editor);
+    message = editor.apply_edits();
+    parsed = sip::parse_message(to_string_view(message));
+  }
   const std::optional<MessagePriority> priority = refusable_requests_.select_priority(now, parsed);
   if (!priority) {
     const std::uint64_t message_number = client_->reserve_message_number();
-    application_events_.emplace_back(SendCompleted{message_number, SendOutcome::kRefused});
+    unsent_messages_.emplace_back(now + kUnsentMessageDelay, message_number);
     return message_number;
   }
   call_isolator_.record_sent_message(parsed);
@@ -109,6 +119,11 @@ void Session::handle_timeout(MonotonicTime now) {
   }
   if (was_suspended) client_->handle_network_change(now);
   client_->handle_timeout(now);
+  for (; !unsent_messages_.empty() && unsent_messages_.front().first <= now;
+       unsent_messages_.pop_front()) {
+    application_events_.emplace_back(
+        SendCompleted{unsent_messages_.front().second, SendOutcome::kRefused});
+  }
   request_filter_.remove_expired_records(now);
   while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
     internal_messages_.push_back(*std::move(request));
@@ -129,6 +144,7 @@ MonotonicTime Session::get_next_deadline() const {
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
                 request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
                 registration_renewer_.get_next_deadline()});
+  if (!unsent_messages_.empty()) deadline = std::min(deadline, unsent_messages_.front().first);
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -180,7 +196,10 @@ void Session::close_flow() {
 
 void Session::abandon_flow() {
   // Abseil's containers cannot be destroyed after one of their allocations has failed.
-  if (Client* const client = client_.release()) client->erase_keys();
+  if (Client* const client = client_.release()) {
+    client->erase_keys();
+    client->free_message_contents();
+  }
 }
 
 std::optional<SessionEvent> Session::take_event() {

@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "client/session_events.h"
 #include "sip/call_isolator.h"
+#include "sip/private_calls.h"
 #include "sip/registration_renewer.h"
 #include "sip/request_filter.h"
 #include "sip/request_priority.h"
@@ -68,8 +69,8 @@ class Session final : private ClientOutput {
   // Tells the proxies to release the flow. Afterwards only take_event() may be called, and it
   // returns no event for the application.
   void close_flow();
-  // Sends and allocates nothing, and is safe after an exception. It leaks the pending messages.
-  // Afterwards the Session may only be destroyed.
+  // Sends and allocates nothing, and is safe after an exception. It leaks the Client's index
+  // tables. Afterwards the Session may only be destroyed.
   void abandon_flow();
 
   // A message precedes the datagram that acknowledges it (P5).
@@ -132,7 +133,10 @@ class Session final : private ClientOutput {
   std::deque<SessionEvent> driver_events_;
 
   sip::CallIsolator call_isolator_;
+  sip::PrivateCalls private_calls_;
   sip::RefusableRequests refusable_requests_;
+  // When to report the failure of each message that was not sent, and its number. By time.
+  std::deque<std::pair<MonotonicTime, std::uint64_t>> unsent_messages_;
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;
   sip::RingingMonitor ringing_monitor_;

@@ -60,6 +60,11 @@ class MessageReceiver {
   // Forgets a complete message that the caller has discarded, so that a later copy completes it.
   void cancel_delivery(const MessageKey& key);
 
+  // As MessageSender::free_contents(), for incomplete messages.
+  void free_contents() {
+    for (auto& [end, bucket] : buckets_) bucket.reassemblies.clear();
+  }
+
   void forget_expired(ClusterTime now);
   // The cluster time has stepped back to `now`: accepts the messages that are sent from now on.
   // Requires that no copy of a message that was dated by the previous time is still on its way.

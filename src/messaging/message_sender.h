@@ -126,6 +126,13 @@ class MessageSender {
     return timers_.empty() ? kNoDeadline : timers_.begin()->first.first;
   }
 
+  // Frees the content of the pending messages, for a sender with one peer that cannot be destroyed
+  // because an allocation has failed. The sender must not be used afterwards.
+  void free_contents() {
+    if (peers_.empty()) return;  // With one peer, only an empty table can have failed to grow.
+    for (auto& [number, message] : peers_.begin()->second.messages) message.content = Bytes();
+  }
+
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
   [[nodiscard]] std::size_t get_pending_count() const { return timers_.size(); }
   [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }

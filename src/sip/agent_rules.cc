@@ -9,13 +9,10 @@ namespace sigedge::sip {
 namespace {
 
 constexpr std::size_t kMaxPhoneSocketCount = 1024;
-constexpr std::size_t kMaxPrivateCallCount = 4096;
+// In the agent's Record-Route toward the phone. It returns in the callee's requests.
+constexpr std::string_view kProcessParameter = "process";
 // Stands for the agent in an anonymous call, which its address would link to the phone's others.
 constexpr std::string_view kAnonymousHost = "agent.invalid";
-
-std::size_t hash_call_id(const Message& message) {
-  return std::hash<std::string_view>()(message.get_value(HeaderType::kCallId));
-}
 
 bool is_loopback(const IpAddress& ip) {
   return ip.is_ipv4() ? ip.bytes[12] == 127
@@ -46,7 +43,9 @@ std::vector<HostPort> get_contact_hosts(const Message& message) {
 }  // namespace
 
 AgentRules::AgentRules(AgentOptions options)
-    : options_(std::move(options)), sent_by_(to_string(options_.listen_address)) {}
+    : options_(std::move(options)),
+      sent_by_(to_string(options_.listen_address)),
+      process_tag_(fmt::format("{:016x}", options_.process_id)) {}
 
 bool AgentRules::is_phone_ip(const IpAddress& ip) const {
   return is_loopback(ip) || ip == options_.listen_address.ip ||
@@ -63,7 +62,10 @@ PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
     return {{Outcome::kInvalidRoute}, phone};
   }
-  if (apply_call_privacy(proxied) != nullptr) conceal_record_route(proxied.get_editor());
+  if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message)) {
+    add_identity_privacy(proxied.get_editor());
+    conceal_record_route(proxied.get_editor());
+  }
   return {forward_uplink(phone, proxied), phone};
 }
 
@@ -76,19 +78,23 @@ PhoneDecision AgentRules::route_downlink(std::string_view text) const {
 
 void AgentRules::forget_socket(const Peer& phone) {
   std::erase_if(phone_sockets_, [&](const PhoneSocket& socket) { return socket.peer == phone; });
+  if (keepalive_source_ == phone) keepalive_source_.reset();
 }
 
 Decision AgentRules::route_uplink_request(const Peer& phone, ProxiedMessage& request) {
   RouteSet& routes = request.get_routes();
-  remove_own_routes(routes);
+  const bool predates_process = remove_own_routes(routes);
   const std::string_view method = request.get_message().method;
   if ((method == "OPTIONS" || method == "NOTIFY") && is_own_uri(routes.get_target())) {
+    record_keepalive(phone);
     return request.answer_message(
         Outcome::kLocal, is_connected_ ? Status{200, "OK"} : Status{503, "Service Unavailable"});
   }
-  PrivateCall* private_call = apply_call_privacy(request);
-  if (private_call != nullptr) {
-    private_call->phone = phone;
+  PrivateCalls::Call* private_call = private_calls_.record_sent_message(request.get_message());
+  if (private_call != nullptr) private_call->phone = phone;
+  // Only the earlier process knew whether this callee requested privacy in its response.
+  if (private_call != nullptr || predates_process) {
+    add_identity_privacy(request.get_editor());
   } else {
     request.record_source(phone.address);
   }
@@ -130,30 +136,29 @@ void AgentRules::remember_socket(const Peer& peer) {
   phone_sockets_.push_front({peer});
 }
 
-// The gateway finds a dialog's privacy in its Route. CANCEL has none, and a callee can remove it.
-AgentRules::PrivateCall* AgentRules::apply_call_privacy(ProxiedMessage& proxied) {
-  const Message& message = proxied.get_message();
-  auto call = std::ranges::find(private_calls_, hash_call_id(message), &PrivateCall::call_id_hash);
-  if (call == private_calls_.end()) {
-    if (!is_privacy_requested(message)) return nullptr;
-    if (private_calls_.size() == kMaxPrivateCallCount) private_calls_.pop_back();
-    private_calls_.push_front({hash_call_id(message)});
-    call = private_calls_.begin();
-  }
-  add_identity_privacy(proxied.get_editor());
-  return &*call;
-}
-
 void AgentRules::conceal_record_route(MessageEditor& response) const {
   for (const std::string_view entry :
        response.get_message().get_elements(HeaderType::kRecordRoute)) {
     const std::string_view uri = parse_name_address(entry).uri;
-    if (is_own_uri(uri)) return replace_host_port(response, *parse_uri(uri), kAnonymousHost);
+    if (!is_own_uri(uri)) continue;
+    const Uri own_uri = *parse_uri(uri);
+    if (const auto process = find_uri_parameter(own_uri, kProcessParameter)) {
+      response.remove_text(process->text);
+    }
+    return replace_host_port(response, own_uri, kAnonymousHost);
   }
 }
 
-void AgentRules::remove_own_routes(RouteSet& routes) const {
-  if (is_own_uri(routes.get_target())) routes.restore_target();
+bool AgentRules::remove_own_routes(RouteSet& routes) const {
+  const auto names_other_process = [this](const Uri& uri) {
+    const auto process = find_uri_parameter(uri, kProcessParameter);
+    return process && !is_equal_ignoring_case(unescape_uri_text(process->value), process_tag_);
+  };
+  bool predates_process = false;
+  if (is_own_uri(routes.get_target())) {
+    predates_process = names_other_process(*parse_uri(routes.get_target()));
+    routes.restore_target();
+  }
   // Some phones put their outbound proxy before a route set that already starts with it.
   std::size_t own_entry_count = 0;
   while (const auto route = routes.get_entry(own_entry_count)) {
@@ -161,9 +166,11 @@ void AgentRules::remove_own_routes(RouteSet& routes) const {
     if (!is_listen_address({maddr ? maddr->value : route->host_port.host, route->host_port.port})) {
       break;
     }
+    predates_process = predates_process || names_other_process(*route);
     ++own_entry_count;
   }
   routes.remove_first_entries(own_entry_count);
+  return predates_process;
 }
 
 bool AgentRules::has_socket(const Peer& peer) const {
@@ -196,8 +203,11 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
         std::string(received_target)
             .replace(alias.data() - received_target.data(), alias.size(), *original_host));
     target.host_port.host = *original_host;
-    contact_peer =
-        parse_peer(target.host_port, get_parameter_value(target.parameters, "transport"));
+    const std::string host = *original_host == "localhost"
+                                 ? std::string(parse_host_port(sent_by_)->host)
+                                 : *original_host;
+    contact_peer = parse_peer({host, target.host_port.port},
+                              get_parameter_value(target.parameters, "transport"));
   }
 
   const auto socket = std::ranges::find_if(phone_sockets_, [&](const PhoneSocket& candidate) {
@@ -208,7 +218,13 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
   if (!phone)
     return {request.answer_message(Outcome::kUnreachable, kUnavailable, kPhoneSilentHeader)};
 
-  if (request.can_create_dialog()) request.add_record_route({}, sent_by_, phone->transport);
+  if (request.can_create_dialog()) {
+    // The recipient of a NOTIFY has started the dialog itself.
+    const std::string parameter = request.get_message().method == "NOTIFY"
+                                      ? ""
+                                      : fmt::format(";{}={}", kProcessParameter, process_tag_);
+    request.add_record_route({}, sent_by_ + parameter, phone->transport);
+  }
   request.add_via(phone->transport, sent_by_);
   return {request.forward_message(), *phone};
 }
@@ -241,9 +257,8 @@ std::optional<Peer> AgentRules::find_response_destination(const Message& respons
                                   static_cast<std::uint16_t>(port.value_or(via.sent_by.port))},
                                  via.transport);
   if (!source) {
-    const auto call =
-        std::ranges::find(private_calls_, hash_call_id(response), &PrivateCall::call_id_hash);
-    if (call != private_calls_.end() && has_socket(call->phone)) return call->phone;
+    const PrivateCalls::Call* call = private_calls_.find_call(response);
+    if (call != nullptr && has_socket(call->phone)) return call->phone;
     return select_default_destination(parse_peer(via.sent_by, via.transport));
   }
   // The transport in a Via is only the phone's claim.
@@ -260,7 +275,12 @@ std::optional<Peer> AgentRules::select_default_destination(
     const std::optional<Peer>& named_peer) const {
   if (!phone_sockets_.empty()) return phone_sockets_.front().peer;
   // The phone has not sent since the agent started, or since its connection closed.
-  return named_peer && is_phone_ip(named_peer->address.ip) ? named_peer : std::nullopt;
+  if (named_peer && is_phone_ip(named_peer->address.ip)) return named_peer;
+  if (keepalive_source_ || !named_peer || !options_.phone_ips.empty()) return keepalive_source_;
+  // The phone is on this machine, and names another of its addresses or that of a NAT.
+  const Peer local_peer{{options_.listen_address.ip, named_peer->address.port},
+                        named_peer->transport};
+  return local_peer.address == options_.listen_address ? std::nullopt : std::optional(local_peer);
 }
 
 }  // namespace sigedge::sip

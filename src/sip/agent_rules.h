@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "crypto/hash.h"
+#include "sip/private_calls.h"
 #include "sip/proxied_message.h"
 
 namespace sigedge::sip {
@@ -15,6 +16,7 @@ struct AgentOptions {
   SecretKey device_key;
   // Where a phone may be, in addition to loopback and the IP address of `listen_address`.
   std::vector<IpAddress> phone_ips;
+  std::uint64_t process_id = 0;  // Random, so that it differs after a restart.
 };
 
 struct PhoneDecision : Decision {
@@ -33,6 +35,9 @@ class AgentRules {
   PhoneDecision route_uplink(const Peer& source, const Frame& frame);
   [[nodiscard]] PhoneDecision route_downlink(std::string_view text) const;
 
+  // Requires is_phone_ip(source.address.ip). Any local program may send keepalives, so `source` is
+  // only a last resort.
+  void record_keepalive(const Peer& source) { keepalive_source_ = source; }
   void forget_socket(const Peer& phone);
   // Selects the response to a keepalive request that is addressed to the agent.
   void set_connected(bool is_connected) { is_connected_ = is_connected; }
@@ -44,19 +49,13 @@ class AgentRules {
     std::uint16_t contact_port = 0;
   };
 
-  struct PrivateCall {
-    std::size_t call_id_hash = 0;
-    Peer phone;  // Of its latest request, whose Via must not show that.
-  };
-
   Decision route_uplink_request(const Peer& phone, ProxiedMessage& request);
   Decision forward_uplink(const Peer& phone, ProxiedMessage& proxied);
   // Moves or adds `peer` to the front of phone_sockets_.
   void remember_socket(const Peer& peer);
-  // Extends a privacy request to all later messages with its Call-ID. Returns nullptr without one.
-  PrivateCall* apply_call_privacy(ProxiedMessage& proxied);
   void conceal_record_route(MessageEditor& response) const;
-  void remove_own_routes(RouteSet& routes) const;
+  // Returns whether one of them is the Record-Route that an earlier process gave to a callee.
+  bool remove_own_routes(RouteSet& routes) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;
   [[nodiscard]] bool is_own_uri(std::string_view text) const;
   [[nodiscard]] bool is_listen_address(const HostPort& host_port) const;
@@ -70,8 +69,10 @@ class AgentRules {
 
   AgentOptions options_;
   std::string sent_by_;
+  std::string process_tag_;
   std::deque<PhoneSocket> phone_sockets_;  // The most recently used is first.
-  std::deque<PrivateCall> private_calls_;  // The newest is first.
+  std::optional<Peer> keepalive_source_;   // The latest.
+  PrivateCalls private_calls_;
   bool is_connected_ = false;
 };
 

@@ -5,11 +5,15 @@
 namespace sigedge::sip {
 namespace {
 
+// The numbers and their notations are those that the shipped core routes by default.
 bool is_emergency_request(const Message& request) {
   constexpr std::string_view kServicePrefix = "urn:service:sos";
-  std::string_view user = request.request_uri.substr(request.request_uri.find(':') + 1);
-  user = user.substr(0, user.find_first_of("@;"));
-  return user == "112" || user == "911" ||
+  const std::string_view user = request.request_uri.substr(request.request_uri.find(':') + 1);
+  std::string number = unescape_uri_text(user.substr(0, user.find_first_of("@;")));
+  std::erase_if(number, [](char character) {
+    return std::string_view("().-").find(character) != std::string_view::npos;
+  });
+  return is_any_ignoring_case(number, {"112", "911", "999", "000"}) ||
          is_equal_ignoring_case(request.request_uri.substr(0, kServicePrefix.size()),
                                 kServicePrefix);
 }

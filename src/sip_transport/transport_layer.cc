@@ -59,17 +59,22 @@ TransportLayer::TransportLayer(net::EventLoop& loop, net::UdpSocket socket,
 void TransportLayer::accept_connection(net::FileDescriptor socket,
                                        const SocketAddress& remote_address) {
   if (!admit_source({remote_address, Transport::kTcp})) return;
-  if (connections_.size() >= kMaxConnectionCount || connections_.contains(remote_address)) {
+  const ConnectionKey key(remote_address, Direction::kAccepted);
+  // The kernel has ended an earlier connection with the same addresses.
+  if (const auto previous = connections_.find(key); previous != connections_.end()) {
+    previous->second.reset_connection({"the peer has connected again from the same port"});
+  }
+  if (connections_.size() >= kMaxConnectionCount || connections_.contains(key)) {
     refused_connection_count_.increment();
     return;
   }
-  connections_.try_emplace(remote_address, loop_, remote_address, std::move(socket),
-                           make_stream_callbacks(remote_address));
+  connections_.try_emplace(key, loop_, remote_address, std::move(socket),
+                           make_stream_callbacks(remote_address, Direction::kAccepted));
 }
 
 void TransportLayer::maintain_connections(const SocketAddress& remote_address, std::size_t count) {
   MaintainedPeer& peer = maintained_peers_[remote_address];
-  StreamCallbacks callbacks = make_stream_callbacks(remote_address);
+  StreamCallbacks callbacks = make_stream_callbacks(remote_address, Direction::kOpened);
   callbacks.on_close = [this, &peer, remote_address](bool was_open) {
     if (was_open) {
       ++peer.lost_connection_count;
@@ -95,8 +100,9 @@ bool TransportLayer::is_connected(const SocketAddress& remote_address) const {
   if (const auto peer = maintained_peers_.find(remote_address); peer != maintained_peers_.end()) {
     if (std::ranges::any_of(peer->second.connections, &StreamConnection::is_open)) return true;
   }
-  const auto connection = connections_.find(remote_address);
-  return connection != connections_.end() && connection->second.is_open();
+  const auto connection = connections_.lower_bound({remote_address, Direction::kAccepted});
+  return connection != connections_.end() && connection->first.first == remote_address &&
+         connection->second.is_open();
 }
 
 std::size_t TransportLayer::count_open_maintained_connections() const {
@@ -161,12 +167,13 @@ void TransportLayer::receive_datagrams() {
 }
 
 void TransportLayer::handle_datagram(const sip::Peer& source, ByteView datagram) {
-  if (!admit_source(source) || is_keepalive(to_string_view(datagram))) return;
+  if (!admit_source(source)) return;
   if (const auto stun_response = sip::answer_stun_request(datagram, source.address)) {
     socket_.send_datagram(source.address, *stun_response);
-  } else {
-    callbacks_.on_frame(source, {sip::FrameType::kMessage, to_string_view(datagram)});
+  } else if (!is_keepalive(to_string_view(datagram))) {
+    return callbacks_.on_frame(source, {sip::FrameType::kMessage, to_string_view(datagram)});
   }
+  if (callbacks_.on_keepalive) callbacks_.on_keepalive(source);
 }
 
 bool TransportLayer::admit_source(const sip::Peer& source) {
@@ -177,15 +184,20 @@ bool TransportLayer::admit_source(const sip::Peer& source) {
   return false;
 }
 
-StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remote_address) {
+StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remote_address,
+                                                      Direction direction) {
   return {.on_frame =
               [this, remote_address](const sip::Frame& frame) {
                 callbacks_.on_frame({remote_address, Transport::kTcp}, frame);
               },
           .on_outcome = [this](DeliveryOutcome outcome) { count_delivery(outcome); },
           .on_close =
-              [this, remote_address](bool /*was_open*/) {
-                connections_.erase(remote_address);
+              [this, remote_address, direction](bool /*was_open*/) {
+                connections_.erase({remote_address, direction});
+                if (connections_.contains({remote_address, Direction::kAccepted}) ||
+                    connections_.contains({remote_address, Direction::kOpened})) {
+                  return;
+                }
                 if (callbacks_.on_connection_close) callbacks_.on_connection_close(remote_address);
               }};
 }
@@ -209,14 +221,15 @@ StreamConnection* TransportLayer::select_connection(const SocketAddress& remote_
     }
     return &connections[preferred_index];
   }
-  if (const auto entry = connections_.find(remote_address); entry != connections_.end()) {
+  if (const auto entry = connections_.lower_bound({remote_address, Direction::kAccepted});
+      entry != connections_.end() && entry->first.first == remote_address) {
     return &entry->second;
   }
   if (connections_.size() >= kMaxConnectionCount) return nullptr;
   return &connections_
-              .try_emplace(remote_address, loop_, remote_address,
+              .try_emplace({remote_address, Direction::kOpened}, loop_, remote_address,
                            make_connect_options(/*is_persistent=*/false),
-                           make_stream_callbacks(remote_address))
+                           make_stream_callbacks(remote_address, Direction::kOpened))
               .first->second;
 }
 

@@ -20,9 +20,12 @@ struct TransportCallbacks {
   // Datagrams and connections from other sources are counted and get no response.
   std::function<bool(const sip::Peer& source)> is_trusted_source;
   std::function<void(const sip::Peer& source, const sip::Frame& frame)> on_frame;
-  std::function<void(const SocketAddress& remote_address)> on_connection_close;  // Optional.
+  // Optional. The last connection with the peer, other than a maintained one, has closed.
+  std::function<void(const SocketAddress& remote_address)> on_connection_close;
   // Optional. An attempt to connect has failed, and the peer has no open maintained connection.
   std::function<void(const SocketAddress& remote_address)> on_connect_failure;
+  // Optional. A datagram was a keepalive or a STUN request.
+  std::function<void(const sip::Peer& source)> on_keepalive;
 };
 
 // SIP's transport layer (RFC 3261 section 18) for one thread: a UDP socket, TCP connections and
@@ -58,6 +61,10 @@ class TransportLayer {
   void count_delivery(DeliveryOutcome outcome);
 
  private:
+  // A peer that connects from its listening port can have a connection in each direction.
+  enum class Direction : std::uint8_t { kAccepted, kOpened };
+  using ConnectionKey = std::pair<SocketAddress, Direction>;
+
   struct MaintainedPeer {
     std::deque<StreamConnection> connections;
     std::uint32_t lost_connection_count = 0;
@@ -67,7 +74,7 @@ class TransportLayer {
   void receive_datagrams();
   void handle_datagram(const sip::Peer& source, ByteView datagram);
   bool admit_source(const sip::Peer& source);
-  StreamCallbacks make_stream_callbacks(const SocketAddress& remote_address);
+  StreamCallbacks make_stream_callbacks(const SocketAddress& remote_address, Direction direction);
   [[nodiscard]] ConnectOptions make_connect_options(bool is_persistent) const;
   // Returns nullptr if a new connection would exceed the limit.
   StreamConnection* select_connection(const SocketAddress& remote_address, std::size_t hash);
@@ -81,7 +88,7 @@ class TransportLayer {
   net::UdpSocket socket_;
   net::UdpReceiver receiver_;
   net::DescriptorWatcher socket_watcher_;
-  std::map<SocketAddress, StreamConnection> connections_;  // Accepted, or opened on demand.
+  std::map<ConnectionKey, StreamConnection> connections_;  // Accepted, or opened on demand.
   std::map<SocketAddress, MaintainedPeer> maintained_peers_;
 };
 

@@ -9,7 +9,8 @@ import secrets
 from collections import OrderedDict
 from urllib.parse import unquote
 
-from sigedge.sip_message import SipMessage, find_parameter, join_lines, split_address
+from sigedge.privacy import is_privacy_requested
+from sigedge.sip_message import SipMessage, find_parameter, join_lines
 
 MAX_SCOPE_COUNT = 8192
 PUBLIC_SCOPE = "public"
@@ -17,20 +18,6 @@ PRIVATE_DIALOG_SCOPE = "private dialog"
 CALL_ID = r'["<\s]*([^">\s;,]+)'
 CALL_ID_IN_VALUE = re.compile(r"^[^:]*:" + CALL_ID)
 CALL_ID_IN_PARAMETER = re.compile(r";\s*call-id\s*=" + CALL_ID, re.I)
-ANONYMOUS_URI = re.compile(r"sips?:(anonymous[:@]|(.*@)?anonymous\.invalid([:;?]|$))", re.I)
-
-
-def _is_privacy_requested(message: SipMessage) -> bool:
-    values = set()
-    for header in message.headers:
-        if header.name == "privacy":
-            values.update(re.findall(r"[\w-]+", header.value.lower()))
-        elif header.name == "remote-party-id":
-            if find_parameter(header.value, "privacy").strip('"').lower() not in ("", "off"):
-                return True
-    sender = split_address(message.get_value("to" if message.status_code else "from"))[0]
-    is_anonymous = "none" not in values and ANONYMOUS_URI.match(sender)
-    return bool(values & {"id", "header", "user"} or is_anonymous)
 
 
 def _find_request_scope(message: SipMessage) -> str:
@@ -94,10 +81,10 @@ class CallIsolator:
             scope = _find_request_scope(message)
             is_initial = scope and find_parameter(message.top_via, "public") != "dialog"
             if is_initial and message.method == "INVITE" and message.status_code // 100 == 2:
-                if scope != PUBLIC_SCOPE or _is_privacy_requested(message):
+                if scope != PUBLIC_SCOPE or is_privacy_requested(message):
                     _set_scope(self._private_dialogs, key, PRIVATE_DIALOG_SCOPE)
         elif not message.to_tag and message.method != "CANCEL":
-            if _is_privacy_requested(message):
+            if is_privacy_requested(message):
                 _set_scope(self._private_dialogs, key, PRIVATE_DIALOG_SCOPE)
             else:
                 # After 433, a phone may repeat its call with the same Call-ID and without privacy.

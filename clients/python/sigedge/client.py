@@ -55,6 +55,7 @@ class Client:
         self._addresses = random.sample(config.proxy_addresses, len(config.proxy_addresses))
         self._handshake_addresses = itertools.cycle(self._addresses)
         self._last_handshake_error: OSError | None = None
+        self._handshake_scope: asyncio.Timeout | None = None  # Expires to restart the attempts.
         self._flows: list[Flow] = []  # Newest first.
         self._clock = ClusterClock()
         self._transport = UdpTransport(self._handle_datagram)
@@ -79,6 +80,7 @@ class Client:
         self._tasks = [
             asyncio.create_task(self._renew_flows()),
             asyncio.create_task(self._retire_flows()),
+            asyncio.create_task(self._monitor_ringing_calls()),
         ]
         return self
 
@@ -118,6 +120,9 @@ class Client:
         """Call this when the local address has changed or the device has woken."""
         for flow in self._flows:
             flow.handle_network_change()
+        scope = self._handshake_scope
+        if scope and not scope.expired() and not self._fork_detector.is_in_child():
+            scope.reschedule(0)
 
     @property
     def route_addresses(self) -> list[Address]:
@@ -196,6 +201,17 @@ class Client:
         return flow in self._flows
 
     async def _open_flow_with_retries(self) -> None:
+        """A network change ends the current attempt or delay, and resets the backoff."""
+        while True:
+            try:
+                async with asyncio.timeout(None) as self._handshake_scope:
+                    return await self._attempt_handshakes()
+            except TimeoutError:
+                logger.debug("the network has changed during a handshake or its backoff")
+            finally:
+                self._handshake_scope = None
+
+    async def _attempt_handshakes(self) -> None:
         backoff_s = INITIAL_RETRY_DELAY_S
         for attempt_number in itertools.count():
             # A silent flow may have recovered since the previous attempt.
@@ -223,6 +239,11 @@ class Client:
         while True:
             await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
             await self._open_flow_with_retries()
+
+    async def _monitor_ringing_calls(self) -> None:
+        while True:
+            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
+            self._transactions.query_ringing_calls()
 
     async def _retire_flows(self) -> None:
         while True:

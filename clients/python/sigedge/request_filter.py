@@ -134,7 +134,8 @@ class RequestFilter:
     def _add_record(self, now: int, key: bytes, request: SipMessage) -> _Record:
         self._size += RECORD_SIZE * (key not in self._records)
         record = self._records.setdefault(key, _Record())
-        record.restart_lifetime(now, may_ring=request.method == "INVITE")
+        # The core's CANCEL can follow a RingingMonitor's for as long as the call could have rung.
+        record.restart_lifetime(now, may_ring=request.method in ("INVITE", "CANCEL"))
         return record
 
     def _store_response(self, record: _Record, response: bytes) -> None:

@@ -5,20 +5,24 @@ import contextlib
 import re
 from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
+from urllib.parse import unquote
 
 from sigedge.call_isolator import CallIsolator
 from sigedge.clock import SECOND, get_local_time
 from sigedge.frames import Priority
 from sigedge.messages import MessageRefusedError
+from sigedge.privacy import PrivateCalls
 from sigedge.registrations import Registrations
 from sigedge.request_filter import RequestFilter, make_request_key
+from sigedge.ringing_monitor import RingingMonitor, is_query_response
 from sigedge.sip_message import SipMessage, parse_message
 
 REPEAT_INTERVAL_S = 5
 # A later copy could arrive after the transaction's timeout.
 REPEAT_PERIOD_S = 22
 REQUEST_LIFETIME_S = 42
-EMERGENCY_URI = re.compile(r"urn:service:sos|sips?:(112|911)@", re.I)
+# Those that the shipped core routes by default.
+EMERGENCY_NUMBERS = ("112", "911", "999", "000")
 
 
 @dataclass(slots=True)
@@ -28,8 +32,13 @@ class _SentRequest:
     is_refused: bool = False
 
 
+def _is_emergency_uri(uri: str) -> bool:
+    number = re.sub("[().-]", "", unquote(re.split("[@;]", uri.partition(":")[2])[0]))
+    return number in EMERGENCY_NUMBERS or uri.lower().startswith("urn:service:sos")
+
+
 def _select_priority(request: SipMessage) -> Priority:
-    if request.to_tag or request.method == "CANCEL" or EMERGENCY_URI.match(request.request_uri):
+    if request.to_tag or request.method == "CANCEL" or _is_emergency_uri(request.request_uri):
         return Priority.NORMAL
     return Priority.NEW_CALL if request.method == "INVITE" else Priority.NEW_REQUEST
 
@@ -46,7 +55,9 @@ class TransactionLayer:
         self._deliver_message = deliver_message
         self._registrations = Registrations()
         self._isolator = CallIsolator()
+        self._private_calls = PrivateCalls()
         self._filter = RequestFilter()
+        self._ringing_monitor = RingingMonitor()
         self._sent_requests: dict[bytes, _SentRequest] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -60,8 +71,11 @@ class TransactionLayer:
         except ValueError:
             message = None
         if message:
+            if (private_message := self._private_calls.apply_privacy(message)) is not message:
+                content, message = private_message.content, private_message
             self._isolator.record_sent_message(message)
         if message and message.status_code:
+            self._ringing_monitor.record_response(message)
             for response in self._filter.record_response(get_local_time(), message):
                 self._start_task(self._send_copy(response))
         elif message:
@@ -76,12 +90,20 @@ class TransactionLayer:
         for request in self._registrations.take_due_requests(get_local_time()):
             self._start_task(self._send_copy(request))
 
+    def query_ringing_calls(self) -> None:
+        """Call this periodically."""
+        for query in self._ringing_monitor.take_due_queries(get_local_time()):
+            self._start_task(self._send_copy(query))
+
     def accept_message(self, content: bytes) -> bytes | None:
         """Take a message from the flow, and return what the application gets, if anything."""
         try:
             message = parse_message(content)
         except ValueError:
             return content
+        if is_query_response(message):
+            cancel = self._ringing_monitor.receive_query_response(get_local_time(), message)
+            return cancel if cancel and self._admit_request(parse_message(cancel)) else None
         if message.status_code:
             if sent_request := self._sent_requests.get(make_request_key(message)):
                 sent_request.is_answered |= message.status_code >= 200 or message.method == "INVITE"
@@ -89,10 +111,15 @@ class TransactionLayer:
             return content if is_delivered else None
         if (isolated_content := self._isolator.isolate_request(message)) != message.content:
             content, message = isolated_content, parse_message(isolated_content)
-        verdict = self._filter.receive_request(get_local_time(), message)
+        return content if self._admit_request(message) else None
+
+    def _admit_request(self, request: SipMessage) -> bool:
+        verdict = self._filter.receive_request(get_local_time(), request)
         if verdict.response:
             self._start_task(self._send_copy(verdict.response))
-        return content if verdict.is_delivered else None
+        if verdict.is_delivered:
+            self._ringing_monitor.record_request(get_local_time(), request)
+        return verdict.is_delivered
 
     async def _send_on_flow(self, content: bytes, priority: Priority) -> None:
         await self._transmit_message(self._isolator.restore_message(content), priority)

@@ -40,3 +40,20 @@ def test_emergency_call_and_repeated_request_cannot_be_refused():
         asyncio.run(layer.send_message(request))
     priorities = [call.args[1] for call in send_on_flow.await_args_list]
     assert priorities == [Priority.NORMAL, Priority.NEW_REQUEST, Priority.NORMAL]
+
+
+@pytest.mark.parametrize(
+    "uri",
+    [
+        "sip:112@example.net", "tel:911", "urn:service:sos.fire", "sip:999@example.net", "tel:000",
+        "tel:9-1-1", "sips:%3911@example.net", "sip:112;phone-context=+44@example.net;user=phone",
+    ],
+)
+def test_every_notation_of_an_emergency_number_has_priority(uri):
+    send_on_flow = mock.AsyncMock()
+    layer = TransactionLayer(send_on_flow, mock.Mock())
+    for branch, target in enumerate((uri, "tel:9110")):
+        invite = make_request("INVITE", branch).replace(b"sip:example.net", target.encode())
+        asyncio.run(layer.send_message(invite))
+    priorities = [call.args[1] for call in send_on_flow.await_args_list]
+    assert priorities == [Priority.NORMAL, Priority.NEW_CALL]

@@ -34,7 +34,7 @@ set(sources
   protocol/renewal_proof protocol/route_list
   messaging/message_receiver messaging/message_sender
   sip/call_isolator sip/dialog_reference sip/message sip/message_editor sip/privacy
-  sip/registration_renewer sip/request_filter sip/request_priority
+  sip/private_calls sip/registration_renewer sip/request_filter sip/request_priority
   sip/request_repeater sip/response sip/ringing_monitor sip/syntax sip/transaction_messages
   net/certificate net/external_key net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock

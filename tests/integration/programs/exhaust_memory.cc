@@ -1,8 +1,10 @@
 // Opens a client, sends a message and closes it, with memory exhausted from the first allocation
-// on, then from the second, and so on, until the message is acknowledged.
+// on, then from the second, and so on, until the message is acknowledged. Fails if a closed client
+// still holds the message.
 //
 //   exhaust_memory PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY
 
+#include <malloc.h>
 #include <poll.h>
 #include <sigedge/sigedge.h>
 
@@ -12,7 +14,14 @@
 
 namespace {
 
+constexpr char kMessage[60'000] = "x";
+
 long available_allocation_count = 0;
+long message_block_count = 0;
+
+bool has_message_size(void* block) {
+  return malloc_usable_size(block) / 1000 == sizeof kMessage / 1000;
+}
 
 struct Outcome {
   bool is_acknowledged = false;
@@ -29,7 +38,7 @@ Outcome run_client(const sigedge_config& config) {
   Outcome outcome;
   sigedge_client* const client = sigedge_open(&config, handle_event, &outcome, nullptr, 0);
   if (client == nullptr) return outcome;
-  sigedge_send(client, "x", 1, nullptr);
+  sigedge_send(client, kMessage, sizeof kMessage, nullptr);
   pollfd descriptor{sigedge_get_fd(client), POLLIN, 0};
   while (!outcome.is_acknowledged && !outcome.has_failed) {
     poll(&descriptor, 1, -1);
@@ -45,7 +54,14 @@ Outcome run_client(const sigedge_config& config) {
 void* operator new(std::size_t size) {
   if (available_allocation_count == 1) throw std::bad_alloc();
   --available_allocation_count;
-  return std::malloc(size);
+  void* const block = std::malloc(size);
+  if (has_message_size(block)) ++message_block_count;
+  return block;
+}
+
+void operator delete(void* block) noexcept {
+  if (has_message_size(block)) --message_block_count;
+  std::free(block);
 }
 
 int main(int /*argc*/, char** argv) {
@@ -55,4 +71,7 @@ int main(int /*argc*/, char** argv) {
     available_allocation_count = ++limit;
   } while (!run_client(config).is_acknowledged);
   std::printf("%ld\n", limit - 1);
+  if (message_block_count == 0) return EXIT_SUCCESS;
+  std::printf("%ld messages have leaked, expected 0\n", message_block_count);
+  return EXIT_FAILURE;
 }

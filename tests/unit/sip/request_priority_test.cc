@@ -22,10 +22,13 @@ TEST(RequestPriorityTest, LowersOnlyRequestsThatStartSomethingOtherThanEmergency
     return get_message_priority(parse_message(make_phone_request(arguments...)));
   };
   EXPECT_EQ(get_priority("INVITE"), kNewCall);
+  EXPECT_EQ(get_priority("INVITE", "tel:9110"), kNewCall);
   EXPECT_EQ(get_priority("REGISTER"), kNewRequest);
   EXPECT_EQ(get_priority("CANCEL"), kNormal);
   EXPECT_EQ(get_priority("INVITE", "sip:bob@example.net", ";tag=2"), kNormal);
-  for (const char* uri : {"sip:112@example.net", "tel:911", "urn:service:sos.fire"}) {
+  for (const char* uri : {"sip:112@example.net", "tel:911", "urn:service:sos.fire",
+                          "sip:999@example.net", "tel:000", "tel:9-1-1", "sips:%3911@example.net",
+                          "sip:112;phone-context=+44@example.net;user=phone"}) {
     EXPECT_EQ(get_priority("INVITE", uri), kNormal) << uri;
   }
 }

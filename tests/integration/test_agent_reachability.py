@@ -1,0 +1,81 @@
+"""The agent and its phone reach each other after either has lost its sockets."""
+
+import socket
+import struct
+
+import pytest
+
+from harness.library_phone import open_tcp_core
+from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
+
+KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
+UNVERIFIED_PORT = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="only an alias authenticates a Contact's port"
+)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(core_transport="tcp")
+
+
+@pytest.fixture
+def core(cluster):
+    with open_tcp_core(cluster) as core:
+        yield core
+
+
+@pytest.mark.parametrize(
+    ("host", "keepalive"),
+    [
+        ("localhost", None),
+        ("192.168.1.5", None),
+        ("desk.example.test", "crlf"),
+        ("desk.example.test", "stun"),
+        ("df7jal23ls0d.invalid", "options"),
+        pytest.param("desk.example.test", None, marks=UNVERIFIED_PORT),
+    ],
+)
+def test_udp_phone_gets_requests_after_an_agent_restart(cluster, core, ports, host, keepalive):
+    agent = cluster.start_agent()
+    with SipSocket(ports.allocate_address(), Peer(agent.address)) as phone:
+        uri = f"sip:phone@{host}:{phone.address.port}"
+        register = phone.make_request("REGISTER", headers=[f"Contact: <{uri}>"])
+        register = complete_transaction(phone, core, register)
+        agent.restart()
+        if keepalive == "options":
+            phone.send_message(phone.make_request("OPTIONS", f"sip:{agent.address}"))
+        elif keepalive:
+            phone.udp_socket.sendto(KEEPALIVES[keepalive], agent.address)
+        assert agent.is_ready()  # Its event loop has then read the keepalive.
+        binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+        request = binding.make_request(core)
+        core.send_message(request)
+        assert phone.receive_message(like=request, timeout_s=10).start_line.split()[1] == uri
+
+
+def test_tcp_phone_connects_from_the_port_to_which_the_agent_is_connected(cluster, core, ports):
+    agent, address = cluster.start_agent(), ports.allocate_address()
+
+    def register_contact():
+        with socket.socket() as stream:
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stream.settimeout(30)
+            stream.bind(address)
+            stream.connect(agent.address)
+            contact = f"Contact: <sip:phone@{address};transport=tcp>"
+            request = core.make_request("REGISTER", headers=[contact])
+            stream.sendall(request.data)
+            received = core.receive_message(like=request)
+            core.send_message(received.make_response(), core.last_source)
+            assert stream.recv(65536).startswith(b"SIP/2.0 200")
+        assert agent.is_ready()  # Its event loop has then seen the reset.
+        return Binding(received.get_value("Contact").strip("<>"), received.get_value("Path"))
+
+    with socket.create_server(address, reuse_port=True) as listener:
+        listener.settimeout(30)
+        core.send_message(register_contact().make_request(core))
+        with listener.accept()[0] as agent_stream:
+            assert agent_stream.recv(65536).startswith(b"MESSAGE")
+            register_contact()
