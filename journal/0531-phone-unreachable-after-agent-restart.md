@@ -14,7 +14,10 @@ CRLF, STUN and OPTIONS keepalives were answered before their source was noted.
 2. The source of the latest keepalive. It ranks below any socket that has sent SIP, so a monitoring program does not take a known phone's calls.
 3. The Contact's port on the agent's own address, if `phone_ips` is empty. The alias authenticates that port. It is a guess if a NAT has changed it.
 
-The tester proposed to put the source address into the Contact. That was not built: a registrar would see a new binding whenever the source
+Another tester found the same without a restart: a TCP phone replaced its connection and sent only keepalives. The first version of this fix missed such a phone if it sent only
+CRLF, or if its Contact had the old connection's source port. An accepted connection now counts as a keepalive, and comes first for a Contact that names TCP.
+
+The first tester proposed to put the source address into the Contact. That was not built: a registrar would see a new binding whenever the source
 port changes, and a logout from a new port would not match the old one.
 
 **Cost.** None measured.
@@ -23,3 +26,4 @@ port changes, and a logout from a new port would not match the old one.
 so any caller could otherwise aim SIP at any local port. An alias for names would close this, but changes the Contacts of registered phones.
 
 **Test.** `test_agent_reachability.py::test_udp_phone_gets_requests_after_an_agent_restart`. Five cases fail on 0.3.0; the sixth is the expected failure.
+`test_tcp_phone_gets_requests_on_a_new_connection_before_it_sends` has the TCP cases.

@@ -76,9 +76,15 @@ PhoneDecision AgentRules::route_downlink(std::string_view text) const {
                                             : route_downlink_response(message);
 }
 
+void AgentRules::record_keepalive(const Peer& source) {
+  std::erase(keepalive_sources_, source);
+  if (keepalive_sources_.size() == kMaxPhoneSocketCount) keepalive_sources_.pop_back();
+  keepalive_sources_.push_front(source);
+}
+
 void AgentRules::forget_socket(const Peer& phone) {
   std::erase_if(phone_sockets_, [&](const PhoneSocket& socket) { return socket.peer == phone; });
-  if (keepalive_source_ == phone) keepalive_source_.reset();
+  std::erase(keepalive_sources_, phone);
 }
 
 Decision AgentRules::route_uplink_request(const Peer& phone, ProxiedMessage& request) {
@@ -275,8 +281,15 @@ std::optional<Peer> AgentRules::select_default_destination(
     const std::optional<Peer>& named_peer) const {
   if (!phone_sockets_.empty()) return phone_sockets_.front().peer;
   // The phone has not sent since the agent started, or since its connection closed.
+  if (named_peer && named_peer->transport == Transport::kTcp) {
+    // Its Contact may have the source port of that connection.
+    const auto connection =
+        std::ranges::find(keepalive_sources_, Transport::kTcp, &Peer::transport);
+    if (connection != keepalive_sources_.end()) return *connection;
+  }
   if (named_peer && is_phone_ip(named_peer->address.ip)) return named_peer;
-  if (keepalive_source_ || !named_peer || !options_.phone_ips.empty()) return keepalive_source_;
+  if (!keepalive_sources_.empty()) return keepalive_sources_.front();
+  if (!named_peer || !options_.phone_ips.empty()) return std::nullopt;
   // The phone is on this machine, and names another of its addresses or that of a NAT.
   const Peer local_peer{{options_.listen_address.ip, named_peer->address.port},
                         named_peer->transport};

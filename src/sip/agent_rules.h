@@ -35,9 +35,9 @@ class AgentRules {
   PhoneDecision route_uplink(const Peer& source, const Frame& frame);
   [[nodiscard]] PhoneDecision route_downlink(std::string_view text) const;
 
-  // Requires is_phone_ip(source.address.ip). Any local program may send keepalives, so `source` is
-  // only a last resort.
-  void record_keepalive(const Peer& source) { keepalive_source_ = source; }
+  // Requires is_phone_ip(source.address.ip). Any local program may send keepalives, so `source`
+  // ranks below every socket that has sent a message to the core.
+  void record_keepalive(const Peer& source);
   void forget_socket(const Peer& phone);
   // Selects the response to a keepalive request that is addressed to the agent.
   void set_connected(bool is_connected) { is_connected_ = is_connected; }
@@ -71,7 +71,7 @@ class AgentRules {
   std::string sent_by_;
   std::string process_tag_;
   std::deque<PhoneSocket> phone_sockets_;  // The most recently used is first.
-  std::optional<Peer> keepalive_source_;   // The latest.
+  std::deque<Peer> keepalive_sources_;     // The latest is first.
   PrivateCalls private_calls_;
   bool is_connected_ = false;
 };

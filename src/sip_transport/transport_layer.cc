@@ -70,6 +70,7 @@ void TransportLayer::accept_connection(net::FileDescriptor socket,
   }
   connections_.try_emplace(key, loop_, remote_address, std::move(socket),
                            make_stream_callbacks(remote_address, Direction::kAccepted));
+  if (callbacks_.on_keepalive) callbacks_.on_keepalive({remote_address, Transport::kTcp});
 }
 
 void TransportLayer::maintain_connections(const SocketAddress& remote_address, std::size_t count) {

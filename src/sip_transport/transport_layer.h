@@ -24,7 +24,7 @@ struct TransportCallbacks {
   std::function<void(const SocketAddress& remote_address)> on_connection_close;
   // Optional. An attempt to connect has failed, and the peer has no open maintained connection.
   std::function<void(const SocketAddress& remote_address)> on_connect_failure;
-  // Optional. A datagram was a keepalive or a STUN request.
+  // Optional. A datagram was a keepalive or a STUN request, or a connection was accepted.
   std::function<void(const sip::Peer& source)> on_keepalive;
 };
 

@@ -79,3 +79,19 @@ def test_tcp_phone_connects_from_the_port_to_which_the_agent_is_connected(cluste
         with listener.accept()[0] as agent_stream:
             assert agent_stream.recv(65536).startswith(b"MESSAGE")
             register_contact()
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "df7jal23ls0d.invalid"])
+def test_tcp_phone_gets_requests_on_a_new_connection_before_it_sends(cluster, core, ports, host):
+    agent = cluster.start_agent()
+    peer = Peer(agent.address, "tcp")
+    with SipSocket(ports.allocate_address(), peer, accepts_tcp=False) as phone:
+        contact = f"Contact: <sip:phone@{host}:{phone.address.port};transport=tcp>"
+        register = phone.make_request("REGISTER", headers=[contact])
+        register = complete_transaction(phone, core, register)
+        phone.close_connections()
+        phone.get_connection(agent.address)
+        for _ in range(2):
+            assert agent.is_ready()  # Its event loop has then seen the close and the connection.
+        binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+        complete_transaction(core, phone, binding.make_request(core))
