@@ -70,6 +70,8 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
       add_step(rank, carrier_, priority);
     }
     if (rank == 0 && (is_suspicious || is_on_tcp)) add_step(0, other_transport, priority);
+    // The new network may block this transport while the first proxy is dead.
+    if (rank == 1 && !is_carrier_confirmed_) add_step(1, other_transport, priority);
     if (rank == 0 && is_admitted_) steps.push_back({.priority = priority});
   }
 

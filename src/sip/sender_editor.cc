@@ -40,6 +40,9 @@ void SenderEditor::edit_headers() {
   const Message& message = editor_.get_message();
   if (is_private_ || is_privacy_requested(message)) add_identity_privacy(editor_);
   if (core_call_id_) translate_for_core(editor_, *core_call_id_);
+  // It names no target of the dialog, but a phone may add its own to every response.
+  if (has_private_tokens_ && message.status_code >= 400)
+    editor_.remove_headers(HeaderType::kContact);
   const std::string_view contact = find_dialog_contact(message);
   if (contact.empty()) return;
   if (has_private_tokens_) {

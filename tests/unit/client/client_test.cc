@@ -461,6 +461,15 @@ TEST_F(ClientTest, DeliversOnTcpSoonAfterUdpIsBlockedAtAnyPhaseOfItsRounds) {
   }
 }
 
+TEST_F(ClientTest, TriesTheStandbyOnTcpIfThePrimaryIsDeadAndANewNetworkBlocksUdp) {
+  connect_phone();
+  run_for(5min);
+  proxies[0].is_running = false;
+  is_udp_port_blocked = true;
+  notify_network_change();
+  EXPECT_LT(send_message(100), 5s);
+}
+
 TEST_F(ClientTest, KeepsUdpForSmallMessagesWhenTcpIsBlocked) {
   max_downlink_size = 1000;
   connect_phone();

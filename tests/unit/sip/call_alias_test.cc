@@ -96,6 +96,13 @@ TEST_F(CallAliasTest, CancelMatchesAnInviteThatDeclinesPrivacy) {
   EXPECT_EQ(get_value(send_downlink(answer_request(invite)), kCallId), "call-1");
 }
 
+TEST_F(CallAliasTest, FailureResponseHasNoContactOfThePhone) {
+  const auto bye = send_core_bye(get_contact_uri(invite_), route_);
+  const auto response = send_uplink(answer_request(bye, 488, "m: <sip:secret@h.invalid>\r\n"));
+  ASSERT_TRUE(response.is_forwarded());
+  EXPECT_THAT(copy_text(response.message), Not(HasSubstr("secret")));
+}
+
 TEST_F(CallAliasTest, DialogSurvivesKeyRotationAndNeedsNeitherRouteNorPrivacy) {
   rules_.set_key_ring(make_key_ring({3, 2}));
   const auto own_bye = send_uplink(make_request({.method = "BYE", .to = get_value(answer_, kTo)}));
