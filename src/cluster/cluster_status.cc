@@ -9,6 +9,7 @@
 
 #include "cluster/address_check.h"
 #include "cluster/admin_connection.h"
+#include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "service/admin_client.h"
 #include "service/worker_monitor.h"
@@ -19,6 +20,8 @@ namespace {
 
 // An unreachable node occupies a thread for the request timeout.
 constexpr std::size_t kMaxQueryThreadCount = 256;
+// A node needs about 1 s to notice a store's return, or a change of the partition map.
+constexpr Duration kStoreAccessTimeout = 3s;
 
 // A node stays ready while it can do part of its job. Its metrics show which part it cannot do.
 struct HealthCheck {
@@ -44,8 +47,6 @@ constexpr auto kHealthChecks = std::to_array<HealthCheck>({
      "has capped socket buffers; raise net.core.rmem_max and wmem_max, and restart it",
      &NodeStatus::warnings},
     {"sigedge_store_writable", "", false, "refuses writes"},
-    {"sigedge_store_time_confirmed", "", false,
-     "has a cluster time that no majority of the stores confirms"},
     {"sigedge_store_write_quorum", "", false, "refuses handshakes: it reaches no quorum of stores"},
     {"sigedge_gateway_core_reachable", "", false, "cannot reach the SIP core"},
     {"sigedge_gateway_core_nodes", "unreachable", true, "cannot reach a node of the SIP core"},
@@ -111,7 +112,8 @@ void check_advertised_addresses(const Plan& plan, const net::TlsContext& tls_con
   }
 }
 
-Result<> query_registrations(control::ControlAdmin& control, ClusterStatus& status) {
+Result<> query_registrations(const Plan& plan, control::ControlAdmin& control,
+                             ClusterStatus& status) {
   const auto records = control.read_nodes();
   if (!records) return records.error();
   for (NodeStatus& entry : status.nodes) {
@@ -127,7 +129,39 @@ Result<> query_registrations(control::ControlAdmin& control, ClusterStatus& stat
       status.problems.push_back(entry.node->name + " is not registered in etcd");
     }
   }
+  for (const control::NodeRecord& record : *records) {
+    const Result<const Node*> node = plan.find_node(record.get_name());
+    // A registration outlives a crash by its lease. A store outside the map serves nobody.
+    if (node && (*node)->is_spare && (*node)->role != Role::kStore && check_readiness(**node)) {
+      status.problems.push_back(fmt::format(
+          "{0} serves, but is a spare in the plan; run `sigedge add {0}` or `sigedge drain {0}`",
+          (*node)->name));
+    }
+  }
   return {};
+}
+
+Result<> query_store_access(const Node& node) {
+  const Result<service::MetricSamples> metrics = service::fetch_metrics(node.admin_address);
+  if (!metrics) return make_error("does not answer: {}", metrics.error().message);
+  for (const service::MetricSample& sample : metrics->samples) {
+    if (sample.name == "sigedge_store_time_confirmed" && sample.value == 0)
+      return Error{"has a cluster time that no majority of the stores confirms"};
+  }
+  const double store_count = metrics->sum_values("sigedge_unreachable_stores");
+  const double partition_count = metrics->sum_values("sigedge_unwritable_partitions");
+  if (store_count == 0 && partition_count == 0) return {};
+  return make_error("cannot reach {} of the stores, and cannot write {} of {} partitions",
+                    store_count, partition_count, kPartitionCount);
+}
+
+// Requires that every store is ready.
+void check_store_access(NodeStatus& status) {
+  const Node& node = *status.node;
+  if ((node.role != Role::kProxy && node.role != Role::kStore) || !status.readiness) return;
+  Result<> access;
+  if (!poll_until_success([&] { return access = query_store_access(node); }, kStoreAccessTimeout))
+    status.problems.push_back(access.error().message);
 }
 
 void check_store_maps(const PartitionMap& etcd_map, const store::StoreMaps& store_maps,
@@ -180,6 +214,7 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
       ready_stores.set(*index);
     }
   }
+  if (ready_stores.count() == (*map)->nodes.size()) query_nodes(status.nodes, check_store_access);
   const auto unavailable_count = std::ranges::count_if(
       (*map)->partitions,
       [&](const Partition& partition) { return !partition.is_quorum(ready_stores); });
@@ -190,7 +225,7 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
 Result<> query_control_plane(const Plan& plan, ClusterStatus& status) {
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
-  if (Result<> result = query_registrations(admin->control, status); !result) return result;
+  if (Result<> result = query_registrations(plan, admin->control, status); !result) return result;
   query_nodes(status.nodes, [&](NodeStatus& entry) {
     check_advertised_addresses(plan, *admin->tls_context, entry);
   });
@@ -203,6 +238,11 @@ void check_redundancy(const Plan& plan, ClusterStatus& status) {
   if (member_count < expected_count) {
     status.problems.push_back(fmt::format("etcd has {} of {} members; run `sigedge add control`",
                                           member_count, expected_count));
+  }
+  for (const Role role : {Role::kProxy, Role::kGateway}) {
+    if (!plan.get_addresses(role).empty()) continue;
+    status.problems.push_back(
+        fmt::format("the plan has no active {0}; run `sigedge add {0}`", to_string(role)));
   }
   if (status.zone_dependent_partition_count > 0) {
     status.warnings.push_back(fmt::format("{} partitions have two replicas in one zone",

@@ -91,6 +91,7 @@ class GatewayProcess {
     context_.workers.resize(config_.worker_count);
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       net::LoopThread& thread = *threads_[index];
+      thread.enable_monitoring();
       thread.get_loop().post([&, &loop = thread.get_loop(), index] {
         node_.add_worker_thread();
         loop.set_batch_interval(config_.batch_interval);

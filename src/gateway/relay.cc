@@ -263,6 +263,7 @@ void Relay::advance_time(MonotonicTime now) {
 GatewayStatus Relay::make_status() const {
   GatewayStatus status = status_;
   status.proxy_zone_count = trunks_.get_zone_count();
+  if (stepped_back_at_) status.time_since_step_back = now_ - *stepped_back_at_;
   if (!is_core_reachable_) {
     status.min_deadline = kLatestDeadline;
     status.max_deadline = {};
@@ -284,7 +285,9 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   clock_.add_sample(now_, static_cast<std::uint64_t>(status.proxy_id), status.cluster_time);
   if (clock_.get_time(now_) >= previous_time) return trunks_.send_status(trunk_id, make_status());
 
-  // The cluster time has been corrected. Only a trunk can still hold a copy of a forgotten message.
+  // The cluster time has been corrected. A copy of a forgotten message can be in a trunk, or in a
+  // withheld datagram, which the proxies' new epochs invalidate.
+  stepped_back_at_ = now_;
   trunks_.close_all_trunks(now_);
   status_.min_deadline = compute_join_deadline(clock_.get_time(now_));
   receiver_.handle_clock_correction(clock_.get_time(now_));

@@ -169,6 +169,7 @@ class Relay final : private SenderLink {
   // The first proxy that has diverted the last fragment of a message.
   ExpiringMap<PeerMessageId, ProxyId> diversions_{timing::kMaxTakeoverDelay};
   ClusterClock clock_;  // Set before any trunk is identified.
+  std::optional<MonotonicTime> stepped_back_at_;
   GatewayStatus status_;
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;

@@ -4,10 +4,26 @@
 #include <sys/resource.h>
 
 #include <future>
+#include <mutex>
+#include <set>
 
 #include "base/check.h"
 
 namespace sigedge::net {
+namespace {
+
+struct MonitoredThreads {
+  std::mutex mutex;
+  std::set<LoopThread*> threads;
+};
+
+// It is never destroyed, because a LoopThread can outlive every static object.
+MonitoredThreads& get_monitored_threads() {
+  static auto& monitored = *new MonitoredThreads();
+  return monitored;
+}
+
+}  // namespace
 
 LoopThread::LoopThread(const std::string& name, int nice_increment)
     : thread_([this, name, nice_increment] {
@@ -34,6 +50,29 @@ void LoopThread::stop() {
   if (!thread_.joinable()) return;
   loop_.post([this] { loop_.stop(); });
   thread_.join();
+  MonitoredThreads& monitored = get_monitored_threads();
+  const std::lock_guard lock(monitored.mutex);
+  monitored.threads.erase(this);
+}
+
+void LoopThread::enable_monitoring() {
+  MonitoredThreads& monitored = get_monitored_threads();
+  const std::lock_guard lock(monitored.mutex);
+  monitored.threads.insert(this);
+}
+
+bool LoopThread::ping_monitored_threads() {
+  MonitoredThreads& monitored = get_monitored_threads();
+  const std::lock_guard lock(monitored.mutex);
+  bool have_all_answered = true;
+  for (LoopThread* thread : monitored.threads) {
+    if (thread->is_ping_pending_.exchange(true)) {
+      have_all_answered = false;
+    } else {
+      thread->loop_.post([thread] { thread->is_ping_pending_ = false; });
+    }
+  }
+  return have_all_answered;
 }
 
 }  // namespace sigedge::net

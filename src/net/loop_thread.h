@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <thread>
 
@@ -23,7 +24,14 @@ class LoopThread {
   // objects. Idempotent.
   void stop();
 
+  // Includes the thread in ping_monitored_threads(), until stop(). Its tasks must never block.
+  void enable_monitoring();
+  // Returns whether every monitored thread of the process has run the task that the previous call
+  // posted to it. Thread-safe.
+  static bool ping_monitored_threads();
+
  private:
+  std::atomic<bool> is_ping_pending_ = false;
   EventLoop loop_;
   std::thread thread_;
 };

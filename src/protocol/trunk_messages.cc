@@ -31,6 +31,7 @@ enum class ExtensionType : std::uint8_t {
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
   kRevocationDigest = 0x22,
+  kTimeSinceStepBack = 0x30,
 };
 
 struct TrunkBodyWriter {
@@ -140,6 +141,10 @@ struct TrunkExtensionWriter {
       write_header(ExtensionType::kProxyZoneCount, 2);
       writer.write_u16(*status.proxy_zone_count);
     }
+    if (status.time_since_step_back) {
+      write_header(ExtensionType::kTimeSinceStepBack, 8);
+      writer.write_time(ClusterTime(*status.time_since_step_back));
+    }
     for (const CoreNodeId node : status.core_nodes) {
       write_header(ExtensionType::kCoreNode, 4);
       writer.write_u32(static_cast<std::uint32_t>(node));
@@ -197,6 +202,9 @@ struct TrunkExtensionReader {
   void operator()(GatewayStatus& status) const {
     if (type == ExtensionType::kZone) status.zone = to_string_view(value.read_remaining());
     if (type == ExtensionType::kProxyZoneCount) status.proxy_zone_count = value.read_u16();
+    if (type == ExtensionType::kTimeSinceStepBack) {
+      status.time_since_step_back = value.read_time().time_since_epoch();
+    }
     if (type == ExtensionType::kCoreNode) status.core_nodes.push_back(CoreNodeId{value.read_u32()});
     if (status.core_nodes.size() > kMaxReportedCoreNodeCount) value.set_failed();
   }

@@ -90,6 +90,9 @@ struct GatewayStatus {
   std::optional<std::string> zone;
   std::vector<CoreNodeId> core_nodes;             // Those that answer its probes.
   std::optional<std::uint16_t> proxy_zone_count;  // Of the proxies whose heartbeats arrive.
+  // Since its cluster time last stepped back. It then accepts copies of the messages that it has
+  // forgotten, so a proxy must leave every older epoch before it uses the trunk.
+  std::optional<Duration> time_since_step_back;
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.

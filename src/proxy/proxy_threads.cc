@@ -27,6 +27,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     if (index == 0) {
       context.on_route_planner = std::bind_front(&ProxyThreads::set_route_planner, this);
     }
+    worker.thread.enable_monitoring();
     worker.thread.run_and_wait([&] {
       node.add_worker_thread();
       worker.runtime.emplace(worker.thread.get_loop(), index,
@@ -35,6 +36,7 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     diagnostics_.add_flow_source(make_flow_source(
         worker.thread.get_loop(), [&worker] { return worker.runtime->find_flow_table(); }));
   }
+  handshake_thread_.enable_monitoring();
   handshake_thread_.run_and_wait([&] {
     net::EventLoop& loop = handshake_thread_.get_loop();
     loop.set_batch_interval(kHandshakeBatchInterval);
@@ -42,7 +44,14 @@ ProxyThreads::ProxyThreads(const ProxyConfig& config, service::Node& node, Proce
     handshake_service_.emplace(loop, std::move(sockets.listener), config.handshake,
                                phone_tls_context, make_issuer_view(view),
                                make_handshake_callbacks(), node.get_metrics());
-    write_quorum_timer_.emplace(loop, [this] {
+    service::Gauge& unreachable_stores = node.get_metrics().add_gauge(
+        "sigedge_unreachable_stores", "Stores of the partition map that do not answer this proxy.");
+    service::Gauge& unwritable_partitions = node.get_metrics().add_gauge(
+        "sigedge_unwritable_partitions", "Partitions for which this proxy has no write quorum.");
+    write_quorum_timer_.emplace(loop, [this, &unreachable_stores, &unwritable_partitions] {
+      const store::StoreAccess access = handshake_store_->get_store_access();
+      unreachable_stores.set_value(access.unreachable_store_count);
+      unwritable_partitions.set_value(access.unwritable_partition_count);
       has_write_quorum_ =
           handshake_store_->get_clock().is_set() && handshake_store_->has_write_quorum();
     });

@@ -107,6 +107,10 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
   std::visit(
       Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
                  [&](const GatewayStatus& status) {
+                   if (status.time_since_step_back &&
+                       *status.time_since_step_back < now - epoch_adopted_at_) {
+                     adopt_epoch(output_.acquire_epoch());
+                   }
                    trunks_.update_status(now, trunk_id, status);
                    peers_.handle_heartbeat(now, trunk_id,
                                            make_gateway_id(status.worker.process_id));
@@ -172,6 +176,7 @@ void Worker::set_view(WorkerView view) {
 // has one counter for all epochs.
 void Worker::adopt_epoch(const Epoch& epoch) {
   epoch_ = epoch;
+  epoch_adopted_at_ = now_;
   ++epoch_number_;
   replay_floors_ = {};
   notices_.add_cause();

@@ -151,6 +151,7 @@ class Worker {
   WorkerView view_;
   std::uint16_t revocation_number_ = 0;
   Epoch epoch_;
+  MonotonicTime epoch_adopted_at_ = now_;
   std::uint32_t epoch_number_ = 1;
   DatagramSealer sealer_;
   TrafficKeyDeriver key_deriver_;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "net/loop_thread.h"
 #include "net/signal_watcher.h"
 #include "net/socket.h"
 #include "service/descriptor_guard.h"
@@ -221,9 +222,11 @@ Result<> Node::run() {
                        {"version", get_version()},
                        {"admin_address", state_->admin_server.get_local_address()}});
   if (!state_->is_startup_notification_deferred) sd_notify(0, "READY=1");
-  net::Timer watchdog_timer(state_->loop, [] { sd_notify(0, "WATCHDOG=1"); });
+  net::Timer watchdog_timer(state_->loop, [] {
+    if (net::LoopThread::ping_monitored_threads()) sd_notify(0, "WATCHDOG=1");
+  });
   if (std::uint64_t timeout_us = 0; sd_watchdog_enabled(0, &timeout_us) > 0) {
-    watchdog_timer.start_periodic(std::max<Duration>(Duration(timeout_us / 4), 1ms));
+    watchdog_timer.start_periodic(std::max<Duration>(Duration(timeout_us / 20), 1ms));
   }
   state_->loop.run();
   sd_notify(0, "STOPPING=1");

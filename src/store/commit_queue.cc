@@ -27,6 +27,8 @@ std::vector<CommitQueue::Insertion> CommitQueue::insert_records(std::vector<Seal
       insertions[index] = *existing == record ? Insertion::kDuplicate : Insertion::kConflict;
       continue;
     }
+    // A new map would fail with the records of its batch, and a move from a full disk needs it.
+    if (!is_writable_) continue;
     insertions[index] = Insertion::kNew;
     open_.indexes.emplace(record.flow_id, open_.commit->records.size());
     open_.commit->records.push_back(std::move(record));
@@ -59,11 +61,19 @@ void CommitQueue::probe_disk() {
   start_next_commit();
 }
 
+void CommitQueue::detect_stall(MonotonicTime now) {
+  if (!running_) return;
+  if (!running_->running_since) running_->running_since = now;
+  running_->is_late = now - *running_->running_since >= kOperationTimeout;
+  is_stalled_ |= running_->is_late;
+}
+
 void CommitQueue::handle_commit(bool is_durable) {
   SIGEDGE_CHECK(running_.has_value());
   Batch finished = *std::exchange(running_, std::nullopt);
   const Commit& commit = *finished.commit;
   if (!commit.is_maintenance()) is_writable_ = is_durable;
+  is_stalled_ = finished.is_late;
   if (is_durable) {
     if (commit.expired_segment) index_.erase_segment(*commit.expired_segment);
     for (const auto& [bucket, digest] : commit.digests) index_.set_bucket_digest(bucket, digest);

@@ -19,7 +19,7 @@ class CommitQueue {
     kNew,
     kDuplicate,  // An equal record is stored or queued.
     kConflict,   // A different record has the flow ID.
-    kRefused,    // The queue is full, or the disk is unreadable.
+    kRefused,    // The queue is full, or the disk is unreadable or has failed the latest batch.
   };
   using Callback = std::function<void(bool is_durable)>;
 
@@ -36,13 +36,19 @@ class CommitQueue {
   // Commits a batch even if it is empty, to update is_writable().
   void probe_disk();
 
+  // Call it periodically, to update is_stalled().
+  void detect_stall(MonotonicTime now);
+
   // The running commit has ended.
   void handle_commit(bool is_durable);
 
   [[nodiscard]] const DigestIndex& get_index() const { return index_; }
   [[nodiscard]] std::size_t get_queued_record_count() const { return open_.indexes.size(); }
-  // Whether the latest batch reached the disk.
-  [[nodiscard]] bool is_writable() const { return is_writable_; }
+  // Whether the latest batch reached the disk in time.
+  [[nodiscard]] bool is_writable() const { return is_writable_ && !is_stalled_; }
+  [[nodiscard]] bool has_failed_batch() const { return !is_writable_; }
+  // Whether the running or the latest commit took longer than a client waits.
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
 
  private:
   struct Batch {
@@ -50,6 +56,8 @@ class CommitQueue {
     absl::flat_hash_map<FlowId, std::size_t> indexes;  // Into commit->records.
     std::vector<Callback> callbacks;
     bool is_probe = false;
+    std::optional<MonotonicTime> running_since;  // As of detect_stall().
+    bool is_late = false;
 
     [[nodiscard]] bool has_changes() const { return !indexes.empty() || commit->map || is_probe; }
     [[nodiscard]] const SealedRecord* find_record(const FlowId& flow_id) const;
@@ -63,6 +71,7 @@ class CommitQueue {
   std::optional<Batch> running_;
   std::optional<ClusterTime> expiry_cutoff_;
   bool is_writable_ = true;
+  bool is_stalled_ = false;
 };
 
 }  // namespace sigedge::store

@@ -30,6 +30,7 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
       readers_(readers),
       metrics_(metrics),
       forward_requests_(std::move(forward_requests)) {
+  thread_.enable_monitoring();
   thread_.run_and_wait([&] { thread_.get_loop().set_batch_interval(batch_interval); });
 }
 
@@ -129,7 +130,7 @@ void ConnectionWorker::run_query(ConnectionId connection_id, const Request& requ
                                  MonotonicTime submitted_at) {
   const MonotonicTime now = net::read_monotonic_time();
   ReplicaSnapshot snapshot = *snapshot_.get_value();
-  if (now - submitted_at > kMaxReadQueueDelay) snapshot.status.serving.reset();
+  if (now - submitted_at > kMaxReadQueueDelay) snapshot.readable.reset();
   const std::optional<Reply> reply = answer_query(now, snapshot, storage_, request);
   if (!reply) return;
   if (const auto* reads = std::get_if<ReadReply>(&reply->body)) count_reads(*reads);

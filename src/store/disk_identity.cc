@@ -46,4 +46,26 @@ bool have_common_store(const PartitionMap& first, const PartitionMap& second) {
   });
 }
 
+bool has_unknown_move(const PartitionMap& disk_map, const StoreMaps& peer_maps) {
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    std::map<std::uint64_t, std::size_t> replica_counts;  // By the partition's version.
+    for (const auto& entry : peer_maps) {
+      const PartitionMap* const map = entry.second.get();
+      if (map == nullptr || map->version >= disk_map.version) continue;
+      const Partition& partition = map->partitions[index];
+      const bool has_same_replicas =
+          std::ranges::equal(partition.replicas, disk_map.partitions[index].replicas,
+                             [&](NodeIndex node, NodeIndex disk_node) {
+                               return map->nodes[node].name == disk_map.nodes[disk_node].name;
+                             });
+      if (!has_same_replicas && !partition.move &&
+          std::ranges::count(partition.replicas, map->find_node(entry.first)) != 0 &&
+          ++replica_counts[partition.version] == kQuorumSize) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace sigedge::store

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "protocol/partition_map.h"
+#include "store/map_query.h"
 
 namespace sigedge::store {
 
@@ -17,5 +17,9 @@ Result<> write_cluster_label(const std::string& data_directory, const std::strin
 // A directory without a label is recognized by its map, with either of these two.
 bool has_store(const PartitionMap& map, std::string_view name, const SocketAddress& listen_address);
 bool have_common_store(const PartitionMap& first, const PartitionMap& second);
+// Tells clusters with equal names and addresses apart. A move finishes only after 2 of the 3
+// replicas have saved it, so it returns whether `disk_map` has moved a partition without two of
+// them.
+bool has_unknown_move(const PartitionMap& disk_map, const StoreMaps& peer_maps);
 
 }  // namespace sigedge::store

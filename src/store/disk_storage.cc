@@ -13,6 +13,24 @@ constexpr std::uintmax_t kMaxReserveDivisor = 20;
 // A sync has a fixed CPU cost however few records it covers, so a fast disk's sync rate is limited.
 // The first commit after an idle period does not wait.
 constexpr Duration kMinCommitInterval = 4ms;
+// A read with an I/O error is repeated every second. Shared storage can fail briefly on all
+// replicas.
+constexpr int kMaxReadRepeatCount = 60;
+
+std::filesystem::path get_quarantine_path(const std::string& data_directory) {
+  return std::filesystem::path(data_directory) / "quarantine";
+}
+
+// As check_free_space(), but first deletes a quarantined database if its space is needed.
+Result<> reclaim_free_space(const DiskOptions& options) {
+  if (check_free_space(options)) return {};
+  std::error_code error;
+  if (std::filesystem::remove_all(get_quarantine_path(options.data_directory), error) > 0 &&
+      !error) {
+    service::log_warning("deleted the quarantined database to free disk space");
+  }
+  return check_free_space(options);
+}
 
 }  // namespace
 
@@ -31,8 +49,12 @@ DiskStorage::~DiskStorage() { scrub_thread_.stop(); }
 Result<std::vector<std::optional<SealedRecord>>> DiskStorage::read_records(
     std::span<const FlowId> flow_ids) const {
   auto records = database_->read_records(flow_ids);
-  if (!records) return report_read_error(records.error());
-  return *std::move(records);
+  if (records) return *std::move(records);
+  return report_read_error(records.error(),
+                           [this, ids = std::vector(flow_ids.begin(), flow_ids.end())] {
+                             const auto repeated = database_->read_records(ids);
+                             return repeated ? DatabaseResult<>() : repeated.error();
+                           });
 }
 
 Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
@@ -43,7 +65,7 @@ Result<std::vector<SealedRecord>> DiskStorage::scan_bucket(const FlowId& first,
     records.push_back(std::move(record));
     return records.size() < max_count;
   });
-  if (!scanned) return report_read_error(scanned.error());
+  if (!scanned) return report_read_error(scanned.error(), make_scan(first, max_count));
   return records;
 }
 
@@ -59,7 +81,7 @@ void DiskStorage::start_commit(std::shared_ptr<const Commit> commit) {
 
 bool DiskStorage::run_commit(const Commit& commit) {
   if (get_fault()) return false;
-  if (const Result<> has_space = check_free_space(options_);
+  if (const Result<> has_space = reclaim_free_space(options_);
       !has_space && !commit.is_maintenance()) {
     service::log_warning("store refuses writes", {{"error", has_space.error()}});
     return false;
@@ -72,6 +94,7 @@ bool DiskStorage::run_commit(const Commit& commit) {
 }
 
 void DiskStorage::scrub_records() {
+  repeat_failed_read();
   std::size_t record_count = 0;
   const FlowId first = std::exchange(scrub_position_, {});
   const DatabaseResult<> scanned = database_->scan_records(first, [&](const SealedRecord& record) {
@@ -79,14 +102,38 @@ void DiskStorage::scrub_records() {
     scrub_position_ = record.flow_id;
     return false;
   });
-  if (!scanned) report_read_error(scanned.error());
+  if (!scanned) report_read_error(scanned.error(), make_scan(first, record_count + 1));
 }
 
-Error DiskStorage::report_read_error(const DatabaseError& error) const {
-  if (error.kind == DatabaseError::Kind::kNoDescriptors) return {error.message};
-  // A file that cannot be read is as damaged as one with a wrong checksum.
-  fault_.set_value(DatabaseError{DatabaseError::Kind::kCorrupt, error.message});
+void DiskStorage::repeat_failed_read() {
+  const std::shared_ptr<const Read> read = failed_read_.get_value();
+  if (!*read) return;
+  const DatabaseResult<> result = (*read)();
+  if (result) {
+    failed_read_.set_value({});
+    failed_repeat_count_ = 0;
+  } else if (result.error().kind != DatabaseError::Kind::kNoDescriptors &&
+             ++failed_repeat_count_ >= kMaxReadRepeatCount) {
+    // A file that stays unreadable is as damaged as one with a wrong checksum.
+    fault_.set_value(DatabaseError{DatabaseError::Kind::kCorrupt, result.error().message});
+  }
+}
+
+Error DiskStorage::report_read_error(const DatabaseError& error, Read repeat_read) const {
+  if (error.kind == DatabaseError::Kind::kCorrupt) {
+    fault_.set_value(error);
+  } else if (!*failed_read_.get_value()) {
+    service::log_error("read failed", {{"error", error.message}});
+    failed_read_.set_value(std::move(repeat_read));
+  }
   return {error.message};
+}
+
+DiskStorage::Read DiskStorage::make_scan(const FlowId& first, std::size_t max_count) const {
+  return [=, this] {
+    std::size_t count = 0;
+    return database_->scan_records(first, [&](const SealedRecord&) { return ++count < max_count; });
+  };
 }
 
 Result<> check_free_space(const DiskOptions& options) {
@@ -102,7 +149,7 @@ Result<> check_free_space(const DiskOptions& options) {
 
 Result<> quarantine_database(const std::string& data_directory) {
   const std::filesystem::path path = get_database_path(data_directory);
-  const std::filesystem::path quarantine_path = path.parent_path() / "quarantine";
+  const std::filesystem::path quarantine_path = get_quarantine_path(data_directory);
   std::error_code error;
   std::filesystem::remove_all(quarantine_path, error);
   if (!error) std::filesystem::rename(path, quarantine_path, error);

@@ -26,14 +26,21 @@ class DiskStorage final : public Storage {
   [[nodiscard]] std::optional<DatabaseError> get_fault() const { return *fault_.get_value(); }
 
  private:
+  using Read = std::function<DatabaseResult<>()>;
+
   bool run_commit(const Commit& commit);
   void scrub_records();
-  Error report_read_error(const DatabaseError& error) const;
+  void repeat_failed_read();
+  // `repeat_read` makes the failed read again.
+  Error report_read_error(const DatabaseError& error, Read repeat_read) const;
+  [[nodiscard]] Read make_scan(const FlowId& first, std::size_t max_count) const;
 
   DiskOptions options_;
   std::unique_ptr<RecordDatabase> database_;
   std::function<void(bool, Duration)> on_commit_;
   mutable SharedValue<std::optional<DatabaseError>> fault_;
+  mutable SharedValue<Read> failed_read_;  // Empty unless a read has had an I/O error.
+  int failed_repeat_count_ = 0;
   FlowId scrub_position_;
   MonotonicTime commit_started_at_;
   net::LoopThread commit_thread_{"store-commit"};

@@ -26,6 +26,10 @@ auto tie_fields(T& value) {
     return std::tie(value.id, value.range, value.partitions);
   } else if constexpr (std::same_as<Type, FetchRequest>) {
     return std::tie(value.id, value.first, value.known_flow_ids);
+  } else if constexpr (std::same_as<Type, SavedMapRequest>) {
+    return std::tie();
+  } else if constexpr (std::same_as<Type, SavedMapReply>) {
+    return std::tie(value.saved_map_version);
   } else if constexpr (std::same_as<Type, Reply>) {
     return std::tie(value.map_version, value.request_sent_at, value.body);
   } else if constexpr (std::same_as<Type, StatusReply>) {

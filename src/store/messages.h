@@ -47,7 +47,7 @@ struct ReadRequest {
   std::vector<FlowId> flow_ids;
 };
 
-// Only stores may send the next three. A MapOffer has no reply.
+// Only stores may send the next four. A MapOffer has no reply.
 struct MapOffer {
   static constexpr std::uint8_t kTag = 3;
 
@@ -72,9 +72,14 @@ struct FetchRequest {
   std::vector<FlowId> known_flow_ids;  // In order.
 };
 
+// Asks for the version of the map on the store's disk. Releases up to 0.3.0 do not reply.
+struct SavedMapRequest {
+  static constexpr std::uint8_t kTag = 6;
+};
+
 struct Request {
-  using Body =
-      std::variant<StatusRequest, WriteRequest, ReadRequest, MapOffer, DigestRequest, FetchRequest>;
+  using Body = std::variant<StatusRequest, WriteRequest, ReadRequest, MapOffer, DigestRequest,
+                            FetchRequest, SavedMapRequest>;
 
   std::uint64_t map_version = 0;
   MonotonicTime sent_at;
@@ -85,7 +90,7 @@ struct ReplicaStatus {
   bool is_ready = false;
   bool is_writable = false;
   bool has_cluster_time = false;  // Otherwise its time is that of its own wall clock.
-  PartitionSet serving;           // It acknowledges writes and returns records for these.
+  PartitionSet serving;           // It has caught up on these, and acknowledges writes.
   // It has caught up on these with every peer and its map is on disk, so a move may copy them.
   PartitionSet copyable;
 
@@ -146,8 +151,15 @@ struct FetchReply {
   std::optional<FlowId> next;  // The start of the bucket's next page.
 };
 
+struct SavedMapReply {
+  static constexpr std::uint8_t kTag = 5;
+
+  std::uint64_t saved_map_version = 0;
+};
+
 struct Reply {
-  using Body = std::variant<StatusReply, WriteReply, ReadReply, DigestReply, FetchReply>;
+  using Body =
+      std::variant<StatusReply, WriteReply, ReadReply, DigestReply, FetchReply, SavedMapReply>;
 
   std::uint64_t map_version = 0;  // 0 if the store has no map yet.
   MonotonicTime request_sent_at;

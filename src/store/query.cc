@@ -8,13 +8,13 @@ ReadReply answer_read(const ReplicaSnapshot& snapshot, const Storage& storage,
   ReadReply reply;
   reply.results.reserve(request.ids.size());
   for (const RequestId id : request.ids) reply.results.push_back({.id = id});
-  if (snapshot.status.serving.none()) return reply;
+  if (snapshot.readable.none()) return reply;
 
   auto records = storage.read_records(request.flow_ids);
   for (std::size_t index = 0; index < request.ids.size(); ++index) {
     OperationResult& result = reply.results[index];
     const std::size_t partition_index = get_partition_index(request.flow_ids[index]);
-    if (!records || !snapshot.status.serving[partition_index]) continue;
+    if (!records || !snapshot.readable[partition_index]) continue;
     result.record = std::move((*records)[index]);
     if (result.record) {
       result.outcome = Outcome::kFound;

@@ -69,15 +69,31 @@ MonotonicTime QuorumClient::get_next_deadline() const {
 
 bool QuorumClient::has_write_quorum(MonotonicTime now) const {
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
-    NodeSet healthy;
-    for (const NodeIndex node : holders_[index]) {
-      const StoreLink& link = links_.get_link(node);
-      healthy[node] = link.status.serving[index] && link.status.is_writable &&
-                      now - link.waiting_since.value_or(now) < kMaxHealthyDelay;
-    }
-    if (healthy.any() && links_.get_map()->partitions[index].is_quorum(healthy)) return true;
+    if (is_partition_writable(now, index)) return true;
   }
   return false;
+}
+
+StoreAccess QuorumClient::get_store_access(MonotonicTime now) const {
+  StoreAccess access;
+  for (NodeIndex node = 0; node < links_.get_node_count(); ++node) {
+    access.unreachable_store_count += links_.get_map()->nodes[node].state != StoreState::kLost &&
+                                      links_.get_link(node).state != LinkState::kUp;
+  }
+  for (std::size_t index = 0; index < kPartitionCount; ++index) {
+    access.unwritable_partition_count += !is_partition_writable(now, index);
+  }
+  return access;
+}
+
+bool QuorumClient::is_partition_writable(MonotonicTime now, std::size_t index) const {
+  NodeSet healthy;
+  for (const NodeIndex node : holders_[index]) {
+    const StoreLink& link = links_.get_link(node);
+    healthy[node] = link.status.serving[index] && link.status.is_writable &&
+                    now - link.waiting_since.value_or(now) < kMaxHealthyDelay;
+  }
+  return healthy.any() && links_.get_map()->partitions[index].is_quorum(healthy);
 }
 
 void QuorumClient::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {

@@ -18,6 +18,11 @@ using ReadCallback = std::function<void(ReadResult result)>;
 // Success means that the record is on disk on 2 of its 3 replicas (P1).
 using WriteCallback = std::function<void(Result<> result)>;
 
+struct StoreAccess {
+  std::uint16_t unreachable_store_count = 0;  // Of the map's stores that are not lost.
+  std::uint16_t unwritable_partition_count = 0;
+};
+
 // Writes records to a quorum and reads them from the fastest replica. It performs no I/O and reads
 // no clock. `now` must not decrease between calls. Not thread-safe.
 //
@@ -53,6 +58,7 @@ class QuorumClient final : private LinkObserver {
 
   // Whether enough stores are ready, writable and responsive for some write to succeed.
   [[nodiscard]] bool has_write_quorum(MonotonicTime now) const;
+  [[nodiscard]] StoreAccess get_store_access(MonotonicTime now) const;
   // It is set once a store that has cluster time has replied.
   [[nodiscard]] const ClusterClock& get_clock() const { return clock_; }
 
@@ -79,6 +85,7 @@ class QuorumClient final : private LinkObserver {
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
 
+  [[nodiscard]] bool is_partition_writable(MonotonicTime now, std::size_t index) const;
   void start_operation(MonotonicTime now, Operation operation);
   // Asks replicas that have not been asked in this round. Returns false if there is none.
   bool ask_replicas(MonotonicTime now, RequestId id, Operation& operation);

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kPeerStatusInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 1s;
+// Reveals a full or stalled disk before a handshake depends on it.
+constexpr Duration kDiskProbeInterval = 5s;
 constexpr Duration kProposalInterval = 200ms;
 
 }  // namespace
@@ -61,6 +63,8 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (const auto* digest = std::get_if<DigestRequest>(&request.body)) {
     send_reply(DigestReply{digest->id,
                            queue_.get_index().get_children(digest->range, digest->partitions)});
+  } else if (std::holds_alternative<SavedMapRequest>(request.body)) {
+    send_reply(SavedMapReply{saved_map_version_});
   } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
     set_map(now, std::move(offer->map));
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
@@ -80,12 +84,16 @@ void Replica::handle_tick(MonotonicTime now) {
   if (!map) return;
   links_.check_links(now);
   clock_.update_time(now);
+  queue_.detect_stall(now);
   advance_state(now);
 
   if (now >= next_maintenance_at_) {
     next_maintenance_at_ = now + kMaintenanceInterval;
     if (saved_map_version_ != map->version) save_map();
-    if (!queue_.is_writable()) queue_.probe_disk();
+    if (!queue_.is_writable() || now >= next_disk_probe_at_) {
+      next_disk_probe_at_ = now + kDiskProbeInterval;
+      queue_.probe_disk();
+    }
     queue_.delete_expired_segment(get_expiry_cutoff(now));
   }
   const SyncProgress& progress = synchronizer_.get_progress();
@@ -101,13 +109,17 @@ bool Replica::is_conflicting_map(const PartitionMap& map) const {
 }
 
 Result<> Replica::check_readiness() const {
+  if (queue_.is_stalled()) {
+    return make_error("the disk has not finished a write within {} s", kOperationTimeout / 1s);
+  }
   if (snapshot_.status.is_ready) return {};
   if (!snapshot_.map) return make_error("waiting for the partition map from etcd or another store");
   if (!clock_.has_cluster_time()) return clock_.describe_wait();
   const SyncProgress& progress = synchronizer_.get_progress();
-  return make_error("catching up: {} of {} partitions are synced, {} records copied",
+  return make_error("catching up: {} of {} partitions are synced, {} records copied{}",
                     (progress.owned & progress.caught_up).count(), progress.owned.count(),
-                    synchronizer_.get_copied_record_count());
+                    synchronizer_.get_copied_record_count(),
+                    queue_.is_writable() ? "" : "; the disk is full or failing");
 }
 
 std::optional<ClusterTime> Replica::get_cluster_time(MonotonicTime now) const {
@@ -124,6 +136,8 @@ void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply)
     const std::shared_ptr<const PartitionMap>& map = links_.get_map();
     clock_.add_peer_sample(now, map->nodes[node].name, reply.request_sent_at, *status);
     if (reply.map_version < map->version) links_.send_request(now, node, MapOffer{map});
+    if (synchronizer_.needs_saved_map_version(node))
+      links_.send_request(now, node, SavedMapRequest{});
   }
   synchronizer_.handle_reply(now, reply);
   advance_state(now);
@@ -211,6 +225,9 @@ void Replica::advance_state(MonotonicTime now) {
       .has_cluster_time = has_time,
       .serving = progress.caught_up | (is_ready ? progress.joining : PartitionSet()),
       .copyable = is_map_saved ? progress.complete : PartitionSet()};
+  // A full disk prevents the catch-up. Records never change, so those that it has are right.
+  snapshot_.readable =
+      snapshot_.status.serving | (queue_.has_failed_batch() ? progress.owned : PartitionSet());
 }
 
 }  // namespace sigedge::store

@@ -94,6 +94,7 @@ class Replica final : private LinkObserver {
   std::uint64_t saved_map_version_;
   bool has_control_map_ = false;
   MonotonicTime next_maintenance_at_;
+  MonotonicTime next_disk_probe_at_;
   MonotonicTime next_proposal_at_;
 };
 

@@ -31,6 +31,10 @@ bool StoreClient::has_write_quorum() const {
   return client_.has_write_quorum(net::read_monotonic_time());
 }
 
+StoreAccess StoreClient::get_store_access() const {
+  return client_.get_store_access(net::read_monotonic_time());
+}
+
 void StoreClient::handle_timeout() {
   client_.handle_timeout(net::read_monotonic_time());
   const MonotonicTime deadline = client_.get_next_deadline();

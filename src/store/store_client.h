@@ -22,8 +22,7 @@ class StoreClient {
   void read_record(const FlowId& flow_id, ReadCallback callback);
 
   [[nodiscard]] bool has_write_quorum() const;
-  // Requires set_map().
-  [[nodiscard]] const PartitionMap& get_map() { return *client_.get_links().get_map(); }
+  [[nodiscard]] StoreAccess get_store_access() const;
   // The reference is valid for the client's lifetime. Wait for is_set() before using it.
   [[nodiscard]] const ClusterClock& get_clock() const { return client_.get_clock(); }
 

@@ -48,6 +48,8 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
     link.status = status->status;
     link.map_version = reply->map_version;
     newer_map = status->map;
+  } else if (const auto* saved = std::get_if<SavedMapReply>(&reply->body)) {
+    link.saved_map_version = saved->saved_map_version;
   } else if (reply->map_version > map_->version) {
     refresh_status(now, *node);
   }
@@ -94,8 +96,8 @@ void StoreLinks::check_links(MonotonicTime now) {
       }
       fail_link(now, node);
     } else if (link.is_connected) {
-      const bool is_healthy =
-          link.status.is_ready && link.status.is_writable && silence < kProbeInterval;
+      const bool is_healthy = link.status.is_ready && link.status.is_writable &&
+                              link.map_version >= map_->version && silence < kProbeInterval;
       const Duration interval =
           is_healthy ? status_interval_ : std::min(status_interval_, kProbeInterval);
       if (now - link.status_requested_at >= interval) request_status(now, node);

@@ -41,6 +41,7 @@ struct StoreLink {
   ReplicaStatus status;
   std::uint64_t map_version = 0;
   std::shared_ptr<const PartitionMap> map;  // Only a store keeps its peers' maps.
+  std::uint64_t saved_map_version = 0;      // From the latest SavedMapReply on the connection.
 
   ReadDelayEstimator read_delay;
   // Since when a reply, or the first connection, is awaited.

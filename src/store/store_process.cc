@@ -11,6 +11,7 @@ namespace sigedge::store {
 namespace {
 
 constexpr Duration kSupervisionInterval = 500ms;
+constexpr Duration kControlMapTimeout = 2s;
 
 // Keeps a StoreServer running, and replaces it after a disk fault.
 class StoreProcess {
@@ -66,10 +67,12 @@ class StoreProcess {
   bool verify_disk() {
     if (is_disk_labelled_ || !disk_map_) return true;
     const PartitionMap& disk_map = *disk_map_;
-    if (has_store(disk_map, config_.node.name, config_.listen_address)) return true;
     const std::shared_ptr<const PartitionMap> control_map = control_map_.value_or(nullptr);
-    if (control_map && have_common_store(disk_map, *control_map)) return true;
     open_error_ = Error{"waiting for etcd's partition map, to verify data_directory"};
+    if (has_store(disk_map, config_.node.name, config_.listen_address) ||
+        (control_map && have_common_store(disk_map, *control_map))) {
+      return verify_moves(disk_map, control_map.get());
+    }
     if (control_map) {
       node_.stop(make_error(
           "data_directory belongs to another cluster: the partition map in {} has none of the "
@@ -77,6 +80,26 @@ class StoreProcess {
           config_.disk.data_directory));
     }
     return false;
+  }
+
+  // Blocks while it asks the peers, which happens only before the store serves.
+  bool verify_moves(const PartitionMap& disk_map, const PartitionMap* control_map) {
+    if (control_map != nullptr)
+      verified_version_ = std::max(verified_version_, control_map->version);
+    if (disk_map.version <= verified_version_ || previous_server_map_) return true;
+    if (!control_map_ && net::read_monotonic_time() < control_deadline_) return false;
+    std::vector<StoreNode> peers = disk_map.nodes;
+    if (control_map != nullptr) std::ranges::copy(control_map->nodes, std::back_inserter(peers));
+    std::erase_if(peers, [&](const StoreNode& store) { return store.name == config_.node.name; });
+    if (has_unknown_move(disk_map, fetch_store_maps(node_.get_tls_context(), peers))) {
+      node_.stop(make_error(
+          "data_directory belongs to another cluster: partition map {} in {} has a move that the "
+          "other replicas never saw",
+          disk_map.version, config_.disk.data_directory));
+      return false;
+    }
+    verified_version_ = disk_map.version;
+    return true;
   }
 
   DatabaseResult<> open_server() try {
@@ -133,6 +156,8 @@ class StoreProcess {
   service::Node& node_;
   bool is_disk_labelled_;
   std::shared_ptr<const PartitionMap> disk_map_;  // As of the latest open_server().
+  std::uint64_t verified_version_ = 1;  // A map up to this version cannot replace the cluster's.
+  MonotonicTime control_deadline_ = net::read_monotonic_time() + kControlMapTimeout;
   StoreMetrics metrics_;
   control::ControlClient control_;
   std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.

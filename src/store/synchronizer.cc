@@ -11,6 +11,7 @@ void Synchronizer::Coverage::remove_partitions(const PartitionSet& partitions) {
   synced &= ~partitions;
   verified &= ~partitions;
   copied &= ~partitions;
+  fenced &= ~partitions;
 }
 
 Synchronizer::Synchronizer(MonotonicTime now, const ReplicaOptions& options, const Storage& storage,
@@ -20,7 +21,7 @@ Synchronizer::Synchronizer(MonotonicTime now, const ReplicaOptions& options, con
 void Synchronizer::handle_map_change() {
   const PartitionMap& map = *links_.get_map();
   const std::optional<NodeIndex> own_node = map.find_node(options_.name);
-  for (auto& [name, peer] : peers_) peer.shared = peer.owned = {};
+  for (auto& [name, peer] : peers_) peer.shared = peer.owned = peer.departing = {};
   PartitionSet changed;
   progress_.owned = progress_.joining = {};
   for (std::size_t index = 0; index < kPartitionCount; ++index) {
@@ -38,6 +39,7 @@ void Synchronizer::handle_map_change() {
       peer.node = node;
       peer.shared.set(index);
       peer.owned[index] = !is_joining;
+      peer.departing[index] = partition.move && partition.move->departing == node;
     }
   }
   map_version_ = map.version;
@@ -71,6 +73,13 @@ void Synchronizer::handle_link_failure(NodeIndex node) {
   }
 }
 
+bool Synchronizer::needs_saved_map_version(NodeIndex node) const {
+  const auto peer = peers_.find(links_.get_map()->nodes[node].name);
+  const StoreLink& link = links_.get_link(node);
+  return peer != peers_.end() && link.saved_map_version != map_version_ &&
+         (peer->second.shared & progress_.joining & ~link.status.copyable).any();
+}
+
 void Synchronizer::advance_syncs(MonotonicTime now, ClusterTime cluster_time) {
   for (SyncStream& stream : streams_) advance_stream(now, cluster_time, stream);
   update_progress();
@@ -101,13 +110,15 @@ void Synchronizer::finish_session(MonotonicTime now, SyncStream& stream) {
   peer.coverage.synced |= stream.coverage.synced;
   peer.coverage.verified |= stream.coverage.verified;
   peer.coverage.copied |= stream.coverage.copied;
+  peer.coverage.fenced |= stream.coverage.fenced;
 }
 
 void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream) {
   // Syncs that catch up come first, then those that verify, and then periodic ones.
   enum class Purpose : std::uint8_t { kCatchUp, kVerification, kRepair };
   const auto get_purpose = [&](const Coverage& next, const Coverage& done) {
-    const PartitionSet gained = (next.synced & ~done.synced) | (next.copied & ~done.copied);
+    const PartitionSet gained =
+        (next.synced & ~done.synced) | (next.copied & ~done.copied) | (next.fenced & ~done.fenced);
     if ((gained & ~progress_.caught_up).any()) return Purpose::kCatchUp;
     const bool is_verification = (next.verified & ~done.verified & ~progress_.complete).any();
     return is_verification ? Purpose::kVerification : Purpose::kRepair;
@@ -146,9 +157,12 @@ Synchronizer::Coverage Synchronizer::predict_coverage(MonotonicTime now, const S
   }
   const PartitionSet partitions =
       peer.shared & (stream.is_for_moves ? progress_.joining : progress_.owned);
+  const PartitionSet moving = partitions & progress_.joining;
+  const PartitionSet copyable = moving & link.status.copyable;
   return {.synced = partitions,
           .verified = now - started_at_ > kOperationTimeout ? partitions : PartitionSet(),
-          .copied = partitions & progress_.joining & link.status.copyable};
+          .copied = copyable,
+          .fenced = link.saved_map_version == map_version_ ? moving : copyable};
 }
 
 void Synchronizer::update_progress() {
@@ -159,6 +173,8 @@ void Synchronizer::update_progress() {
   PartitionSet uncopied;
   PartitionSet copied_once;
   PartitionSet copied_twice;
+  PartitionSet copied_from_departing;
+  PartitionSet copied_from_remaining;
   progress_.has_map_of_every_peer = true;
   for (auto& [name, peer] : peers_) {
     const StoreLink& link = links_.get_link(peer.node);
@@ -170,12 +186,16 @@ void Synchronizer::update_progress() {
       awaits_reachable_peer |= peer.shared & ~peer.coverage.synced;
     }
     unverified |= peer.shared & ~peer.coverage.verified;
-    uncopied |= peer.owned & ~peer.coverage.copied;
+    uncopied |= peer.owned & ~peer.coverage.fenced;
+    copied_from_departing |= peer.departing & peer.coverage.fenced;
+    copied_from_remaining |= ~peer.departing & peer.coverage.fenced;
     copied_twice |= copied_once & peer.coverage.copied;
     copied_once |= peer.coverage.copied;
   }
   progress_.caught_up |= progress_.owned & (synced_once | ~has_source) & ~awaits_reachable_peer;
-  progress_.caught_up |= progress_.joining & (copied_twice | ~uncopied);
+  // With all of the departing replica's records, a move reduces no record's number of copies.
+  progress_.caught_up |= progress_.joining & (copied_twice | ~uncopied |
+                                              (copied_from_departing & copied_from_remaining));
   progress_.complete |= progress_.caught_up & ~unverified;
 }
 

@@ -11,7 +11,8 @@ struct SyncProgress {
   PartitionSet owned;    // It is one of their current replicas.
   PartitionSet joining;  // They are moving here.
   // It has synced with every reachable peer and at least one (I11), or for a joining partition,
-  // with 2 current replicas that have it as copyable (I12).
+  // with 2 current replicas that have the move on disk. Both must have it as copyable, unless one
+  // is the departing replica (I12).
   PartitionSet caught_up;
   // It has synced with every peer, so it has each record that it ever acknowledged.
   PartitionSet complete;
@@ -31,6 +32,8 @@ class Synchronizer {
   void handle_map_change();
   void handle_reply(MonotonicTime now, Reply& reply);
   void handle_link_failure(NodeIndex node);
+  // Whether a move to this store waits to learn that `node` has saved the current map.
+  [[nodiscard]] bool needs_saved_map_version(NodeIndex node) const;
   // Later syncs skip the records that expired before `cutoff`.
   void set_expiry_cutoff(ClusterTime cutoff) { expiry_cutoff_ = cutoff; }
   // Ends and starts syncs, and sends their requests.
@@ -46,14 +49,17 @@ class Synchronizer {
     // The sync started after every write that an earlier process had acknowledged was decided.
     PartitionSet verified;
     PartitionSet copied;  // The peer had them as copyable.
+    // The peer had their moves on disk, so it had stored every write that it accepted before them.
+    PartitionSet fenced;
 
     void remove_partitions(const PartitionSet& partitions);
   };
 
   struct Peer {
     NodeIndex node = 0;
-    PartitionSet shared;  // Both nodes hold these.
-    PartitionSet owned;   // Those of `shared` of which the peer is a current replica.
+    PartitionSet shared;     // Both nodes hold these.
+    PartitionSet owned;      // Those of `shared` of which the peer is a current replica.
+    PartitionSet departing;  // Those of `owned` that move away from the peer.
     Coverage coverage;
     MonotonicTime last_sync_at;
     MonotonicTime retry_at;

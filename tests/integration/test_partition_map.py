@@ -7,8 +7,9 @@ import subprocess
 
 import pytest
 
-from harness.processes import SIGEDGE, ChildProcess
+from harness.processes import SIGEDGE, ChildProcess, run_sigedge
 from harness.waiting import wait_until
+from test_stolen_node import remove_upgrade
 from test_store import Phones, replace_disk, take_disk_snapshot
 from test_theft_responses import read_map
 
@@ -142,3 +143,55 @@ def test_drain_after_an_etcd_restore_moves_the_stores_partitions(start_cluster, 
     cluster.wait_until_healthy()
     cluster.run_admin_command("drain", "store:3")
     assert b"store:3" not in read_map(cluster)
+
+
+@pytest.fixture
+def cluster_with_foreign_disk(start_cluster, tmp_path):
+    """The stopped store:0 has the unlabelled disk of a cluster with equal names and addresses."""
+    cluster = start_cluster(proxies=1)
+    plan_path = cluster.directory / "plan.json"
+    first_plan = plan_path.read_text()
+    cluster.run_admin_command("add", "store:3")
+    cluster.load_nodes()
+    kill_servers(cluster)
+    cluster.supervisor.stop()
+    cluster.nodes.pop("store:3").close()
+    store = cluster.stores[0]
+    other_disk = shutil.move(store.data_directory, tmp_path / "disk")
+    (other_disk / "cluster-id").unlink()
+
+    plan_path.write_text(first_plan)
+    remove_upgrade(cluster)
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init")
+    cluster.wait_until_healthy()
+    replace_disk(store, other_disk)
+    return cluster
+
+
+def test_store_refuses_a_foreign_disk_with_equal_addresses(cluster_with_foreign_disk):
+    store, *peers = cluster_with_foreign_disk.stores
+    result = run_sigedge("store", "--config", store.config_path, expected_status=1, timeout_s=30)
+    assert "data_directory belongs to another cluster" in result.stderr
+    assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only running peers reveal such a foreign disk"
+)
+def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(cluster_with_foreign_disk):
+    cluster = cluster_with_foreign_disk
+    store, *peers = cluster.stores
+    for peer in peers:
+        peer.kill()
+    store.restart(wait=False)
+
+    def has_opened_disk():
+        with contextlib.suppress(OSError):
+            return store.get_metric("sigedge_store_map_version") > 1
+
+    wait_until(has_opened_disk, f"{store} has opened the disk")
+    start_servers(cluster)
+    for peer in peers:
+        peer.wait_until_ready()
+    assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]

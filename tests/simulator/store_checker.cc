@@ -52,7 +52,7 @@ void StoreChecker::check_commit(const Host& store, const store::Commit& commit) 
   }
 }
 
-void StoreChecker::check_reply(const Host& store, ByteView message) {
+void StoreChecker::check_reply(const Host& store, ByteView message, bool has_refused_batch) {
   const std::optional<store::Reply> reply = store::decode_reply(message);
   if (!reply) throw Violation("protocol", "{} sent a malformed reply", store.name);
   PartitionSet served_partitions;
@@ -60,7 +60,8 @@ void StoreChecker::check_reply(const Host& store, ByteView message) {
     served_partitions = status->status.serving;
   } else if (const auto* read = std::get_if<store::ReadReply>(&reply->body)) {
     for (const store::OperationResult& result : read->results) {
-      if (result.record) served_partitions.set(get_partition_index(result.record->flow_id));
+      if (result.record && !has_refused_batch)
+        served_partitions.set(get_partition_index(result.record->flow_id));
     }
   }
   check_catch_up(store, served_partitions);

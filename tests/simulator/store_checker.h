@@ -25,7 +25,8 @@ class StoreChecker {
   void record_start(const Host& store);
   // Call just before `commit` reaches the disk.
   void check_commit(const Host& store, const store::Commit& commit);
-  void check_reply(const Host& store, ByteView message);
+  // A store whose disk has refused its latest batch cannot catch up, and may still return records.
+  void check_reply(const Host& store, ByteView message, bool has_refused_batch);
   // Call after the disk of `store` was wiped or rolled back.
   void record_disk_loss(const Host& store);
 

@@ -52,14 +52,17 @@ void StoreProcess::start_commit(std::shared_ptr<const store::Commit> commit) {
         if (is_durable) world_.store_checker.check_commit(host_, *commit);
         storage_.finish_commit(is_durable);
         // Reads see the records before the replica learns of the sync, as with a commit thread.
-        host_.post_task(
-            100us, [this, is_durable] { replica_.handle_commit(host_.read_clock(), is_durable); });
+        host_.post_task(100us, [this, commit, is_durable] {
+          if (!commit->is_maintenance()) has_refused_batch_ = !is_durable;
+          replica_.handle_commit(host_.read_clock(), is_durable);
+        });
       });
 }
 
 void StoreProcess::send_reply(store::ConnectionId connection_id, Bytes message) {
   Stream& stream = *accepted_streams_[connection_id];
-  if (stream.get_peer_host().role == Role::kProxy) world_.store_checker.check_reply(host_, message);
+  if (stream.get_peer_host().role == Role::kProxy)
+    world_.store_checker.check_reply(host_, message, has_refused_batch_);
   stream.send_message(message);
 }
 

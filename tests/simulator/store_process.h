@@ -31,6 +31,7 @@ class StoreProcess final : public Process, private store::Storage, private store
   Host& host_;
   StoreHardware& hardware_;
   store::MemoryStorage storage_{hardware_.disk};
+  bool has_refused_batch_ = false;
   StoreConnections peer_connections_;
   std::vector<Stream*> accepted_streams_;  // By ConnectionId.
   store::Replica replica_;

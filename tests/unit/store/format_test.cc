@@ -127,6 +127,7 @@ TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
            {WriteRequest{{7}, {record}}, fmt::format("01 0001 {} 0001 {}", id, sealed)},
            {ReadRequest{{7}, {flow_id}}, fmt::format("02 0001 {} 0001 {}", id, flow)},
            {MapOffer{}, "03 00000000"},
+           {SavedMapRequest{}, "06"},
            {DigestRequest{7, range, 0xf0}, fmt::format("04 {} 10 0000004d 00000000000000f0", id)},
            {FetchRequest{7, flow_id, {flow_id}}, fmt::format("05 {0} {1} 0001 {1}", id, flow)}}) {
     EXPECT_EQ(encode_request({9, MonotonicTime(8us), body}), parse_spaced_hex(header + expected));
@@ -136,6 +137,7 @@ TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
            {StatusReply{{true, false, true, 1, 2}, record.expires_at},
             fmt::format("00 01 00 01 {} {} 00000000", one_and_two, time)},
            {WriteReply{{{7, Outcome::kStored}}}, fmt::format("01 0001 {} 01 00", id)},
+           {SavedMapReply{7}, "05" + id},
            {ReadReply{{{7, Outcome::kFound, record}}},
             fmt::format("02 0001 {} 03 01 {}", id, sealed)},
            {DigestReply{7, {{range, {1, 2, record.expires_at}}}},
@@ -163,7 +165,7 @@ TEST(StoreMessageTest, RejectsRequestWithMoreIdsThanItems) {
 
 TEST(StoreMessageTest, ClientMayNotListRecordsOrOfferMap) {
   for (const Request::Body& body :
-       std::vector<Request::Body>{MapOffer{}, DigestRequest{}, FetchRequest{}}) {
+       std::vector<Request::Body>{MapOffer{}, DigestRequest{}, FetchRequest{}, SavedMapRequest{}}) {
     const Bytes message = encode_request({.body = body});
     EXPECT_TRUE(decode_permitted_request(message, Requester::kStore));
     EXPECT_FALSE(decode_permitted_request(message, Requester::kClient));

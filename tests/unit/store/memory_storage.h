@@ -41,6 +41,7 @@ class MemoryStorage final : public Storage {
   }
 
   [[nodiscard]] bool has_pending_commit() const { return pending_commit_ != nullptr; }
+  [[nodiscard]] const Commit& get_pending_commit() const { return *pending_commit_; }
 
   // Ends the pending commit. The caller then passes `is_durable` to Replica::handle_commit().
   void finish_commit(bool is_durable) {

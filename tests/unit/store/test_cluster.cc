@@ -139,8 +139,11 @@ void TestCluster::run_step() {
 
 void TestCluster::run_store(Store& store) {
   if (store.storage->has_pending_commit() && !store.is_disk_stalled) {
-    store.storage->finish_commit(!store.is_disk_full);
-    store.replica->handle_commit(now, !store.is_disk_full);
+    const bool is_durable =
+        !store.is_disk_full &&
+        (!store.is_disk_nearly_full || store.storage->get_pending_commit().is_maintenance());
+    store.storage->finish_commit(is_durable);
+    store.replica->handle_commit(now, is_durable);
   }
   for (std::size_t index = 0; index < kMaxStores; ++index) {
     run_connection(store.connections, store.replica->get_links(), index, Requester::kStore);

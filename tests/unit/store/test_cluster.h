@@ -33,6 +33,7 @@ class TestCluster {
     MemoryDisk disk;
     bool is_paused = false;
     bool is_disk_full = false;
+    bool is_disk_nearly_full = false;  // It accepts only maintenance.
     bool is_disk_stalled = false;
     Duration wall_clock_error{};
 

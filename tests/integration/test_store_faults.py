@@ -1,0 +1,87 @@
+"""Stores with stalled, failing or nearly full disks, and what `sigedge status` reports."""
+
+import json
+import shutil
+
+import pytest
+
+from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.preload import build_fault_prefix
+from harness.waiting import wait_until
+from test_health import wait_for_problem
+from test_store import restart_on_small_disk, wait_for_records
+
+
+def restart_with_faults(stores, fault_directory):
+    prefix = build_fault_prefix(fault_directory)
+    for store in stores:
+        store.command = [*prefix, *store.command]
+        store.restart()
+
+
+def fill_disk_to_reserve(path):
+    """Leave 300 kB free, which is below the 5% of the disk that a store reserves."""
+    path.write_bytes(bytes(shutil.disk_usage(path.parent).free - 300_000))
+
+
+def test_stalled_disk_fails_status_and_readiness(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    store = cluster.stores[0]
+    restart_with_faults([store], tmp_path)
+    (tmp_path / "sync").touch()
+    wait_for_problem(cluster, "store:0 is not ready")
+    assert "the disk has not finished a write" in store.fetch_page("/ready")[1]
+    assert store.get_metric("sigedge_store_writable") == 0
+    (tmp_path / "sync").unlink()
+    cluster.wait_until_healthy()
+
+
+@run_in_network_namespace
+def test_status_reports_a_proxy_that_reaches_only_some_quorums(start_cluster):
+    cluster = start_cluster(proxies=1, stores=5)
+    drop_packets(*(f"tcp dport {store.address.port}" for store in cluster.stores[3:]))
+    wait_for_problem(cluster, "proxy:0 cannot reach 2 of the stores")
+    assert cluster.proxies[0].get_metric("sigedge_store_write_quorum") == 1
+    assert cluster.proxies[0].get_metric("sigedge_unwritable_partitions") > 0
+    drop_packets()
+    cluster.wait_until_healthy()
+
+
+def test_status_reports_a_serving_spare_and_a_role_without_nodes(start_cluster):
+    cluster = start_cluster(proxies=1)
+    plan_path = cluster.directory / "plan.json"
+    plan = json.loads(plan_path.read_text())
+    next(node for node in plan["nodes"] if node["name"] == "proxy:0")["is_spare"] = True
+    plan_path.write_text(json.dumps(plan))
+    wait_for_problem(cluster, "proxy:0 serves, but is a spare in the plan")
+    wait_for_problem(cluster, "the plan has no active proxy")
+
+
+@pytest.mark.parametrize("is_permanent", [False, pytest.param(True, marks=pytest.mark.slow)])
+def test_only_a_permanent_read_error_quarantines(start_cluster, tmp_path, is_permanent):
+    cluster = start_cluster(proxies=1)
+    store = cluster.stores[0]
+    cluster.start_agent()
+    wait_for_records([store], 1)
+    restart_with_faults([store], tmp_path)  # This moves the record to a table file.
+    (tmp_path / "read").touch()
+    expected_text = "moving it to quarantine" if is_permanent else "Input/output error"
+    wait_until(lambda: expected_text in store.read_log(), "the scrub has failed", timeout_s=120)
+    (tmp_path / "read").unlink()
+    cluster.start_agent()
+    wait_for_records([store], 2)
+    store.wait_until_ready()
+    assert (store.data_directory / "quarantine").exists() == is_permanent
+
+
+def test_quarantine_is_deleted_when_the_store_needs_its_space(start_cluster):
+    cluster = start_cluster(proxies=1)
+    store = cluster.stores[0]
+    quarantine_directory = restart_on_small_disk(store) / "quarantine"
+    quarantine_directory.mkdir()
+    store.pause()
+    fill_disk_to_reserve(quarantine_directory / "000001.sst")
+    store.resume()
+    cluster.start_agent()
+    wait_for_records([store], 1)
+    assert not quarantine_directory.exists()

@@ -1,0 +1,27 @@
+"""Nodes with wrong wall clocks."""
+
+from harness.preload import build_clock_prefix
+from harness.traffic import RegisteredPhone
+from harness.waiting import wait_until
+from test_redundant_delivery import restart_together
+
+
+def test_nodes_whose_wall_clock_is_a_year_behind_join_and_serve(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    prefix = build_clock_prefix(tmp_path, offset_s=-365 * 24 * 3600)
+    for node in (cluster.stores[0], cluster.gateways[0], cluster.proxies[0]):
+        node.command = [*prefix, *node.command]
+        node.restart()
+    cluster.wait_until_healthy()
+    with RegisteredPhone(cluster, cluster.start_agent()) as phone:
+        phone.exchange_messages()
+
+
+def test_proxy_takes_a_new_epoch_after_a_gateways_time_has_stepped_back(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    (proxy,) = cluster.proxies
+    restart_together(cluster.stores + [proxy], build_clock_prefix(tmp_path, offset_s=-240))
+    wait_until(
+        lambda: proxy.get_metric("sigedge_epoch_changes_total"),
+        "the proxy has invalidated the datagrams from before the step", timeout_s=120,
+    )
