@@ -186,6 +186,9 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
     is_stopping = is_stopping || ::sigtimedwait(&stop_signals, nullptr, &no_wait) > 0;
     return is_stopping;
   };
+  options.report_warning = [](const std::string& text) {
+    fmt::print(stderr, "Warning: {}\n", text);
+  };
 
   cluster::Supervisor supervisor(plan, options);
   if (Result<> started = supervisor.start_cluster(); !started) {

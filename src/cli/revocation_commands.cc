@@ -103,8 +103,12 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
   // A restoration invalidates every earlier flow, so repeating it would end valid ones.
   std::erase_if(*aliases,
                 [&](const std::string& alias) { return !revocations->is_revoked(alias, *now); });
-  if (aliases->empty())
-    return make_error("identity is {}, expected a revoked identity", arguments.target);
+  if (aliases->empty()) {
+    // This completes an earlier restoration that was not confirmed.
+    const auto confirmation = confirm_records(plan, *admin, arguments.timeout);
+    return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
+                      confirmation ? "every running node admits it" : confirmation.error().message);
+  }
   Result<> confirmed =
       update_revocations(plan, {.identities = *aliases, .revoked_until = *now}, arguments.timeout);
   if (confirmed)

@@ -3,11 +3,16 @@
 #include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
+#include "net/socket.h"
+#include "service/admin_client.h"
 #include "store/map_query.h"
 #include "store/rebalance.h"
 
 namespace sigedge::cluster {
 namespace {
+
+// A process removes its registration shortly before it exits.
+constexpr Duration kProcessExitTimeout = 15s;
 
 bool contains_node(const std::vector<control::NodeRecord>& records, const Node& node) {
   return std::ranges::count(records, node.name, &control::NodeRecord::get_name) != 0;
@@ -23,6 +28,18 @@ Result<> wait_for_registration(control::ControlAdmin& control, const Node& node,
         return make_error("{} is {} registered", node.name, is_expected ? "not" : "still");
       },
       options.timeout, options.is_cancelled);
+}
+
+// A node that cannot reach etcd has no registration either, so only its host can show this.
+Result<> check_process_stopped(const Node& node) {
+  const Result<service::HttpResponse> response = service::fetch_http(node.admin_address, "/ready");
+  if (response)
+    return make_error(
+        "{} is running, but is not registered in etcd; restore its connection to etcd or stop it",
+        node.name);
+  const std::string& cause = response.error().message;
+  if (cause.ends_with(net::describe_errno(ECONNREFUSED))) return {};
+  return make_error("{} may be running: {}; use --lost if its host is gone", node.name, cause);
 }
 
 Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
@@ -88,7 +105,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
 }
 
 Result<> check_node_lost(const Node& node) {
-  if (node.is_excluded || !check_readiness(node)) return {};
+  if (node.is_excluded || !service::fetch_http(node.admin_address, "/ready")) return {};
   return make_error("cannot declare {} lost: it is running, expected a destroyed node", node.name);
 }
 
@@ -107,14 +124,24 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
 
   const auto records = control.read_nodes();
   if (!records) return records.error();
-  if (!contains_node(*records, node) || options.is_lost) {
-    options.report_progress(node.name + " is not running");
+  const auto wait_for_exit = [&] {
+    return poll_until_success([&] { return check_process_stopped(node); },
+                              std::min(options.timeout, kProcessExitTimeout), options.is_cancelled);
+  };
+  if (node.is_excluded) {
+    options.report_progress(node.name + " is excluded");
     return {};
+  }
+  if (!contains_node(*records, node) || options.is_lost) {
+    Result<> stopped = options.is_lost ? Result<>() : wait_for_exit();
+    if (stopped) options.report_progress(node.name + " is not running");
+    return stopped;
   }
   if (Result<> claimed = claim_node_unless_last(control, plan, node); !claimed) return claimed;
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
   if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
+  if (result) result = wait_for_exit();
   if (result) options.report_progress(node.name + " has drained");
   return result;
 }

@@ -21,7 +21,7 @@ struct OperationOptions {
 // Waits until the started `node` is ready. A store then receives its share of the partitions.
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 
-// Fails if `node` still serves the cluster.
+// Fails if the process of `node` answers, unless it is excluded.
 Result<> check_node_lost(const Node& node);
 
 // Moves the flows or partitions of `node` to other nodes. Its process then exits.

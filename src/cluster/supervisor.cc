@@ -10,6 +10,7 @@
 #include "cluster/initial_map.h"
 #include "cluster/plan_file.h"
 #include "cluster/polling.h"
+#include "net/clock.h"
 #include "net/file.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
@@ -18,6 +19,16 @@ namespace sigedge::cluster {
 namespace {
 
 constexpr std::size_t kLogExcerptSize = 1500;
+// After it, a restarted host is reported as ready without etcd. Its nodes serve before that.
+constexpr Duration kEtcdRestartTimeout = 10s;
+
+bool has_saved_state(const Plan& plan, const std::vector<const Node*>& nodes) {
+  return std::ranges::any_of(nodes, [&](const Node* node) {
+    return node->role != Role::kControl && !node->is_spare &&
+           std::filesystem::exists(
+               plan.get_data_directory(*node).value_or(plan.get_state_directory(*node)));
+  });
+}
 
 std::string read_log_excerpt(const std::filesystem::path& log_path) {
   const Result<std::string> log = net::read_text_file(log_path);
@@ -109,25 +120,62 @@ Supervisor::~Supervisor() { stop_cluster(0s); }
 Result<> Supervisor::start_cluster() {
   const auto nodes = plan_.find_host_nodes(options_.host_name);
   if (!nodes) return nodes.error();
-  // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
+  const std::optional<std::string> signer = find_map_signer(plan_, *nodes);
   Result<> result = prepare_directories();
-  if (result) result = start_roles_and_wait({Role::kControl});
-  if (!result) return result;
-  const auto stores = start_roles({Role::kStore});
-  if (!stores) return stores.error();
-  if (const std::optional<std::string> signer = find_map_signer(plan_, *nodes)) {
-    result = poll_while_running([&] { return publish_initial_partition_map(plan_, *signer); });
-  }
-  for (const Node* store : *stores) {
-    if (result) result = wait_until_ready(*store);
-  }
-  if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
+  if (result)
+    result = has_saved_state(plan_, *nodes) ? restart_nodes(signer) : start_in_stages(signer);
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
   const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;
   if (result && plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
     result = write_agent_config(plan_, agent_config_path);
   }
   return result ? write_process_list() : result;
+}
+
+Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signer) {
+  // Each stage starts after those that it depends on, so that no node waits in a retry backoff.
+  Result<> result = start_roles_and_wait({Role::kControl});
+  if (!result) return result;
+  const auto stores = start_roles({Role::kStore});
+  if (!stores) return stores.error();
+  if (map_signer) {
+    result = poll_while_running([&] { return publish_initial_partition_map(plan_, *map_signer); });
+  }
+  for (const Node* store : *stores) {
+    if (result) result = wait_until_ready(*store);
+  }
+  if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
+  return result;
+}
+
+Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer) {
+  const auto nodes = start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy});
+  if (!nodes) return nodes.error();
+  const auto check_nodes = [&](bool selects_etcd) -> Result<> {
+    for (const Node* node : *nodes) {
+      if ((node->role == Role::kControl) != selects_etcd) continue;
+      if (const Result<> ready = check_readiness(*node); !ready)
+        return make_error("{} is not ready: {}", node->name, ready.error().message);
+    }
+    return {};
+  };
+  const MonotonicTime etcd_deadline =
+      net::read_monotonic_time() + std::min(kEtcdRestartTimeout, options_.ready_timeout);
+  Result<> etcd_result = Error{};
+  Result<> result = poll_while_running([&]() -> Result<> {
+    if (!etcd_result) {
+      etcd_result = check_nodes(/*selects_etcd=*/true);
+      if (etcd_result && map_signer)
+        etcd_result = publish_initial_partition_map(plan_, *map_signer);
+    }
+    Result<> ready = check_nodes(/*selects_etcd=*/false);
+    if (etcd_result || (ready && net::read_monotonic_time() >= etcd_deadline)) return ready;
+    if (ready) return etcd_result;
+    return make_error("{}; {}", ready.error().message, etcd_result.error().message);
+  });
+  if (result && !etcd_result)
+    options_.report_warning("the nodes run on their saved state: " + etcd_result.error().message);
+  return result;
 }
 
 Result<> Supervisor::start_added_nodes() {

@@ -31,6 +31,7 @@ struct SupervisorOptions {
   Duration ready_timeout = 120s;
   // If set, returns the words that precede a node's command, such as {"taskset", "-c", "3"}.
   std::function<Command(const Node&)> get_command_prefix;
+  std::function<void(const std::string&)> report_warning = [](const std::string&) {};
   // Polled during waits, which fail once it returns true.
   std::function<bool()> is_cancelled = [] { return false; };
 };
@@ -49,7 +50,7 @@ class Supervisor {
   [[nodiscard]] Command make_command(const Node& node) const;
 
   // Starts the host's nodes except spares, publishes the initial partition map, waits until the
-  // nodes are ready, and writes cluster.json.
+  // nodes are ready, and writes cluster.json. Nodes that have run before do not depend on etcd.
   Result<> start_cluster();
   // Reads the plan again, and starts the nodes that `sigedge add` activated.
   Result<> start_added_nodes();
@@ -74,6 +75,8 @@ class Supervisor {
     bool is_running = true;
   };
 
+  Result<> start_in_stages(const std::optional<std::string>& map_signer);
+  Result<> restart_nodes(const std::optional<std::string>& map_signer);
   // Starts the host's nodes of `roles` that were never started, and returns them.
   Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
   Result<> start_roles_and_wait(std::initializer_list<Role> roles);

@@ -61,6 +61,19 @@ def test_concurrent_revocations_of_one_identity_all_hold(start_cluster, tmp_path
         assert_denied(config_path)
 
 
+def test_repeating_an_unconfirmed_restoration_checks_it_again(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.run_admin_command("flow", "revoke", "alice")
+    cluster.proxies[0].pause()
+    command = ("flow", "restore", "alice")
+    for _ in range(2):
+        result = cluster.run_admin_command(*command, "--timeout-s", 1, expected_status=1)
+        assert "proxy:0" in result.stderr.partition("not confirmed by")[2]
+    cluster.proxies[0].resume()
+    result = cluster.run_admin_command(*command, expected_status=1)
+    assert "every running node admits it" in result.stderr
+
+
 def test_certificate_list_has_the_exclusions_of_another_copy_of_the_plan(cluster, tmp_path):
     copy_plan(cluster, tmp_path)
     cluster.run_admin_command("exclude", "proxy:1")
