@@ -43,9 +43,13 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
   if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
     return queued_cancellations_.push_back(message.key);
   }
+  // The phone chooses the deadline, but cannot date a message in the future.
+  const sip::Submission submission{
+      message.key.deadline - std::max(message.time_to_deadline, timing::kSendTimeout),
+      message.key.id};
   sip::UplinkDecision decision = rules_.route_uplink(
       endpoint, message.identity, text,
-      {message.phone_address, message.flow_created_at, message.certificate_tag});
+      {message.phone_address, message.flow_created_at, message.certificate_tag, submission});
   if (decision.is_forwarded() && try_detour(message, decision)) return;
   metrics_.messages.count_uplink(decision.outcome);
   if (!decision.is_forwarded()) {

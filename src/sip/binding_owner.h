@@ -2,6 +2,10 @@
 // without a flow. So the Path says who registered, and each request for the binding returns that:
 //
 //   <sip:TOKEN@GATEWAY;lr;ob;owner=FLOW_TIME.CERTIFICATE_TAG.IDENTITY>
+//
+// If cores would not store that much, the canonical identity is abbreviated:
+//
+//   <sip:TOKEN@GATEWAY;lr;ob;owner-hash=FLOW_TIME.CERTIFICATE_TAG.IDENTITY_HASH.IDENTITY_PREFIX>
 #pragma once
 
 #include <optional>
@@ -18,8 +22,7 @@ struct BindingOwner {
   std::optional<std::uint32_t> certificate_tag;
 };
 
-// Returns the value of Path for `uri`. It omits `owner` if that has no flow time, or if the value
-// would be longer than cores store.
+// Returns the value of Path for `uri`. It omits `owner` if that has no flow time.
 std::string make_path(std::string_view uri, const BindingOwner& owner);
 
 // Whether `route` is a Path, as opposed to a Record-Route.

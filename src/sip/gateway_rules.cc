@@ -41,6 +41,13 @@ std::optional<TokenContent> read_uri_token(const KeyRing& key_ring, const std::o
   return named_endpoint ? TokenContent{*named_endpoint} : verify_token(key_ring, token);
 }
 
+// Lets a registrar order a device's requests, whatever order its nodes execute them in.
+std::string make_submission_header(const Submission& submission) {
+  const Duration time = submission.time.time_since_epoch();
+  return fmt::format("Sigedge-Submission: {}.{:06}.{:x}.{}\r\n", time / 1s, (time % 1s).count(),
+                     submission.message_id.sender_instance, submission.message_id.number);
+}
+
 void replace_status_line(MessageEditor& editor, std::string_view line) {
   const std::string_view text = editor.get_message().text;
   editor.replace_text(text.substr(0, text.find(kCrlf)), {line});
@@ -110,6 +117,10 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
         fmt::format("sip:{}@{}", make_endpoint_token(*key_ring_, endpoint), own_location_);
     editor.add_header(HeaderType::kPath,
                       {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
+    if (flow.submission) {
+      editor.insert_after(message.find_header(HeaderType::kCSeq)->line,
+                          {make_submission_header(*flow.submission)});
+    }
     if (!contains_ignoring_case(message.get_tokens(HeaderType::kSupported), "path")) {
       editor.prepend_header(HeaderType::kSupported, {"path"});
     }

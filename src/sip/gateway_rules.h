@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "crypto/key_ring.h"
 #include "protocol/identifiers.h"
+#include "protocol/message_id.h"
 #include "protocol/revocations.h"
 #include "sip/invite_recipients.h"
 #include "sip/proxied_message.h"
@@ -33,11 +34,18 @@ struct GatewayOptions {
   bool reports_address_in_all_requests = false;
 };
 
+// When a phone passed a message to its flow. All copies of the message have the same.
+struct Submission {
+  ClusterTime time;
+  MessageId message_id;
+};
+
 // What the phone's proxy reports with a message. An older proxy omits fields.
 struct FlowDetails {
   std::optional<SocketAddress> phone_address;  // The validated one.
   std::optional<ClusterTime> created_at;
   std::optional<std::uint32_t> certificate_tag;
+  std::optional<Submission> submission;
 };
 
 // A forwarded request goes to the configured core, and a forwarded response along `return_path`.

@@ -70,9 +70,13 @@ void remove_trusted_headers(MessageEditor& editor, std::string_view identity_uri
 }
 
 std::string make_identity_uri(std::string_view identity, std::string_view default_domain) {
-  if (has_phone_uri_scheme(identity)) return escape_uri_text(identity, "-_.!~*'()+%:@;=[]");
   const std::size_t at_index = identity.rfind('@');
   const std::string_view suffix = identity.substr(at_index + 1);
+  if (has_phone_uri_scheme(identity)) {
+    // RFC 3261 allows more characters in the user.
+    return escape_uri_text(identity.substr(0, at_index + 1), "-_.!~*'()+%:@;=[]&$,/") +
+           escape_uri_text(suffix, "-_.!~*'()+%:@;=[]");
+  }
   const bool has_host = at_index != std::string_view::npos && at_index > 0 && !suffix.empty() &&
                         parse_host_port(suffix).value_or(HostPort{}).host == suffix;
   return fmt::format(

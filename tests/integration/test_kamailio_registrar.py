@@ -1,0 +1,219 @@
+"""Which bindings a REGISTER changes in deploy/kamailio, whatever order the nodes execute it in."""
+
+import itertools
+import time
+
+import pytest
+
+from harness.kamailio_pool import CorePool
+
+ISOLATE_FIRST_NODE = ((0, 1), (0, 2))
+INSTANCE = ';+sip.instance="<urn:uuid:1>"'
+message_numbers = itertools.count(1)
+user_numbers = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory, module_ports):
+    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
+        yield started_pool
+
+
+class User:
+    def __init__(self, pool):
+        self.pool = pool
+        self.name = f"user{next(user_numbers)}"
+
+    def make_register(
+        self, *contacts, device="phone", certificate="a1", sender="1", cseq=None, clock_offset_s=0
+    ):
+        """Return a REGISTER that the phone submits now. With `cseq`, it has a fixed Call-ID."""
+        submission = f"{time.time() + clock_offset_s:.6f}.{device}{sender}.{next(message_numbers)}"
+        headers = [
+            f"Sigedge-Submission: {submission}",
+            f"Expires: {0 if contacts == ('*',) else 600}",
+            *(f"Contact: {contact}" for contact in contacts[1:]),
+        ]
+        owner = f";owner=1.{certificate}.{self.name}"
+        request = self.pool.make_register(self.name, contacts[0], device, headers, owner)
+        if cseq:
+            request = request.replace_text(f"ID: {request.get_value('Call-ID')}", f"ID: {device}")
+            request = request.replace_text("CSeq: 1 ", f"CSeq: {cseq} ")
+        return request
+
+    def register_contacts(self, core_index, *contacts, **options):
+        response = self.pool.run_transaction(core_index, self.make_register(*contacts, **options))
+        assert response.status_code == 200
+        return response
+
+    def check_hosts(self, *expected_hosts):
+        self.pool.wait_for_replication()
+        self.pool.wait_for_hosts(self.name, expected_hosts)
+
+
+@pytest.fixture
+def user(pool):
+    pool.wait_for_replication()
+    return User(pool)
+
+
+@pytest.mark.parametrize("sender", ["1", "restarted"])
+@pytest.mark.parametrize("old_expires, new_expires", [(0, 600), (600, 0)])
+def test_register_that_follows_a_later_one_is_refused(pool, user, old_expires, new_expires, sender):
+    user.register_contacts(0, "<sip:a@host>")
+    old_request = user.make_register(f"<sip:a@host>;expires={old_expires}")
+    user.register_contacts(1, f"<sip:a@host>;expires={new_expires}", sender=sender)
+    pool.wait_for_replication()
+    response = pool.run_transaction(0, old_request)
+    user.check_hosts(*["host"] * bool(new_expires))
+    assert response.status_code == 500
+
+
+def test_old_register_loses_although_its_node_lacks_the_later_one(pool, user):
+    cases = [
+        (user, "<sip:a@host>;expires=0", "<sip:a@host>", "phone", ["host"]),
+        (User(pool), "<sip:a@host>", "<sip:a@host>;expires=0", "phone", []),
+        (User(pool), "*", "<sip:a@host>", "tablet", ["host"]),
+    ]
+    for owner, _, _, device, _ in cases:
+        owner.register_contacts(0, "<sip:a@host>", device=device)
+    pool.wait_for_replication()
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        for owner, old_contact, new_contact, device, _ in cases:
+            old_request = owner.make_register(old_contact)
+            assert pool.run_transaction(1, old_request).status_code == 200
+            owner.register_contacts(1, new_contact, device=device)
+            pool.run_transaction(0, old_request)
+    for owner, *_, expected_hosts in cases:
+        owner.check_hosts(*expected_hosts)
+
+
+def test_old_wildcard_spares_a_device_that_registered_later(pool, user):
+    old_request = user.make_register("*")
+    user.register_contacts(0, "<sip:a@tablet>", device="tablet")
+    pool.run_transaction(0, old_request)
+    user.check_hosts("tablet")
+
+
+def test_later_register_wins_after_the_phones_clock_steps_back(user):
+    user.register_contacts(0, "<sip:a@old>")
+    user.register_contacts(0, "<sip:a@new>", clock_offset_s=-2)
+    user.check_hosts("new")
+
+
+def test_bindings_replicate_while_cluster_time_is_hours_behind(user):
+    user.register_contacts(0, "<sip:a@host>", clock_offset_s=-7 * 3600)
+    user.check_hosts("host")
+
+
+def test_confirmed_register_outlives_its_node(pool, user):
+    for round_index in range(3):
+        user.register_contacts(0, f"<sip:a@host{round_index}>")
+        pool.restart_core(0)
+        pool.cores[0].wait_until_ready()
+        user.check_hosts(f"host{round_index}")
+
+
+def test_response_waits_for_a_peer_until_none_reads_the_log(pool, user):
+    start_time = time.monotonic()
+    pool.cores[0].run_rpc("pv.shvSet", "ticks_since_read", "int", 0)  # As a peer's read does.
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(0, "<sip:a@host>")
+        assert time.monotonic() - start_time > 1.5
+    user.check_hosts("host")
+
+
+def test_peer_takes_a_later_register_with_a_lower_cseq(pool, user):
+    user.register_contacts(0, "<sip:a@host>;expires=100", cseq=8)
+    pool.wait_for_replication()
+    with pool.cut_links((0, 2), (1, 2)):
+        user.register_contacts(0, "<sip:a@host>;expires=0", cseq=9)
+        user.register_contacts(0, "<sip:a@host>", cseq=1, sender="restarted")
+    user.check_hosts("host")
+    output = pool.cores[2].run_rpc("ul.lookup", "location", f"{user.name}@sigedge.test")
+    assert "CSeq: 1\n" in output
+
+
+@pytest.mark.parametrize("parameters", ["", INSTANCE, f"{INSTANCE};reg-id=1"])
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("is_one_header", [False, True])
+def test_register_replaces_its_contact(user, parameters, order, is_one_header):
+    user.register_contacts(0, f"<sip:a@old>{parameters}", cseq=1)
+    contacts = [f'"A, B" <sip:a@new>{parameters}', f"<sip:a@old>{parameters};expires=0"][::order]
+    headers = [", ".join(contacts)] if is_one_header else contacts
+    response = user.register_contacts(0, *headers, cseq=2)
+    assert response.get_value("Contact").startswith("<sip:a@new>;expires=")
+    assert response.get_value("Contact").endswith(parameters)
+    user.check_hosts("new")
+
+
+@pytest.mark.parametrize(
+    "contact, removed_contact, is_removed",
+    [
+        (f"<sip:a@new>{INSTANCE}", f"<sip:a@old>{INSTANCE}", False),
+        (f"<sip:a@new>{INSTANCE};reg-id=1", f"<sip:a@old>{INSTANCE};reg-id=1", True),
+        ("<sip:a@host;transport=tcp>", "<sip:a@host>", False),
+        ("<sip:a@host;line=2>", "<sip:a@host;line=1>", False),
+        ("<sip:a@host:5062>", "<sip:a@host:5064>", False),
+        ("<sip:a@host;transport=tcp;pn-prid=1>", "<sip:a@HOST;transport=TCP>", True),
+        ("<sip:a@host>", "sip:a@host", True),
+    ],
+)
+def test_removal_ends_only_the_binding_that_it_names(user, contact, removed_contact, is_removed):
+    user.register_contacts(0, contact)
+    response = user.register_contacts(0, f"{removed_contact};expires=0")
+    assert len(response.get_values("Contact")) == (not is_removed)
+
+
+@pytest.mark.parametrize("contact", ["<sip:a@new>;q=7x", "<sip:a@new", f"<sip:{'a' * 2000}@new>"])
+def test_invalid_contact_changes_nothing(pool, user, contact):
+    user.register_contacts(0, "<sip:a@old>")
+    request = user.make_register("<sip:a@old>;expires=0", contact)
+    assert pool.run_transaction(0, request).status_code == 400
+    user.check_hosts("old")
+
+
+def test_devices_with_equal_contacts_each_keep_a_binding(user):
+    for device in ("phone", "tablet"):
+        user.register_contacts(0, "<sip:a@127.0.0.1>", device=device)
+    user.check_hosts("127.0.0.1", "127.0.0.1")
+
+
+def test_reinstalled_app_replaces_the_binding_of_its_instance(user):
+    user.register_contacts(0, f"<sip:a@old>{INSTANCE}")
+    response = user.register_contacts(0, f"<sip:a@new>{INSTANCE}", device="reinstalled")
+    assert response.get_value("Contact").endswith(INSTANCE)
+    user.check_hosts("new")
+
+
+@pytest.mark.parametrize(
+    "contact, other_hosts",
+    [
+        ("*", []),
+        ("<sip:a@owner>;expires=0", []),
+        (f"<sip:a@other>{INSTANCE};reg-id=1;expires=0", []),
+        ("<sip:a@owner>", ["owner"]),
+        (f"<sip:a@other>{INSTANCE};reg-id=1", ["other"]),
+        ('<sip:a@other>;+sip.instance="urn:uuid:1";reg-id=1', ["other"]),
+    ],
+)
+def test_register_spares_the_bindings_of_another_certificate(user, contact, other_hosts):
+    user.register_contacts(0, f"<sip:a@owner>{INSTANCE};reg-id=1")
+    user.register_contacts(0, contact, device="other", certificate="b1")
+    user.check_hosts("owner", *other_hosts)
+
+
+def test_devices_of_one_certificate_evict_only_each_other(user):
+    user.register_contacts(0, "<sip:a@owner>")
+    hosts = [f"host{number}" for number in range(12)]
+    for host in hosts:
+        user.register_contacts(0, f"<sip:a@{host}>", device=host, certificate="b1")
+    user.check_hosts("owner", *hosts[-9:])
+
+
+def test_nodes_evict_the_same_devices_after_a_partition(pool, user):
+    hosts = [f"host{number}" for number in range(14)]
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        for number, host in enumerate(hosts):
+            user.register_contacts(number % 2, f"<sip:a@{host}>", device=host)
+    user.check_hosts(*hosts[-10:])

@@ -1,0 +1,48 @@
+#include "sip/binding_owner.h"
+
+#include <gmock/gmock.h>
+
+#include "sip/gateway_rules.h"
+#include "unit/sip/rules_helpers.h"
+
+namespace sigedge::sip {
+namespace {
+
+TEST(BindingOwnerTest, PathOfEveryLengthNamesItsOwner) {
+  const std::string user(80, '!');
+  const std::string identity = "sip:" + user + "1@Example.net";
+  for (std::size_t host_size = 1; host_size <= 120; ++host_size) {
+    for (const std::string& name : {identity, "sip:" + std::string(95, 'a') + "@example.net"}) {
+      const std::string path = make_path(
+          "sip:" + std::string(36, 't') + "@" + std::string(host_size, 'h') + ";transport=tcp",
+          {name, ClusterTime(1'800'000'000s), make_certificate_tag("0A")});
+      ASSERT_LE(path.size(), 254);
+      const Uri route = parse_uri(parse_name_address(path).uri).value_or(Uri{});
+
+      Revocations revocations;
+      revocations.revoked_until[user + "0@example.net"] = ClusterTime::max();
+      revocations.revoked_serials[canonicalize_identity(name)] = {"0B"};
+      ASSERT_FALSE(has_revoked_owner(route, revocations)) << path;
+      revocations.revoked_serials[canonicalize_identity(name)] = {"0A"};
+      ASSERT_TRUE(has_revoked_owner(route, revocations)) << path;
+      revocations.revoked_serials.clear();
+      revocations.revoked_until[canonicalize_identity(name)] = ClusterTime::max();
+      ASSERT_TRUE(has_revoked_owner(route, revocations)) << path;
+    }
+  }
+}
+
+TEST(BindingOwnerTest, RegisterHasOnlyTheGatewaysSubmissionHeader) {
+  const GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
+  const UplinkDecision decision = rules.route_uplink(
+      EndpointId{{1}}, "sip:r&d$,/@example.net",
+      make_request({.method = "REGISTER", .headers = "Sigedge-Submission: 9.9.9.9\r\n"}),
+      {.submission = Submission{ClusterTime(1'800'000'000s + 5ms), {0xab, 7}}});
+  const std::string text = copy_text(decision.message);
+  EXPECT_THAT(text, testing::HasSubstr("\r\nSigedge-Submission: 1800000000.005000.ab.7\r\n"));
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("9.9.9.9")));
+  EXPECT_THAT(text, testing::HasSubstr("P-Asserted-Identity: <sip:r&d$,/@example.net>"));
+}
+
+}  // namespace
+}  // namespace sigedge::sip
