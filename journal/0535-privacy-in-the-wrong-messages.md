@@ -15,13 +15,13 @@ Call-ID, including a CANCEL. It ends when the request that made it is repeated, 
 the requester chooses that header and could flush the table.
 
 No stateless fix exists for a restart: nothing that a callee keeps comes from a message after its response. The agent's Record-Route toward a callee therefore
-names its process, and a request that returns another process's entry gets `Privacy: id`.
+names its process, and a request or response that returns another process's entry gets `Privacy: id`.
 
 **A wrong first attempt** ended privacy at *any* initial request without it. An existing unit test, in which a REGISTER shares the call's Call-ID, caught that.
 
-**Cost.** After an agent's restart, a callee's requests withhold its identity in public calls too, until those end. The Record-Route grows by 25 bytes.
+**Cost.** After an agent's restart, a callee withholds its identity in the public calls that were ringing or established, until those end. The Record-Route grows by 25 bytes.
 
-**Not covered.** A call that was answered through an agent of 0.3.0; a request made only in a 180, if the agent restarts before the 200, whose identity then shows; and an
+**Not covered.** A call that was answered through an agent of 0.3.0, and an
 application that carries a dialog over to a new client without repeating Privacy.
 
-**Tests.** The three privacy tests of `test_client_rules.py`. All fail on 0.3.0.
+**Tests.** The four privacy tests of `test_client_rules.py`. Each fails without its part of the fix.

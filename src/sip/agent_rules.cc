@@ -62,7 +62,10 @@ PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
     return {{Outcome::kInvalidRoute}, phone};
   }
-  if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message)) {
+  const std::string_view route =
+      parse_name_address(message.get_value(HeaderType::kRecordRoute)).uri;
+  if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message) ||
+      (is_own_uri(route) && names_other_process(*parse_uri(route)))) {
     add_identity_privacy(proxied.get_editor());
     conceal_record_route(proxied.get_editor());
   }
@@ -155,11 +158,12 @@ void AgentRules::conceal_record_route(MessageEditor& response) const {
   }
 }
 
+bool AgentRules::names_other_process(const Uri& own_uri) const {
+  const auto process = find_uri_parameter(own_uri, kProcessParameter);
+  return process && !is_equal_ignoring_case(unescape_uri_text(process->value), process_tag_);
+}
+
 bool AgentRules::remove_own_routes(RouteSet& routes) const {
-  const auto names_other_process = [this](const Uri& uri) {
-    const auto process = find_uri_parameter(uri, kProcessParameter);
-    return process && !is_equal_ignoring_case(unescape_uri_text(process->value), process_tag_);
-  };
   bool predates_process = false;
   if (is_own_uri(routes.get_target())) {
     predates_process = names_other_process(*parse_uri(routes.get_target()));

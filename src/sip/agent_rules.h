@@ -54,6 +54,7 @@ class AgentRules {
   // Moves or adds `peer` to the front of phone_sockets_.
   void remember_socket(const Peer& peer);
   void conceal_record_route(MessageEditor& response) const;
+  [[nodiscard]] bool names_other_process(const Uri& own_uri) const;
   // Returns whether one of them is the Record-Route that an earlier process gave to a callee.
   bool remove_own_routes(RouteSet& routes) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;

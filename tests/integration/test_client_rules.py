@@ -74,6 +74,15 @@ def test_privacy_of_a_response_survives_an_agent_restart(cluster, core, open_pho
     forward_message(core, phone, received_bye.make_response())
 
 
+def test_privacy_of_a_provisional_response_survives_an_agent_restart(cluster, core, open_phone):
+    phone, binding = open_phone("agent")
+    invite = forward_message(core, phone, binding.make_request(core, "INVITE"))
+    forward_message(phone, core, invite.make_response(180, ["Privacy: id"]))
+    phone.close_connections()
+    cluster.get_nodes("agent")[-1].restart()
+    assert forward_message(phone, core, invite.make_response(200)).get_values("Privacy") == ["id"]
+
+
 @ALL_CLIENTS
 def test_privacy_holds_for_a_cancel_but_not_for_a_retry_after_433(core, open_phone, kind):
     phone, _ = open_phone(kind)
