@@ -48,6 +48,15 @@ std::string make_submission_header(const Submission& submission) {
                      submission.message_id.sender_instance, submission.message_id.number);
 }
 
+// Returns whether the target has a valid token of the endpoint that `route` names in the clear.
+bool has_target_of_endpoint(const KeyRing& key_ring, const RouteSet& routes, const Uri& route) {
+  const auto target =
+      verify_token(key_ring, get_target_token(parse_uri(routes.get_target()).value_or(Uri{})));
+  // With a private token, the result would tell its holder whether a suspect owns it.
+  return target && !target->is_private &&
+         decode_endpoint_token(get_uri_token(route)) == target->endpoint;
+}
+
 void replace_status_line(MessageEditor& editor, std::string_view line) {
   const std::string_view text = editor.get_message().text;
   editor.replace_text(text.substr(0, text.find(kCrlf)), {line});
@@ -206,10 +215,18 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   RouteSet& routes = request.get_routes();
   const Message& message = request.get_message();
   const bool requests_privacy = is_privacy_requested(message) || find_core_call_id(message);
+  // A subscription can outlast the key of its route set. After 481, the phone starts a new one.
+  const std::string route_token = message.method == "SUBSCRIBE" && is_in_dialog(message)
+                                      ? get_uri_token(routes.get_entry(0))
+                                      : "";
+  const bool has_expired_route = !route_token.empty() && decode_endpoint_token(route_token) &&
+                                 !verify_token(*key_ring_, route_token);
   // The callee writes an anonymous caller's route set. If the token's owner mattered, it could
   // insert a suspect's token, and see whether the ACK arrives.
   const auto dialog =
       consume_dialog_route(requests_privacy ? std::nullopt : std::optional(endpoint), routes);
+  if (dialog && has_expired_route)
+    return {request.answer_message(Outcome::kInvalidRoute, kUnknownDialog)};
   if (!dialog) {
     const auto route = routes.get_entry(0);
     if (route && is_advertised_address(route->host_port)) {
@@ -401,6 +418,10 @@ std::optional<GatewayRules::Recipient> GatewayRules::consume_recipient(RouteSet&
       recipient->binding_route = route;
       return recipient;
     }
+  } else if (route && !is_binding_route(*route) &&
+             has_target_of_endpoint(*key_ring_, routes, *route)) {
+    // The key of a dialog's route set has been removed, but the phone has refreshed its Contact.
+    routes.remove_first_entries(1);
   } else {
     // A strict router puts the gateway's Record-Route URI in the request line.
     recipient = verify_recipient(get_uri_token(parse_uri(routes.get_target())));
