@@ -335,16 +335,21 @@ void Worker::evict_idle_flows() {
                                           : options_.idle_timeout;
   for (std::size_t count = 0; count * ticks_per_sweep < segment_count; ++count) {
     eviction_segment_index_ = (eviction_segment_index_ + 1) % segment_count;
+    std::vector<std::pair<Flow*, std::string_view>> evictions;
     for (Flow* flow : flows_.list_segment(eviction_segment_index_)) {
       const Duration timeout = flow->is_endpoint_flow ? options_.idle_timeout : superseded_timeout;
       const bool is_idle =
           now_ - flow->datagram_limiter.get_refill_time() >= timeout * timeout_factor;
       if (!can_contact_phone(*flow)) {
-        evict_flow(*flow, kDropReasonNames[static_cast<std::size_t>(*check_validity(*flow))]);
+        evictions.emplace_back(flow,
+                               kDropReasonNames[static_cast<std::size_t>(*check_validity(*flow))]);
       } else if (is_idle) {
-        evict_flow(*flow, "idle");
+        evictions.emplace_back(flow, "idle");
       }
     }
+    // Hint slots are reused in this order, which must not depend on the hash seed.
+    std::ranges::sort(evictions, {}, [](const auto& eviction) { return eviction.first->id; });
+    for (const auto& [flow, cause] : evictions) evict_flow(*flow, cause);
   }
 }
 
