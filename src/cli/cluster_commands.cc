@@ -264,7 +264,9 @@ Result<> execute_node(const Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options) {
   const Result<const Node*> node = plan.find_node(name);
   if (!node) return node.error();
-  cluster::Command command = cluster::Supervisor(plan, options).make_command(**node);
+  const cluster::Supervisor supervisor(plan, options);
+  if (Result<> checked = supervisor.check_etcd_key_mode(**node); !checked) return checked;
+  cluster::Command command = supervisor.make_command(**node);
   ::execvp(command.front().c_str(), cluster::make_argument_vector(command).data());
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
 }

@@ -343,8 +343,7 @@ void CommandLine::add_cluster_commands() {
   add_plan_command(
       group, {"init", "Publish or recover the partition map, and revocations that etcd lacks"},
       [](cluster::Plan& source) { return cluster::initialize_cluster(source); });
-  add_plan_command(group,
-                   {"upgrade", "Add signed records and per-role keys to a plan of release 0.1.0"},
+  add_plan_command(group, {"upgrade", "Update the files of an earlier release's plan"},
                    upgrade_cluster);
 }
 

@@ -9,6 +9,7 @@
 
 #include "cluster/polling.h"
 #include "control/record_exchange.h"
+#include "net/closed_port.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
 
@@ -67,6 +68,7 @@ class ConfirmationPoller {
   struct NodeState {
     control::PushTarget target;
     bool is_registered = false;
+    bool is_port_closed = false;
     std::optional<std::uint64_t> pushed_digest;
     bool has_unknown_records = false;  // Its digest differs although it has received a push.
     Result<> result = Error{};
@@ -94,7 +96,12 @@ class ConfirmationPoller {
   void poll_node(NodeState& node, bool may_push) const {
     const Result<std::uint64_t> digest = fetch_record_digest(node.target.admin_address);
     node.result = digest ? Result<>() : digest.error();
-    node.has_unknown_records = false;
+    node.has_unknown_records = node.is_port_closed = false;
+    if (!digest && digest.error().message.ends_with(net::describe_errno(ECONNREFUSED))) {
+      const Result<> closed = net::check_port_closed(node.target.admin_address);
+      node.is_port_closed = static_cast<bool>(closed);
+      if (!closed) node.result = closed;
+    }
     if (!digest || expected_digests_.contains(*digest)) return;
     node.result = Error{"it has other records"};
     const std::uint64_t own_digest = admin_.control.get_records().get_digest();
@@ -114,7 +121,7 @@ class ConfirmationPoller {
     for (const auto& [name, node] : nodes_) {
       if (node.result) continue;
       const std::string& cause = node.result.error().message;
-      if (!node.is_registered && cause.ends_with(net::describe_errno(ECONNREFUSED))) {
+      if (!node.is_registered && node.is_port_closed) {
         stopped_names.push_back(name);
       } else {
         failures.push_back(fmt::format("{} ({})", name, cause));

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/quote.h"
+#include "crypto/hash.h"
 #include "crypto/system_random.h"
 #include "kamailio_scripts.h"
 #include "net/file.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr std::string_view kDispatcherListName = "dispatcher.list";
 constexpr std::string_view kKeyScriptName = "key.cfg";
+// Identifies the shipped scripts that a directory was written from, whatever was edited since.
+constexpr std::string_view kScriptDigestName = "script-digest";
 
 constexpr std::string_view kDispatcherListHeading =
     R"(# Each line is SET URI [FLAGS]; the flag 8 turns on probes. Only these hosts may send requests.
@@ -134,8 +137,18 @@ bool has_script_file(const std::pair<std::string, std::string>& script) {
   return std::filesystem::exists(script.first);
 }
 
+std::string compute_script_digest() {
+  Digest digest{};
+  for (const auto& [name, text] : kKamailioScripts)
+    digest = compute_sha256({digest, to_byte_view(name), to_byte_view(text)});
+  return encode_hex(digest);
+}
+
 bool has_all_node_files(const Plan& plan, std::size_t core_index) {
-  return std::filesystem::exists(get_core_directory(plan, core_index) / kKeyScriptName) &&
+  const Result<std::string> digest =
+      net::read_text_file(get_core_directory(plan, core_index) / kScriptDigestName);
+  return digest && digest->starts_with(compute_script_digest()) &&
+         std::filesystem::exists(get_core_directory(plan, core_index) / kKeyScriptName) &&
          std::ranges::all_of(list_scripts_by_path(plan, core_index), has_script_file);
 }
 
@@ -156,10 +169,13 @@ Result<> write_node_files(const Plan& plan, std::size_t core_index, std::string_
                ? Result<>()
                : net::write_file_atomically(directory / name, text, mode, net::IfExists::kFail);
   };
-  const Result<> created =
+  Result<> result =
       create_file(kDispatcherListName,
                   make_dispatcher_list(plan, plan.options.core_addresses[core_index]), 0644);
-  return created ? create_file(kKeyScriptName, key_script, 0640) : created;
+  if (result) result = create_file(kKeyScriptName, key_script, 0640);
+  if (!result) return result;
+  return net::write_file_atomically(directory / kScriptDigestName, compute_script_digest() + "\n",
+                                    0644, net::IfExists::kReplace);
 }
 
 // Returns the set and the URI without parameters of a line of dispatcher.list.

@@ -89,6 +89,20 @@ Result<> exclude_planned_node(Plan& plan, const std::string& name) {
   });
 }
 
+Result<std::set<std::string>> read_excluded_names(const Plan& plan) {
+  const auto records = control::read_value_file(plan.get_credential_path(kAdminRecordFileName));
+  if (!records) return records.error();
+  std::set<std::string> names;
+  for (const auto& [name, value] : records->value_or(control::NamedValues())) {
+    if (name.starts_with(control::kExclusionPrefix))
+      names.insert(name.substr(control::kExclusionPrefix.size()));
+  }
+  for (const Node& node : plan.nodes) {
+    if (node.is_excluded) names.insert(node.name);
+  }
+  return names;
+}
+
 Result<> remove_excluded_stores(const Plan& plan, control::ControlAdmin& control) {
   const Result<std::optional<PartitionMap>> stored_map = control.read_partition_map();
   if (!stored_map) return stored_map.error();

@@ -13,6 +13,10 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 // lists every known certificate of the node in the file that etcd checks. It contacts no node.
 Result<> exclude_planned_node(Plan& plan, const std::string& name);
 
+// Returns the nodes that the plan or its copy of the administrator's records excludes. After the
+// restoration of a backup, `sigedge cluster init` updates only the latter.
+Result<std::set<std::string>> read_excluded_names(const Plan& plan);
+
 // Declares each excluded store of the partition map lost, as long as 3 active stores remain. Moves
 // would otherwise wait for it for ever.
 Result<> remove_excluded_stores(const Plan& plan, control::ControlAdmin& control);

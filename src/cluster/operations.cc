@@ -3,7 +3,7 @@
 #include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
-#include "net/socket.h"
+#include "net/closed_port.h"
 #include "service/admin_client.h"
 #include "store/map_query.h"
 #include "store/rebalance.h"
@@ -37,9 +37,21 @@ Result<> check_process_stopped(const Node& node) {
     return make_error(
         "{} is running, but is not registered in etcd; restore its connection to etcd or stop it",
         node.name);
-  const std::string& cause = response.error().message;
-  if (cause.ends_with(net::describe_errno(ECONNREFUSED))) return {};
-  return make_error("{} may be running: {}; use --lost if its host is gone", node.name, cause);
+  const Result<> closed = net::check_port_closed(node.admin_address);
+  if (closed) return {};
+  return make_error("{} may be running: {}; use --lost if its host is gone", node.name,
+                    closed.error().message);
+}
+
+// add_store() would take a new store with a known name for a change of that store's address.
+Result<> check_store_name_unused(control::ControlAdmin& control, const Node& node) {
+  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
+  if (!map) return map.error();
+  const std::optional<NodeIndex> index = *map ? (*map)->find_node(node.name) : std::nullopt;
+  if (!index || (*map)->nodes[*index].address == node.address) return {};
+  return make_error(
+      "the cluster has another {} at {}, so this plan is outdated; stop the new process", node.name,
+      to_string((*map)->nodes[*index].address));
 }
 
 Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
@@ -93,6 +105,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
     Result<AdminConnection> admin = open_admin_connection(plan);
     if (!admin) return admin.error();
     result = wait_for_registration(admin->control, node, /*is_expected=*/true, options);
+    if (result && node.is_joining) result = check_store_name_unused(admin->control, node);
     if (result) result = store::add_store(admin->control, make_store_node(node));
     if (result) result = remove_excluded_stores(plan, admin->control);
     if (result) result = wait_for_moves(admin->control, options);

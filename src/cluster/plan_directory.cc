@@ -153,6 +153,20 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
   return result ? write_node_files(plan, plan.nodes.back(), *authority) : result;
 }
 
+Result<> check_export_directory(const Plan& plan, std::string_view host_name,
+                                const fs::path& output_directory) {
+  // A copy of the whole plan has every key on purpose.
+  if (fs::exists(output_directory / "credentials" / "admin.key")) return {};
+  for (const Node& node : plan.nodes) {
+    const fs::path key_path = output_directory / "credentials" / (node.get_file_stem() + ".key");
+    if (node.host_name != host_name && fs::exists(key_path)) {
+      return make_error("{} is a key of host {}, expected a separate --out for host {}",
+                        key_path.string(), node.host_name, host_name);
+    }
+  }
+  return {};
+}
+
 // The certificate is the file of a node that `add` never replaces.
 Result<net::FileDescriptor> try_lock_node(const Plan& plan, const Node& node) {
   return service::try_lock_path(plan.get_credential_path(node.get_file_stem() + ".crt"));
@@ -223,6 +237,8 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
 Result<> renew_node_credentials(const Plan& plan) {
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
+  const Result<std::set<std::string>> excluded_names = read_excluded_names(plan);
+  if (!excluded_names) return excluded_names.error();
   std::vector<fs::path> replaced_paths(plan.nodes.size());
   std::ranges::transform(plan.nodes, replaced_paths.begin(), [&](const Node& node) {
     return plan.get_credential_path(node.get_file_stem() + ".crt");
@@ -233,7 +249,7 @@ Result<> renew_node_credentials(const Plan& plan) {
                                   plan.get_credential_path("admin"), net::IfExists::kReplace);
   for (const Node& node : plan.nodes) {
     if (!result) break;
-    if (node.is_excluded) continue;
+    if (excluded_names->contains(node.name)) continue;
     result = authority->issue_files(make_planned_profile(plan, node),
                                     plan.get_credential_path(node.get_file_stem()),
                                     net::IfExists::kReplace);
@@ -271,10 +287,14 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
                      const fs::path& output_directory) {
   const Result<std::vector<const Node*>> nodes = plan.find_host_nodes(host_name);
   if (!nodes) return nodes.error();
+  if (Result<> checked = check_export_directory(plan, host_name, output_directory); !checked)
+    return checked;
+  const Result<std::set<std::string>> excluded_names = read_excluded_names(plan);
+  if (!excluded_names) return excluded_names.error();
   std::set<fs::path> paths = {plan.directory / kPlanFileName,
                               plan.get_credential_path("node-ca.crt")};
   for (const Node* node : *nodes) {
-    if (node->is_excluded) continue;
+    if (excluded_names->contains(node->name)) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".key"));
     if (node->role != Role::kControl) paths.insert(plan.get_config_path(*node));

@@ -14,6 +14,7 @@
 #include "net/file.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
+#include "service/secret_file.h"
 
 namespace sigedge::cluster {
 namespace {
@@ -211,6 +212,7 @@ void Supervisor::stop_cluster(Duration timeout) {
 
 Result<> Supervisor::start_node(const Node& node) {
   if (find_pid(node)) return make_error("cannot start {}: it is running", node.name);
+  if (Result<> checked = check_etcd_key_mode(node); !checked) return checked;
   if (children_.empty()) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
   }
@@ -314,6 +316,13 @@ Result<> Supervisor::write_process_list() const {
     }
   }
   return save_process_list(plan_, processes);
+}
+
+Result<> Supervisor::check_etcd_key_mode(const Node& node) const {
+  if (node.role != Role::kControl) return {};
+  const std::string& path = options_.etcd_credential_path;
+  return service::check_secret_file_mode(
+      path.empty() ? plan_.get_credential_path(node.get_file_stem() + ".key").string() : path);
 }
 
 Command Supervisor::make_command(const Node& node) const {

@@ -48,6 +48,8 @@ class Supervisor {
 
   [[nodiscard]] const Plan& get_plan() const { return plan_; }
   [[nodiscard]] Command make_command(const Node& node) const;
+  // Fails if other users can read an etcd member's key. The other roles check their own.
+  Result<> check_etcd_key_mode(const Node& node) const;
 
   // Starts the host's nodes except spares, publishes the initial partition map, waits until the
   // nodes are ready, and writes cluster.json. Nodes that have run before do not depend on etcd.

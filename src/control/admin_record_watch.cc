@@ -66,19 +66,43 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
 }
 
 void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
+  if (config_.role == net::NodeRole::kStore && fetcher_ && !has_fetched_)
+    count_peer_answers(stores);
   if (has_fetched_ && client_.is_connected() && mirror_.is_watching()) return fetcher_.reset();
-  if (fetcher_ && !fetcher_->has_timed_out()) return fetcher_->request_records();
+  const bool needs_other_domain = !has_fetched_ && !answered_domains_.empty();
+  if (fetcher_ && !fetcher_->has_timed_out() &&
+      (!needs_other_domain || fetcher_->get_age() < RecordFetcher::kTimeout)) {
+    return fetcher_->request_records();
+  }
   fetcher_.emplace(client_.get_loop(), tls_context_, select_record_sources(stores, config_),
                    records_.get_digest(), [this](const NamedValues& values, bool is_last) {
                      // Invalid values are ignored, as they are in etcd, unless they may be all that
                      // the node gets.
                      if (!merge_values(values) && !has_read_etcd_) return false;
                      if (!is_last) return true;
-                     has_fetched_ = true;
-                     mark_current();
+                     // Only an up-to-date store answers the other roles.
+                     if (config_.role != net::NodeRole::kStore) {
+                       has_fetched_ = true;
+                       mark_current();
+                     }
                      publish_changes();
                      return true;
                    });
+}
+
+// Of three failure domains, one may have been stopped at a confirmation, and one may have lost a
+// disk since. The third then has the record, and so has etcd unless it was down too.
+void AdminRecordWatch::count_peer_answers(const std::vector<StoreNode>& stores) {
+  for (const StoreNode& store : stores) {
+    const auto answer = fetcher_->get_answers().find(store.name);
+    if (answer == fetcher_->get_answers().end()) continue;
+    answered_domains_.emplace(get_failure_domain(store, stores));
+    has_fetched_ |= answer->second;
+  }
+  has_fetched_ |= answered_domains_.size() + (has_read_etcd_ ? 1 : 0) >= kReplicaCount - 1;
+  if (!has_fetched_) return;
+  mark_current();
+  publish_changes();
 }
 
 void AdminRecordWatch::add_pushed_values(const NamedValues& values) {

@@ -19,13 +19,13 @@ class AdminRecordWatch {
   // `subscriber` runs after each change of get_records() or is_current().
   void subscribe(net::Task subscriber) { subscribers_.push_back(std::move(subscriber)); }
   // Call it periodically, with at least one store. It asks some of them while etcd is unavailable,
-  // and until one has answered, because an excluded etcd member would withhold its exclusion.
+  // and until enough have answered, because an excluded etcd member would withhold its exclusion.
   void poll_stores(const std::vector<StoreNode>& stores);
   void add_pushed_values(const NamedValues& values);
 
   [[nodiscard]] const AdminRecords& get_records() const { return records_; }
-  // Whether a store has answered since the process started. etcd's answer is not enough: it lacks
-  // the records that were confirmed during its outage or lost with its data.
+  // Whether enough stores have answered since the process started. etcd's answer is not enough: it
+  // lacks the records that were confirmed during its outage or lost with its data.
   [[nodiscard]] bool is_current() const { return is_current_; }
   [[nodiscard]] std::uint64_t get_saved_digest() const { return *saved_digest_; }
   [[nodiscard]] std::shared_ptr<const RecordServer> get_server() const { return server_; }
@@ -33,6 +33,7 @@ class AdminRecordWatch {
  private:
   // Returns whether every value was valid.
   bool merge_values(const auto& values);
+  void count_peer_answers(const std::vector<StoreNode>& stores);
   void mark_current();
   void publish_changes();
   void apply_records();
@@ -48,7 +49,8 @@ class AdminRecordWatch {
   AdminRecords records_;
   bool is_current_ = false;
   bool has_read_etcd_ = false;
-  bool has_fetched_ = false;
+  bool has_fetched_ = false;                // From enough stores.
+  std::set<std::string> answered_domains_;  // Of the stores that have answered this store.
   bool has_unpublished_change_ = false;
   std::shared_ptr<std::atomic<std::uint64_t>> saved_digest_ =
       std::make_shared<std::atomic<std::uint64_t>>(0);

@@ -6,6 +6,7 @@ namespace sigedge::control {
 namespace {
 
 constexpr std::size_t kRecordPageSize = std::size_t{64} << 10;
+constexpr const char* kCurrentMarkerName = "current";
 constexpr Duration kPushReplyTimeout = 3s;
 
 // Returns the next page, and advances `entry` past it.
@@ -42,7 +43,8 @@ Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) co
   if (!digest_ || (!is_current_ && requester != net::NodeRole::kStore)) return {};
 
   auto entry = known_digest == digest_ ? values_.end() : values_.upper_bound(last_name);
-  const NamedValues page = take_record_page(entry, values_.end());
+  NamedValues page = take_record_page(entry, values_.end());
+  if (is_current_ && entry == values_.end()) page.try_emplace(kCurrentMarkerName);
   Bytes reply;
   ByteWriter writer(reply);
   writer.write_u64(*digest_);
@@ -58,6 +60,7 @@ RecordFetcher::RecordFetcher(net::EventLoop& loop,
     : on_page_(std::move(on_page)) {
   for (const StoreNode& store : stores) {
     Source& source = sources_.emplace_back();
+    source.name = store.name;
     source.known_digest = digest;
     source.channel.emplace(
         loop, store.address,
@@ -90,13 +93,15 @@ void RecordFetcher::handle_reply(Source& source, ByteView reply) {
   ByteReader reader(reply);
   const std::uint64_t digest = reader.read_u64();
   const bool is_last = reader.read_u8() == 0;
-  const Result<NamedValues> page = decode_named_values(to_string_view(reader.read_remaining()));
+  Result<NamedValues> page = decode_named_values(to_string_view(reader.read_remaining()));
+  const bool is_current = page && page->erase(kCurrentMarkerName) != 0;
   if (!last_name || !reader.is_valid() || !page || !on_page_(*page, is_last)) return;
 
   last_progress_time_ = net::read_monotonic_time();
   if (last_name->empty()) source.first_page_digest = digest;
   if (is_last) {
     source.known_digest = source.first_page_digest;
+    answers_[source.name] = is_current;
   } else if (!page->empty() && page->rbegin()->first > *last_name) {
     request_page(source, page->rbegin()->first);
   }

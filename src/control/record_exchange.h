@@ -7,6 +7,7 @@
 //   reply     u64 digest of the store's records, u8 1 if more follow, values
 //
 // The reply has no values if the digests are equal. It is empty if the store has none to offer yet.
+// An up-to-date store adds the name "current" to the last values, which earlier releases skip.
 //
 // A command pushes them to the node's admin port.
 //
@@ -26,7 +27,7 @@ inline constexpr const char* kRecordAlpn = "sigedge-records/1";
 inline constexpr const char* kRecordPushAlpn = "sigedge-record-push/1";
 
 // Returns the unit in which `stores` may miss a confirmed record: the zone of `store` if they span
-// at least 3 zones, and otherwise its name. A store that starts asks one outside its own unit.
+// at least 3 zones, and otherwise its name. A store that starts asks those outside its own unit.
 std::string_view get_failure_domain(const StoreNode& store, const std::vector<StoreNode>& stores);
 
 // Thread-safe.
@@ -57,12 +58,16 @@ class RecordFetcher {
 
   // Asks each store that is connected and has answered. A store is also asked when it connects.
   void request_records();
+  // For each store that has supplied all of its records, by name: whether it was up to date.
+  [[nodiscard]] const std::map<std::string, bool>& get_answers() const { return answers_; }
+  [[nodiscard]] Duration get_age() const { return net::read_monotonic_time() - start_time_; }
   [[nodiscard]] bool has_timed_out() const {
     return net::read_monotonic_time() - last_progress_time_ >= kTimeout;
   }
 
  private:
   struct Source {
+    std::string name;
     std::uint64_t known_digest = 0;
     std::uint64_t first_page_digest = 0;
     std::optional<std::string> last_name;  // Set while a request is outstanding.
@@ -73,7 +78,9 @@ class RecordFetcher {
   void handle_reply(Source& source, ByteView reply);
 
   PageCallback on_page_;
-  MonotonicTime last_progress_time_ = net::read_monotonic_time();
+  MonotonicTime start_time_ = net::read_monotonic_time();
+  MonotonicTime last_progress_time_ = start_time_;
+  std::map<std::string, bool> answers_;
   std::list<Source> sources_;
 };
 

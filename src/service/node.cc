@@ -82,16 +82,21 @@ struct Node::State {
   }
 
   // Returns the key ring, which only the main loop may replace. It is null for a store.
-  [[nodiscard]] Result<std::shared_ptr<const KeyRing>> load_files() const {
+  [[nodiscard]] Result<std::shared_ptr<const KeyRing>> load_files() {
     Result<std::shared_ptr<const KeyRing>> key_ring = std::shared_ptr<const KeyRing>();
     if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
     if (!key_ring) return key_ring;
+    if (loaded_key_ring) {
+      const Result<> checked = check_replacement_key_ring(config, *loaded_key_ring, **key_ring);
+      if (!checked) return checked.error();
+    }
     net::TlsContext& tls_context = *credentials.tls_context;
     const Result<> reloaded = tls_context.reload([&](const net::TlsContext& candidate) {
       const Result<> checked = check_replacement_certificate(config, tls_context, candidate);
       return checked ? reload_hooks.load_files() : checked;
     });
     if (!reloaded) return reloaded.error();
+    loaded_key_ring = *key_ring;
     return key_ring;
   }
 
@@ -134,6 +139,7 @@ struct Node::State {
 
   NodeConfig config;
   NodeCredentials credentials;
+  std::shared_ptr<const KeyRing> loaded_key_ring = credentials.key_ring;  // For load_files().
   MetricsRegistry metrics;
   Counter& reload_count = metrics.add_counter("sigedge_reloads_total", "SIGHUP signals handled.");
 

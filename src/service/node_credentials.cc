@@ -1,5 +1,7 @@
 #include "service/node_credentials.h"
 
+#include <algorithm>
+
 #include "net/clock.h"
 #include "net/own_certificate.h"
 #include "service/key_ring_file.h"
@@ -36,6 +38,26 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
     result = net::check_own_issuer(candidate);
   if (result) return {};
   return make_error("cannot load {}: {}", config.tls.certificate, result.error().message);
+}
+
+Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRing& current,
+                                    const KeyRing& candidate) {
+  if (std::ranges::max(candidate.get_key_ids()) < current.get_active_key_id()) {
+    return make_error(
+        "cannot load {}: all keys are older than the active key {}, expected a later ring",
+        config.key_ring_path, current.get_active_key_id());
+  }
+  const KeyPurpose purpose =
+      config.role == net::NodeRole::kGateway ? KeyPurpose::kSipToken : KeyPurpose::kFlowRecord;
+  for (const KeyId key_id : current.get_key_ids()) {
+    const SecretKey* const key = candidate.find_key(key_id, purpose);
+    if (key != nullptr &&
+        !std::ranges::equal(key->get_bytes(), current.find_key(key_id, purpose)->get_bytes())) {
+      return make_error("cannot load {}: key {} differs from the loaded one, expected a later ring",
+                        config.key_ring_path, key_id);
+    }
+  }
+  return {};
 }
 
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {

@@ -79,6 +79,35 @@ def test_agent_configuration_keeps_the_operators_proxies(plan_path):
     assert path.read_text() == expected_text
 
 
+def test_export_refuses_the_directory_of_another_host(plan_path, tmp_path):
+    run_sigedge("add", "store", "--host", "b=127.0.0.3", "--no-wait", "--dir", plan_path)
+    command = ("cluster", "export", "--dir", plan_path, "--out", tmp_path / "export", "--host")
+    for _ in range(2):
+        run_sigedge(*command, "a")
+    assert "is a key of host a" in run_sigedge(*command, "b", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("arguments", [("exec", "control:0"), ("up", "--timeout-s", 1)])
+def test_etcd_member_does_not_start_with_a_readable_key(plan_path, arguments):
+    (plan_path / "credentials/control-0.key").chmod(0o644)
+    result = run_sigedge("cluster", *arguments, "--dir", plan_path, expected_status=1, timeout_s=30)
+    assert "control-0.key" in result.stderr.splitlines()[0]
+    assert not (plan_path / "data/control-0").exists()
+
+
+@pytest.mark.parametrize("digest", [None, "0" * 64])
+def test_upgrade_replaces_the_scripts_of_another_release_once(plan_path, digest):
+    path = plan_path / "kamailio/core-0/kamailio.cfg"
+    shipped_text = path.read_text()
+    path.with_name("script-digest").unlink(missing_ok=True)
+    if digest:
+        path.with_name("script-digest").write_text(digest)
+    for text, expected_text in (("earlier release", shipped_text), ("edit", "edit")):
+        path.write_text(text)
+        run_sigedge("cluster", "upgrade", "--dir", plan_path)
+        assert path.read_text() == expected_text
+
+
 @pytest.mark.parametrize("missing_name", ["key.cfg", "servers.cfg"])
 def test_upgrade_keeps_the_core_key_and_every_edited_version(plan_path, missing_name):
     directory = plan_path / "kamailio/core-1"

@@ -1,0 +1,111 @@
+"""Old copies of the plan and of nodes' state, and answers that do not come from a node."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness.etcd import run_etcdctl
+from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
+from harness.processes import run_sigedge
+from harness.waiting import wait_until
+
+
+def back_up_plan(cluster, directory):
+    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data", "logs"))
+    return directory
+
+
+@pytest.mark.parametrize("uses_ipv6", [False, True])
+@run_in_network_namespace
+def test_node_behind_a_rejecting_firewall_does_not_count_as_stopped(start_cluster, uses_ipv6):
+    cluster = start_cluster(proxies=1, ipv6=uses_ipv6)
+    cluster.nodes["control:0"].kill()
+    drop_packets()
+    port = cluster.proxies[0].admin_address.port
+    configure_network(f"nft add rule inet test input tcp dport {port} reject")
+    result = cluster.run_admin_command("flow", "revoke", "a", "--timeout-s", 5, expected_status=1)
+    assert "proxy:0" in result.stderr.partition("not confirmed by")[2]
+    drop_packets()
+    cluster.proxies[0].kill()
+    assert "Not running" in cluster.run_admin_command("flow", "revoke", "a").stdout
+
+
+def test_two_stores_that_lack_a_revocation_start_no_proxy(start_cluster):
+    cluster = start_cluster(proxies=1)
+    (proxy,), stores = cluster.proxies, cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    for node in (cluster.nodes["control:0"], proxy, stores[0]):
+        node.kill()
+    cluster.run_admin_command("flow", "revoke", "alice")
+    for store in stores[1:]:
+        store.kill()
+    (cluster.directory / "data/state/store-1/admin-records").unlink()
+    for node in (*stores[:2], proxy):
+        node.restart(wait=False)
+    wait_until(lambda: proxy.read_log().count("message=started") == 2, "the proxy is listening")
+    time.sleep(4)  # Without etcd, a proxy uses its saved views after 1 s.
+    assert proxy.read_log().count("proxy started") == 1
+    stores[2].restart()
+    proxy.wait_until_ready()
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+
+
+def test_restored_plan_gives_an_excluded_node_no_key(cluster, tmp_path):
+    backup = back_up_plan(cluster, tmp_path / "backup")
+    cluster.run_admin_command("exclude", "proxy:1")
+    expected_key = (backup / "credentials/proxy-1.key").read_text()
+    run_sigedge("cluster", "init", "--dir", backup)
+    run_sigedge("cert", "renew", "--dir", backup)
+    assert (backup / "credentials/proxy-1.key").read_text() == expected_key
+    run_sigedge("cluster", "export", "--dir", backup, "--host", "localhost", "--out", tmp_path)
+    key_names = sorted(path.stem for path in tmp_path.glob("credentials/proxy-*.key"))
+    assert key_names == ["proxy-0", "proxy-2"]
+
+
+@pytest.mark.parametrize("command", [["add"], ["activate", 1]])
+def test_reload_rejects_a_key_ring_from_a_backup(start_cluster, command):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / "cluster-keys.toml"
+    backup_text = path.read_text()
+
+    def distribute_change(*arguments, expected_result):
+        run_sigedge("key", *arguments, "--file", path)
+        for node in cluster.proxies + cluster.gateways:
+            reload_count = node.get_metric("sigedge_reloads_total")
+            node.send_signal(signal.SIGHUP)
+            wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
+            assert node.get_metric("sigedge_last_reload_successful") == expected_result
+
+    distribute_change("add", expected_result=1)
+    distribute_change("activate", 2, expected_result=1)
+    path.write_text(backup_text)
+    distribute_change(*command, expected_result=0)
+    assert cluster.proxies[0].get_metric("sigedge_active_key_id") == 2
+
+
+def test_restored_plan_does_not_readdress_a_store_that_it_lacks(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    backup = back_up_plan(cluster, tmp_path / "backup")
+    cluster.run_admin_command("add", "store")
+    run_sigedge("add", "proxy", "--no-wait", "--dir", backup)  # It takes the ports of store:3.
+    result = run_sigedge("add", "store", "--dir", backup, "--timeout-s", 20, expected_status=1)
+    assert "the cluster has another store:3" in result.stderr
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a registration does not prove its age"
+)
+def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
+    def count_known_proxies():
+        return cluster.proxies[0].get_metric("sigedge_known_proxies")
+
+    key = "/sigedge/proxy/proxy:2"
+    value = run_etcdctl(cluster, "get", key, "--print-value-only").stdout.strip()
+    cluster.run_admin_command("drain", "proxy:2")
+    wait_until(lambda: count_known_proxies() == 2, "proxy:2 has left the view")
+    run_etcdctl(cluster, "put", key, value, credential_name="store-0")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: count_known_proxies() == 3, "proxy:2 is in the view", 30)
