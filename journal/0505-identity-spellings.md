@@ -15,6 +15,10 @@ The search for the same mistake found three more. `tel:` URIs kept all their par
 only the three that name another phone stay now, which takes upgraded nodes. A URI whose parameters made it longer
 than 112 bytes revoked only the bare name. `flow records` used no aliases at all.
 
+A second tester (a model) broke the first version with 16 of 18 texts, among them `+1 555 0101` and
+`identity=sip:u@example.com`. It had listed what to reject. Text with a scheme, an `@` or a leading `+` must now match
+the grammar of an address or a number. `<URI>` is exempt, so that a certificate with a malformed URI can be revoked.
+
 Cost: up to four identities are revoked where there were two. Restoring under a narrower spelling leaves the
 others, which `flow show` reports as "revoked only as". A mistyped user or host still matches nothing.
 

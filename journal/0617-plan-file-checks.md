@@ -7,7 +7,7 @@ Found by a tester (a model).
 - `cluster export` into another host's export left that host's keys there, and exited 0. It now refuses. Deleting
   them would damage a directory that is in use.
 - An etcd member started with a key that every user could read, because only the other roles check their own.
-  `cluster up` and `cluster exec` now check it.
+  `cluster up` and `cluster exec` now check it. That showed that `copy-etcd-credential` relied on its unit's umask.
 
 Cost: each host needs its own export directory. An upgrade moves script edits to `NAME.old` whenever the shipped scripts have changed.
 

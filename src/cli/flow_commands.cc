@@ -61,7 +61,8 @@ Result<> list_flow_records(const cluster::Plan& plan, const std::string& identit
   if (!records) return records.error();
 
   fmt::print("{} {}. Unexpired flow records: {}\n", identity,
-             describe_revocation(state->revocations, state->aliases), records->size());
+             describe_revocation(state->admin, state->revocations, state->aliases),
+             records->size());
   Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
   for (const auto& [flow_id, record] : *records) {
     table.push_back(

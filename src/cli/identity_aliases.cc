@@ -18,11 +18,26 @@ namespace {
 // Escapes, parameters and a display name make an argument longer than kMaxIdentitySize.
 constexpr std::size_t kMaxArgumentSize = 1024;
 
+bool is_one_of(char character, std::string_view characters) {
+  return characters.find(character) != std::string_view::npos;
+}
+
+bool is_alphanumeric_except(std::string_view text, std::string_view other_characters) {
+  return std::ranges::all_of(text, [&](char character) {
+    return absl::ascii_isalnum(character) || is_one_of(character, other_characters);
+  });
+}
+
 bool is_telephone_number(std::string_view text) {
   const std::string uri = canonicalize_identity(fmt::format("tel:{}", text));
   const std::string number = uri.substr(0, uri.find(';')).substr(uri.find(':') + 1);
   return uri.find(";phone-context=") != std::string::npos ||
          (!number.empty() && number.find_first_not_of("+*#0123456789") == std::string::npos);
+}
+
+std::string remove_spaces(std::string text) {
+  std::erase(text, ' ');
+  return text;
 }
 
 // Returns what a header's value has in angle brackets, or else `text`.
@@ -38,24 +53,43 @@ std::size_t count_uri_schemes(std::string_view text) {
   std::size_t scheme_count = 0;
   for (std::size_t index = 0; index < text.size(); ++index) {
     const bool is_word_start =
-        index == 0 || std::string_view(" <\"',:").find(text[index - 1]) != std::string_view::npos;
+        index == 0 || !(absl::ascii_isalnum(text[index - 1]) || is_one_of(text[index - 1], "@.-"));
     if (is_word_start && has_phone_uri_scheme(text.substr(index))) ++scheme_count;
   }
   return scheme_count;
 }
 
+bool has_surrounding_delimiter(std::string_view text) {
+  // The escapes are a no-break space and typographic quotes.
+  constexpr std::array kDelimiters = {" ", "\"",     "'",      "`",      "<",      ">",
+                                      ",", "\u00a0", "\u2018", "\u2019", "\u201c", "\u201d"};
+  return std::ranges::any_of(kDelimiters, [&](std::string_view delimiter) {
+    return text.starts_with(delimiter) || text.ends_with(delimiter);
+  });
+}
+
+// Returns whether `text` is [USER@]HOST[:PORT], with any parameters and headers.
+bool is_sip_address(std::string_view text) {
+  const std::string_view user = text.substr(0, text.find('@') + 1);
+  text.remove_prefix(user.size());
+  const std::string_view host = text.substr(0, text.find_first_of(";?"));
+  return user.find_first_of(" \"<>") == std::string_view::npos && !host.empty() &&
+         !host.ends_with('.') && !host.ends_with(':') && is_alphanumeric_except(host, "-._[]:") &&
+         is_alphanumeric_except(text, "-_.!~*'()%[]/:&+$;=?");
+}
+
 // Rejects the remains of copying an identity from a log or a message, which would match nothing.
 bool is_single_identity(const std::string& text, const std::string& address) {
-  const auto is_delimiter = [](char character) {
-    return std::string_view(" \"<>,").find(character) != std::string_view::npos;
-  };
-  if (address.empty() || is_delimiter(address.front()) || is_delimiter(address.back()) ||
-      std::ranges::any_of(text, absl::ascii_iscntrl)) {
+  if (address.empty() || std::ranges::any_of(text, absl::ascii_iscntrl)) return false;
+  const bool is_uri = has_phone_uri_scheme(address);
+  // A certificate can have a malformed URI, and this form names it.
+  if (is_uri && text == "<" + address + ">" && address.find(' ') == std::string::npos) return true;
+  if (has_surrounding_delimiter(address) || count_uri_schemes(text) != (is_uri ? 1 : 0))
     return false;
-  }
-  if (!has_phone_uri_scheme(address)) return count_uri_schemes(text) == 0;
-  return count_uri_schemes(text) == 1 && !address.ends_with(':') && !address.ends_with('@') &&
-         address.find(' ', address.rfind('@') + 1) == std::string::npos;
+  const std::string bare_text = is_uri ? address.substr(address.find(':') + 1) : address;
+  if (bare_text.find('@') != std::string::npos) return is_sip_address(bare_text);
+  if (is_uri) return is_telephone_number(bare_text) || is_sip_address(bare_text);
+  return !bare_text.starts_with('+') || is_telephone_number(remove_spaces(bare_text));
 }
 
 Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan) {
@@ -72,13 +106,13 @@ Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan) {
 
 // Returns `address` with and without each scheme that it can have.
 std::vector<std::string> list_scheme_variants(const std::string& address) {
-  if (has_phone_uri_scheme(address)) {
-    if (address.find('@') != std::string::npos) return {address};
-    return {address, address.substr(address.find(':') + 1)};
-  }
-  std::vector<std::string> variants = {address};
-  if (address.find(' ') == std::string::npos) variants.push_back("sip:" + address);
-  if (is_telephone_number(address)) variants.push_back("tel:" + address);
+  const bool is_uri = has_phone_uri_scheme(address);
+  if (is_uri && address.find('@') != std::string::npos) return {address};
+  const std::string bare_text = is_uri ? address.substr(address.find(':') + 1) : address;
+  std::vector<std::string> variants = {address, bare_text};
+  if (!is_uri && address.find(' ') == std::string::npos) variants.push_back("sip:" + address);
+  if (const std::string number = remove_spaces(bare_text); is_telephone_number(number))
+    variants.push_back("tel:" + number);
   return variants;
 }
 
@@ -107,7 +141,7 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
     if (const Result<> valid = validate_identity(text); !valid) return valid.error();
     return make_error(
         "identity is {}, expected one URI, <URI> or common name without surrounding spaces, quotes "
-        "or other text; give an unusual name as the URI that the core sees",
+        "or other text; give an unusual identity as <URI>",
         quote_text(text));
   }
   const Result<std::set<std::string>> domains = read_identity_domains(plan);
@@ -130,11 +164,16 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
   return aliases;
 }
 
-std::string describe_revocation(const Result<Revocations>& revocations,
+std::string describe_revocation(cluster::AdminConnection& admin,
+                                const Result<Revocations>& revocations,
                                 const std::set<std::string>& aliases) {
   if (!revocations) return fmt::format("may be revoked: {}", revocations.error().message);
   std::set<std::string> serials;
   std::set<std::string> blocked_aliases;
+  const auto is_revoked_at = [&](ClusterTime time) {
+    return std::ranges::any_of(
+        aliases, [&](const std::string& alias) { return revocations->is_revoked(alias, time); });
+  };
   for (const std::string& alias : aliases) {
     if (revocations->is_blocked(alias)) blocked_aliases.insert(alias);
     const auto entry = revocations->revoked_serials.find(canonicalize_identity(alias));
@@ -144,6 +183,13 @@ std::string describe_revocation(const Result<Revocations>& revocations,
   if (blocked_aliases == aliases) return "is revoked";
   if (!blocked_aliases.empty())
     return fmt::format("is revoked only as {}", fmt::join(blocked_aliases, ", "));
+  if (is_revoked_at(ClusterTime())) {
+    // A correction of the cluster time can put a restoration in the future.
+    const Result<ClusterTime> now = cluster::read_cluster_time(admin);
+    if (!now) return fmt::format("may be revoked: {}", now.error().message);
+    if (is_revoked_at(*now))
+      return "is revoked, because its restoration is dated in the future; repeat `flow restore`";
+  }
   if (serials.empty()) return "is not revoked";
   return fmt::format("has revoked certificates: {}", fmt::join(serials, ", "));
 }

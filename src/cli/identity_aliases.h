@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/plan.h"
+#include "cluster/admin_connection.h"
 #include "protocol/revocations.h"
 
 namespace sigedge::cli {
@@ -15,7 +15,8 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
                                                     const std::string& text);
 
 // Returns a sentence's predicate, such as "is not revoked".
-std::string describe_revocation(const Result<Revocations>& revocations,
+std::string describe_revocation(cluster::AdminConnection& admin,
+                                const Result<Revocations>& revocations,
                                 const std::set<std::string>& aliases);
 
 }  // namespace sigedge::cli

@@ -150,6 +150,11 @@ struct ControlAdmin::State {
                                  .value = value,
                                  .mod_revision = stored.mod_revision});
     }
+    // After a loss of etcd's data, a new change must not wait for all earlier records.
+    std::stable_partition(
+        missing_entries.begin(), missing_entries.end(), [&](const KeyValue& entry) {
+          return written_values.contains(entry.key.substr(keys.get_shared_prefix().size()));
+        });
     return missing_entries;
   }
 
@@ -411,19 +416,22 @@ Result<> ControlAdmin::sign_existing_records() {
       }
     }
   }
+  AdminRecords unverified_records(std::nullopt);
+  if (Result<> result = state_->load_records(unverified_records); !result) return result;
+  if (const auto result = state_->read_records(unverified_records); !result) return result.error();
+  Result<> updated = state_->update_records([&] {
+    return encode_revocation_objects(
+        renew_record_versions(unverified_records.get_revocation_records()));
+  });
+  if (!updated) return updated;
+
+  // This follows the revocations, because it drops the unsigned records of the durable copy.
   const Result<KeyValue> map_entry = state_->read_entry(state_->keys.get_partition_map_key());
   if (!map_entry) return map_entry.error();
   if (const auto map = decode_stored_partition_map(ValueVerifier(), map_entry->value)) {
     if (Result<> written = write_partition_map(*map); !written) return written;
   }
-
-  AdminRecords unverified_records(std::nullopt);
-  if (Result<> result = state_->load_records(unverified_records); !result) return result;
-  if (const auto result = state_->read_records(unverified_records); !result) return result.error();
-  return state_->update_records([&] {
-    return encode_revocation_objects(
-        renew_record_versions(unverified_records.get_revocation_records()));
-  });
+  return {};
 }
 
 }  // namespace sigedge::control

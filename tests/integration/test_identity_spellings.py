@@ -23,6 +23,10 @@ def cluster(start_module_cluster):
         ("sip:d@pbx.test", "sip:d@pbx.test;x=" + "y" * 112),
         ("Desk 8", "Desk%208@PBX.test;transport=tcp"),
         ("erin", "sip:erin"),
+        ("tel:+15550104", "+1 (555) 010-4"),
+        ("tel:+15550105", "sip:+15550105"),
+        ("sip:o'hara@[::1]:5070", "o'hara@[::1]:5070"),
+        ("sip:i@malformed,host", "<sip:i@malformed,host>"),
         ("Fay <fay@example.test>", "Fay <fay@example.test>"),
     ],
 )
@@ -68,6 +72,14 @@ def test_other_identity_stays_valid(cluster, certificate_identity, other_identit
         "sip:",
         "tel:+1 555 0120",
         "<>",
+        "'h@example.test'",
+        "\u201cDesk 9\u201d",
+        "sip:h@example.test\u00a0",
+        "identity=sip:h@example.test",
+        "h@example.test,j@example.test",
+        "sip: h@example.test",
+        "sip:h@example.test;gr=a@b",
+        "+15550120,+15550121",
     ],
 )
 def test_text_that_is_not_one_identity_is_rejected(cluster, text):
