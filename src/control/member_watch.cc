@@ -3,6 +3,17 @@
 #include "control/key_layout.h"
 
 namespace sigedge::control {
+namespace {
+
+std::string make_member_file_name(net::NodeRole role) {
+  return fmt::format("{}-members", to_string(role));
+}
+
+}  // namespace
+
+bool has_saved_members(const std::string& state_directory, net::NodeRole role) {
+  return StateFiles(state_directory).read_values(make_member_file_name(role)).has_value();
+}
 
 MemberWatch::MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, StateFiles& files,
                          AdminRecordWatch& records, const ValueVerifier& verifier,
@@ -13,7 +24,7 @@ MemberWatch::MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, StateFiles&
       records_(records.get_records()),
       verifier_(verifier),
       prefix_(KeyLayout{config.prefix}.get_node_prefix(role)),
-      file_name_(fmt::format("{}-members", to_string(role))),
+      file_name_(make_member_file_name(role)),
       on_change_(std::move(on_change)),
       tracker_(config.lease_ttl,
                [&verifier, role](std::string_view name, std::string_view value) {

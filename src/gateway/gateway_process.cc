@@ -4,6 +4,7 @@
 #include <latch>
 
 #include "control/control_client.h"
+#include "control/member_watch.h"
 #include "crypto/system_random.h"
 #include "gateway/worker_runtime.h"
 #include "net/loop_thread.h"
@@ -237,7 +238,10 @@ class GatewayProcess {
 Result<> run_gateway(const GatewayConfig& config) {
   const auto node = service::Node::create(config.node);
   if (!node) return node.error();
-  GatewayProcess process(config, **node);
+  GatewayConfig process_config = config;
+  process_config.sip.may_replace_legacy_gateway =
+      !control::has_saved_members(config.node.state_directory, net::NodeRole::kGateway);
+  GatewayProcess process(process_config, **node);
   if (Result<> result = process.start_services(); !result) return result;
   return (*node)->run();
 }

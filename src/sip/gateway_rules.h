@@ -32,6 +32,8 @@ struct GatewayOptions {
   // the address at the time of a call. Off, because a core that does not remove the header would
   // relay it to outside callees (journal/0133-phone-address.md).
   bool reports_address_in_all_requests = false;
+  // False if this node's previous process is known to have been newer than token version 1.
+  bool may_replace_legacy_gateway = true;
 };
 
 // When a phone passed a message to its flow. All copies of the message have the same.
@@ -134,8 +136,9 @@ class GatewayRules {
   std::uint8_t worker_index_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
   std::uint8_t token_version_ = kTokenVersion;
-  bool accepts_legacy_return_tokens_ = true;
-  std::optional<MonotonicTime> legacy_deadline_;
+  bool accepts_legacy_return_tokens_ = options_.may_replace_legacy_gateway;
+  std::optional<MonotonicTime> legacy_deadline_ =
+      options_.may_replace_legacy_gateway ? std::nullopt : std::optional(MonotonicTime::min());
   Status probe_status_ = {200, "OK"};
 };
 
