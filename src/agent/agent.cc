@@ -104,10 +104,14 @@ void Agent::handle_uplink(const sip::Peer& source, const sip::Frame& frame) {
 void Agent::handle_downlink(ByteView message) {
   sip::PhoneDecision decision = rules_.route_downlink(to_string_view(message));
   metrics_.count_downlink(decision.outcome);
-  if (decision.is_forwarded()) {
+  // The transaction layer decides whether a request for an unreachable phone fails at once.
+  const bool is_unreachable =
+      decision.outcome == sip::Outcome::kUnreachable && !decision.message.empty();
+  if (decision.is_forwarded() || is_unreachable) {
     const bool is_admitted = transactions_.receive_message(
         net::read_monotonic_time(), sip::parse_message(to_string_view(message)),
-        sip::select_transport(decision.phone.transport, decision.message.size()));
+        is_unreachable ? Transport::kTcp
+                       : sip::select_transport(decision.phone.transport, decision.message.size()));
     update_timer();
     if (!is_admitted) return;
   }

@@ -16,8 +16,15 @@ constexpr Duration kResponseTimeout = kTransactionTimeout - 2s;
 // request within 3.5 s (RFC 4320 section 4.1).
 constexpr Duration kSilentPhoneInviteTimeout = 5s;
 constexpr Duration kSilentPhoneTimeout = 10s;
+// For an app that the core wakes with a push notification (RFC 8599).
+constexpr Duration kPushedInviteTimeout = 20s;
 
 constexpr ShareLimits kAgentTableLimits{std::size_t{64} << 20, std::size_t{64} << 20};
+
+bool is_pushed_invite(const Message& request) {
+  const auto target = parse_uri(request.request_uri);
+  return is_initial_invite(request) && target && find_uri_parameter(*target, "pn-prid");
+}
 
 // An agent has one flow, so its keys need no endpoint.
 TransactionKey make_agent_key(const Message& message, Side requester, std::string_view method) {
@@ -51,6 +58,20 @@ bool AgentTransactions::receive_message(MonotonicTime now, const Message& messag
   const bool is_udp = phone_transport == Transport::kUdp;
   if (!message.is_request()) return admit_response(now, message, Side::kPeer, is_udp);
   if (message.method == "ACK") return admit_ack(message, Side::kFlow);
+  const TransactionKey invite_key = make_agent_key(message, Side::kFlow, "INVITE");
+  if (is_pushed_invite(message)) {
+    start_transaction(now, invite_key, message,
+                      {.destination = Side::kPeer,
+                       .retransmits = is_udp,
+                       .max_interval = 2 * kTimerT1,
+                       .timeout = kPushedInviteTimeout});
+    return true;
+  }
+  // An app that wakes later must not ring for a cancelled call.
+  Record* invite = message.method == "CANCEL" ? table_.find_record(invite_key) : nullptr;
+  if (invite != nullptr && std::exchange(invite->awaits_wake, false)) {
+    timers_.restart_timeout(now, invite_key, kSilentPhoneInviteTimeout);
+  }
   start_transaction(
       now, make_agent_key(message, Side::kFlow, message.method), message,
       {.destination = Side::kPeer,
@@ -105,6 +126,12 @@ bool AgentTransactions::admit_response(MonotonicTime now, const Message& respons
   const bool is_final = response.status_code >= 200;
   const TransactionKey key = make_agent_key(response, requester, response.cseq_method);
   if (Record* record = table_.find_record(key)) {
+    if (record->awaits_wake && !record->is_answered_locally &&
+        std::ranges::count(response.headers, kPhoneSilentHeader, &Header::line) > 0) {
+      timers_.request_retransmission(now, key);
+      return false;
+    }
+    record->awaits_wake = false;
     // Each final response to an INVITE needs its ACK.
     if (record->status_code >= 200) return is_invite && is_final;
     record->status_code = response.status_code;
@@ -132,11 +159,15 @@ void AgentTransactions::start_transaction(MonotonicTime now, const TransactionKe
                                           const Message& request,
                                           TransactionTimers::Schedule schedule) {
   const bool is_invite = request.method == "INVITE";
-  if (is_invite) schedule.max_interval = kTransactionTimeout;
-  const bool has_record =
-      table_.add_record(now, key, {}, get_record_lifetime(is_invite)) != nullptr;
+  const bool is_pushed = schedule.destination == Side::kPeer && is_pushed_invite(request);
+  if (is_invite && !is_pushed) schedule.max_interval = kTransactionTimeout;
+  Record* record = table_.add_record(now, key, {}, get_record_lifetime(is_invite));
   const bool has_timers = timers_.start_timers(now, key, request.text, schedule);
-  if (!has_record || !has_timers) ++statistics_.overflow_count;
+  if (record == nullptr || !has_timers) {
+    ++statistics_.overflow_count;
+  } else {
+    record->awaits_wake = is_pushed;
+  }
 }
 
 void AgentTransactions::store_response(Record& record, const Message& response) {

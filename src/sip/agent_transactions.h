@@ -53,7 +53,8 @@ class AgentTransactions final : private FlowOutput {
   struct Transaction {
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     bool is_answered_locally = false;
-    Bytes latest_response;  // Only for a request of the phone.
+    bool awaits_wake = false;  // A failed delivery to the phone is repeated instead of answered.
+    Bytes latest_response;     // Only for a request of the phone.
   };
   using Record = TransactionTable<Transaction>::Record;
 

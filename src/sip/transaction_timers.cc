@@ -32,7 +32,16 @@ void TransactionTimers::restart_timeout(MonotonicTime now, const TransactionKey&
   if (entry == entries_.end()) return;
   entry->second.started_at = now;
   entry->second.schedule.retransmits = false;
+  entry->second.retransmits_once = false;
   entry->second.schedule.timeout = timeout;
+  update_deadline(now, key, entry->second);
+}
+
+void TransactionTimers::request_retransmission(MonotonicTime now, const TransactionKey& key) {
+  const auto entry = entries_.find(key);
+  if (entry == entries_.end()) return;
+  entry->second.retransmits_once = true;
+  entry->second.interval = kTimerT1;
   update_deadline(now, key, entry->second);
 }
 
@@ -54,8 +63,9 @@ std::optional<TransactionTimers::Expiration> TransactionTimers::take_expiration(
       stop_timers(key);
       return expiration;
     }
+    const bool was_requested = std::exchange(entry.retransmits_once, false);
     update_deadline(now, key, entry);
-    if (entry.schedule.retransmits) return expiration;
+    if (entry.schedule.retransmits || was_requested) return expiration;
   }
   return std::nullopt;
 }
@@ -64,7 +74,9 @@ void TransactionTimers::update_deadline(MonotonicTime now, const TransactionKey&
                                         Entry& entry) {
   deadlines_.erase({entry.deadline, key});
   entry.deadline = entry.started_at + entry.schedule.timeout;
-  if (entry.schedule.retransmits) entry.deadline = std::min(entry.deadline, now + entry.interval);
+  if (entry.schedule.retransmits || entry.retransmits_once) {
+    entry.deadline = std::min(entry.deadline, now + entry.interval);
+  }
   entry.interval = std::min(2 * entry.interval, entry.schedule.max_interval);
   deadlines_.emplace(entry.deadline, key);
 }

@@ -34,6 +34,8 @@ class TransactionTimers {
   void extend_timers(const TransactionKey& key, Duration timeout);
   // Ends the retransmissions of running timers, which then time out `timeout` from now.
   void restart_timeout(MonotonicTime now, const TransactionKey& key, Duration timeout);
+  // Makes running timers retransmit once more, after T1 at the latest.
+  void request_retransmission(MonotonicTime now, const TransactionKey& key);
   void stop_timers(const TransactionKey& key);
 
   std::optional<Expiration> take_expiration(MonotonicTime now);
@@ -48,6 +50,7 @@ class TransactionTimers {
     MonotonicTime started_at;
     MonotonicTime deadline;
     Duration interval = kTimerT1;
+    bool retransmits_once = false;
   };
 
   void update_deadline(MonotonicTime now, const TransactionKey& key, Entry& entry);

@@ -7,6 +7,7 @@ import pytest
 
 from harness.library_phone import open_tcp_core
 from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
+from harness.waiting import wait_until
 
 KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
 UNVERIFIED_PORT = pytest.mark.xfail(
@@ -95,3 +96,22 @@ def test_tcp_phone_gets_requests_on_a_new_connection_before_it_sends(cluster, co
             assert agent.is_ready()  # Its event loop has then seen the close and the connection.
         binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
         complete_transaction(core, phone, binding.make_request(core))
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "df7jal23ls0d.invalid"])
+def test_pushed_call_waits_for_an_app_that_has_closed_its_sockets(cluster, core, ports, host):
+    agent = cluster.start_agent()
+    peer = Peer(agent.address, "tcp")
+    with SipSocket(ports.allocate_address(), peer) as app:
+        contact = f"Contact: <sip:app@{host}:{app.address.port};transport=tcp;pn-prid=1>"
+        register = complete_transaction(app, core, app.make_request("REGISTER", headers=[contact]))
+    binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+    invite = binding.make_request(core, "INVITE")
+    metric = "sigedge_agent_retransmissions_total"
+    initial_count = agent.get_metric(metric)
+    core.send_message(invite)
+    wait_until(lambda: agent.get_metric(metric) > initial_count, "the agent has tried again", 15)
+    with SipSocket(ports.allocate_address(), peer) as app:
+        app.get_connection(agent.address)
+        app.send_message(app.receive_message(like=invite).make_response())
+        assert core.receive_final_message(invite).status_code == 200

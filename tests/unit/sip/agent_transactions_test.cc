@@ -47,6 +47,34 @@ class AgentTransactionTest : public TransactionTest, private AgentTransactionOut
   void send_to_phone(ByteView message) override { phone_messages.push_back(copy_text(message)); }
 };
 
+constexpr const char* kPushedInvite =
+    "INVITE sip:a@h;pn-prid=1 SIP/2.0\r\nVia: SIP/2.0/UDP g;branch=z9hG4bK1\r\n"
+    "From: <sip:b@h>;tag=1\r\nTo: <sip:a@h>\r\nCall-ID: 1\r\nCSeq: 1 INVITE\r\n\r\n";
+
+TEST_F(AgentTransactionTest, RepeatsAPushedCallAfterEachFailedDeliveryFor20Seconds) {
+  const Bytes failure = make_response(parse_message(kPushedInvite), {480, "Unavailable"}, "2",
+                                      make_reason_header("phone-silent"));
+  receive_message(kPushedInvite);
+  for (int attempt_count = 1; attempt_count < 40; ++attempt_count) {
+    send_message(copy_text(failure), kUdp);
+    advance_time(500ms);
+    ASSERT_THAT(phone_messages, SizeIs(attempt_count));
+  }
+  EXPECT_THAT(flow_messages, IsEmpty());
+  advance_time(500ms);
+  EXPECT_THAT(flow_messages, ElementsAre(HasSubstr("phone-silent")));
+}
+
+TEST_F(AgentTransactionTest, DoesNotRepeatAPushedCallAfterItsCancel) {
+  receive_message(kPushedInvite, kUdp);
+  advance_time(10s);
+  EXPECT_THAT(phone_messages, SizeIs(10));
+  phone_messages.clear();
+  receive_message(copy_text(make_cancel(parse_message(kPushedInvite))), kUdp);
+  advance_time(10s);
+  EXPECT_THAT(phone_messages, testing::Each(StartsWith("CANCEL")));
+}
+
 TEST_F(AgentTransactionTest, KeepsOneCopyOnTheFlowDuringAnOutage) {
   for (int count = 0; count < 4; ++count) send_message(text_message, kUdp);
   EXPECT_THAT(take_flow_messages(), ElementsAre(text_message));
