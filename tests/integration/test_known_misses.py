@@ -1,0 +1,70 @@
+"""Scenarios in which a promised bound is missed. docs/load-testing.md has their machine sizes."""
+
+import json
+import sys
+
+import pytest
+
+from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
+from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
+
+SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
+REASONS_BY_SCENARIO = {
+    "faults/short-nat-timeout": "rarely, a phone's few retries after a rebinding are all lost",
+    "faults/crashes-in-radio-gaps": "rarely, a phone repairs its routes only in its next round",
+    "congestion/network-long-outage": "the link needs about 50 s to recover, and loses messages",
+    "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
+    "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
+    "congestion/gateway-outage": "a short fall of throughput restarts refusals after the overload",
+    "congestion/gateway-surge": "a short fall of throughput restarts refusals after the overload",
+    "calls/zone-kill": "the checker reports phones that exceed P8",
+    "takeover/successive-faults": "repair takes 12 s after a crash, and phones exceed P8",
+    "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",
+    "takeover/overloaded-takeover": "repair takes over 100 s, and phones exceed P8",
+}
+
+pytestmark = pytest.mark.slow
+
+
+class MissedBoundError(Exception):
+    """Unlike a failure of the set-up, this is the expected failure."""
+
+
+def expect_miss(reason):
+    return pytest.mark.xfail(strict=False, raises=MissedBoundError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=expect_miss(reason)) for name, reason in REASONS_BY_SCENARIO.items()],
+)
+def test_scenario_meets_its_bounds(tmp_path, name):
+    report_path = tmp_path / "report.json"
+    result = run_command(
+        SIGEDGE_LOAD, "run", REPOSITORY_ROOT / f"scenarios/{name}.toml", "--report", report_path,
+        expected_status=None, timeout_s=1800,
+    )
+    assert report_path.exists(), result.stderr
+    report = json.loads(report_path.read_text())
+    if report["invalid_reasons"]:
+        pytest.skip(f"the run is invalid on this machine: {report['invalid_reasons']}")
+    if not report["passed"]:
+        raise MissedBoundError(report["violations"])
+
+
+@require_release(min_version=(0, 2))
+@expect_miss("phones of 0.2.0 have no budget, and keep a link at 85% of its limit congested")
+def test_mixed_fleet_recovers_from_an_outage(tmp_path):
+    run_command("ninja", "-C", RELEASED_TREE / "build/release", "sigedge-load", timeout_s=3600)
+    scenario = tmp_path / "scenario.toml"
+    # The limit of mixed_fleet.py covers only phones' packets, of which a proxy gets 124 a second.
+    text = (RELEASED_TREE / "scenarios/congestion/network-outage.toml").read_text()
+    scenario.write_text(text.replace("rate_per_s = 200", "rate_per_s = 147"))
+    run_command(
+        sys.executable, REPOSITORY_ROOT / "bench/mixed_fleet.py", scenario, SIGEDGE_LOAD,
+        RELEASED_SIGEDGE.with_name("sigedge-load"), "--output-directory", tmp_path, timeout_s=600,
+    )
+    reports = [json.loads((tmp_path / f"shard-{index}.json").read_text()) for index in (0, 1)]
+    violations = [text for report in reports for text in report["violations"]]
+    if any("window.max_undelivered" in text for text in violations):
+        raise MissedBoundError(violations)
