@@ -39,8 +39,7 @@ GatewayWorker::GatewayWorker(MonotonicTime now, GatewayWorkerOptions options,
       now_(now),
       last_tick_at_(now),
       next_tick_at_(now),
-      trunks_expected_at_(now + timing::kJoinPropagationTime),
-      only_gateway_since_(now) {
+      trunks_expected_at_(now + timing::kJoinPropagationTime) {
   update_probe_status();
 }
 
@@ -226,7 +225,6 @@ void GatewayWorker::handle_tick() {
                         pool_.has_unreachable_node());
   release_stalled_deliveries();
   detours_.remove_expired(now_);
-  if (has_other_gateway_ || !relay_.is_only_gateway()) only_gateway_since_ = now_;
   minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;
   transactions_.handle_timeout(now_);
   connection_selector_.handle_tick(now_);

@@ -110,7 +110,6 @@ class GatewayWorker final : private RelayOutput,
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
-  [[nodiscard]] bool has_seen_every_copy(const Delivery& delivery) const;
   void report_queue_delay(Duration delay) override { overload_.record_queue_delay(delay); }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
@@ -187,7 +186,6 @@ class GatewayWorker final : private RelayOutput,
   MonotonicTime last_tick_at_;
   MonotonicTime next_tick_at_;
   MonotonicTime trunks_expected_at_;  // When all proxies have connected after a start or a pause.
-  MonotonicTime only_gateway_since_;
   MonotonicTime minority_since_ = kNoDeadline;
   MonotonicTime last_busy_time_;
 };

@@ -230,40 +230,29 @@ std::optional<CoreMessage> GatewayWorker::start_uplink(const Delivery& delivery,
                      delivery.identity, delivery.deadline};
 }
 
-// A message that may not have arrived stays unacknowledged, so that its send times out (P5).
+// A message that may not have arrived stays unacknowledged, so that its send times out (P5). It
+// gets no response: a gateway of which neither etcd nor any reachable proxy knows may have
+// delivered it.
 void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome outcome,
                                     ByteView unsent_message) {
   const MessageKey& key = *delivery.key;
-  const bool may_have_arrived =
-      delivery.transaction &&
-      transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
+  if (delivery.transaction) {
+    transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
+  }
   if (outcome == DeliveryOutcome::kUnconfirmed) return;
   if (outcome == DeliveryOutcome::kDelivered) return queued_confirmations_.push_back(key);
 
-  const auto answer_request = [&](sip::Status status, std::string_view reason) {
-    output_.report_phone_event({}, key.peer,
-                               fmt::format("message not sent to the core: {}", reason));
-    send_to_phone(key.peer, rules_.answer_undelivered_uplink(unsent_message, status,
-                                                             sip::make_reason_header(reason)));
-  };
   if (delivery.transaction && options_.sip.core_transport == Transport::kUdp &&
       unsent_message.size() > sip::kMaxUdpMessageSize) {
-    answer_request(sip::kMessageTooLarge, "core-has-no-tcp");
+    constexpr std::string_view kReason = "core-has-no-tcp";
+    output_.report_phone_event({}, key.peer,
+                               fmt::format("message not sent to the core: {}", kReason));
+    send_to_phone(key.peer, rules_.answer_undelivered_uplink(unsent_message, sip::kMessageTooLarge,
+                                                             sip::make_reason_header(kReason)));
     queued_confirmations_.push_back(key);
   } else if (now_ < delivery.deadline) {
     queued_cancellations_.push_back(key);
-  } else if (delivery.transaction && !may_have_arrived && has_seen_every_copy(delivery) &&
-             transactions_.record_rejection(now_, *delivery.transaction, delivery.identity,
-                                            &kNoCoreResponse)) {
-    answer_request(kNoCoreResponse.status, kNoCoreResponse.reason);
   }
-}
-
-// Any other gateway process, even this one's predecessor, may have delivered a copy. Every message
-// but a sender's first may also be a SIP retransmission of an earlier one.
-bool GatewayWorker::has_seen_every_copy(const Delivery& delivery) const {
-  const Duration max_age = delivery.key->id.number == 1 ? 0s : sip::kTransactionTimeout;
-  return only_gateway_since_ <= delivery.deadline - timing::kSendTimeout - max_age;
 }
 
 void GatewayWorker::report_response(const sip::FirstResponse& response) {

@@ -12,7 +12,6 @@ namespace sigedge::gateway {
 using sip::LocalResponse;
 
 inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
-inline constexpr LocalResponse kNoCoreResponse = {{503, "Service Unavailable"}, "no-core"};
 
 // `outcome` is empty if the Relay refused `request`.
 LocalResponse select_failure_response(const sip::Message& request,

@@ -212,13 +212,6 @@ bool ProxyTrunks::is_minority() const {
   return cluster_ && 2 * count < cluster_->proxy_count;
 }
 
-bool ProxyTrunks::is_only_gateway(std::size_t worker_count) const {
-  return cluster_ && !may_lack_proxy() && std::ranges::all_of(trunks_, [&](const auto& entry) {
-           return !entry.second.is_identified ||
-                  entry.second.live_trunk_count.value_or(UINT32_MAX) <= worker_count;
-         });
-}
-
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {
   if (!placement_) placement_ = make_placement(/*includes_lost_proxies=*/false);
   return placement_->rank_proxies(endpoint, count);

@@ -87,8 +87,6 @@ class ProxyTrunks {
   void set_detours(TrunkId trunk_id, std::vector<Detour> detours);
   [[nodiscard]] std::optional<GatewayId> find_detour(ProxyId proxy_id, const EndpointId& endpoint,
                                                      CoreNodeId node) const;
-  // Returns whether every proxy has a trunk, and none has more than this gateway's `worker_count`.
-  [[nodiscard]] bool is_only_gateway(std::size_t worker_count) const;
   // Returns whether the heartbeats of fewer than half of the proxies arrive.
   [[nodiscard]] bool is_minority() const;
   // Returns whether the proxies report more members than have a trunk.

@@ -119,10 +119,6 @@ class Relay final : private SenderLink {
   }
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
   [[nodiscard]] bool is_minority() const { return trunks_.is_minority(); }
-  // Returns whether every proxy has reported that it has no trunk to another gateway.
-  [[nodiscard]] bool is_only_gateway() const {
-    return trunks_.is_only_gateway(status_.worker.worker_count);
-  }
   [[nodiscard]] RelayStatistics get_statistics() const;
 
  private:

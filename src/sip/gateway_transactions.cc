@@ -41,13 +41,6 @@ Reception GatewayTransactions::receive_request(MonotonicTime now, const Endpoint
   return reception;
 }
 
-bool GatewayTransactions::record_rejection(MonotonicTime now, const TransactionKey& key,
-                                           IdentityHash identity, const LocalResponse* rejection) {
-  Record* record = requests_.add_record(now, key, identity, get_record_lifetime(false));
-  if (record != nullptr) record->rejection = rejection;
-  return record != nullptr;
-}
-
 std::optional<Peer> GatewayTransactions::find_transaction_peer(const EndpointId& endpoint,
                                                                const Message& request) {
   std::string_view method = request.method;

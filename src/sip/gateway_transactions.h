@@ -76,9 +76,6 @@ class GatewayTransactions {
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                             const NextHop& next_hop, IdentityHash identity,
                             const LocalResponse* rejection = nullptr);
-  // Answers all later copies of a request likewise. Returns false if there is no memory for that.
-  [[nodiscard]] bool record_rejection(MonotonicTime now, const TransactionKey& key,
-                                      IdentityHash identity, const LocalResponse* rejection);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether

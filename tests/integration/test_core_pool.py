@@ -184,13 +184,14 @@ def tcp_cluster(start_module_cluster):
     return start_module_cluster(proxies=1, core_transport="tcp")
 
 
-def test_request_for_an_absent_core_gets_503_and_never_arrives(tcp_cluster, ports):
+def test_request_for_an_absent_core_gets_504_and_never_arrives(tcp_cluster, ports):
     wait_for_nodes(tcp_cluster.gateways[0], unreachable=1)
     with open_phone(tcp_cluster, ports) as phone:
         request = phone.make_request()
         phone.send_message(request)
-        response = phone.receive_message(like=request, timeout_s=15)
-        assert (response.status_code, response.get_value("Sigedge-Reason")) == (503, "no-core")
+        response = phone.receive_message(like=request, timeout_s=40)
+        assert (response.status_code, response.get_value("Sigedge-Reason")) == (504, "timeout")
+        time.sleep(2)  # The last copy on the flow expires within 32 s of the request.
         with CoreNode(tcp_cluster.core_address) as node:
             find_serving_node(phone, [node])
             assert node.count_copies(request) == 0
