@@ -196,7 +196,14 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
   status.remaining_move_count = count_remaining_moves(**map);
   status.zone_dependent_partition_count = count_zone_dependent_partitions(**map);
   for (const StoreNode& store : (*map)->nodes) {
-    if (const auto node = plan.find_node(store.name); node && !(*node)->is_spare) continue;
+    const Result<const Node*> node = plan.find_node(store.name);
+    // No command removes a node from a plan.
+    if (!node) {
+      return make_error(
+          "the partition map has {}, which the plan lacks; use the cluster's current plan",
+          store.name);
+    }
+    if (!(*node)->is_spare) continue;
     status.problems.push_back(fmt::format(
         "the replicas on {0} are missing; run `sigedge add store` and `sigedge drain {0} --lost`",
         store.name));

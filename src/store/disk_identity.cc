@@ -10,27 +10,28 @@
 namespace sigedge::store {
 namespace {
 
-std::string get_label_path(const std::string& data_directory) {
-  return std::filesystem::path(data_directory) / "cluster-id";
+std::string get_label_path(const std::string& data_directory, const DiskLabel& label) {
+  return std::filesystem::path(data_directory) / label.file_name;
 }
 
 }  // namespace
 
-Result<bool> check_cluster_label(const std::string& data_directory, const std::string& cluster_id) {
-  const std::string path = get_label_path(data_directory);
+Result<bool> check_disk_label(const std::string& data_directory, const DiskLabel& label,
+                              const std::string& value) {
+  const std::string path = get_label_path(data_directory, label);
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) return false;
-  Result<std::string> label = net::read_text_file(path);
-  if (!label) return label.error();
-  absl::StripAsciiWhitespace(&*label);
-  if (*label == cluster_id) return true;
-  return make_error(
-      "data_directory belongs to another cluster: {} has \"{}\", expected cluster_id \"{}\"", path,
-      *label, cluster_id);
+  Result<std::string> text = net::read_text_file(path);
+  if (!text) return text.error();
+  absl::StripAsciiWhitespace(&*text);
+  if (*text == value) return true;
+  return make_error("data_directory belongs to another {}: {} has \"{}\", expected {} \"{}\"",
+                    label.owner_kind, path, *text, label.config_key, value);
 }
 
-Result<> write_cluster_label(const std::string& data_directory, const std::string& cluster_id) {
-  if (cluster_id.empty()) return {};
-  return net::write_file_atomically(get_label_path(data_directory), cluster_id + "\n", 0644,
+Result<> write_disk_label(const std::string& data_directory, const DiskLabel& label,
+                          const std::string& value) {
+  if (value.empty()) return {};
+  return net::write_file_atomically(get_label_path(data_directory, label), value + "\n", 0644,
                                     net::IfExists::kFail);
 }
 

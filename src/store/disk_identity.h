@@ -1,5 +1,5 @@
 // Keeps a store off another cluster's data directory, whose partition map would replace this
-// cluster's if its version were higher.
+// cluster's if its version were higher, and off another store's, which has other partitions.
 #pragma once
 
 #include <string>
@@ -8,11 +8,22 @@
 
 namespace sigedge::store {
 
-// Returns whether `data_directory` is labelled with `cluster_id`, and an error if it has another
-// label. An empty `cluster_id` matches no label.
-Result<bool> check_cluster_label(const std::string& data_directory, const std::string& cluster_id);
-// Does nothing if `cluster_id` is empty.
-Result<> write_cluster_label(const std::string& data_directory, const std::string& cluster_id);
+// A file in the data directory with the value of one configuration key.
+struct DiskLabel {
+  std::string_view file_name;
+  std::string_view owner_kind;
+  std::string_view config_key;
+};
+inline constexpr DiskLabel kClusterLabel{"cluster-id", "cluster", "cluster_id"};
+inline constexpr DiskLabel kStoreLabel{"store-name", "store", "name"};
+
+// Returns whether `label` exists with `value`, and an error if it has another value. An empty
+// `value` matches no label.
+Result<bool> check_disk_label(const std::string& data_directory, const DiskLabel& label,
+                              const std::string& value);
+// Does nothing if `value` is empty.
+Result<> write_disk_label(const std::string& data_directory, const DiskLabel& label,
+                          const std::string& value);
 
 // A directory without a label is recognized by its map, with either of these two.
 bool has_store(const PartitionMap& map, std::string_view name, const SocketAddress& listen_address);

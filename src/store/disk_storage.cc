@@ -112,11 +112,13 @@ void DiskStorage::repeat_failed_read() {
   if (result) {
     failed_read_.set_value({});
     failed_repeat_count_ = 0;
-  } else if (result.error().kind != DatabaseError::Kind::kNoDescriptors &&
-             ++failed_repeat_count_ >= kMaxReadRepeatCount) {
-    // A file that stays unreadable is as damaged as one with a wrong checksum.
-    fault_.set_value(DatabaseError{DatabaseError::Kind::kCorrupt, result.error().message});
+  } else if (result.error().kind != DatabaseError::Kind::kNoDescriptors) {
+    ++failed_repeat_count_;
   }
+}
+
+bool DiskStorage::has_permanent_read_error() const {
+  return failed_repeat_count_ >= kMaxReadRepeatCount;
 }
 
 Error DiskStorage::report_read_error(const DatabaseError& error, Read repeat_read) const {

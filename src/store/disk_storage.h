@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "net/loop_thread.h"
 #include "store/disk_options.h"
 #include "store/record_database.h"
@@ -19,11 +21,14 @@ class DiskStorage final : public Storage {
       std::span<const FlowId> flow_ids) const override;
   [[nodiscard]] Result<std::vector<SealedRecord>> scan_bucket(const FlowId& first,
                                                               std::size_t max_count) const override;
+  [[nodiscard]] bool has_read_error() const override { return failed_repeat_count_ > 0; }
   void start_commit(std::shared_ptr<const Commit> commit) override;
 
   // Returns the error after which the database must be opened again. Until then every commit fails,
   // and reads continue.
   [[nodiscard]] std::optional<DatabaseError> get_fault() const { return *fault_.get_value(); }
+  // Whether a read has failed for so long that its file is as damaged as one with a wrong checksum.
+  [[nodiscard]] bool has_permanent_read_error() const;
 
  private:
   using Read = std::function<DatabaseResult<>()>;
@@ -40,7 +45,7 @@ class DiskStorage final : public Storage {
   std::function<void(bool, Duration)> on_commit_;
   mutable SharedValue<std::optional<DatabaseError>> fault_;
   mutable SharedValue<Read> failed_read_;  // Empty unless a read has had an I/O error.
-  int failed_repeat_count_ = 0;
+  std::atomic<int> failed_repeat_count_ = 0;
   FlowId scrub_position_;
   MonotonicTime commit_started_at_;
   net::LoopThread commit_thread_{"store-commit"};

@@ -114,6 +114,12 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
     if (std::find(map.nodes.begin(), map.nodes.end(), store) != map.nodes.end()) return map;
     const std::optional<NodeIndex> node = map.find_node(store.name);
     if (node && map.nodes[*node].address != store.address) {
+      if (!fetch_store_maps(control.get_tls_context(), {map.nodes[*node]}).empty()) {
+        return make_error(
+            "cannot move {0} to {1}: another {0} is running at {2}; stop one of them, or use the "
+            "cluster's current plan",
+            store.name, to_string(store.address), to_string(map.nodes[*node].address));
+      }
       return set_store_address(map, *node, store.address);
     }
     return add_store_node(map, store);

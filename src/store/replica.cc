@@ -7,6 +7,8 @@ constexpr Duration kPeerStatusInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 1s;
 // Reveals a full or stalled disk before a handshake depends on it.
 constexpr Duration kDiskProbeInterval = 5s;
+// After an outage of shared storage, all replicas find within this time that they can read again.
+constexpr Duration kMinPeerIntactTime = 10s;
 constexpr Duration kProposalInterval = 200ms;
 
 }  // namespace
@@ -108,7 +110,13 @@ bool Replica::is_conflicting_map(const PartitionMap& map) const {
   return snapshot_.map && have_map_conflict(*snapshot_.map, map);
 }
 
+bool Replica::have_peers_been_intact(MonotonicTime now) const {
+  return synchronizer_.get_progress().is_every_peer_copyable &&
+         now - peer_degraded_at_ >= kMinPeerIntactTime;
+}
+
 Result<> Replica::check_readiness() const {
+  if (storage_.has_read_error()) return make_error("a read of the disk fails with an I/O error");
   if (queue_.is_stalled()) {
     return make_error("the disk has not finished a write within {} s", kOperationTimeout / 1s);
   }
@@ -218,13 +226,14 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
   snapshot_.is_time_confirmed = clock_.is_confirmed();
+  if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();
   snapshot_.status = {
       .is_ready = is_ready,
       .is_writable = queue_.is_writable() && is_map_confirmed(),
       .has_cluster_time = has_time,
       .serving = progress.caught_up | (is_ready ? progress.joining : PartitionSet()),
-      .copyable = is_map_saved ? progress.complete : PartitionSet()};
+      .copyable = is_map_saved && !storage_.has_read_error() ? progress.complete : PartitionSet()};
   // A full disk prevents the catch-up. Records never change, so those that it has are right.
   snapshot_.readable =
       snapshot_.status.serving | (queue_.has_failed_batch() ? progress.owned : PartitionSet());

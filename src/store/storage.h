@@ -40,6 +40,8 @@ class Storage {
   // Returns up to `max_count` records of the bucket of `first`, in order, starting at `first`.
   [[nodiscard]] virtual Result<std::vector<SealedRecord>> scan_bucket(
       const FlowId& first, std::size_t max_count) const = 0;
+  // Whether some stored record is unreadable at present.
+  [[nodiscard]] virtual bool has_read_error() const { return false; }
   // Must lead to one later call of Replica::handle_commit(). One commit runs at a time.
   virtual void start_commit(std::shared_ptr<const Commit> commit) = 0;
 };

@@ -17,10 +17,11 @@ constexpr Duration kControlMapTimeout = 2s;
 class StoreProcess {
  public:
   StoreProcess(const StoreConfig& config, service::Node& node, net::FileDescriptor listen_socket,
-               bool is_disk_labelled)
+               bool is_disk_labelled, bool has_store_label)
       : config_(config),
         node_(node),
         is_disk_labelled_(is_disk_labelled),
+        has_store_label_(has_store_label),
         metrics_(node.get_metrics()),
         control_(node.get_loop(), config.node, node.get_tls_context()),
         listener_(node.get_loop(), std::move(listen_socket),
@@ -54,13 +55,15 @@ class StoreProcess {
     }
     if (server_ && control_map_ && control_.is_connected())
       server_->handle_control_map(*control_map_);
-    if (server_ && !is_disk_labelled_) label_disk();
+    if (server_ && !is_disk_labelled_)
+      is_disk_labelled_ = label_disk(kClusterLabel, config_.cluster_id);
+    if (server_ && !has_store_label_) has_store_label_ = label_disk(kStoreLabel, config_.node.name);
   }
 
-  void label_disk() {
-    const Result<> written = write_cluster_label(config_.disk.data_directory, config_.cluster_id);
-    is_disk_labelled_ = static_cast<bool>(written);
+  [[nodiscard]] bool label_disk(const DiskLabel& label, const std::string& value) const {
+    const Result<> written = write_disk_label(config_.disk.data_directory, label, value);
     if (!written) service::log_error("cannot label data_directory", {{"error", written.error()}});
+    return static_cast<bool>(written);
   }
 
   // Returns false while the map of a disk without a label is not known to be this cluster's.
@@ -155,6 +158,7 @@ class StoreProcess {
   const StoreConfig& config_;
   service::Node& node_;
   bool is_disk_labelled_;
+  bool has_store_label_;
   std::shared_ptr<const PartitionMap> disk_map_;  // As of the latest open_server().
   std::uint64_t verified_version_ = 1;  // A map up to this version cannot replace the cluster's.
   MonotonicTime control_deadline_ = net::read_monotonic_time() + kControlMapTimeout;
@@ -173,13 +177,17 @@ class StoreProcess {
 
 Result<> run_store(const StoreConfig& config) {
   const Result<bool> is_disk_labelled =
-      check_cluster_label(config.disk.data_directory, config.cluster_id);
+      check_disk_label(config.disk.data_directory, kClusterLabel, config.cluster_id);
   if (!is_disk_labelled) return is_disk_labelled.error();
+  const Result<bool> has_store_label =
+      check_disk_label(config.disk.data_directory, kStoreLabel, config.node.name);
+  if (!has_store_label) return has_store_label.error();
   const Result<std::unique_ptr<service::Node>> node = service::Node::create(config.node);
   if (!node) return node.error();
   Result<net::FileDescriptor> listen_socket = net::listen_tcp_socket(config.listen_address);
   if (!listen_socket) return listen_socket.error();
-  StoreProcess process(config, **node, *std::move(listen_socket), *is_disk_labelled);
+  StoreProcess process(config, **node, *std::move(listen_socket), *is_disk_labelled,
+                       *has_store_label);
   return (*node)->run();
 }
 

@@ -62,6 +62,15 @@ void StoreServer::set_map(std::shared_ptr<const PartitionMap> map) {
   publish_snapshot();
 }
 
+std::optional<DatabaseError> StoreServer::get_fault() const {
+  // An I/O error proves no damage, so the records are given up only if the peers can replace them.
+  if (storage_.has_permanent_read_error() &&
+      replica_.have_peers_been_intact(net::read_monotonic_time())) {
+    return DatabaseError{DatabaseError::Kind::kCorrupt, "a read keeps failing with an I/O error"};
+  }
+  return storage_.get_fault();
+}
+
 void StoreServer::update_metrics() {
   const auto publish_total = [this](service::Counter& counter, std::uint64_t total) {
     counter.increment(total - std::exchange(published_totals_[&counter], total));

@@ -33,7 +33,7 @@ class StoreServer final : private ReplicaOutput {
   void update_metrics();
 
   Result<> check_readiness() const { return replica_.check_readiness(); }
-  [[nodiscard]] std::optional<DatabaseError> get_fault() const { return storage_.get_fault(); }
+  [[nodiscard]] std::optional<DatabaseError> get_fault() const;
 
  private:
   void send_reply(ConnectionId connection_id, Bytes message) override;

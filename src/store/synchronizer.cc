@@ -176,10 +176,13 @@ void Synchronizer::update_progress() {
   PartitionSet copied_from_departing;
   PartitionSet copied_from_remaining;
   progress_.has_map_of_every_peer = true;
+  progress_.is_every_peer_copyable = true;
   for (auto& [name, peer] : peers_) {
     const StoreLink& link = links_.get_link(peer.node);
     peer.has_reported_map |= link.state == LinkState::kUp && link.map_version <= map_version_;
     progress_.has_map_of_every_peer &= peer.has_reported_map || peer.owned.none();
+    progress_.is_every_peer_copyable &=
+        link.state == LinkState::kUp && (peer.owned & ~link.status.copyable).none();
     has_source |= peer.owned;
     synced_once |= peer.owned & peer.coverage.synced;
     if (link.state != LinkState::kDown && !peer.has_timed_out) {
@@ -192,6 +195,7 @@ void Synchronizer::update_progress() {
     copied_twice |= copied_once & peer.coverage.copied;
     copied_once |= peer.coverage.copied;
   }
+  progress_.is_every_peer_copyable &= (progress_.owned & ~has_source).none();
   progress_.caught_up |= progress_.owned & (synced_once | ~has_source) & ~awaits_reachable_peer;
   // With all of the departing replica's records, a move reduces no record's number of copies.
   progress_.caught_up |= progress_.joining & (copied_twice | ~uncopied |

@@ -18,6 +18,7 @@ struct SyncProgress {
   PartitionSet complete;
   // Its map is at least as new as one that each other replica of its partitions has reported.
   bool has_map_of_every_peer = false;
+  bool is_every_peer_copyable = false;  // For each partition of which the peer is a replica too.
 };
 
 // Decides which peer a replica syncs with next, for catch-up, anti-entropy and partition moves, and

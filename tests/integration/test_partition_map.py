@@ -145,6 +145,27 @@ def test_drain_after_an_etcd_restore_moves_the_stores_partitions(start_cluster, 
     assert b"store:3" not in read_map(cluster)
 
 
+def test_restored_plan_does_not_readdress_a_running_store(start_cluster):
+    cluster = start_cluster(proxies=1)
+    plan_path = cluster.directory / "plan.json"
+    backup = plan_path.read_text()
+    cluster.run_admin_command("add", "store")
+    cluster.load_nodes()
+    expected_map = read_map(cluster)
+    # This is the result of the backup and `add store --host`.
+    address = cluster.nodes["store:3"].address
+    readdressed_plan = plan_path.read_text().replace(f'"{address}"', f'"127.0.0.2:{address.port}"')
+
+    plan_path.write_text(readdressed_plan)
+    result = cluster.run_admin_command("add", "store:3", expected_status=1)
+    assert f"another store:3 is running at {address}" in result.stderr
+    assert read_map(cluster) == expected_map
+    plan_path.write_text(backup)
+    assert cluster.list_edge_problems() == [
+        "the partition map has store:3, which the plan lacks; use the cluster's current plan"
+    ]
+
+
 @pytest.fixture
 def cluster_with_foreign_disk(start_cluster, tmp_path):
     """The stopped store:0 has the unlabelled disk of a cluster with equal names and addresses."""

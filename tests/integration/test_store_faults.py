@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import time
 
 import pytest
 
 from harness.network_namespace import drop_packets, run_in_network_namespace
 from harness.preload import build_fault_prefix
+from harness.processes import run_sigedge
 from harness.waiting import wait_until
 from test_health import wait_for_problem
 from test_store import restart_on_small_disk, wait_for_records
@@ -72,6 +74,29 @@ def test_only_a_permanent_read_error_quarantines(start_cluster, tmp_path, is_per
     wait_for_records([store], 2)
     store.wait_until_ready()
     assert (store.data_directory / "quarantine").exists() == is_permanent
+
+
+@pytest.mark.slow
+def test_long_read_outage_of_two_replicas_discards_no_database(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    cluster.start_agent()
+    wait_for_records(cluster.stores, 3)
+    restart_with_faults(cluster.stores[:2], tmp_path)
+    (tmp_path / "read").touch()
+    time.sleep(75)  # One store with such an error quarantines after 60 s.
+    (tmp_path / "read").unlink()
+    cluster.wait_until_healthy()
+    assert cluster.sum_metric("store", "sigedge_store_quarantines_total") == 0
+
+
+def test_store_refuses_the_disk_of_another_store(start_cluster):
+    store, other_store, _ = start_cluster(proxies=1).stores
+    for node in (store, other_store):
+        node.kill()
+    shutil.rmtree(store.data_directory)
+    other_store.data_directory.rename(store.data_directory)
+    result = run_sigedge("store", "--config", store.config_path, expected_status=1, timeout_s=30)
+    assert "data_directory belongs to another store" in result.stderr
 
 
 def test_quarantine_is_deleted_when_the_store_needs_its_space(start_cluster):
