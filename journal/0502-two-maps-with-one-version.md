@@ -20,6 +20,8 @@ The same mistake was in two more places, both leads of the testers and both now 
 - An edited store address, or a pending `add` in a cluster without a signed store list, gave a second version 1 too.
 - `drain store` just after an etcd restore did not find the store in the old map, and exited 0 without moving anything.
 
+A third tester found that a `drain` just after the restore of a snapshot from the middle of a rebalance forked the map for good. Its script passes with this fix.
+
 ## Fix
 
 The stores are the authority, because their disks hold the records that the map placed.

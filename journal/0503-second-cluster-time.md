@@ -30,6 +30,8 @@ conversions of cluster time to monotonic time found no limiter or backoff.
 Proxies are counted by certificate name, and a store's requests no longer count as a proxy's. In an even split each store would otherwise hear more of the other
 side than of its own, and both sides would change over.
 
+A tester then found three faults in these rules; [0601](0601-provisional-cluster-time.md) has the corrections.
+
 ## Two exceptions to "a running node outranks a wall clock"
 
 Both apply only if a single proxy reports its time.

@@ -69,8 +69,7 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
   if (const auto* fetch = std::get_if<FetchRequest>(&request.body)) {
     if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
   }
-  // A replica without confirmed cluster time needs to see the requester's.
-  if (std::holds_alternative<StatusRequest>(request.body) && snapshot.is_time_confirmed) {
+  if (std::holds_alternative<StatusRequest>(request.body) && !snapshot.needs_client_time) {
     return make_reply(make_status_reply(now, snapshot, request.map_version));
   }
   return std::nullopt;

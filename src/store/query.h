@@ -12,7 +12,8 @@ struct ReplicaSnapshot {
   PartitionSet complete;  // Only for these may it answer kAbsent (I11).
   Duration clock_offset{};
   bool is_time_confirmed = false;  // By a majority of the stores.
-  PartitionSet readable;           // Only for these may it answer a read.
+  bool needs_client_time = true;
+  PartitionSet readable;  // Only for these may it answer a read.
 
   [[nodiscard]] std::uint64_t get_map_version() const { return map ? map->version : 0; }
   // Whether the partition has not changed since `map_version` (I12).

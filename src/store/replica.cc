@@ -72,6 +72,7 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
     if (status->cluster_time)
       clock_.add_client_sample(now, status->client_name, *status->cluster_time);
+    snapshot_.clock_offset = clock_.get_offset();
     send_reply(make_status_reply(now, snapshot_, request.map_version));
   }
 }
@@ -205,7 +206,8 @@ bool Replica::is_map_confirmed() const {
 }
 
 ClusterTime Replica::get_expiry_cutoff(MonotonicTime now) const {
-  return clock_.is_confirmed() ? clock_.get_time(now) - options_.expiry_margin : ClusterTime();
+  return clock_.may_expire_records(now) ? clock_.get_time(now) - options_.expiry_margin
+                                        : ClusterTime();
 }
 
 void Replica::save_map() {
@@ -225,6 +227,7 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.map = links_.get_map();
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
+  snapshot_.needs_client_time = clock_.needs_client_samples(now);
   snapshot_.is_time_confirmed = clock_.is_confirmed();
   if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();

@@ -20,6 +20,9 @@ constexpr Duration kMaxClientDeviation = 90min;
 // A sole proxy that is behind the wall clocks by at most this is taken to have been frozen. A step
 // of this size is within the expiry margin, so it deletes no unexpired record.
 constexpr Duration kMaxClientFreeze = 60s;
+// How long a new time is provisional after every store has answered, and at most.
+constexpr Duration kMinProvisionalTime = 60s;
+constexpr Duration kMaxProvisionalTime = 1h;
 
 // Returns the values for which fewer than `count` of the sorted `offsets` are lower, and fewer than
 // `count` are higher. Requires offsets.size() / 2 < count <= offsets.size().
@@ -42,7 +45,8 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime pas
       started_at_(now),
       unconfirmed_since_(now),
       offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
-      min_offset_(past_time.time_since_epoch() - now.time_since_epoch()) {}
+      min_offset_(past_time.time_since_epoch() - now.time_since_epoch()),
+      had_records_(past_time != ClusterTime()) {}
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
@@ -58,6 +62,8 @@ void StoreClock::add_client_sample(MonotonicTime now, const std::string& client_
                                    ClusterTime client_time) {
   const Duration offset = client_time.time_since_epoch() - now.time_since_epoch();
   client_samples_.insert_or_assign(client_name, Sample{now, offset, offset, true});
+  // The client would follow a later time in the reply at once.
+  try_override(now, offset, /*is_client=*/true);
 }
 
 void StoreClock::update_time(MonotonicTime now) {
@@ -82,8 +88,36 @@ void StoreClock::update_time(MonotonicTime now) {
     } else if (!has_running_peer && map.find_node(own_name_)) {
       try_start(now);
     }
+    if (!has_cluster_time_) return;
+    provisional_until_ = now + kMaxProvisionalTime;
   }
-  if (has_cluster_time_) follow_majority(now);
+  if (list_store_offsets().size() == count_stores()) {
+    provisional_until_ = std::min(provisional_until_, now + kMinProvisionalTime);
+  }
+  follow_majority(now);
+  for (const Duration offset : list_offsets(samples_, true)) try_override(now, offset, false);
+  for (const auto& [name, sample] : client_samples_) try_override(now, sample.min_offset, true);
+  update_confirmation(now);
+}
+
+bool StoreClock::may_expire_records(MonotonicTime now) const {
+  // A provisional time endangers only the records that an earlier time has dated.
+  const bool may_have_jumped = had_records_ && offset_ - min_offset_ > kMaxClientFreeze;
+  return is_confirmed() && (now >= provisional_until_ || !may_have_jumped);
+}
+
+void StoreClock::try_override(MonotonicTime now, Duration offset, bool is_client) {
+  const Duration min_offset = min_offset_ - kClockTolerance;
+  if (!is_overridable(now) || offset < min_offset ||
+      std::chrono::abs(offset - offset_) <= kMaxClientFreeze) {
+    return;
+  }
+  // Nodes that started with this store have its time too, so their number proves nothing. The
+  // earliest time that the records allow expires none of them too soon.
+  if (offset < offset_ ||
+      (offset_ < min_offset && (!is_client || offset <= min_offset + kMaxClientDeviation))) {
+    offset_ = offset;
+  }
 }
 
 void StoreClock::adopt_peer_time(const std::vector<Duration>& peer_offsets) {
@@ -92,6 +126,7 @@ void StoreClock::adopt_peer_time(const std::vector<Duration>& peer_offsets) {
   // the later time only by agreeing with it.
   const bool agrees_with_upper = std::chrono::abs(upper - offset_) <= kMaxClientFreeze;
   offset_ = agrees_with_upper && upper - offset_ <= offset_ - lower ? upper : lower;
+  is_from_majority_ = peer_offsets.size() > count_stores() / 2;
   has_cluster_time_ = true;
 }
 
@@ -129,10 +164,15 @@ void StoreClock::follow_majority(MonotonicTime now) {
     }
     offset_ = std::clamp(offset_, lower, upper);
   }
-  const std::size_t agreeing_count = std::ranges::count_if(
-      list_store_offsets(),
-      [&](Duration offset) { return std::chrono::abs(offset - offset_) <= kClockTolerance; });
-  if (agreeing_count >= majority_size) {
+}
+
+void StoreClock::update_confirmation(MonotonicTime now) {
+  const std::vector<Duration> offsets = list_store_offsets();
+  const std::size_t agreeing_count = std::ranges::count_if(offsets, [&](Duration offset) {
+    return std::chrono::abs(offset - offset_) <= kClockTolerance;
+  });
+  if (agreeing_count > count_stores() / 2 ||
+      (agreeing_count == offsets.size() && has_every_quorum(&Sample::is_cluster_time))) {
     unconfirmed_since_.reset();
   } else if (!unconfirmed_since_) {
     unconfirmed_since_ = now;
@@ -172,13 +212,30 @@ std::optional<Duration> StoreClock::choose_client_offset() const {
 std::optional<std::pair<Duration, Duration>> StoreClock::find_wall_clock_range() const {
   const std::size_t majority_size = count_stores() / 2 + 1;
   const std::vector<Duration> offsets = list_store_offsets();
-  if (offsets.size() < majority_size) return std::nullopt;
-  auto [lower, upper] = get_majority_range(offsets, majority_size);
-  // A clock that is before a stored record's creation is wrong, unless a majority is.
+  // The loss of the largest zone can leave every partition a quorum, but no majority.
+  if (offsets.size() < majority_size && !has_every_quorum([](const Sample&) { return true; })) {
+    return std::nullopt;
+  }
+  auto [lower, upper] = get_majority_range(offsets, std::min(majority_size, offsets.size()));
+  // A clock that is before a stored record's creation is wrong, unless a majority is. That does not
+  // prove the next clock right.
   if (lower < min_offset_ && min_offset_ <= upper) {
-    lower = *std::ranges::lower_bound(offsets, min_offset_);
+    const Duration next_offset = *std::ranges::lower_bound(offsets, min_offset_);
+    lower = next_offset - min_offset_ <= kMaxClientFreeze ? next_offset : min_offset_;
   }
   return std::pair(lower, upper);
+}
+
+bool StoreClock::has_every_quorum(const std::function<bool(const Sample&)>& accept_sample) const {
+  const PartitionMap& map = *links_.get_map();
+  NodeSet nodes;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    const auto sample = samples_.find(map.nodes[node].name);
+    nodes[node] = map.nodes[node].name == own_name_ ||
+                  (sample != samples_.end() && accept_sample(sample->second));
+  }
+  return std::ranges::all_of(
+      map.partitions, [&](const Partition& partition) { return partition.is_quorum(nodes); });
 }
 
 bool StoreClock::has_single_failure_domain() const {

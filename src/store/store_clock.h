@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "store/store_links.h"
@@ -11,22 +12,28 @@ namespace sigedge::store {
 // wall clock is read once, at the start. Stores that are lost count nowhere.
 class StoreClock {
  public:
-  // Cluster time is known to have reached `past_time`. `links` must outlive the clock.
+  // Cluster time is known to have reached `past_time`, which is 0 without records. `links` must
+  // outlive the clock.
   StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time, std::string own_name,
              const StoreLinks& links);
 
   // `peer_name` read `reply.time` between `sent_at` and `now`.
   void add_peer_sample(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
                        const StatusReply& reply);
-  // Needed only while the time is not confirmed.
+  // Can change the time. Needed only while needs_client_samples().
   void add_client_sample(MonotonicTime now, const std::string& client_name,
                          ClusterTime client_time);
   // Starts, corrects and confirms the time from the samples. Requires that the links have a map.
   void update_time(MonotonicTime now);
 
   [[nodiscard]] bool has_cluster_time() const { return has_cluster_time_; }
-  // Whether a majority of the stores has this cluster time. Only then may records expire.
+  // Whether a majority of the stores has this cluster time, or a quorum of every partition
+  // while no store disagrees.
   [[nodiscard]] bool is_confirmed() const { return !unconfirmed_since_; }
+  [[nodiscard]] bool may_expire_records(MonotonicTime now) const;
+  [[nodiscard]] bool needs_client_samples(MonotonicTime now) const {
+    return !is_confirmed() || is_overridable(now);
+  }
   // Says why there is no cluster time yet.
   [[nodiscard]] Error describe_wait() const;
   // From the monotonic clock. Before has_cluster_time(), it leads to the wall clock's time.
@@ -47,10 +54,19 @@ class StoreClock {
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);
+  // Replaces a provisional time if the running node with `offset` shows that it is wrong.
+  void try_override(MonotonicTime now, Duration offset, bool is_client);
+  void update_confirmation(MonotonicTime now);
+  [[nodiscard]] bool is_overridable(MonotonicTime now) const {
+    return now < provisional_until_ && !is_from_majority_;
+  }
+  // Whether this store and the peers with an accepted sample are a quorum of every partition.
+  [[nodiscard]] bool has_every_quorum(
+      const std::function<bool(const Sample&)>& accept_sample) const;
 
   // Returns the time of running proxies, unless it is implausible.
   [[nodiscard]] std::optional<Duration> choose_client_offset() const;
-  // Returns the wall clocks that no majority contradicts, or nothing if no majority has answered.
+  // Returns the wall clocks that no majority contradicts, or nothing if too few have answered.
   [[nodiscard]] std::optional<std::pair<Duration, Duration>> find_wall_clock_range() const;
   // Whether the stores that have answered share a host or a zone, which a silent store is not in.
   [[nodiscard]] bool has_single_failure_domain() const;
@@ -69,7 +85,11 @@ class StoreClock {
   std::optional<MonotonicTime> unconfirmed_since_;
   Duration offset_;
   Duration min_offset_;
+  bool had_records_;
   bool has_cluster_time_ = false;
+  // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
+  MonotonicTime provisional_until_;
+  bool is_from_majority_ = false;  // A majority had it before this store.
   Samples samples_;
   Samples client_samples_;
 };

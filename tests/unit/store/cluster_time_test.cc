@@ -144,5 +144,69 @@ TEST(ClusterTimeTest, MajorityInOneZoneWaitsForARunningStore) {
   EXPECT_EQ(cluster.count_copies(record), 3);
 }
 
+class ThreeStoreTimeTest : public testing::Test, public TestCluster {
+ protected:
+  void SetUp() override {
+    start_stores({0, 1, 2});
+    ASSERT_TRUE(wait_until_ready());
+    run_for(70s);
+    record_ = write_records(1).at(0);
+    run_for(5s);
+  }
+
+  void heal_network_and_expect_no_loss() {
+    client_connections.network_side = 0;
+    for (Store& store : stores) store.connections.network_side = 0;
+    run_for(90s);
+    for (const std::size_t index : {0, 1, 2}) {
+      EXPECT_TRUE(is_ready(index));
+      EXPECT_LT(get_clock_error(*this, index), 20ms);
+    }
+    EXPECT_EQ(count_copies(record_), 3);
+  }
+
+  SealedRecord record_;
+};
+
+TEST_F(ThreeStoreTimeTest, ClockThatIsBehindDoesNotProveTheOtherRight) {
+  client_connections.network_side = 1;
+  kill_store(2);
+  stores[0].wall_clock_error = 7h;
+  stores[1].wall_clock_error = -10min;
+  start_stores({0, 1});
+  run_for(10s);
+  EXPECT_FALSE(stores[0].replica->get_cluster_time(now));
+  start_stores({2});
+  run_for(70s);
+  heal_network_and_expect_no_loss();
+}
+
+TEST_F(ThreeStoreTimeTest, RunningStoreOverridesAMajorityThatRestartedWhileCutOff) {
+  for (const Duration error : {7h, -7h}) {
+    for (const std::size_t index : {0, 1}) {
+      stores[index].wall_clock_error = error;
+      stores[index].connections.network_side = 1;
+    }
+    start_stores({0, 1});
+    run_for(2min);
+    heal_network_and_expect_no_loss();
+  }
+}
+
+TEST_F(ThreeStoreTimeTest, ClientThatReconnectsLateOverridesEveryWallClock) {
+  client_connections.network_side = 1;
+  for (Store& store : stores) store.wall_clock_error = 7h;
+  start_stores({0, 1, 2});
+  run_for(10s);
+  heal_network_and_expect_no_loss();
+}
+
+TEST(ClusterTimeTest, QuorumOfEveryPartitionStartsWithoutTheLargestZone) {
+  TestCluster cluster(4);
+  cluster.start_stores({1, 2});
+  ASSERT_TRUE(cluster.wait_until_ready());
+  EXPECT_EQ(cluster.write_records(100).size(), 100);
+}
+
 }  // namespace
 }  // namespace sigedge::store
