@@ -36,6 +36,11 @@ Flow* FlowTable::find_endpoint_flow(const EndpointId& endpoint) const {
   return entry == segment.end() ? nullptr : &arena_.get_flow(*entry);
 }
 
+Flow* FlowTable::find_superseded_flow(const EndpointId& endpoint) const {
+  const auto entry = superseded_flow_ids_.find(endpoint);
+  return entry == superseded_flow_ids_.end() ? nullptr : find_flow(entry->second);
+}
+
 // The first pass fetches the hash slots, and the second the flows to which they point.
 template <typename Id>
 void FlowTable::prefetch_entries(const auto& segments, std::span<const Id> ids) const {
@@ -72,17 +77,21 @@ bool FlowTable::offer_endpoint_flow(Flow& flow) {
       return std::pair<bool, ClusterTime>(candidate.has_path, candidate.get_creation_time());
     };
     Flow& previous = arena_.get_flow(*entry);
-    if (get_precedence(flow) <= get_precedence(previous)) return false;
+    const Flow& superseded = get_precedence(flow) <= get_precedence(previous) ? flow : previous;
+    if (superseded.has_path) superseded_flow_ids_[flow.endpoint] = superseded.id;
+    if (&superseded == &flow) return false;
     previous.is_endpoint_flow = false;
     flow.hint_index = std::exchange(previous.hint_index, kNoHintIndex);
     segment.erase(entry);
   }
+  if (find_superseded_flow(flow.endpoint) == &flow) superseded_flow_ids_.erase(flow.endpoint);
   flow.is_endpoint_flow = true;
   segment.insert(*flows_[get_segment_index(flow.id.bytes)].find(flow.id));
   return true;
 }
 
 void FlowTable::withdraw_endpoint_flow(Flow& flow) {
+  if (find_superseded_flow(flow.endpoint) == &flow) superseded_flow_ids_.erase(flow.endpoint);
   if (!flow.is_endpoint_flow) return;
   flow.is_endpoint_flow = false;
   endpoint_flows_[get_segment_index(flow.endpoint.bytes)].erase(flow.endpoint);

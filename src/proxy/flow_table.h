@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <vector>
@@ -21,6 +22,8 @@ class FlowTable {
 
   [[nodiscard]] Flow* find_flow(const FlowId& flow_id) const;
   [[nodiscard]] Flow* find_endpoint_flow(const EndpointId& endpoint) const;
+  // Returns the flow with a path that most recently lost `endpoint` to a better one, or nullptr.
+  [[nodiscard]] Flow* find_superseded_flow(const EndpointId& endpoint) const;
 
   // Starts to load the flows into the cache, so that their cache misses overlap.
   void prefetch_flows(std::span<const FlowId> flow_ids) const;
@@ -84,6 +87,7 @@ class FlowTable {
   FlowArena arena_;
   std::vector<Segment<FlowId, &Flow::id>> flows_;
   std::vector<Segment<EndpointId, &Flow::endpoint>> endpoint_flows_;
+  absl::btree_map<EndpointId, FlowId> superseded_flow_ids_;
 };
 
 }  // namespace sigedge::proxy

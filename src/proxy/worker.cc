@@ -283,6 +283,13 @@ void Worker::close_flow(Flow& flow) {
   constexpr std::string_view kCause = "closed by the phone";
   const RestoredHint* hint = hints_.find_restored_hint(flow.endpoint);
   if (hint != nullptr && hint->flow_id == flow.id) hints_.discard_restored_hint(flow.endpoint);
+  // The superseded flow's client has usually ended. If not, its answer makes it the endpoint's
+  // flow.
+  Flow* superseded = flows_.find_superseded_flow(flow.endpoint);
+  if (flow.is_endpoint_flow && superseded != nullptr && can_contact_phone(*superseded)) {
+    send_frames(*superseded, superseded->path, superseded->window.get_highest(),
+                {PathChallengeFrame{superseded->confirmed_cause}});
+  }
   if (replay_floors_.get_floor(flow.id, flow.expires_at) == 0 &&
       identity_limits_.admit_early_eviction(now_, flow)) {
     evict_flow(flow, kCause);

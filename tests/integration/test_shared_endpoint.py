@@ -1,0 +1,47 @@
+"""Two clients with one identity and instance."""
+
+import ctypes
+import time
+
+import pytest
+
+from harness.library_phone import EventType, LibraryPhone, open_tcp_core
+from harness.sip_socket import complete_transaction, register_phone
+
+
+def test_older_client_gets_requests_once_the_newer_has_closed(start_cluster):
+    cluster = start_cluster(core_transport="tcp", keepalive_interval_s=3600)
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster, instance="shared") as older:
+        older.find_serving_proxy()
+        binding = register_phone(older, core)
+        time.sleep(2)  # The older client sends its last datagram.
+        with LibraryPhone(cluster, instance="shared") as newer:
+            newer.find_serving_proxy()
+            complete_transaction(core, newer, binding.make_request(core))
+        time.sleep(5)
+        complete_transaction(core, older, binding.make_request(core))
+
+
+class RecordingPhone(LibraryPhone):
+    request_count = 0
+
+    def handle_event(self, event):
+        if event.type == EventType.MESSAGE:
+            self.request_count += ctypes.string_at(event.message, 4) != b"SIP/"
+        super().handle_event(event)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, reason="the older client moves to a proxy without the newer flow")
+def test_older_client_gets_no_request_while_the_newer_runs(start_cluster):
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, RecordingPhone(cluster, instance="shared") as older:
+        older.find_serving_proxy()
+        binding = register_phone(older, core)
+        with RecordingPhone(cluster, instance="shared") as newer:
+            newer.find_serving_proxy()
+            for _ in range(36):
+                core.send_message(binding.make_request(core))
+                time.sleep(1)
+                older.send_message(older.make_request())
+            assert (older.request_count, newer.request_count) == (0, 36)
