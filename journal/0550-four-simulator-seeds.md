@@ -12,9 +12,12 @@
 **Wrong first idea for 25319.** Taking the status only from the flow's newest datagram needs no state, but would ignore a keepalive that an
 acknowledgement has overtaken, with the same result.
 
-**Seed 59496 still failed after this change:** the check's keepalive went into the stalled connection, which ended 0.2 s later, and the budget was empty.
+**Seed 59496 still failed after this change:** the check's keepalive went into the stalled connection, which ended 0.2 s later, and the budget was too low for another.
+Now the loss of a large message on such a UDP may spend the budget's last datagram on TCP. With both changes applied to 599be4f, the seed passes. Its scripted form
+still failed: with no other traffic, the lost fragment made the flow silent, and a silent flow runs no size check. So its search now starts with TCP.
 
 **Cost.** 2 bytes per flow, and one keepalive when a route that is still open returns to use.
 
-**Tests,** each seen to fail first: `RouteRepairTest.AlertsAboutTheRouteOfTheNewestStatusWhateverTheOrderOfArrival`, `StaleEvidenceTest`, and
+**Tests,** each seen to fail first: `RouteRepairTest.AlertsAboutTheRouteOfTheNewestStatusWhateverTheOrderOfArrival`, `StaleEvidenceTest`,
+`FlowTest.EpochOfADroppedResyncAddsNothingToTheBudget`, and
 `test_unused_route_is_validated_before_the_flow_relies_on_it`.

@@ -104,7 +104,7 @@ void Client::handle_network_change(MonotonicTime now) {
 }
 
 void Client::handle_stream_loss(MonotonicTime now) {
-  if (current_flow_) current_flow_->get_paths().record_doubt();
+  if (current_flow_) current_flow_->get_paths().record_stream_loss();
   send_due_datagrams(now);
 }
 
@@ -115,7 +115,7 @@ void Client::renew_flow(MonotonicTime now) {
 
 void Client::handle_timeout(MonotonicTime now) {
   if (previous_flow_deadline_ <= now) {
-    previous_flow_->close_routes();
+    previous_flow_->close_routes_within_budget();
     previous_flow_.reset();
     previous_flow_deadline_ = kNoDeadline;
   }
@@ -266,7 +266,7 @@ void Client::send_due_datagrams(MonotonicTime now) {
 
 void Client::promote_next_flow(MonotonicTime now) {
   if (current_flow_ && current_flow_->is_retired()) ++requested_renewal_count_;
-  if (previous_flow_) previous_flow_->close_routes();
+  if (previous_flow_) previous_flow_->close_routes_within_budget();
   previous_flow_ = std::exchange(current_flow_, std::move(next_flow_));
   previous_flow_deadline_ = previous_flow_ ? now + kPreviousFlowLifetime : kNoDeadline;
   sender_.resend_overdue_messages(now, kGatewayPeer);
@@ -275,6 +275,10 @@ void Client::promote_next_flow(MonotonicTime now) {
 void Client::start_handshake(MonotonicTime now) {
   HandshakeRequest request{.proxy_address = select_handshake_address(),
                            .reason = HandshakeReason::kInitial};
+  // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
+  if (options_.nat64_prefix && (handshake_failure_count_ == 0 || random_.generate_u64() % 4 != 0)) {
+    request.proxy_address = options_.nat64_prefix->translate_address(request.proxy_address);
+  }
   if (Flow* flow = get_newest_flow()) {
     if (flow->get_silence_deadline() > now) {
       // Priority is for flows that work. After a mass outage it would cover every phone.

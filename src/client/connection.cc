@@ -7,6 +7,11 @@
 #include "crypto/system_random.h"
 
 namespace sigedge::client {
+namespace {
+
+constexpr Duration kResolverPollInterval = 50ms;
+
+}  // namespace
 
 // Passes input to the Session, and performs its events at the end of the loop iteration.
 class Connection::State final : public std::enable_shared_from_this<State> {
@@ -31,8 +36,8 @@ class Connection::State final : public std::enable_shared_from_this<State> {
                                 }}),
         monitor_(loop, {.on_source_change = [this] { handle_network_change(); },
                         .on_resume = [this] { session_.handle_wake(start_input()); }}),
-        timer_(loop, [this] { handle_timeout(); }),
-        resolution_timer_(loop, [this] { retry_first_resolution(); }),
+        timer_(loop, [this] { session_.handle_timeout(start_input()); }),
+        resolution_timer_(loop, [this] { poll_resolver(); }),
         flush_task_(loop, [this] { flush_events(); }),
         session_({.has_tcp_fallback = options.has_tcp_fallback,
                   .silence_timeout = options.silence_timeout},
@@ -56,30 +61,35 @@ class Connection::State final : public std::enable_shared_from_this<State> {
   }
 
   void start_connecting(ProxyResolver::Addresses proxy_addresses) {
+    has_proxy_addresses_ = true;
     monitor_.set_destination(proxy_addresses.front());
     session_.set_proxy_addresses(std::move(proxy_addresses));
     timer_.start_after({});
   }
 
-  void retry_first_resolution() {
-    if (auto refresh = resolver_.take_refresh(); refresh && !refresh->addresses.empty()) {
-      return start_connecting(std::move(refresh->addresses));
+  void poll_resolver() {
+    if (is_closed_) return;
+    if (auto refresh = resolver_.poll_refresh(start_input())) apply_refresh(*std::move(refresh));
+    if (resolver_.is_refreshing()) {
+      resolution_timer_.start_after(kResolverPollInterval);
+    } else if (!has_proxy_addresses_) {
+      resolver_.request_refresh(/*discovers_nat64=*/false);
+      resolution_timer_.start_after(1s);
     }
-    perform_event(ResolveNames{});
-    resolution_timer_.start_after(1s);
     const auto self = shared_from_this();  // A callback may destroy the Connection.
     if (const auto failure = std::exchange(resolution_failure_, {})) perform_event(*failure);
   }
 
-  void handle_timeout() {
-    if (auto refresh = resolution_timer_.is_armed() ? std::nullopt : resolver_.take_refresh()) {
-      if (!refresh->addresses.empty()) session_.set_proxy_addresses(std::move(refresh->addresses));
-      if (refresh->nat64_prefix) session_.set_nat64_prefix(refresh->nat64_prefix);
-    }
-    session_.handle_timeout(start_input());
+  void apply_refresh(ProxyResolver::Refresh refresh) {
+    if (refresh.nat64_prefix) session_.set_nat64_prefix(refresh.nat64_prefix);
+    if (refresh.addresses.empty()) return;
+    if (!has_proxy_addresses_) return start_connecting(std::move(refresh.addresses));
+    session_.set_proxy_addresses(std::move(refresh.addresses));
   }
 
   void handle_network_change() {
+    resolver_.cancel_lookup();
+    has_ipv4_connect_error_ = false;
     udp_carrier_.close_sockets();
     session_.handle_network_change(start_input());
   }
@@ -129,7 +139,9 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const OpenStream& event) {
     const Result<> result = tcp_streams_.open_stream(event);
+    if (event.destination.ip.is_ipv4()) has_ipv4_connect_error_ = !result;
     if (!result && !is_closed_) {
+      perform_event(ResolveNames{});
       session_.handle_stream_close(net::read_monotonic_time(), event.stream_id,
                                    result.error().message);
     }
@@ -141,7 +153,9 @@ class Connection::State final : public std::enable_shared_from_this<State> {
 
   void perform_event(const ReplaceUdpSockets& /*event*/) { udp_carrier_.close_sockets(); }
   void perform_event(const ResolveNames& /*event*/) {
-    resolver_.start_refresh(net::read_monotonic_time(), udp_carrier_.lacks_ipv4_route());
+    if (is_closed_) return;
+    resolver_.request_refresh(udp_carrier_.lacks_ipv4_route() || has_ipv4_connect_error_);
+    resolution_timer_.start_after({});
   }
 
   void close_flow() {
@@ -158,9 +172,11 @@ class Connection::State final : public std::enable_shared_from_this<State> {
   TcpStreams tcp_streams_;
   NetworkMonitor monitor_;
   net::Timer timer_;
-  net::Timer resolution_timer_;                         // Armed until a name has resolved.
+  net::Timer resolution_timer_;
   std::optional<HandshakeFailure> resolution_failure_;  // Until it is reported.
   net::DeferredTask flush_task_;
+  bool has_proxy_addresses_ = false;
+  bool has_ipv4_connect_error_ = false;  // The latest connect() failed at once, as without a route.
   bool is_closed_ = false;
   Session session_;
 };

@@ -325,15 +325,14 @@ void Flow::infer_nat64_prefix() {
 }
 
 SocketAddress Flow::get_address(const Route& route, IpVersion ip_version) const {
-  if (route.configured_address_number != 0) {
-    return get_configured_address(route.configured_address_number - 1);
-  }
-  const SocketAddress& address = route.entry.address;
+  const bool is_listed_address = route.configured_address_number == 0;
+  const SocketAddress& address = is_listed_address
+                                     ? route.entry.address
+                                     : get_configured_address(route.configured_address_number - 1);
   if (get_ip_version(address) == ip_version) return address;
-  if (route.alternate_address.port != 0) return route.alternate_address;
+  if (is_listed_address && route.alternate_address.port != 0) return route.alternate_address;
   const auto& prefix = options_.nat64_prefix ? options_.nat64_prefix : inferred_nat64_prefix_;
-  if (!prefix || !address.ip.is_ipv4()) return address;
-  return {prefix->embed_address(address.ip), address.port};
+  return prefix ? prefix->translate_address(address) : address;
 }
 
 // The list can shrink when its host names are resolved again.

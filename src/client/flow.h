@@ -39,6 +39,8 @@ class Flow final : private PathOutput {
   void record_admission(std::size_t address_index);
   void request_renewal() { renew_at_ = {}; }
   void close_routes();
+  // For a replaced flow. The other routes reach their idle timeout.
+  void close_routes_within_budget() { paths_.close_paths(*this); }
 
   [[nodiscard]] MonotonicTime get_next_deadline() const;
   PathModel& get_paths() { return paths_; }

@@ -16,6 +16,12 @@ struct Nat64Prefix {
   std::uint8_t size = 12;
 
   [[nodiscard]] IpAddress embed_address(const IpAddress& ipv4) const;
+  // Returns an IPv6 `address` unchanged.
+  [[nodiscard]] SocketAddress translate_address(const SocketAddress& address) const {
+    return {address.ip.is_ipv4() ? embed_address(address.ip) : address.ip, address.port};
+  }
+
+  friend bool operator==(const Nat64Prefix&, const Nat64Prefix&) = default;
 };
 
 // Returns the prefix under which `ipv6` embeds `ipv4`, or the well-known prefix if `ipv6` has it.

@@ -165,7 +165,8 @@ void PathModel::record_fragment_sent(MonotonicTime now, Route& route) {
 
 void PathModel::record_large_message_loss() {
   if (carrier_.transport == Transport::kTcp) return;
-  size_check_.request = std::min(size_check_.request, Priority::kSuspicion);
+  size_check_.request =
+      std::min(size_check_.request, is_udp_too_small_ ? Priority::kAnswer : Priority::kSuspicion);
 }
 
 // The count of unanswered attempts continues, or a phone that often sleeps would never replace an
@@ -208,6 +209,11 @@ void PathModel::record_failed_connection(RandomSource& random) {
       unanswered_count_ + 1 + random.generate_u64() % (failed_connection_count_ + 1);
 }
 
+void PathModel::record_stream_loss() {
+  has_lost_stream_ |= search_count_ == 0;
+  record_doubt();
+}
+
 void PathModel::record_doubt() {
   for (const std::uint8_t index : get_ranking().in_use) {
     routes_[index].path.request_keepalive(Priority::kAnswer);
@@ -243,6 +249,7 @@ MonotonicTime PathModel::get_silence_deadline() const {
 }
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {
+  has_lost_stream_ = false;
   if (unanswered_count_ != 0) {
     // A path that the search has just opened already counts as responsive.
     const bool was_silent = search_count_ != 0 || get_ranking().is_silent;
@@ -342,6 +349,13 @@ void PathModel::record_timeouts(MonotonicTime now) {
   if (!timed_out.empty() && !get_ranking().is_silent) {
     for (const std::uint8_t index : timed_out) {
       const Path& path = routes_[index].path;
+      // The other path's reply predates both timeouts, and the NAT may since have rebound.
+      if (path.unanswered_count == 2 && !path.is_suspect && !path.has_failed) {
+        for (const std::uint8_t other_index : get_ranking().in_use) {
+          Path& other = routes_[other_index].path;
+          if (other.is_answering()) other.request_keepalive(Priority::kRoutine);
+        }
+      }
       // Loss on every path suggests congestion, to which a new route would add.
       const bool is_excused =
           was_silent_in_round_ && path.validation == Path::Validation::kComplete;

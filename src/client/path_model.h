@@ -67,8 +67,12 @@ class PathModel {
   void record_failed_connection(RandomSource& random);
   // Something suggests that the answering paths no longer work.
   void record_doubt();
+  // A TCP connection that carried datagrams has closed.
+  void record_stream_loss();
 
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages, PathOutput& output);
+  // Sends CLOSE to as many contacted routes as the budget pays for.
+  void close_paths(PathOutput& output);
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
 
   [[nodiscard]] PathRanking get_ranking() const { return rank_paths(routes_, path_count_); }
@@ -151,6 +155,7 @@ class PathModel {
 
   // These describe the time since the latest reply on any path.
   bool is_admitted_ = false;
+  bool has_lost_stream_ = false;  // Before the search began.
   bool is_search_prepaid_ = false;
   std::uint8_t failed_connection_count_ = 0;
   std::uint16_t search_count_ = 0;

@@ -59,6 +59,14 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
     next_deadline_ = std::min(next_deadline_, route.path.reply_deadline);
 }
 
+void PathModel::close_paths(PathOutput& output) {
+  for (const std::uint8_t index : get_ranking().ranked) {
+    const Route& route = routes_[index];
+    if (route.path.was_contacted() && budget_.try_spend(Priority::kAnswer))
+      output.send_close(route);
+  }
+}
+
 // A challenge shows a real change, so its answer is free. One that follows a lost answer shows
 // none, except on a new connection. An answer that the budget cannot pay for accompanies the next
 // keepalive.
@@ -181,8 +189,11 @@ void PathModel::check_size(const Pass& pass, Route& route) {
   }
   // If the proxy answers on TCP but not this probe, then the size was the cause of the losses.
   const bool tries_tcp = is_on_udp && is_udp_too_small_;
-  if (!budget_.try_spend(size_check_.request, tries_tcp ? 2 : 1)) return;
-  pass.output.send_mtu_probe(route);
+  // A message that waits for TCP gets the last datagram of the budget, and the probe is omitted.
+  const bool sends_probe = !tries_tcp || size_check_.request != Priority::kAnswer ||
+                           budget_.can_spend(Priority::kSuspicion, 2);
+  if (!budget_.try_spend(size_check_.request, tries_tcp && sends_probe ? 2 : 1)) return;
+  if (sends_probe) pass.output.send_mtu_probe(route);
   if (tries_tcp) {
     pass.output.send_keepalive(pass.now, route,
                                make_keepalive(pass, route, {Transport::kTcp, carrier_.ip_version}));

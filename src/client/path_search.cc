@@ -59,6 +59,11 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
   if (is_suspicious) priority = is_admitted_ ? Priority::kRepair : Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
+  if (is_udp_too_small_ && has_pending_messages && !is_on_tcp) {
+    add_step(0, other_transport, Priority::kAnswer);
+  }
+  // A connection that closes without having stalled suggests a crash, not congestion.
+  if (is_idle && has_lost_stream_) add_step(path_count_, carrier_, Priority::kRepair);
   // A message must reach another carrier within the bound of P2.
   const std::size_t max_rank = priority == Priority::kSearch ? 1 : path_count_;
   for (std::size_t rank = 0; rank <= max_rank; ++rank) {

@@ -34,20 +34,22 @@ Result<ProxyResolver::Addresses> ProxyResolver::resolve_names() const {
   return addresses;
 }
 
-void ProxyResolver::start_refresh(MonotonicTime now, bool discovers_nat64) {
+void ProxyResolver::request_refresh(bool discovers_nat64) {
   const auto is_literal = [](const std::string& name) {
     return static_cast<bool>(parse_socket_address(name));
   };
-  if (refresh_.valid() ||
-      (!discovers_nat64 && std::all_of(names_.begin(), names_.end(), is_literal)) ||
-      !refresh_limiter_.try_acquire(now, {.rate_per_s = 1, .burst = 1})) {
-    return;
-  }
-  std::packaged_task task([names = names_, discovers_nat64] {
-    const Result<Addresses> addresses = ProxyResolver(names).resolve_names();
-    return Refresh{addresses ? *addresses : Addresses{},
-                   discovers_nat64 ? discover_nat64_prefix() : std::nullopt};
-  });
+  discovers_nat64_ |= discovers_nat64;
+  is_requested_ = discovers_nat64_ || !std::all_of(names_.begin(), names_.end(), is_literal);
+}
+
+void ProxyResolver::start_lookup() {
+  is_requested_ = false;
+  std::packaged_task task(
+      [names = names_, discovers_nat64 = std::exchange(discovers_nat64_, false)] {
+        const Result<Addresses> addresses = ProxyResolver(names).resolve_names();
+        return Refresh{addresses ? *addresses : Addresses{},
+                       discovers_nat64 ? discover_nat64_prefix() : std::nullopt};
+      });
   refresh_ = task.get_future();
   try {
     // A lookup cannot be cancelled, and closing a connection must not wait for it.
@@ -57,7 +59,11 @@ void ProxyResolver::start_refresh(MonotonicTime now, bool discovers_nat64) {
   }
 }
 
-std::optional<ProxyResolver::Refresh> ProxyResolver::take_refresh() {
+std::optional<ProxyResolver::Refresh> ProxyResolver::poll_refresh(MonotonicTime now) {
+  if (is_requested_ && !refresh_.valid() &&
+      refresh_limiter_.try_acquire(now, {.rate_per_s = 1, .burst = 1})) {
+    start_lookup();
+  }
   if (!refresh_.valid() || refresh_.wait_for(0s) != std::future_status::ready) return std::nullopt;
   return refresh_.get();
 }

@@ -24,13 +24,21 @@ class ProxyResolver {
   // Blocks on DNS. Fails only if no name resolves, so that one broken name is no outage.
   [[nodiscard]] Result<Addresses> resolve_names() const;
 
-  // Resolves the names on another thread, at a limited rate.
-  void start_refresh(MonotonicTime now, bool discovers_nat64);
-  // Returns the result of a finished refresh once, without blocking.
-  std::optional<Refresh> take_refresh();
+  // Asks for a lookup that starts after this call. Call poll_refresh() while is_refreshing().
+  void request_refresh(bool discovers_nat64);
+  // Discards the running lookup, whose result would describe the previous network.
+  void cancel_lookup() { refresh_ = {}; }
+  // Starts the requested lookup on another thread, at a limited rate. Returns the result of a
+  // finished one once, without blocking.
+  std::optional<Refresh> poll_refresh(MonotonicTime now);
+  [[nodiscard]] bool is_refreshing() const { return is_requested_ || refresh_.valid(); }
 
  private:
+  void start_lookup();
+
   std::vector<std::string> names_;
+  bool is_requested_ = false;
+  bool discovers_nat64_ = false;  // In the requested lookup.
   RateLimiter refresh_limiter_;
   std::future<Refresh> refresh_;
 };

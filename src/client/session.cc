@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kMinSuspendTime = 5s;
 // An application may resend a message when it fails. Without a delay, its events would never end.
 constexpr Duration kUnsentMessageDelay = 100ms;
+constexpr Duration kReconnectDelay = 2s;
 
 auto get_reported_fields(const ClientStatus& status) {
   return std::tie(status.connectivity, status.transport, status.flow_id, status.serving_address,
@@ -98,6 +99,10 @@ void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::st
     client_->handle_stream_loss(now);
   } else if (now < reconnect_deadline_ && now - closed.opened_at > kStreamStallTimeout / 2) {
     send_datagram(closed.destination, Transport::kTcp, closed.unanswered_datagram);
+  } else if (now < reconnect_deadline_) {
+    // A proxy that refuses may be restarting, and cannot prompt the phone without a connection.
+    reconnections_.push_back(
+        {now + kReconnectDelay, closed.destination, closed.unanswered_datagram});
   }
 }
 
@@ -117,8 +122,10 @@ void Session::handle_timeout(MonotonicTime now) {
     application_events_.emplace_back(
         CertificateExpiring{handshake_options_.tls_context->get_certificate_info().not_after});
   }
-  if (was_suspended) client_->handle_network_change(now);
+  const bool has_new_prefix = std::exchange(new_prefix_deadline_, kNoDeadline) <= now;
+  if (was_suspended || has_new_prefix) client_->handle_network_change(now);
   client_->handle_timeout(now);
+  start_due_reconnections();
   for (; !unsent_messages_.empty() && unsent_messages_.front().first <= now;
        unsent_messages_.pop_front()) {
     application_events_.emplace_back(
@@ -143,8 +150,9 @@ MonotonicTime Session::get_next_deadline() const {
   MonotonicTime deadline =
       std::min({client_->get_next_deadline(), get_handshake_deadline(), expiry_report_deadline_,
                 request_repeater_.get_next_deadline(), ringing_monitor_.get_next_deadline(),
-                registration_renewer_.get_next_deadline()});
+                registration_renewer_.get_next_deadline(), new_prefix_deadline_});
   if (!unsent_messages_.empty()) deadline = std::min(deadline, unsent_messages_.front().first);
+  if (!reconnections_.empty()) deadline = std::min(deadline, reconnections_.front().deadline);
   for (const auto& [stream_id, stream] : streams_) {
     deadline = std::min(deadline, stream.last_sent_at + get_stream_idle_timeout());
   }
@@ -184,6 +192,13 @@ Result<> Session::set_credentials(MonotonicTime now,
 void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
   SIGEDGE_CHECK(!addresses.empty());
   options_.proxy_addresses = std::move(addresses);
+}
+
+void Session::set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
+  if (std::exchange(options_.nat64_prefix, prefix) != prefix &&
+      get_status().connectivity != Connectivity::kConnected) {
+    new_prefix_deadline_ = now_;
+  }
 }
 
 void Session::close_flow() {
@@ -291,6 +306,8 @@ StreamId Session::find_or_open_stream(const SocketAddress& destination, const Fl
   for (const auto& [stream_id, stream] : streams_) {
     if (stream.destination == destination && stream.flow_id == flow_id) return stream_id;
   }
+  std::erase_if(reconnections_,
+                [&](const Reconnection& entry) { return entry.destination == destination; });
   const StreamId stream_id = ++last_stream_id_;
   streams_.emplace(stream_id, DatagramStream{destination, flow_id, now_});
   const Preamble preamble{.purpose = ConnectionPurpose::kDatagramStream, .flow_id = flow_id};
@@ -306,6 +323,17 @@ void Session::close_streams_unused_since(MonotonicTime time) {
     driver_events_.emplace_back(CloseStream{entry.first});
     return true;
   });
+}
+
+// A connected phone learns of a proxy's return from its other route.
+void Session::start_due_reconnections() {
+  while (!reconnections_.empty() && reconnections_.front().deadline <= now_) {
+    const Reconnection reconnection = std::move(reconnections_.front());
+    reconnections_.pop_front();
+    if (get_status().connectivity != Connectivity::kConnected) {
+      send_datagram(reconnection.destination, Transport::kTcp, reconnection.datagram);
+    }
+  }
 }
 
 void Session::cancel_handshake(MonotonicTime now) {

@@ -62,9 +62,8 @@ class Session final : private ClientOutput {
   void set_binding_query(sip::BindingQuery query) { binding_query_ = std::move(query); }
   // `addresses` must not be empty.
   void set_proxy_addresses(std::vector<SocketAddress> addresses);
-  void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
-    options_.nat64_prefix = prefix;
-  }
+  // Unless the flow is connected, a new prefix restarts the search for a path and the handshakes.
+  void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix);
 
   // Tells the proxies to release the flow. Afterwards only take_event() may be called, and it
   // returns no event for the application.
@@ -103,6 +102,13 @@ class Session final : private ClientOutput {
     Bytes input;                // The start of the next datagram.
   };
 
+  // Repeats a DatagramStream's connection attempt.
+  struct Reconnection {
+    MonotonicTime deadline;
+    SocketAddress destination;
+    Bytes datagram;
+  };
+
   void send_datagram(const SocketAddress& destination, Transport transport,
                      ByteView datagram) override;
   void replace_udp_sockets() override { driver_events_.emplace_back(ReplaceUdpSockets{}); }
@@ -118,6 +124,7 @@ class Session final : private ClientOutput {
   void receive_datagram(ByteView datagram, ArrivalPath path);
   StreamId find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id);
   void close_streams_unused_since(MonotonicTime time);
+  void start_due_reconnections();
   void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
   void finish_handshake(const HandshakeResult& result);
@@ -153,7 +160,9 @@ class Session final : private ClientOutput {
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;
   std::map<StreamId, DatagramStream> streams_;
-  MonotonicTime reconnect_deadline_;  // Until then, a connection that times out is made again.
+  MonotonicTime reconnect_deadline_;  // Until then, a connection attempt that fails is repeated.
+  std::deque<Reconnection> reconnections_;           // By deadline.
+  MonotonicTime new_prefix_deadline_ = kNoDeadline;  // When to act on a new NAT64 prefix.
   Duration keepalive_interval_{};
   MonotonicTime expiry_report_deadline_ = kNoDeadline;
   bool has_reported_expiry_ = false;

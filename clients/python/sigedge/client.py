@@ -254,7 +254,7 @@ class Client:
                 answer_time = flow.first_answer_time
                 if is_superseded or flow.is_expired() or (index > 0 and answer_time is None):
                     self._flows.remove(flow)
-                    flow.close()
+                    flow.close(is_replaced=True)
                 elif answer_time is not None:
                     is_superseded = answer_time <= overlap_start_time
                     for older_flow in self._flows[self._flows.index(flow) + 1:]:

@@ -81,10 +81,11 @@ class Flow:
         if self._timer:
             self._timer.cancel()
 
-    def close(self) -> None:
+    def close(self, is_replaced: bool = False) -> None:
         self.stop_keepalives()
         for route in self.table.get_open_routes():
-            self.schedule.close_route(route)
+            if not is_replaced or self.schedule.budget.spend_token(1):
+                self.schedule.close_route(route)
 
     def is_expired(self) -> bool:
         return self._clock.get_time() >= self.grant.expiry_time

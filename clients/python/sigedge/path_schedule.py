@@ -139,6 +139,12 @@ class PathSchedule:
             backoff_s = _get_backoff_s(evidence.keepalive_count, IMMEDIATE_KEEPALIVE_COUNT)
             is_due = self._check_time(now, evidence.last_timeout_time + backoff_s)
             return REPAIR_BUDGET if is_due else None
+        # Its reply predates two timeouts of another route, and the NAT may since have rebound.
+        if evidence.is_answering and any(
+            other.timeout_count == 2 and not (other.is_suspect or other.has_failed)
+            for other in (other.evidence for other in self._table.routes)
+        ):
+            return RETRY_BUDGET
         return RETRY_BUDGET if evidence.timeout_count and evidence.keepalive_count < 2 else None
 
     def _spend_on_retry(self, min_token_count: int) -> bool:

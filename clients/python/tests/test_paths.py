@@ -242,3 +242,9 @@ def test_unused_route_is_validated_before_the_flow_relies_on_it():
         flow.advance_time(2)
     flow.table.apply_route_list(make_route_list(1, 3, 2))
     assert 3 in flow.advance_time(1)
+
+
+def test_second_timeout_checks_whether_the_other_route_still_works():
+    flow = SimulatedFlow()
+    del flow.replies[2]
+    assert flow.advance_time(INTERVAL_S) == [1, 2, 2, 1]

@@ -83,5 +83,63 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
                             buffer));
 }
 
+TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
+  const ClientOptions options{.proxy_addresses = {{.port = 1}}};
+  FlowGrant grant{.expires_at = ClusterTime(6h), .keepalive = {.interval = 1h}};
+  for (const std::uint8_t number : {1, 2, 3}) {
+    grant.routes.entries.push_back({ProxyId{number}, {.port = number}, Epoch{{number}}});
+  }
+  for (const bool is_silent : {false, true}) {
+    simulator::SeededRandom random(1);
+    TransportRecorder output;
+    Flow flow({}, grant, {}, options, random, output);
+    // The search reaches all routes within 9 s, and ends with a budget of 2.
+    for (MonotonicTime now; now < MonotonicTime(is_silent ? 300s : 9s); now += 100ms) {
+      flow.send_due_datagrams(now, false);
+    }
+    output.datagrams.clear();
+    flow.close_routes_within_budget();
+    EXPECT_EQ(output.datagrams.size(), is_silent ? 2 : 3);
+  }
+}
+
+// Returns how many keepalives a flow spends on prompts under an epoch that is no route's.
+std::size_t count_answers_to_prompts(bool has_earlier_resync) {
+  const ClientOptions options{.proxy_addresses = {{.port = 1}}};
+  const FlowGrant grant{.expires_at = ClusterTime(6h),
+                        .keepalive = {.interval = 1h},
+                        .routes = {1, {{ProxyId{1}, {.port = 1}, Epoch{{1}}}}}};
+  simulator::SeededRandom random(1);
+  TransportRecorder output;
+  Flow flow({}, grant, {}, options, random, output);
+  MonotonicTime now(20s);
+  DatagramSealer sealer(Direction::kDownlink, 1);
+  const auto receive_frame = [&](const Frame& frame) {
+    Bytes plaintext;
+    ByteWriter writer(plaintext);
+    writer.write_u64(0);
+    write_frame(writer, frame);
+    const Epoch epoch{{2}};
+    DatagramBuffer datagram_buffer;
+    const ByteView datagram =
+        sealer.seal_datagram(derive_traffic_key({}, Direction::kDownlink, {}, epoch), {}, epoch,
+                             plaintext, datagram_buffer);
+    PlaintextBuffer buffer;
+    EXPECT_FALSE(
+        flow.receive_datagram(now, decode_datagram_header(datagram).value(), datagram, {}, buffer));
+  };
+  if (has_earlier_resync) receive_frame(ResyncFrame{ProxyId{2}});
+  for (; now < MonotonicTime(1min); now += 100ms) {
+    receive_frame(RouteAlertFrame{ProxyId{1}});
+    flow.send_due_datagrams(now, false);
+  }
+  return output.datagrams.size();
+}
+
+TEST(FlowTest, EpochOfADroppedResyncAddsNothingToTheBudget) {
+  EXPECT_EQ(count_answers_to_prompts(true) + static_cast<int>(Change::kEpoch),
+            count_answers_to_prompts(false));
+}
+
 }  // namespace
 }  // namespace sigedge::client

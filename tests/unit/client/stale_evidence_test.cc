@@ -14,6 +14,17 @@ class StaleEvidenceTest : public testing::Test, public FakeCluster {
     frames.emplace_back(RoutesFrame{make_route_list(IpVersion::kIpv4)});
     send_unprompted(proxies[0], frames);
   }
+
+  // Leaves the phone on UDP that is too small, with a low budget.
+  void lose_first_return_to_tcp() {
+    max_uplink_size = 1000;
+    connect_phone();
+    run_for(5min);
+    has_tcp = false;
+    ASSERT_LT(run_until([&] { return get_status().transport == Transport::kUdp; }), 40s);
+    run_for(3s);
+    has_tcp = true;
+  }
 };
 
 TEST_F(StaleEvidenceTest, ValidatesAnUnusedRouteBeforeRelyingOnIt) {
@@ -41,6 +52,35 @@ TEST_F(StaleEvidenceTest, ReturnsToTcpIfAnOutageEndsOnUdpThatIsTooSmall) {
   has_tcp = true;
   run_for(3s);
   EXPECT_EQ(send_message(1100), kRtt);
+}
+
+TEST_F(StaleEvidenceTest, LargeMessageLeadsBackToTcpAlthoughTheFirstAttemptWasLost) {
+  lose_first_return_to_tcp();
+  EXPECT_LT(send_message(1100), 5s);
+}
+
+TEST_F(StaleEvidenceTest, LossNoticeLeadsBackToTcpAlthoughTheFirstAttemptWasLost) {
+  lose_first_return_to_tcp();
+  send_unprompted(proxies[0], {LossNoticeFrame{}});
+  EXPECT_LT(run_until([&] { return get_status().transport == Transport::kTcp; }), 1s);
+}
+
+TEST_F(StaleEvidenceTest, NoticesARebindingAlthoughTheChallengeOfItsOnlyRetryIsLost) {
+  connect_phone();
+  run_for(5min);
+  const int initial_count = proxies[0].keepalive_count;
+  proxies[1].is_running = false;  // Its periodic keepalive is lost.
+  run_until([&] { return proxies[0].keepalive_count > initial_count; });
+  run_for(kRtt);
+  proxies[1].is_running = true;
+  ++mapping_number;
+
+  const int standby_count = proxies[1].keepalive_count;
+  max_downlink_size = 0;
+  ASSERT_LT(run_until([&] { return proxies[1].keepalive_count > standby_count; }), 1s);
+  max_downlink_size = kMaxDatagramSize;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]); }),
+            2s);
 }
 
 }  // namespace
