@@ -10,6 +10,9 @@ a lease's expiry also ended, and `--lost`, which accepted a running node that wa
 Sending the drain request to the admin port would work without etcd, but the claims that keep two
 concurrent drains from removing the last proxy are in etcd. The command fails instead.
 
+A second tester (a model) found that the first version read the registrations only once, and failed for a
+node that registered again during its wait. It now waits for either outcome.
+
 Cost: draining a proxy or gateway whose host is switched off needs `--lost`, and fails after 15 s without it.
 
 Test: `test_drain_succeeds_only_once_an_unregistered_proxy_has_stopped`.

@@ -135,26 +135,31 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
       return removed;
   }
 
-  const auto records = control.read_nodes();
-  if (!records) return records.error();
-  const auto wait_for_exit = [&] {
-    return poll_until_success([&] { return check_process_stopped(node); },
-                              std::min(options.timeout, kProcessExitTimeout), options.is_cancelled);
-  };
   if (node.is_excluded) {
     options.report_progress(node.name + " is excluded");
     return {};
   }
-  if (!contains_node(*records, node) || options.is_lost) {
-    Result<> stopped = options.is_lost ? Result<>() : wait_for_exit();
-    if (stopped) options.report_progress(node.name + " is not running");
-    return stopped;
+  const auto poll_node = [&](const std::function<Result<>()>& attempt) {
+    return poll_until_success(attempt, std::min(options.timeout, kProcessExitTimeout),
+                              options.is_cancelled);
+  };
+  bool is_registered = false;
+  Result<> found = poll_node([&]() -> Result<> {
+    const auto records = control.read_nodes();
+    if (!records) return records.error();
+    is_registered = contains_node(*records, node);
+    return is_registered || options.is_lost ? Result<>() : check_process_stopped(node);
+  });
+  if (!found) return found;
+  if (!is_registered || options.is_lost) {
+    options.report_progress(node.name + " is not running");
+    return {};
   }
   if (Result<> claimed = claim_node_unless_last(control, plan, node); !claimed) return claimed;
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
   if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
-  if (result) result = wait_for_exit();
+  if (result) result = poll_node([&] { return check_process_stopped(node); });
   if (result) options.report_progress(node.name + " has drained");
   return result;
 }

@@ -123,7 +123,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   std::list<MemberWatch> member_watches;
   PartitionMapWatch map_watch{etcd,         shared_mirror, files,
                               record_watch, verifier,      keys.get_partition_map_key()};
-  // Of a peer's map. A store with an empty disk and no etcd gets the store list from them.
+  // Of a peer's or the database's map. A store without saved state or etcd gets the records there.
   std::vector<StoreNode> offered_stores;
   bool has_restored_views = false;
   net::Timer maintenance_timer{etcd.get_loop(), [this] { run_maintenance(); }};
@@ -267,8 +267,12 @@ std::shared_ptr<const StoreList> ControlClient::get_store_list() const {
   return state_->map_watch.get_store_list();
 }
 
+void ControlClient::set_record_sources(std::vector<StoreNode> stores) {
+  state_->offered_stores = std::move(stores);
+}
+
 Result<> ControlClient::check_offered_map(const PartitionMap& map) {
-  state_->offered_stores = map.nodes;
+  set_record_sources(map.nodes);
   return state_->map_watch.check_map(map);
 }
 

@@ -74,6 +74,8 @@ class ControlClient {
   [[nodiscard]] std::shared_ptr<const StoreList> get_store_list() const;
   // For stores: checks `map` against get_store_list().
   Result<> check_offered_map(const PartitionMap& map);
+  // For stores: `stores` supply the administrator's records until a partition map is known.
+  void set_record_sources(std::vector<StoreNode> stores);
   // For a store's channels with kRecordAlpn.
   [[nodiscard]] std::shared_ptr<const RecordServer> get_record_server() const;
 

@@ -113,6 +113,7 @@ class StoreProcess {
     if (!state) return state.error();
     disk_map_ = state->map;
     if (!verify_disk()) return {};
+    if (disk_map_) control_.set_record_sources(disk_map_->nodes);
     server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
     server_->set_map(previous_server_map_);
     return {};

@@ -1,8 +1,9 @@
-"""`drain` and `cluster up --host` while a node or a host cannot reach etcd."""
+"""Drains and restarts while a node or a host cannot reach etcd."""
 
 import contextlib
 import json
 import shutil
+import threading
 
 from harness.cluster import Cluster
 from harness.etcd import run_etcdctl
@@ -34,6 +35,33 @@ def test_drain_succeeds_only_once_an_unregistered_proxy_has_stopped(start_cluste
     assert "may be running" in drain_proxy("--timeout-s", 1, expected_status=1)
     proxy.kill()
     assert "is not running" in drain_proxy(expected_status=0)
+
+
+def test_drain_continues_once_the_node_has_registered_again(start_cluster):
+    cluster = start_cluster(proxies=2, overrides={"proxy:1.control.lease_ttl_s": 5})
+    proxy = cluster.proxies[1]
+    proxy.pause()
+    wait_until(
+        lambda: not run_etcdctl(cluster, "get", "/sigedge/proxy/proxy:1").stdout,
+        "the lease has expired", interval_s=0.5,
+    )
+    threading.Timer(1, proxy.resume).start()
+    assert "proxy:1 has drained" in cluster.run_admin_command("drain", proxy).stdout
+
+
+def test_store_without_a_state_directory_fetches_exclusions_from_its_peers(start_cluster):
+    cluster = start_cluster(proxies=2)
+    cluster.run_admin_command("exclude", "proxy:1")
+    store = cluster.stores[1]
+    digest = store.get_metric("sigedge_admin_records_digest")
+    for node in (cluster.nodes["control:0"], store):
+        node.kill()
+    shutil.rmtree(cluster.directory / "data/state/store-1")
+    store.restart()
+    wait_until(
+        lambda: store.get_metric("sigedge_admin_records_digest") == digest,
+        "the store has the exclusion",
+    )
 
 
 def test_host_restarts_its_nodes_while_etcd_is_down(tmp_path, ports):
