@@ -11,6 +11,7 @@ The 10 s keep "is ready" true of etcd in an ordinary restart, where scripts run 
 Cost: a restart of a whole local cluster includes the nodes' retry backoffs.
 
 A related lead, from reading: such a host starts a drained node again if its `plan.json` was not exported after
-the drain. That is the counterpart of a unit that was not disabled, and the runbook lacked the step.
+the drain. That is the counterpart of a unit that was not disabled, and the runbook lacked the step. A tester then showed it. The behaviour is unchanged:
+`test_host_does_not_restart_a_drained_node` is an expected failure.
 
 Test: `test_host_restarts_its_nodes_while_etcd_is_down`.

@@ -7,7 +7,7 @@ An unregistered node counted as stopped on ECONNREFUSED, which an ICMP port-unre
 journal 0543 had just copied that rule to `drain`. Both now require a TCP reset: the socket's error queue must have no ICMP error.
 
 A firewall that forges resets still looks like a closed port, and no packet tells them apart. Requiring an answer
-from every node would close that, but would fail every revocation while one node is stopped. The manual names the limit.
+from every node would close that, but would fail every revocation while one node is stopped. The manual names the limit, and a test shows it as an expected failure.
 
 Cost: one more connection attempt for each stopped node.
 

@@ -1,14 +1,16 @@
 """Old copies of the plan and of nodes' state, and answers that do not come from a node."""
 
+import contextlib
 import shutil
 import signal
 import time
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.etcd import run_etcdctl
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
-from harness.processes import run_sigedge
+from harness.processes import run_command, run_sigedge
 from harness.waiting import wait_until
 
 
@@ -30,6 +32,28 @@ def test_node_behind_a_rejecting_firewall_does_not_count_as_stopped(start_cluste
     drop_packets()
     cluster.proxies[0].kill()
     assert "Not running" in cluster.run_admin_command("flow", "revoke", "a").stdout
+
+
+@pytest.mark.xfail(strict=True, reason="a firewall's reset equals that of a closed port")
+def test_node_behind_a_resetting_firewall_does_not_count_as_stopped(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.nodes["control:0"].kill()
+    rule = f"tcp dport {cluster.proxies[0].admin_address.port} reject with tcp reset"
+    chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
+    run_command("nft", f"table inet firewall {{ {chain}; }}")  # In the module's own namespace.
+    try:
+        cluster.run_admin_command("flow", "revoke", "a", expected_status=1)
+    finally:
+        run_command("nft", "delete table inet firewall")
+
+
+@pytest.mark.xfail(strict=True, reason="a host learns of a drain only from an export")
+def test_host_does_not_restart_a_drained_node(cluster, tmp_path, ports):
+    run_sigedge("drain", "proxy:2", "--dir", back_up_plan(cluster, tmp_path / "administrator"))
+    cluster.supervisor.stop()
+    with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
+        restarted.wait_until_started()
+        assert "proxy:2" not in restarted.nodes
 
 
 def test_two_stores_that_lack_a_revocation_start_no_proxy(start_cluster):
