@@ -57,7 +57,9 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin) {
   const std::shared_ptr<const StoreList> signed_list = control.get_store_list();
   const StoreList store_list = signed_list ? *signed_list : StoreList();
   const bool is_original = has_original_stores(plan, store_list);
-  const std::size_t min_answer_count = is_original ? stores.size() / 2 + 1 : stores.size();
+  // A host's export can be older than the plan, and lack the stores that were added since.
+  const std::size_t min_answer_count =
+      is_original && is_admin ? stores.size() / 2 + 1 : stores.size();
   if (Result<> result = check_stores_lack_map(admin, stores, min_answer_count); !result)
     return result;
   Result<PartitionMap> map = make_initial_partition_map(stores);

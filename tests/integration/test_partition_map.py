@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.processes import SIGEDGE, ChildProcess, run_sigedge
 from harness.waiting import wait_until
 from test_stolen_node import remove_upgrade
@@ -69,6 +70,34 @@ def test_init_recovers_the_map_after_the_plans_stores_have_changed(start_cluster
     start_servers(cluster)
     cluster.run_admin_command("cluster", "init")
     assert read_map(cluster) == expected_map
+
+
+def test_host_without_the_admin_key_waits_for_every_store(tmp_path, ports):
+    run_sigedge(
+        "cluster", "plan", "--dir", tmp_path / "edge", "--core", ports.allocate_address(),
+        "--hosts", "a=127.0.0.1/control+proxy+gateway+store:0+store:1,b=127.0.0.2/store:2",
+        "--etcd-members", 1, "--proxies", 1, "--gateways", 1,
+        "--proxy-workers", 1, "--store-workers", 1, "--gateway-workers", 1,
+        "--base-port", ports.allocate_base_port(),
+    )
+    with contextlib.ExitStack() as cleanup:
+
+        def start_host(name):
+            directory = tmp_path / name
+            flags = ("--dir", tmp_path / "edge", "--host", name, "--out", directory)
+            run_sigedge("cluster", "export", *flags)
+            cleanup.callback(shutil.rmtree, directory / "data", ignore_errors=True)
+            return cleanup.enter_context(contextlib.closing(Cluster(directory, ports, host=name)))
+
+        def read_store_logs():
+            return "".join(path.read_text() for path in tmp_path.glob("a/logs/store-*.log"))
+
+        first_host = start_host("a")
+        wait_until(lambda: read_store_logs().count("message=started") == 2, "two stores run")
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: "map adopted" in read_store_logs(), "a map exists", timeout_s=3)
+        for host in (start_host("b"), first_host):
+            host.wait_until_started()
 
 
 def test_init_supersedes_the_map_that_proxies_have_saved(start_cluster):
@@ -216,3 +245,21 @@ def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(cluster_with_fo
     for peer in peers:
         peer.wait_until_ready()
     assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing that runs knows of the added store"
+)
+def test_stale_plan_whose_stores_are_all_empty_publishes_no_map(start_cluster):
+    cluster = start_cluster(proxies=1)
+    plan_path = cluster.directory / "plan.json"
+    stale_plan = plan_path.read_text()
+    cluster.run_admin_command("add", "store:3")
+    cluster.supervisor.stop()
+    kill_servers(cluster)
+    plan_path.write_text(stale_plan)
+    delete_store_lists(cluster)
+    for node in cluster.get_nodes("control") + cluster.stores:
+        replace_disk(node)
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init", expected_status=1)
