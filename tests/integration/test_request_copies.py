@@ -3,8 +3,8 @@
 import pytest
 
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
-from harness.library_phone import open_tcp_core
-from harness.sip_socket import Peer, complete_transaction
+from harness.library_phone import LibraryPhone, open_tcp_core
+from harness.sip_socket import Peer, complete_transaction, register_phone
 from harness.waiting import wait_until
 
 
@@ -87,21 +87,23 @@ def test_request_that_the_core_discarded_unread_is_sent_again(cluster, open_phon
             assert phone.receive_message(like=request).status_code == 200
 
 
-def test_requests_of_a_call_share_a_connection_to_the_core(cluster, core, open_phone):
-    phone, _ = open_phone("library", core)
-    for gateway in cluster.gateways:
+def test_requests_of_a_call_share_a_connection_to_the_core(start_cluster):
+    # Of two gateways, a phone may first use the one that has reached the new core sooner.
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        register_phone(phone, core)
         wait_until(
-            lambda: gateway.get_metric("sigedge_gateway_core_connections") == 12,
+            lambda: cluster.gateways[0].get_metric("sigedge_gateway_core_connections") == 12,
             "all connections are open",
         )
-    for _ in range(50):
-        ack = phone.make_request("ACK")
-        sources = set()
-        for request in (ack, ack.replace_text("ACK", "INVITE")):
-            phone.send_message(request)
-            core.receive_message(like=request)
-            sources.add(core.last_source)
-        assert len(sources) == 1
+        for _ in range(50):
+            ack = phone.make_request("ACK")
+            sources = set()
+            for request in (ack, ack.replace_text("ACK", "INVITE")):
+                phone.send_message(request)
+                core.receive_message(like=request)
+                sources.add(core.last_source)
+            assert len(sources) == 1
 
 
 @pytest.mark.slow
