@@ -8,22 +8,32 @@ namespace {
 // Far above T1, because such losses are rare, and repetitions must not add to a slow core's load.
 constexpr Duration kRepeatInterval = 5s;
 
+// Returns nothing for a message that is not repeated. A failure response has the key of its ACK.
+std::optional<RequestKey> make_repetition_key(const Message& message) {
+  if (!message.is_valid()) return std::nullopt;
+  if (message.status_code >= 300 && message.cseq_method == "INVITE") {
+    return make_request_key(message, "ACK");
+  }
+  if (!message.is_request() || message.method == "ACK" ||
+      is_equal_ignoring_case(message.top_via.transport, "UDP")) {
+    return std::nullopt;
+  }
+  return make_request_key(message, message.method);
+}
+
 }  // namespace
 
 void RequestRepeater::record_sent_message(MonotonicTime now, std::uint64_t message_number,
                                           const Message& message) {
-  if (!message.is_valid() || !message.is_request() || message.method == "ACK" ||
-      is_equal_ignoring_case(message.top_via.transport, "UDP")) {
-    return;
-  }
-  const RequestKey key = make_request_key(message, message.method);
-  const auto [entry, is_new] = requests_.try_emplace(key);
+  const std::optional<RequestKey> key = make_repetition_key(message);
+  if (!key) return;
+  const auto [entry, is_new] = requests_.try_emplace(*key);
   if (!is_new) {
     entry->second.content = Bytes();
     return;
   }
   entry->second = {copy_bytes(to_byte_view(message.text)), now + kResubmissionPeriod};
-  unacknowledged_keys_.emplace(message_number, key);
+  unacknowledged_keys_.emplace(message_number, *key);
 }
 
 // The application learns of a failed send, and its request must then not arrive later.
@@ -39,8 +49,10 @@ void RequestRepeater::complete_send(MonotonicTime now, std::uint64_t message_num
 }
 
 void RequestRepeater::record_received_message(const Message& message) {
-  if (requests_.empty() || !message.is_valid() || message.is_request()) return;
-  if (message.status_code >= 200 || message.cseq_method == "INVITE") {
+  if (requests_.empty() || !message.is_valid()) return;
+  if (message.is_request()) {
+    if (message.method == "ACK") forget_request(make_request_key(message, "ACK"));
+  } else if (message.status_code >= 200 || message.cseq_method == "INVITE") {
     forget_request(make_request_key(message, message.cseq_method));
   }
 }

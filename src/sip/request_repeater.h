@@ -11,7 +11,8 @@ namespace sigedge::sip {
 
 // Repeats a phone's acknowledged request until it has a response, unless its Via says UDP, over
 // which a SIP stack does that itself. The flow's acknowledgement is not enough: a core discards its
-// unread input when a connection is reset, and a gateway can fail while it holds the response. It
+// unread input when a connection is reset, and a gateway can fail while it holds the response.
+// It likewise repeats a failure response to an INVITE until its ACK, since the core may use UDP. It
 // performs no I/O and reads no clock. Not thread-safe.
 class RequestRepeater {
  public:

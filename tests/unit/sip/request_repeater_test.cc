@@ -37,6 +37,18 @@ TEST_F(RequestRepeaterTest, RepeatsAnUnansweredRequestWithinItsTransaction) {
   EXPECT_EQ(collect_repetitions(), std::vector(4, use_tcp(text_message)));
 }
 
+TEST_F(RequestRepeaterTest, RepeatsAFailureResponseToAnInviteUntilItsAck) {
+  const std::string rejection = make_answer(invite, 486);
+  send_message(make_answer(invite, 180));
+  send_message(rejection);
+  send_message(make_answer(change_branch(invite), 200));
+  send_message(make_answer(text_message, 486));
+  EXPECT_EQ(collect_repetitions(), std::vector(4, rejection));
+  send_message(rejection);
+  repeater.record_received_message(parse_message(ack));
+  EXPECT_EQ(repeater.get_next_deadline(), kNoDeadline);
+}
+
 TEST_F(RequestRepeaterTest, NeedsNoTimerOnceItsRequestsAreAnswered) {
   send_message(use_tcp(text_message));
   send_message(use_tcp(invite));
