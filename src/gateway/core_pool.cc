@@ -116,6 +116,14 @@ std::optional<SocketAddress> CorePool::find_named_node(const sip::HostPort& next
   return std::ranges::find_if(nodes_, is_named)->member.address;
 }
 
+std::vector<SocketAddress> CorePool::list_reachable_nodes() const {
+  std::vector<SocketAddress> addresses;
+  for (const Node& node : nodes_) {
+    if (node.state != CoreNodeState::kUnreachable) addresses.push_back(node.member.address);
+  }
+  return addresses;
+}
+
 std::vector<CoreNodeId> CorePool::list_answering_nodes() const {
   std::vector<CoreNodeId> ids;
   for (const Node& node : nodes_) {

@@ -83,6 +83,7 @@ class CorePool {
 
   // Returns the one node that `next_hop` names.
   [[nodiscard]] std::optional<SocketAddress> find_named_node(const sip::HostPort& next_hop) const;
+  [[nodiscard]] std::vector<SocketAddress> list_reachable_nodes() const;
 
   // These three translate between addresses and the IDs by which gateways name nodes to each other.
   [[nodiscard]] std::vector<CoreNodeId> list_answering_nodes() const;

@@ -141,7 +141,7 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
   }
   drain_queue(
       queued_messages_,
-      [&](const sip::FlowMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
+      [&](const QueuedMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
 
   overload_.finish_batch(now);
@@ -218,6 +218,7 @@ void GatewayWorker::handle_tick() {
   if (gap > timing::kPauseThreshold) trunks_expected_at_ = now_ + timing::kJoinPropagationTime;
   if (gap > timing::kSendTimeout) {
     output_.reset_connections(0us, {"its input is too old after a pause"});
+    output_.discard_datagrams();
   }
   rules_.advance_time(now_);
   pool_.handle_tick(now_);

@@ -92,6 +92,10 @@ class GatewayWorker final : private RelayOutput,
     std::uint32_t copy_count = 1;  // Of those that are neither forwarded nor refused.
   };
 
+  struct QueuedMessage : sip::FlowMessage {
+    MonotonicTime queued_at;
+  };
+
   // gateway_worker_uplink.cc
   void deliver_message(const UplinkMessage& message) override;
   void forward_response(sip::UplinkDecision decision, Delivery delivery);
@@ -102,6 +106,7 @@ class GatewayWorker final : private RelayOutput,
   void release_stalled_deliveries();
   void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
                        Delivery delivery);
+  void copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel);
   [[nodiscard]] sip::NextHop select_next_hop(const UplinkMessage& message,
                                              const sip::Message& request,
                                              const sip::UplinkDecision& decision);
@@ -124,7 +129,7 @@ class GatewayWorker final : private RelayOutput,
   void route_core_frame(const sip::Peer& source, const sip::Frame& frame);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
   bool send_on_flow(sip::FlowMessage message) override;
-  void submit_downlink(sip::FlowMessage message);
+  void submit_downlink(QueuedMessage message);
   void report_transmission(std::uint64_t message_number, ByteView message) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) override;
   // `outcome` is empty if the Relay refused the message.
@@ -175,7 +180,7 @@ class GatewayWorker final : private RelayOutput,
   };
   ExpiringMap<PeerMessageId, MessageDetour> detours_{timing::kSendTimeout};
   // For the Relay, which its own output must not call.
-  std::vector<sip::FlowMessage> queued_messages_;
+  std::vector<QueuedMessage> queued_messages_;
   std::vector<MessageKey> queued_confirmations_;
   std::vector<MessageKey> queued_cancellations_;
 

@@ -54,14 +54,20 @@ bool GatewayWorker::send_on_flow(sip::FlowMessage message) {
   // end a transaction that the core has meanwhile continued through another gateway.
   message.fails_fast &=
       now_ >= trunks_expected_at_ && now_ - last_tick_at_ <= timing::kPauseThreshold;
-  queued_messages_.push_back(std::move(message));
+  queued_messages_.push_back({std::move(message), now_});
   return true;
 }
 
-void GatewayWorker::submit_downlink(sip::FlowMessage message) {
+void GatewayWorker::submit_downlink(QueuedMessage message) {
+  // A pause can begin in the middle of a batch.
+  if (now_ - message.queued_at > timing::kSendTimeout) {
+    return complete_downlink(message.key, SendOutcome::kTimedOut, std::move(message.content));
+  }
   if (const auto number =
           relay_.send_message(now_, message.key.endpoint, std::move(message.content),
-                              {message.timeout, message.fails_fast})) {
+                              {.timeout = message.timeout,
+                               .fails_fast = message.fails_fast,
+                               .awaits_flow = message.awaits_flow})) {
     keys_by_message_number_.emplace(*number, message.key);
   } else {
     // NOLINTNEXTLINE(bugprone-use-after-move): send_message() moves only on success.

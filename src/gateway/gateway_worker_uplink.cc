@@ -168,11 +168,28 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
   delivery.node = next_hop.peer.address;
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
+  const bool is_unmatched_cancel = request.method == "CANCEL" && !message.detour &&
+                                   !transactions_.find_transaction_peer(endpoint, request);
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
+    if (is_unmatched_cancel) copy_cancel_to_other_nodes(delivery, *message);
     connection_selector_.submit_request(
         now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
                request.method == "ACK", next_hop.peer, *std::move(message)});
     send_ready_requests();
+  }
+}
+
+// The gateway that carried the INVITE may have selected any node. The phone repeats the CANCEL
+// until it has a response, so the copies need no outcome.
+void GatewayWorker::copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel) {
+  std::vector<SocketAddress> nodes = pool_.list_reachable_nodes();
+  std::erase(nodes, delivery.node);
+  transactions_.record_cancel_copies(*delivery.transaction, nodes.size());
+  cancel.id = 0;
+  for (const SocketAddress& node : nodes) {
+    output_.send_to_core({node, options_.sip.core_transport},
+                         connection_selector_.select_overflow_connection(delivery.identity),
+                         cancel);
   }
 }
 

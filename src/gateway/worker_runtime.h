@@ -69,6 +69,7 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void send_response(const sip::ReturnPath& path, CoreMessage response) override;
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
+  void discard_datagrams() override { transport_.discard_datagrams(); }
   void share_probe_response(const ProbeResponse& response) override;
 
   void report_node_state(const SocketAddress& node, CoreNodeState state) override;

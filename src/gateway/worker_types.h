@@ -56,6 +56,7 @@ class GatewayWorkerOutput : public TrunkOutput {
   virtual void fail_unsent_messages(const SocketAddress& node) = 0;
   // Resets each connection that has awaited a TCP acknowledgement for `min_stall_duration`.
   virtual void reset_connections(Duration min_stall_duration, const Error& reason) = 0;
+  virtual void discard_datagrams() = 0;
   // Calls handle_probe_response() of the process's other workers. Only for a core on UDP.
   virtual void share_probe_response(const ProbeResponse& response) = 0;
 

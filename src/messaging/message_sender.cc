@@ -73,6 +73,7 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   message.expires_at = now + options.timeout;
   message.priority = options.priority;
   message.fails_fast = options.fails_fast;
+  message.awaits_flow = options.awaits_flow;
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
   transmit_message(now, message, link_.get_routes(now, peer));
   return number;
@@ -200,6 +201,7 @@ void MessageSender::resend_overdue_messages(MonotonicTime now, const EndpointId&
 
 void MessageSender::abandon_messages(const EndpointId& peer) {
   visit_messages(peer, [&](PendingMessage& message) {
+    if (message.awaits_flow) return;
     finish_message(message, message.forwarded_copy_count == 0 ? SendOutcome::kUnreachable
                                                               : SendOutcome::kTimedOut);
   });

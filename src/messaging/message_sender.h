@@ -163,6 +163,7 @@ class MessageSender {
     ProxyId repair_proxy{};
     RepairState repair_state = RepairState::kNone;  // Of the current transmission.
     MessagePriority priority{};
+    bool awaits_flow = false;
     bool fails_fast = false;
     bool has_rtt_estimate = false;
     bool has_timed_out = false;

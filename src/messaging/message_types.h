@@ -29,6 +29,8 @@ struct SendOptions {
   // The message ends as soon as SendOutcome::kNoTrunk applies, instead of waiting for a trunk.
   bool fails_fast = false;
   MessagePriority priority{};
+  // The message outlasts a report that the peer has no flow, because it may be getting a new one.
+  bool awaits_flow = false;
 };
 
 // Why a message was refused when it was submitted.

@@ -28,7 +28,18 @@ class BorrowedReadBuffer {
   std::optional<UninitializedBuffer> buffer_;
 };
 
+tcp_info read_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
+
+Duration read_connection_age(const FileDescriptor& socket) {
+  return std::chrono::milliseconds(read_tcp_info(socket).tcpi_last_data_sent);
+}
 
 struct TcpListener::State : std::enable_shared_from_this<State> {
   State(EventLoop& loop, FileDescriptor listening_socket, AcceptCallback callback)
@@ -274,9 +285,17 @@ void TcpStream::close_after_flush() {
   state_->flush_task.schedule();
 }
 
-void TcpStream::reset_on_destruction() {
-  const linger option{.l_onoff = 1, .l_linger = 0};
+void TcpStream::reset_on_destruction(bool is_enabled) {
+  const linger option{.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(state_->socket.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
+}
+
+void TcpStream::set_user_timeout(Duration timeout) {
+  set_socket_option(state_->socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+bool TcpStream::is_retransmitting() const {
+  return read_tcp_info(state_->socket).tcpi_retransmits != 0;
 }
 
 void TcpStream::set_read_paused(bool is_paused) {

@@ -30,6 +30,9 @@ class TcpListener {
   std::shared_ptr<State> state_;
 };
 
+// Returns how long ago the kernel established an accepted `socket` on which nothing was sent.
+Duration read_connection_age(const FileDescriptor& socket);
+
 struct TcpStreamOptions {
   std::size_t max_queued_bytes = std::size_t{4} << 20;
   // The stream fails if on_data leaves more than this unconsumed.
@@ -72,8 +75,11 @@ class TcpStream {
   // Sends the queue and a FIN, and discards input until the peer closes. The caller applies its own
   // timeout to on_close.
   void close_after_flush();
-  // Makes destruction reset the connection, so that the kernel sends no unacknowledged byte later.
-  void reset_on_destruction();
+  // Makes destruction, or the end of the process, reset the connection, so that the kernel sends no
+  // unacknowledged byte later.
+  void reset_on_destruction(bool is_enabled = true);
+  // The kernel ends the connection once a byte has been unacknowledged for `timeout`.
+  void set_user_timeout(Duration timeout);
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);
 
@@ -83,6 +89,9 @@ class TcpStream {
   // How many of the written bytes the peer's TCP has acknowledged (SIOCOUTQ). Also valid in and
   // after on_close.
   [[nodiscard]] std::uint64_t read_acknowledged_byte_count() const;
+  // Whether TCP's retransmission timer has expired since the last acknowledgement. A peer that only
+  // reads nothing does not cause that.
+  [[nodiscard]] bool is_retransmitting() const;
   [[nodiscard]] SocketAddress get_local_address() const;
 
  private:

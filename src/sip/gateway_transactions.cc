@@ -27,7 +27,10 @@ GatewayTransactions::GatewayTransactions(GatewayTransactionOutput& output)
 void GatewayTransactions::send_message(MonotonicTime now, const EndpointId& endpoint,
                                        Bytes content) {
   const Message message = parse_message(to_string_view(content));
-  if (!message.is_request()) record_response(now, endpoint, message);
+  if (!message.is_request()) {
+    if (absorb_surplus_response(endpoint, message)) return;
+    record_response(now, endpoint, message);
+  }
   sender_.send_message(now, endpoint, message, std::move(content));
 }
 
@@ -39,6 +42,12 @@ Reception GatewayTransactions::receive_request(MonotonicTime now, const Endpoint
       select_reception(now, endpoint, request, next_hop, identity, rejection);
   if (reception == Reception::kAbsorb) ++statistics_.absorbed_count;
   return reception;
+}
+
+void GatewayTransactions::record_cancel_copies(const TransactionKey& key, std::size_t count) {
+  if (Record* record = requests_.find_record(key)) {
+    record->surplus_response_count = static_cast<std::uint16_t>(count);
+  }
 }
 
 std::optional<Peer> GatewayTransactions::find_transaction_peer(const EndpointId& endpoint,
@@ -65,6 +74,18 @@ GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId&
                                                                const Message& message,
                                                                std::string_view method) {
   return requests_.find_record(make_transaction_key(endpoint, message, Side::kFlow, method));
+}
+
+bool GatewayTransactions::absorb_surplus_response(const EndpointId& endpoint,
+                                                  const Message& response) {
+  if (response.cseq_method != "CANCEL" || response.status_code < 200) return false;
+  Record* record = find_request(endpoint, response, "CANCEL");
+  if (record == nullptr || record->surplus_response_count == 0 ||
+      (response.status_code < 300 && record->status_code < 200)) {
+    return false;
+  }
+  --record->surplus_response_count;
+  return true;
 }
 
 void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& endpoint,

@@ -76,6 +76,9 @@ class GatewayTransactions {
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                             const NextHop& next_hop, IdentityHash identity,
                             const LocalResponse* rejection = nullptr);
+  // `count` further nodes got a copy of the forwarded CANCEL with `key`. The phone then gets 481
+  // only if all nodes answer so.
+  void record_cancel_copies(const TransactionKey& key, std::size_t count);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
@@ -93,11 +96,13 @@ class GatewayTransactions {
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
     bool may_have_arrived = false;                        // Of any copy.
+    std::uint16_t surplus_response_count = 0;             // That the copies of a CANCEL will get.
     const LocalResponse* rejection = nullptr;
   };
   using Record = TransactionTable<PhoneRequest>::Record;
 
   Record* find_request(const EndpointId& endpoint, const Message& message, std::string_view method);
+  bool absorb_surplus_response(const EndpointId& endpoint, const Message& response);
   void record_response(MonotonicTime now, const EndpointId& endpoint, const Message& response);
   Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                              const NextHop& next_hop, IdentityHash identity,

@@ -36,13 +36,16 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
   // A receiver that has one of these already is not harmed by a second copy.
   if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
     send->second.resubmit_until = now + kResubmissionPeriod;
+    // Most ACKs for a phone without a flow answer the gateway's own 430. A phone that needs one
+    // repeats its response.
+    send->second.awaits_flow = method != "ACK";
   }
 
   const bool is_new_call = is_initial_invite(message);
-  const bool fails_fast = is_new_call || (awaits_response && is_in_dialog(message));
+  send->second.fails_fast = is_new_call || (awaits_response && is_in_dialog(message));
   if (!output_.send_on_flow({key, std::move(content),
                              is_new_call ? kInviteSendTimeout : timing::kSendTimeout,
-                             fails_fast})) {
+                             send->second.fails_fast, send->second.awaits_flow})) {
     sends_.erase(send);
   }
 }
@@ -52,9 +55,14 @@ std::optional<UndeliveredMessage> TransactionSender::complete_send(
     Bytes content) {
   const auto entry = sends_.find(key);
   if (entry == sends_.end()) return std::nullopt;
-  entry->second.has_timed_out |= outcome == SendOutcome::kTimedOut;
-  if (outcome == SendOutcome::kTimedOut && now < entry->second.resubmit_until &&
-      output_.send_on_flow({key, content})) {
+  Send& pending = entry->second;
+  pending.has_timed_out |= outcome == SendOutcome::kTimedOut;
+  // Unless a message fails fast, kNoTrunk means that it has waited for a trunk until its timeout.
+  const bool has_expired = outcome == SendOutcome::kTimedOut ||
+                           (outcome == SendOutcome::kNoTrunk && !pending.fails_fast);
+  if (has_expired && now < pending.resubmit_until &&
+      output_.send_on_flow({.key = key, .content = content, .awaits_flow = pending.awaits_flow})) {
+    pending.fails_fast = false;
     return std::nullopt;
   }
 

@@ -17,9 +17,10 @@ inline constexpr Duration kInviteSendTimeout = timing::kMaxTakeoverDelay + 1s;
 struct FlowMessage {
   TransactionKey key;  // For complete_send(). key.endpoint selects the flow.
   Bytes content;
-  // An agent ignores these two.
+  // An agent ignores these three.
   Duration timeout = timing::kSendTimeout;
-  bool fails_fast = false;  // The core would rather try another gateway than wait for this one.
+  bool fails_fast = false;   // The core would rather try another gateway than wait for this one.
+  bool awaits_flow = false;  // As in SendOptions.
 };
 
 class FlowOutput {
@@ -57,6 +58,8 @@ class TransactionSender {
  private:
   struct Send {
     MonotonicTime resubmit_until;
+    bool fails_fast = false;  // These two are those of the pending FlowMessage.
+    bool awaits_flow = false;
     bool has_timed_out = false;
     std::uint32_t copy_count = 0;
     Bytes waiting_cancel;  // Of an INVITE.

@@ -44,6 +44,7 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
       is_open_(true) {
   enable_keepalives(socket);
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
+  stream_->set_user_timeout(timing::kSendTimeout);
 }
 
 StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
@@ -72,6 +73,11 @@ void StreamConnection::reset_connection(const Error& reason) {
   if (is_open_) handle_close(reason);
 }
 
+bool StreamConnection::is_usable(MonotonicTime now) const {
+  return is_open_ &&
+         (get_stall_duration(now) < timing::kCoreStallTimeout || !stream_->is_retransmitting());
+}
+
 Duration StreamConnection::get_stall_duration(MonotonicTime now) const {
   if (unacknowledged_.empty()) return {};
   return now - std::max(last_acknowledged_at_, unacknowledged_.front().written_at);
@@ -97,6 +103,8 @@ void StreamConnection::handle_connect() {
   service::log_debug("SIP connection opened", {{"peer", remote_address_}});
   is_open_ = true;
   has_failed_to_connect_ = false;
+  // While this process is paused, only the kernel can stop retransmitting an expired message.
+  stream_->set_user_timeout(timing::kSendTimeout);
   write_unsent_messages(net::read_monotonic_time());
 }
 
@@ -124,7 +132,6 @@ void StreamConnection::handle_close(const Error& reason) {
   const bool is_repeated = std::exchange(has_failed_to_connect_, !was_open);
   (is_expected || is_repeated ? service::log_debug : service::log_warning)(
       "SIP connection closed", {{"peer", remote_address_}, {"error", reason}});
-  if (!unacknowledged_.empty()) stream_->reset_on_destruction();
   for (const UnacknowledgedMessage& entry : std::exchange(unacknowledged_, {})) {
     complete_delivery(entry.message, DeliveryOutcome::kUnconfirmed);
   }
@@ -149,12 +156,15 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
     complete_delivery(message, DeliveryOutcome::kUnreachable);
     return true;
   }
-  if (!is_open_) return false;
+  if (!is_usable(now)) return false;
   const bool is_window_full =
       !unacknowledged_.empty() &&
       stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
   if (is_window_full || !write_bytes(message.content)) return false;
-  if (unacknowledged_.empty()) poll_timer_.start_at(now + kMinPollInterval);
+  if (unacknowledged_.empty()) {
+    poll_timer_.start_at(now + kMinPollInterval);
+    stream_->reset_on_destruction();
+  }
   message.content = Bytes();
   unacknowledged_.push_back({std::move(message), stream_->get_written_byte_count() + 1, now});
   return true;
@@ -194,6 +204,8 @@ void StreamConnection::confirm_acknowledged_messages(MonotonicTime now) {
     complete_delivery(unacknowledged_.front().message, DeliveryOutcome::kDelivered);
     unacknowledged_.pop_front();
   }
+  // After a reset, the peer might discard acknowledged messages that it has not read.
+  if (unacknowledged_.empty()) stream_->reset_on_destruction(false);
 }
 
 void StreamConnection::fail_expired_messages(MonotonicTime now) {

@@ -63,6 +63,9 @@ class StreamConnection {
   // Discards unread input and unacknowledged output. Calls on_close if the connection was open.
   void reset_connection(const Error& reason);
   [[nodiscard]] bool is_open() const { return is_open_; }
+  // Returns whether the connection is open, and not in TCP's backoff after an outage. A message
+  // that is written during the backoff waits for its end, even if the network works again.
+  [[nodiscard]] bool is_usable(MonotonicTime now) const;
   // Returns how long the connection has waited for any acknowledgement.
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
 

@@ -59,6 +59,11 @@ TransportLayer::TransportLayer(net::EventLoop& loop, net::UdpSocket socket,
 void TransportLayer::accept_connection(net::FileDescriptor socket,
                                        const SocketAddress& remote_address) {
   if (!admit_source({remote_address, Transport::kTcp})) return;
+  // The peer has given up the requests that waited in the listen queue during a long pause.
+  if (const Duration age = net::read_connection_age(socket); age > timing::kSendTimeout) {
+    return service::log_warning("closed a SIP connection that waited too long to be accepted",
+                                {{"peer", remote_address}, {"age_ms", age / 1ms}});
+  }
   const ConnectionKey key(remote_address, Direction::kAccepted);
   // The kernel has ended an earlier connection with the same addresses.
   if (const auto previous = connections_.find(key); previous != connections_.end()) {
@@ -103,7 +108,7 @@ bool TransportLayer::is_connected(const SocketAddress& remote_address) const {
   }
   const auto connection = connections_.lower_bound({remote_address, Direction::kAccepted});
   return connection != connections_.end() && connection->first.first == remote_address &&
-         connection->second.is_open();
+         connection->second.is_usable(net::read_monotonic_time());
 }
 
 std::size_t TransportLayer::count_open_maintained_connections() const {
@@ -137,6 +142,15 @@ void TransportLayer::reset_connections(Duration min_stall_duration, const Error&
       connection.reset_connection(reason);
     }
   });
+}
+
+void TransportLayer::discard_datagrams() {
+  // This bound ends the loop during a flood. The kernel doubles the size of the buffer, and charges
+  // it over 256 bytes for each datagram.
+  constexpr std::size_t kMaxBatchCount = 2 * kSocketBufferSize / 256 / kReceiveBatchSize;
+  for (std::size_t batch_index = 0; batch_index < kMaxBatchCount; ++batch_index) {
+    if (receiver_.receive_batch(socket_).empty()) return;
+  }
 }
 
 void TransportLayer::send_message(const sip::Peer& destination, OutgoingMessage message,
@@ -215,10 +229,11 @@ StreamConnection* TransportLayer::select_connection(const SocketAddress& remote_
                                                     std::size_t hash) {
   if (const auto peer = maintained_peers_.find(remote_address); peer != maintained_peers_.end()) {
     std::deque<StreamConnection>& connections = peer->second.connections;
+    const MonotonicTime now = net::read_monotonic_time();
     const std::size_t preferred_index = hash % connections.size();
     for (std::size_t offset = 0; offset < connections.size(); ++offset) {
       StreamConnection& connection = connections[(preferred_index + offset) % connections.size()];
-      if (connection.is_open()) return &connection;
+      if (connection.is_usable(now)) return &connection;
     }
     return &connections[preferred_index];
   }

@@ -39,6 +39,7 @@ class TransportLayer {
   // Keeps `count` connections to `remote_address` open, until release_connections().
   void maintain_connections(const SocketAddress& remote_address, std::size_t count);
   void release_connections(const SocketAddress& remote_address);
+  // A connection that is not maintained counts only while it is usable.
   [[nodiscard]] bool is_connected(const SocketAddress& remote_address) const;
   [[nodiscard]] std::size_t count_open_maintained_connections() const;
   // Returns how many maintained connections to `remote_address` have been lost.
@@ -48,9 +49,11 @@ class TransportLayer {
   // to maintained connections, and the second to all that are stalled for `min_stall_duration`.
   void fail_unsent_messages(const SocketAddress& remote_address);
   void reset_connections(Duration min_stall_duration, const Error& reason);
+  // Empties the UDP socket. Must not be called from a callback.
+  void discard_datagrams();
 
   // Uses TCP for a message that is too large for UDP, and opens a connection if there is none.
-  // Messages with equal `connection_hash` use the same maintained connection while it is open.
+  // Messages with equal `connection_hash` use the same maintained connection while it is usable.
   void send_message(const sip::Peer& destination, OutgoingMessage message,
                     std::size_t connection_hash);
   void send_message(const sip::Peer& destination, Bytes message,

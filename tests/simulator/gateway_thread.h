@@ -35,6 +35,7 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
   // Reads take no simulated time, and the core uses only TCP.
+  void discard_datagrams() override {}
   void share_probe_response(const gateway::ProbeResponse& /*response*/) override {}
   void report_node_state(const SocketAddress& node, gateway::CoreNodeState state) override;
   void report_phone_event(std::string_view identity, const EndpointId& endpoint,

@@ -38,6 +38,9 @@ class CoreNode(contextlib.ExitStack):
             for arrival in self.arrivals
         )
 
+    def select_status_code(self, request: SipMessage) -> int:
+        return 180 if request.data.startswith(b"INVITE ") else self.status_code
+
     def _serve_requests(self) -> None:
         while not self._is_closing:
             self._socket.probe_status = self.status_code
@@ -48,5 +51,5 @@ class CoreNode(contextlib.ExitStack):
                 request = self._socket.receive_message(timeout_s=0.05)
                 source = self._socket.last_source
                 self.arrivals.append(Arrival(request, source))
-                status_code = 180 if request.data.startswith(b"INVITE ") else self.status_code
+                status_code = self.select_status_code(request)
                 self._socket.send_message(request.make_response(status_code), source)

@@ -60,6 +60,7 @@ class GatewayCluster : public TrunkOutput {
     }
     void fail_unsent_messages(const SocketAddress&) override {}
     void reset_connections(Duration, const Error&) override {}
+    void discard_datagrams() override {}
     void share_probe_response(const ProbeResponse&) override {}
 
     GatewayCluster& test;

@@ -26,6 +26,34 @@ TEST_F(GatewayWorkerTest, LateCopyOfAStalledFirstTransmissionTakesNoDetour) {
   EXPECT_THAT(core_input_, ElementsAre());
 }
 
+TEST_F(GatewayWorkerTest, DropsDetourThatReturnsToWorkerWithStalledCopy) {
+  start_gateways(2);
+  const std::string request = make_test_request("ACK", ";tag=2");
+  FragmentFrame fragment{.message_id = {1, 1},
+                         .deadline = make_proxy_status().cluster_time + kSendTimeout,
+                         .count = 1,
+                         .content = to_byte_view(request)};
+  const auto encode_fragment = [&] {
+    Bytes encoding;
+    ByteWriter writer(encoding);
+    write_frame(writer, fragment);
+    return encoding;
+  };
+  const GatewayNameFrame name{make_gateway_id(1), 1, false};
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  proxy_.relay_fragment(now_, {}, {endpoint_, "alice", encode_fragment()}, fragment, &name);
+  advance_time(4s);
+  gateways_[0].cut_nodes.clear();
+  advance_time(1s);
+  // Only message 1 has a stalled copy.
+  for (const std::uint64_t message_number : {1, 2}) {
+    fragment.message_id.number = message_number;
+    proxy_.forward_frame({{make_gateway_id(1)}, {endpoint_, "alice", encode_fragment()}});
+    advance_time(1s);
+    EXPECT_THAT(core_input_, testing::SizeIs(message_number - 1));
+  }
+}
+
 TEST_F(GatewayWorkerTest, DialogKeepsItsNodeWhileAnyGatewayReachesIt) {
   start_gateways(2);
   gateways_[0].cut_nodes = {get_node_address(0)};
@@ -112,6 +140,17 @@ TEST_F(GatewayWorkerTest, OverloadedWorkerRefusesEveryCopyOfNewCallAndAbsorbsIts
   EXPECT_THAT(core_input_,
               ElementsAre("480 from gateway 0 at node 0", "480 from gateway 0 at node 0"));
   EXPECT_THAT(phone_input_, testing::StartsWith("BYE "));
+}
+
+TEST_F(GatewayWorkerTest, RequestTimesOutInPauseBeforeEndOfItsBatch) {
+  start_gateways(1);
+  send_from_node(0, "MESSAGE");
+  now_ += 95s;
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  gateways_[0].worker.finish_batch(now_);
+  ASSERT_THAT(gateways_[0].stalled_messages, testing::SizeIs(1));
+  EXPECT_THAT(std::string(to_string_view(gateways_[0].stalled_messages[0].content)),
+              testing::HasSubstr("Sigedge-Reason: timeout"));
 }
 
 TEST_F(GatewayWorkerTest, NewCallWaitsForEndOfBurst) {

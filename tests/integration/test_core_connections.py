@@ -1,0 +1,98 @@
+"""What a gateway's sockets deliver after an outage, a pause or a kill."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
+from harness.waiting import wait_until
+
+# Exceeds the time after which a gateway avoids a connection that TCP is retransmitting on.
+STALL_DURATION_S = 3
+
+
+@contextlib.contextmanager
+def connect_phone_and_core(start_cluster, ports, transport="tcp"):
+    cluster = start_cluster(proxies=1, gateway_workers=1, core_transport=transport)
+    (gateway,) = cluster.gateways
+    with (
+        SipSocket(cluster.core_address, Peer(gateway.address, transport)) as core,
+        SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address, "tcp")) as phone,
+    ):
+        if transport == "tcp":
+            wait_until(
+                lambda: gateway.get_metric("sigedge_gateway_core_connections") == 12,
+                "the gateway has opened all connections to the core",
+            )
+        yield gateway, phone, core
+
+
+def make_next_request(request, cseq_number):
+    return request.replace_text("CSeq: 1 ", f"CSeq: {cseq_number} ").replace_text(
+        "z9hG4bK", f"z9hG4bK{cseq_number}"
+    )
+
+
+@run_in_network_namespace
+def test_request_avoids_a_connection_in_retransmission_backoff(start_cluster, ports):
+    with connect_phone_and_core(start_cluster, ports) as (_, phone, core):
+        complete_transaction(phone, core, request := phone.make_request())
+        drop_packets(f"tcp sport {core.last_source.address.port}")
+        phone.send_message(make_next_request(request, 2))
+        time.sleep(STALL_DURATION_S)
+        phone.send_message(make_next_request(request, 3))
+        assert core.receive_message(like=request, timeout_s=5).get_value("CSeq") == "3 MESSAGE"
+
+
+@run_in_network_namespace
+def test_response_avoids_a_connection_in_retransmission_backoff(start_cluster, ports):
+    with connect_phone_and_core(start_cluster, ports) as (gateway, phone, core):
+        binding, responses = register_phone(phone, core), []
+        for _ in range(2):
+            core.send_message(request := binding.make_request(core))
+            responses.append(phone.receive_message(like=request).make_response())
+        drop_packets(f"tcp sport {gateway.address.port}")
+        phone.send_message(responses[0], phone.last_source)
+        time.sleep(STALL_DURATION_S)
+        phone.send_message(responses[1], phone.last_source)
+        assert core.receive_message(like=request, timeout_s=5).status_code == 200
+
+
+@pytest.mark.parametrize("fault, outage_s, wait_s", [("kill", 0, 7), ("pause", 13, 14)])
+@run_in_network_namespace
+def test_kernel_of_a_failed_gateway_delivers_nothing_after_an_outage(
+    start_cluster, ports, fault, outage_s, wait_s
+):
+    """`wait_s` includes TCP's next retransmission."""
+    with connect_phone_and_core(start_cluster, ports) as (gateway, phone, core):
+        complete_transaction(phone, core, phone.make_request())
+        drop_packets(f"tcp dport {core.address.port}")
+        phone.send_message(request := phone.make_request())
+        time.sleep(1)
+        getattr(gateway, fault)()
+        time.sleep(outage_s)
+        drop_packets()
+        with pytest.raises(TimeoutError):
+            core.receive_message(like=request, timeout_s=wait_s)
+        if fault == "pause":
+            gateway.resume()
+
+
+@pytest.mark.parametrize("transport, request_count", [("udp", 1500), ("tcp", 30)])
+def test_resumed_gateway_discards_the_requests_of_a_long_pause(
+    start_cluster, ports, transport, request_count
+):
+    """The datagrams exceed what a worker reads at once. The connections wait to be accepted."""
+    with connect_phone_and_core(start_cluster, ports, transport) as (gateway, phone, core):
+        binding = register_phone(phone, core)
+        gateway.pause()
+        for _ in range(request_count):
+            core.send_message(binding.make_request(core, body=b"old"))
+            core.close_connections()
+        time.sleep(11)
+        gateway.resume()
+        with pytest.raises(TimeoutError):
+            phone.receive_message(timeout_s=5)
+        complete_transaction(core, phone, binding.make_request(core))
