@@ -12,6 +12,8 @@ I7 limits what it sends to an unvalidated address.
 
 **Tests,** seen to fail first: `StaleEvidenceTest.NoticesARebindingAlthoughTheChallengeOfItsOnlyRetryIsLost` and `test_second_timeout_checks_whether_the_other_route_still_works`.
 
-**The scenario still fails,** and stays in `test_known_misses.py`: in 4 of 11 runs on a busy machine, where 0.3.0 failed 2 of 10. None of the three histories that we read has the new keepalive.
+**The scenario still fails,** and stays in `test_known_misses.py`: in 4 of 11 runs on a busy machine, where 0.3.0 failed 2 of 10.
+Side by side, our phones with old nodes had violations in 5 of 14 valid runs, and old phones with our nodes in 6 of 16, so the fix has no measurable effect on it.
+None of the three histories that we read has the new keepalive.
 In one, a proxy was dead, both answers to the other's challenge were lost, and the idle search then stopped until the next round. In two, a message for a phone with
 a new address expired; P2 excepts that, but the checker did not, which we did not trace.
