@@ -19,9 +19,11 @@ RequestKey make_private_call_key(const Message& message) {
 
 PrivateCalls::Call* PrivateCalls::record_sent_message(const Message& message) {
   // The requester chooses a response's To, and could fill the table that way. The phone's later
-  // messages repeat an anonymous one anyway.
-  const bool starts_privacy =
-      is_privacy_requested(message) && (message.is_request() || !has_anonymous_sender(message));
+  // messages repeat an anonymous one anyway. An ACK or a CANCEL may be a late copy for an INVITE
+  // that has since been retried without privacy.
+  const bool starts_privacy = message.method != "ACK" && message.method != "CANCEL" &&
+                              is_privacy_requested(message) &&
+                              (message.is_request() || !has_anonymous_sender(message));
   if (calls_.empty() && !starts_privacy) return nullptr;
 
   const RequestKey key = make_private_call_key(message);

@@ -100,6 +100,21 @@ def test_privacy_holds_for_a_cancel_but_not_for_a_retry_after_433(core, open_pho
 
 
 @ALL_CLIENTS
+def test_late_copy_of_a_private_request_leaves_the_retry_public(core, open_phone, kind):
+    phone, _ = open_phone(kind)
+    invite = phone.make_request("INVITE", headers=["Privacy: id"])
+    forward_message(core, phone, forward_message(phone, core, invite).make_response(433))
+    retry = invite.replace_text("Privacy: id\r\n", "").replace_text("CSeq: 1", "CSeq: 2")
+    forward_message(phone, core, retry.replace_text("z9hG4bK", "z9hG4bKretry"))
+    for method in ("ACK", "CANCEL"):
+        phone.send_message(invite.replace_text("INVITE", method))
+    phone.send_message(retry.replace_text("INVITE", "INFO").replace_text("z9hG4bK", "z9hG4bKinfo"))
+    while not (request := core.receive_message(like=invite)).data.startswith(b"INFO"):
+        pass
+    assert request.get_values("Privacy") == []
+
+
+@ALL_CLIENTS
 def test_callee_stops_ringing_when_its_core_node_has_lost_the_call(core, open_phone, kind):
     phone, binding = open_phone(kind)
     invite = forward_message(core, phone, binding.make_request(core, "INVITE"))

@@ -46,8 +46,11 @@ class PrivateCalls:
             self._calls.move_to_end(key)
         if is_privacy_requested(message):
             # The requester chooses a response's To, and could fill the table that way.
-            if is_request or not _has_anonymous_sender(message):
-                self._calls.setdefault(key, message.method if is_request else "")
+            if not is_request and not _has_anonymous_sender(message):
+                self._calls.setdefault(key, "")
+            # These may be late copies for an INVITE that has since been retried without privacy.
+            elif is_request and message.method not in ("ACK", "CANCEL"):
+                self._calls.setdefault(key, message.method)
             if len(self._calls) > MAX_PRIVATE_CALL_COUNT:
                 self._calls.popitem(last=False)
             return message
