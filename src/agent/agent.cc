@@ -124,8 +124,14 @@ void Agent::apply_downlink_decision(sip::PhoneDecision decision) {
   const bool is_too_large = sip::select_transport(transport, decision.message.size()) != transport;
   transport_.send_message(
       decision.phone, std::move(decision.message),
-      [this, is_too_large](sip_transport::DeliveryOutcome outcome, ByteView unsent_message) {
+      [this, is_too_large, phone = decision.phone](sip_transport::DeliveryOutcome outcome,
+                                                   ByteView unsent_message) {
         if (outcome != sip_transport::DeliveryOutcome::kUnreachable) return;
+        const auto fallback = rules_.find_fallback_connection();
+        if (phone.transport == Transport::kTcp && fallback && fallback != phone) {
+          return apply_downlink_decision(
+              {{sip::Outcome::kForwarded, copy_bytes(unsent_message)}, *fallback});
+        }
         const sip::Message request = sip::parse_message(to_string_view(unsent_message));
         send_uplink(is_too_large ? sip::answer_undelivered_request(request, sip::kMessageTooLarge)
                                  : sip::answer_undelivered_request(request, sip::kUnavailable,

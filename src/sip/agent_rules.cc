@@ -85,6 +85,12 @@ void AgentRules::record_keepalive(const Peer& source) {
   keepalive_sources_.push_front(source);
 }
 
+std::optional<Peer> AgentRules::find_fallback_connection() const {
+  const auto connection = std::ranges::find(keepalive_sources_, Transport::kTcp, &Peer::transport);
+  if (!phone_sockets_.empty() || connection == keepalive_sources_.end()) return std::nullopt;
+  return *connection;
+}
+
 void AgentRules::forget_socket(const Peer& phone) {
   std::erase_if(phone_sockets_, [&](const PhoneSocket& socket) { return socket.peer == phone; });
   std::erase(keepalive_sources_, phone);
@@ -285,13 +291,10 @@ std::optional<Peer> AgentRules::select_default_destination(
     const std::optional<Peer>& named_peer) const {
   if (!phone_sockets_.empty()) return phone_sockets_.front().peer;
   // The phone has not sent since the agent started, or since its connection closed.
-  if (named_peer && named_peer->transport == Transport::kTcp) {
-    // Its Contact may have the source port of that connection.
-    const auto connection =
-        std::ranges::find(keepalive_sources_, Transport::kTcp, &Peer::transport);
-    if (connection != keepalive_sources_.end()) return *connection;
-  }
   if (named_peer && is_phone_ip(named_peer->address.ip)) return named_peer;
+  if (named_peer && named_peer->transport == Transport::kTcp) {
+    if (const auto connection = find_fallback_connection()) return connection;
+  }
   if (!keepalive_sources_.empty()) return keepalive_sources_.front();
   if (!named_peer || !options_.phone_ips.empty()) return std::nullopt;
   // The phone is on this machine, and names another of its addresses or that of a NAT.

@@ -38,6 +38,9 @@ class AgentRules {
   // Requires is_phone_ip(source.address.ip). Any local program may send keepalives, so `source`
   // ranks below every socket that has sent a message to the core.
   void record_keepalive(const Peer& source);
+  // Returns the latest accepted connection, unless a socket has sent a message. It is for a phone
+  // whose Contact accepts no connection, such as the source port of a closed one.
+  [[nodiscard]] std::optional<Peer> find_fallback_connection() const;
   void forget_socket(const Peer& phone);
   // Selects the response to a keepalive request that is addressed to the agent.
   void set_connected(bool is_connected) { is_connected_ = is_connected; }

@@ -98,6 +98,20 @@ def test_tcp_phone_gets_requests_on_a_new_connection_before_it_sends(cluster, co
         complete_transaction(core, phone, binding.make_request(core))
 
 
+def test_idle_connection_gets_no_request_for_a_listening_phone(cluster, core, ports):
+    agent = cluster.start_agent()
+    with SipSocket(ports.allocate_address(), Peer(agent.address, "tcp")) as phone:
+        contact = f"Contact: <sip:phone@{phone.address};transport=tcp>"
+        register = phone.make_request("REGISTER", headers=[contact])
+        register = complete_transaction(phone, core, register)
+        phone.close_connections()
+        agent.restart()
+        with socket.create_connection(agent.address):
+            assert agent.is_ready()  # Its event loop has then seen the connection.
+            binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+            complete_transaction(core, phone, binding.make_request(core))
+
+
 @pytest.mark.parametrize("host", ["127.0.0.1", "df7jal23ls0d.invalid"])
 def test_pushed_call_waits_for_an_app_that_has_closed_its_sockets(cluster, core, ports, host):
     agent = cluster.start_agent()
