@@ -199,13 +199,23 @@ def test_client_that_was_opened_before_daemonizing_belongs_to_the_child(cluster)
     phone.close()
 
 
-def test_host_survives_exhausted_memory_at_every_allocation(cluster, core, tmp_path):
+def run_exhaust_memory(cluster, tmp_path):
     program = tmp_path / "exhaust_memory"
     run_command(
         "c++", REPOSITORY_ROOT / "tests/integration/programs/exhaust_memory.cc", "-o", program,
         f"-I{REPOSITORY_ROOT / 'include'}", LIBRARY_PATH, f"-Wl,-rpath,{LIBRARY_PATH.parent}",
     )
-    failure_count = int(run_command(program, *make_phone_config(cluster).values()).stdout)
+    return map(int, run_command(program, *make_phone_config(cluster).values()).stdout.split())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed client leaks its tables")
+def test_client_that_ran_out_of_memory_frees_every_block(cluster, core, tmp_path):
+    _, leaked_block_count = run_exhaust_memory(cluster, tmp_path)
+    assert leaked_block_count < 10  # Static objects of the process may remain.
+
+
+def test_host_survives_exhausted_memory_at_every_allocation(cluster, core, tmp_path):
+    failure_count, _ = run_exhaust_memory(cluster, tmp_path)
     print(f"{failure_count} clients ran out of memory")
     assert failure_count > 50
 

@@ -1,6 +1,6 @@
 // Opens a client, sends a message and closes it, with memory exhausted from the first allocation
 // on, then from the second, and so on, until the message is acknowledged. Fails if a closed client
-// still holds the message.
+// still holds the message. Prints the number of failed clients, and of blocks that were not freed.
 //
 //   exhaust_memory PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY
 
@@ -17,6 +17,7 @@ namespace {
 constexpr char kMessage[60'000] = "x";
 
 long available_allocation_count = 0;
+long block_count = 0;
 long message_block_count = 0;
 
 bool has_message_size(void* block) {
@@ -55,11 +56,13 @@ void* operator new(std::size_t size) {
   if (available_allocation_count == 1) throw std::bad_alloc();
   --available_allocation_count;
   void* const block = std::malloc(size);
+  ++block_count;
   if (has_message_size(block)) ++message_block_count;
   return block;
 }
 
 void operator delete(void* block) noexcept {
+  if (block != nullptr) --block_count;
   if (has_message_size(block)) --message_block_count;
   std::free(block);
 }
@@ -70,7 +73,7 @@ int main(int /*argc*/, char** argv) {
   do {
     available_allocation_count = ++limit;
   } while (!run_client(config).is_acknowledged);
-  std::printf("%ld\n", limit - 1);
+  std::printf("%ld %ld\n", limit - 1, block_count);
   if (message_block_count == 0) return EXIT_SUCCESS;
   std::printf("%ld messages have leaked, expected 0\n", message_block_count);
   return EXIT_FAILURE;
