@@ -38,4 +38,6 @@ records. `test_registration_and_call_survive_flow_renewal` required that the cor
 **What remains.** A client that *restarts* into a new certificate, or between `revoke` and `restore`, and whose phone does not register
 afterwards, still has the stale Path until the next refresh. So does a restarted agent's binding whose Contact has a host name, and thus no alias.
 
+This fix had four bugs of its own: 0645, 0646 and 0647.
+
 **Tests.** `test_registration_renewal.py`.

@@ -364,6 +364,10 @@ void Session::finish_handshake(const HandshakeResult& result) {
       expiry_report_deadline_ = now_ + (compute_replacement_time(*handshake_options_.tls_context) -
                                         result->grant.issued_at);
     }
+    if (request.reason == HandshakeReason::kSilence) {
+      registration_renewer_.record_flow_loss();
+      if (binding_query_) registration_renewer_.recover_bindings(now_, *binding_query_);
+    }
     return client_->handle_handshake_success(now_, result->grant, result->secret);
   }
   if (request.reason == HandshakeReason::kAdmissionCheck && result.error().was_admitted) {

@@ -58,7 +58,7 @@ class Session final : private ClientOutput {
   // Renews the flow under `tls_context`, whose certificate must have the current identity.
   Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context);
   // For an application that can outlive the Session's process without registering again. The query
-  // runs when a proxy has asked for a new flow, and when the certificate has changed.
+  // runs after a proxy's request for a new flow, a flow's loss, and a change of the certificate.
   void set_binding_query(sip::BindingQuery query) { binding_query_ = std::move(query); }
   // `addresses` must not be empty.
   void set_proxy_addresses(std::vector<SocketAddress> addresses);

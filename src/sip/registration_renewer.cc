@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "sip/transaction_messages.h"
@@ -14,6 +15,7 @@ constexpr std::string_view kRenewalCallIdPrefix = "sigedge-renewal-";
 constexpr std::chrono::seconds kDefaultRegistrationLifetime = 3600s;
 // Further addresses of record are renewed only by the application.
 constexpr std::size_t kMaxRegistrationCount = 8192;
+constexpr std::size_t kMaxPendingRegisterCount = 8;  // Of one address of record.
 constexpr Duration kRenewalRepeatInterval = 5s;
 constexpr int kMaxRenewalBackoffExponent = 3;
 
@@ -92,23 +94,26 @@ void RegistrationRenewer::record_sent_message(MonotonicTime now, const Message& 
   Registration& registration = registrations_[address];
   const auto contacts = message.get_elements(HeaderType::kContact);
   Transaction transaction = make_transaction(now, message);
-  std::optional<Transaction>& pending = registration.application_transaction;
-  if (pending && (pending->key == transaction.key || contacts.empty())) return;
-  pending = std::move(transaction);
+  std::vector<Transaction>& pending = registration.application_transactions;
+  if (std::ranges::find(pending, transaction.key, &Transaction::key) != pending.end()) return;
 
-  if (registration.renewal && !contacts.empty()) {
+  if (const auto& renewal = registration.renewal; renewal && !contacts.empty()) {
     registration.is_renewal_superseded = true;
-    const Message renewal = parse_message(registration.renewal->request);
-    const auto renewed_contacts = renewal.get_elements(HeaderType::kContact);
-    registration.overlapped_contacts = {renewed_contacts.begin(), renewed_contacts.end()};
+    if (!renewal->contacts.empty()) registration.overlapped_contacts = renewal->contacts;
   }
   // A removal counts without a response, which may be lost.
   for (const std::string_view contact : contacts) {
     if (find_contact_lifetime(message, contact) != 0s) continue;
-    std::erase_if(registration.bindings, [&](const Binding& binding) {
-      return contact == "*" || has_identical_uri(binding.contact, contact);
-    });
+    const auto is_removed = [&](std::string_view other_contact) {
+      return contact == "*" || has_identical_uri(other_contact, contact);
+    };
+    std::erase_if(registration.bindings,
+                  [&](const Binding& binding) { return is_removed(binding.contact); });
+    for (Transaction& earlier : pending) std::erase_if(earlier.contacts, is_removed);
   }
+  if (pending.size() == kMaxPendingRegisterCount) pending.erase(pending.begin());
+  pending.push_back(std::move(transaction));
+  registration.has_query_result = false;
 }
 
 bool RegistrationRenewer::receive_message(MonotonicTime now, const Message& message) {
@@ -117,9 +122,11 @@ bool RegistrationRenewer::receive_message(MonotonicTime now, const Message& mess
   if (entry != registrations_.end() && message.status_code >= 200) {
     Registration& registration = entry->second;
     const RequestKey key = make_request_key(message, "REGISTER");
-    if (registration.application_transaction && registration.application_transaction->key == key) {
-      if (message.status_code < 300) confirm_bindings(now, registration, message);
-      registration.application_transaction.reset();
+    std::vector<Transaction>& pending = registration.application_transactions;
+    const auto transaction = std::ranges::find(pending, key, &Transaction::key);
+    if (transaction != pending.end()) {
+      if (message.status_code < 300) confirm_bindings(now, registration, *transaction, message);
+      pending.erase(transaction);
     } else if (registration.renewal && registration.renewal->key == key) {
       complete_renewal(now, registration, message);
     }
@@ -133,6 +140,10 @@ void RegistrationRenewer::set_flow(MonotonicTime now, std::string flow_name) {
   if (previous_name.empty() || previous_name == flow_name_) return;
   ++flow_number_;
   if (!registrations_.empty()) next_deadline_ = now;
+}
+
+void RegistrationRenewer::record_flow_loss() {
+  if (!flow_name_.empty()) lost_flow_number_ = flow_number_;
 }
 
 void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query) {
@@ -163,6 +174,7 @@ std::vector<Bytes> RegistrationRenewer::take_due_requests(MonotonicTime now) {
         const std::string text = make_renewal(now, registration);
         registration.renewal = make_transaction(now, parse_message(text));
         registration.is_renewal_superseded = false;
+        registration.has_query_result = false;
       }
       requests.push_back(copy_bytes(to_byte_view(registration.renewal->request)));
       registration.next_send_at = now + kRenewalRepeatInterval;
@@ -172,27 +184,36 @@ std::vector<Bytes> RegistrationRenewer::take_due_requests(MonotonicTime now) {
   return requests;
 }
 
-RegistrationRenewer::Transaction RegistrationRenewer::make_transaction(
-    MonotonicTime now, const Message& request) const {
-  return {std::string(request.text), make_request_key(request, "REGISTER"), now, flow_number_};
+RegistrationRenewer::Transaction RegistrationRenewer::make_transaction(MonotonicTime now,
+                                                                       const Message& request) {
+  const auto contacts = request.get_elements(HeaderType::kContact);
+  return {.request = std::string(request.text),
+          .key = make_request_key(request, "REGISTER"),
+          .started_at = now,
+          .flow_number = flow_number_,
+          .number = ++transaction_count_,
+          .contacts = {contacts.begin(), contacts.end()}};
 }
 
 // Each Contact of a 2xx response confirms at most one binding.
 void RegistrationRenewer::confirm_bindings(MonotonicTime now, Registration& registration,
+                                           const Transaction& transaction,
                                            const Message& response) {
-  const Transaction& transaction = *registration.application_transaction;
   const Message request = parse_message(transaction.request);
   std::vector<Binding> candidates = std::exchange(registration.bindings, {});
-  for (const std::string_view contact : request.get_elements(HeaderType::kContact)) {
+  for (const std::string& contact : transaction.contacts) {
     registration.request = transaction.request;
     registration.is_own_contact = nullptr;
     const auto lifetime =
         find_contact_lifetime(request, contact).value_or(kDefaultRegistrationLifetime);
     if (lifetime == 0s) continue;
-    candidates.push_back({std::string(contact), now + lifetime, transaction.flow_number});
+    candidates.push_back({contact, now + lifetime, transaction.flow_number, transaction.number});
   }
+  std::ranges::stable_sort(candidates, {}, &Binding::transaction_number);
 
-  std::map<std::ptrdiff_t, Binding> confirmed_by_index;
+  // Other devices may have an equal Contact. The best match has the identical URI, and then the
+  // least deviation from the expected expiry. The third element is its expiry.
+  std::vector<std::vector<std::tuple<bool, Duration, MonotonicTime>>> matches(candidates.size());
   for (const std::string_view contact : response.get_elements(HeaderType::kContact)) {
     const auto find_newest = [&](auto is_match) {
       return std::find_if(candidates.rbegin(), candidates.rend(), [&](const Binding& candidate) {
@@ -203,41 +224,69 @@ void RegistrationRenewer::confirm_bindings(MonotonicTime now, Registration& regi
     const bool is_identical = match != candidates.rend();
     if (!is_identical) match = find_newest(has_equivalent_uri);
     if (match == candidates.rend()) continue;
-    const auto [entry, is_new] = confirmed_by_index.emplace(candidates.rend() - match, *match);
     const auto lifetime = find_contact_lifetime(response, contact);
-    if (lifetime && (is_new || is_identical)) entry->second.expires_at = now + *lifetime;
+    const MonotonicTime expires_at = lifetime ? now + *lifetime : match->expires_at;
+    matches[candidates.rend() - match - 1].emplace_back(
+        !is_identical, std::chrono::abs(expires_at - match->expires_at), expires_at);
   }
-  for (auto& [index, binding] : confirmed_by_index) {
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    Binding& binding = candidates[index];
+    // The response may predate the execution of a later REGISTER.
+    if (binding.transaction_number <= transaction.number) {
+      if (matches[index].empty()) continue;
+      binding.expires_at = std::get<MonotonicTime>(std::ranges::min(matches[index]));
+    }
     registration.bindings.push_back(std::move(binding));
   }
 }
 
 void RegistrationRenewer::complete_renewal(MonotonicTime now, Registration& registration,
-                                           const Message& response) {
+                                           const Message& response) const {
   if (is_temporary_failure(response.status_code)) {
     registration.min_lifetime =
         find_header_seconds(response, "Min-Expires").value_or(registration.min_lifetime);
     return schedule_retry(now, registration,
                           find_header_seconds(response, "Retry-After").value_or(0s));
   }
-  const std::uint64_t flow_number = registration.renewal->flow_number;
-  registration.renewal.reset();
-  registration.failure_count = 0;
+  const Transaction renewal = *std::exchange(registration.renewal, std::nullopt);
   registration.next_send_at = now;
   if (registration.is_renewal_superseded) return;
+  if (renewal.contacts.empty() && response.status_code < 300) {
+    return apply_query_result(now, registration, renewal, response);
+  }
 
   // Only the application can answer a challenge or a refusal, so those end the renewal too.
+  registration.failure_count = 0;
   registration.overlapped_contacts.clear();
-  for (Binding& binding : registration.bindings) binding.flow_number = flow_number;
+  registration.is_own_contact = nullptr;
+  for (Binding& binding : registration.bindings) binding.flow_number = renewal.flow_number;
+}
+
+void RegistrationRenewer::apply_query_result(MonotonicTime now, Registration& registration,
+                                             const Transaction& query,
+                                             const Message& response) const {
+  const auto contacts = response.get_elements(HeaderType::kContact);
+  std::erase_if(registration.bindings, [&](const Binding& binding) {
+    if (lost_flow_number_ && binding.flow_number <= *lost_flow_number_) return false;
+    // An equal Contact with a longer lifetime is from another device's REGISTER.
+    const Duration max_lifetime =
+        kTransactionTimeout +
+        std::max<Duration>(binding.expires_at - query.started_at, registration.min_lifetime);
+    return std::ranges::none_of(contacts, [&](std::string_view contact) {
+      return (has_identical_uri(binding.contact, contact) ||
+              has_equivalent_uri(binding.contact, contact)) &&
+             find_contact_lifetime(response, contact).value_or(0s) <= max_lifetime;
+    });
+  });
   const auto is_own_contact = std::exchange(registration.is_own_contact, nullptr);
-  if (!is_own_contact || response.status_code >= 300) return;
-  for (const std::string_view contact : response.get_elements(HeaderType::kContact)) {
+  for (const std::string_view contact : contacts) {
     const auto uri = parse_uri(parse_name_address(contact).uri);
     const auto lifetime = find_contact_lifetime(response, contact);
-    if (uri && lifetime && is_own_contact(*uri)) {
+    if (uri && lifetime && is_own_contact && is_own_contact(*uri)) {
       registration.bindings.push_back({std::string(contact), now + *lifetime});
     }
   }
+  registration.has_query_result = needs_renewal(registration);
 }
 
 void RegistrationRenewer::schedule_retry(MonotonicTime now, Registration& registration,
@@ -274,9 +323,11 @@ std::string RegistrationRenewer::make_renewal(MonotonicTime now, const Registrat
     });
     if (!is_bound) append_contact_header(text, contact, 0s);
   }
-  for (const Binding& binding : registration.bindings) {
-    const auto lifetime = std::chrono::ceil<std::chrono::seconds>(binding.expires_at - now);
-    append_contact_header(text, binding.contact, std::max(lifetime, registration.min_lifetime));
+  if (registration.has_query_result || !registration.overlapped_contacts.empty()) {
+    for (const Binding& binding : registration.bindings) {
+      const auto lifetime = std::chrono::ceil<std::chrono::seconds>(binding.expires_at - now);
+      append_contact_header(text, binding.contact, std::max(lifetime, registration.min_lifetime));
+    }
   }
   append_parts(text, {"Call-ID: ", call_id, kCrlf, kCrlf, request.body});
   return text;
@@ -297,25 +348,26 @@ MonotonicTime RegistrationRenewer::get_deadline(const Registration& registration
     return is_repeated ? registration.next_send_at : renewal->started_at + kTransactionTimeout;
   }
   if (!needs_renewal(registration)) return kNoDeadline;
-  const auto& pending = registration.application_transaction;
-  return pending ? std::max(registration.next_send_at, pending->started_at + kTransactionTimeout)
-                 : registration.next_send_at;
+  const auto& pending = registration.application_transactions;
+  if (pending.empty()) return registration.next_send_at;
+  return std::max(registration.next_send_at, pending.back().started_at + kTransactionTimeout);
 }
 
 void RegistrationRenewer::remove_expired_state(MonotonicTime now) {
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {
     Registration& registration = entry->second;
-    const auto has_timed_out = [now](const std::optional<Transaction>& transaction) {
-      return transaction && transaction->started_at + kTransactionTimeout <= now;
+    const auto has_timed_out = [now](const Transaction& transaction) {
+      return transaction.started_at + kTransactionTimeout <= now;
     };
-    if (has_timed_out(registration.renewal)) schedule_retry(now, registration, {});
-    if (has_timed_out(registration.application_transaction)) {
-      registration.application_transaction.reset();
+    if (registration.renewal && has_timed_out(*registration.renewal)) {
+      schedule_retry(now, registration, {});
     }
+    std::erase_if(registration.application_transactions, has_timed_out);
     std::erase_if(registration.bindings,
                   [now](const Binding& binding) { return binding.expires_at <= now; });
     const bool is_unused = registration.bindings.empty() && !registration.renewal &&
-                           !registration.application_transaction && !needs_renewal(registration);
+                           registration.application_transactions.empty() &&
+                           !needs_renewal(registration);
     entry = is_unused ? registrations_.erase(entry) : std::next(entry);
   }
 }

@@ -22,8 +22,9 @@ struct BindingQuery {
 // cluster key, the certificate and the creation time of the flow that carried its REGISTER, and the
 // operator can invalidate each of those. It performs no I/O and reads no clock. Not thread-safe.
 //
-// A renewal has the Contacts that the registrar last confirmed, with their remaining lifetimes. Its
-// own Call-ID keeps the application's CSeq numbers valid (RFC 3261 section 10.3).
+// Another device can remove or replace a binding, so a query precedes each renewal. The renewal has
+// the confirmed Contacts that the registrar still lists, with their remaining lifetimes. Its own
+// Call-ID keeps the application's CSeq numbers valid (RFC 3261 section 10.3).
 class RegistrationRenewer {
  public:
   // Takes a message of the application.
@@ -33,6 +34,9 @@ class RegistrationRenewer {
 
   // Call it when the flow with the unique token `flow_name` is connected. It may be repeated.
   void set_flow(MonotonicTime now, std::string flow_name);
+  // Call it before set_flow() if the proxies no longer accept the current flow. It may have been
+  // revoked, upon which the core deletes its bindings, so those are renewed even if not listed.
+  void record_flow_loss();
   // Also renews the bindings that `query` finds, unless the application has registered that
   // address itself.
   void recover_bindings(MonotonicTime now, BindingQuery query);
@@ -45,6 +49,7 @@ class RegistrationRenewer {
     std::string contact;  // An element of the Contact header.
     MonotonicTime expires_at;
     std::uint64_t flow_number = 0;  // Of the oldest flow that may have carried its REGISTER.
+    std::uint64_t transaction_number = 0;
   };
 
   struct Transaction {
@@ -52,6 +57,8 @@ class RegistrationRenewer {
     RequestKey key;
     MonotonicTime started_at;
     std::uint64_t flow_number = 0;
+    std::uint64_t number = 0;
+    std::vector<std::string> contacts;  // Without those that the application has since removed.
   };
 
   // The state of one address of record.
@@ -63,19 +70,22 @@ class RegistrationRenewer {
     std::vector<std::string> overlapped_contacts;
     std::function<bool(const Uri&)> is_own_contact;  // Set until a BindingQuery has its result.
 
-    std::optional<Transaction> application_transaction;  // The latest, until its final response.
-    std::optional<Transaction> renewal;
+    std::vector<Transaction> application_transactions;  // Unanswered. The oldest is first.
+    std::optional<Transaction> renewal;                 // Without Contacts, it is the query.
+    bool has_query_result = false;                      // It is valid for one renewal.
     bool is_renewal_superseded = false;
     MonotonicTime next_send_at;
     int failure_count = 0;
     std::chrono::seconds min_lifetime{};  // From a 423 response.
   };
 
-  [[nodiscard]] Transaction make_transaction(MonotonicTime now, const Message& request) const;
+  Transaction make_transaction(MonotonicTime now, const Message& request);
   static void confirm_bindings(MonotonicTime now, Registration& registration,
-                               const Message& response);
-  static void complete_renewal(MonotonicTime now, Registration& registration,
-                               const Message& response);
+                               const Transaction& transaction, const Message& response);
+  void complete_renewal(MonotonicTime now, Registration& registration,
+                        const Message& response) const;
+  void apply_query_result(MonotonicTime now, Registration& registration, const Transaction& query,
+                          const Message& response) const;
   static void schedule_retry(MonotonicTime now, Registration& registration, Duration min_delay);
   std::string make_renewal(MonotonicTime now, const Registration& registration);
   [[nodiscard]] bool needs_renewal(const Registration& registration) const;
@@ -85,6 +95,8 @@ class RegistrationRenewer {
   std::map<std::string, Registration> registrations_;  // By canonical address of record.
   std::string flow_name_;
   std::uint64_t flow_number_ = 1;
+  std::optional<std::uint64_t> lost_flow_number_;  // The latest.
+  std::uint64_t transaction_count_ = 0;
   std::uint64_t renewal_count_ = 0;
   MonotonicTime next_deadline_ = kNoDeadline;  // No registration has an earlier one.
 };

@@ -10,6 +10,7 @@ import pytest
 from harness.client_phones import CLIENT_KINDS, PhoneFactory
 from harness.library_phone import LibraryPhone, open_tcp_core
 from harness.processes import run_command, run_sigedge
+from harness.python_phone import PythonPhone
 from harness.sip_socket import Binding, Peer, SipSocket
 from harness.waiting import wait_until
 
@@ -20,6 +21,7 @@ class Registrar:
     def __init__(self, core):
         self.core = core
         self.binding = None
+        self.expiry_time = 0
         self.renewed_uris = []
         self.renewal_failures = []  # A status code for each of the next renewals; None drops one.
 
@@ -29,7 +31,7 @@ class Registrar:
         if not request.data.startswith(b"REGISTER"):
             return None
         is_renewal = request.get_value("Call-ID").startswith("sigedge-renewal-")
-        if is_renewal and self.renewal_failures:
+        if is_renewal and request.get_elements("Contact") and self.renewal_failures:
             if status_code := self.renewal_failures.pop(0):
                 self.core.send_message(request.make_response(status_code), self.core.last_source)
             return None
@@ -38,9 +40,12 @@ class Registrar:
             if not contact.endswith(";expires=0"):
                 self.binding = Binding(uri, request.get_value("Path"))
                 self.renewed_uris += [uri] * is_renewal
+                if not is_renewal:
+                    self.expiry_time = time.monotonic() + 600
             elif self.binding and self.binding.contact_uri == uri:
                 self.binding = None
-        headers = [f"Contact: <{self.binding.contact_uri}>;expires=600"] if self.binding else []
+        expires = f"expires={self.expiry_time - time.monotonic():.0f}"
+        headers = [f"Contact: <{self.binding.contact_uri}>;{expires}"] if self.binding else []
         self.core.send_message(request.make_response(200, headers), self.core.last_source)
         return request
 
@@ -149,6 +154,23 @@ def test_renewal_is_repeated_after_a_loss_and_a_temporary_failure(cluster, ports
         registrar.assert_reachable(phone)
 
 
+@pytest.mark.parametrize("kind", CLIENT_KINDS)
+def test_flow_renewal_restores_no_binding_that_another_device_removed(
+    short_flow_cluster, ports, tmp_path, kind
+):
+    cluster = short_flow_cluster
+    with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
+        phone, registrar = factory.open_phone(kind, core)[0], Registrar(core)
+        registrar.register_contact(phone, "<sip:a@device.test>", user="sip:a@sigedge.test")
+        registrar.wait_for_new_path()
+        registrar.binding, registrar.renewed_uris = None, []
+        # The renewals of a second address show that two more flows have started.
+        registrar.register_contact(phone, "<sip:b@device.test>", user="sip:b@sigedge.test")
+        for _ in range(2):
+            registrar.wait_for_new_path()
+        assert set(registrar.renewed_uris) == {"sip:b@device.test"}
+
+
 def test_binding_needs_no_renewal_to_outlive_its_flow(short_flow_cluster, ports, tmp_path):
     cluster = short_flow_cluster
     with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
@@ -207,6 +229,32 @@ def test_restored_phone_registers_again(cluster):
         # The same certificate: it only replaces the wait for the silence timeout.
         phone.set_credentials(certificate=certificate, key=key)
         registrar.wait_for_new_path()
+        registrar.assert_reachable(phone)
+
+
+@pytest.mark.slow  # It waits for the silence timeout of 60 s.
+@pytest.mark.parametrize("kind", ["agent", "restarted agent", "python"])
+def test_phone_has_a_binding_after_the_restoration_of_its_identity(cluster, ports, kind):
+    user = f"sip:{kind.replace(' ', '-')}@sigedge.test"
+    address = ports.allocate_address()
+    with open_tcp_core(cluster) as core, contextlib.ExitStack() as cleanup:
+        if kind == "python":
+            certificate, key = cluster.issue_phone_credential(user)
+            phone = PythonPhone(cluster, cleanup, core, certificate_path=certificate, key_path=key)
+        else:
+            agent = cluster.start_agent(user)
+            cleanup.callback(agent.kill)
+            phone = cleanup.enter_context(SipSocket(address, Peer(agent.address)))
+        registrar = Registrar(core)
+        registrar.register_contact(phone, f"<sip:phone@{address}>", user)
+        if kind == "restarted agent":
+            agent.restart()
+        else:
+            registrar.binding = None  # The core's reaction to 430 for a revoked device.
+        for action in ("revoke", "restore"):
+            cluster.run_admin_command("flow", action, user)
+        while not registrar.renewed_uris:
+            registrar.serve_register(timeout_s=150)
         registrar.assert_reachable(phone)
 
 

@@ -168,7 +168,7 @@ class Client:
 
     async def _open_flow(self, address: Address) -> None:
         preamble = NEW_FLOW_PREAMBLE
-        if self._flows and self._flows[0].is_unusable():
+        if is_flow_lost := bool(self._flows) and self._flows[0].is_unusable():
             if await self._recover_flow(self._flows[0], address):
                 return
         elif self._flows and not self._flows[0].is_expired():
@@ -176,6 +176,8 @@ class Client:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
             grant, cipher = await request_flow(self._config, self._tls_context, address, preamble)
         self.handshake_count += 1
+        if is_flow_lost:
+            self._transactions.record_flow_loss()
         self._clock.set_time(grant.issue_time)
         flow = Flow(
             grant, cipher, self._addresses,

@@ -14,6 +14,7 @@ from sigedge.sip_message import SipMessage, find_parameter, join_lines, parse_me
 CALL_ID_PREFIX = "sigedge-renewal-"
 DEFAULT_LIFETIME_S = 3600
 MAX_REGISTRATION_COUNT = 8192
+MAX_PENDING_REGISTER_COUNT = 8  # Of one address of record.
 REPEAT_INTERVAL = 5 * SECOND
 REPEAT_PERIOD = 22 * SECOND
 TRANSACTION_TIMEOUT = 32 * SECOND
@@ -29,6 +30,7 @@ class _Binding:
     contact: str
     expiry_time: int
     flow_number: int  # Of the oldest flow that may have carried its REGISTER.
+    transaction_number: int
 
 
 @dataclass(slots=True)
@@ -36,7 +38,12 @@ class _Transaction:
     request: SipMessage
     start_time: int
     flow_number: int
+    number: int = 0
     is_superseded: bool = False
+    contacts: list[str] = field(init=False)  # Without those that the application has since removed.
+
+    def __post_init__(self) -> None:
+        self.contacts = self.request.get_elements("contact")
 
     def is_answered_by(self, response: SipMessage) -> bool:
         return make_request_key(self.request) == make_request_key(response)
@@ -51,44 +58,48 @@ class _Registration:
     # Of a renewal that the registrar may have executed after a later REGISTER of the application.
     # The next renewal removes those that are not in `bindings`.
     overlapped_contacts: list[str] = field(default_factory=list)
-    application_transaction: _Transaction | None = None  # The latest, until its final response.
-    renewal: _Transaction | None = None
+    application_transactions: list[_Transaction] = field(default_factory=list)  # Unanswered.
+    renewal: _Transaction | None = None  # Without Contacts, it is the query that precedes one.
+    has_query_result: bool = False  # It is valid for one renewal.
+    lost_flow_number: int = -1  # The latest.
     next_send_time: int = 0
     failure_count: int = 0
     min_lifetime_s: int = 0  # From a 423 response.
 
     def record_request(self, transaction: _Transaction) -> None:
-        request, pending = transaction.request, self.application_transaction
-        contacts = request.get_elements("contact")
-        if pending and (
-            not contacts or make_request_key(pending.request) == make_request_key(request)
-        ):
+        request, pending = transaction.request, self.application_transactions
+        if any(make_request_key(other.request) == make_request_key(request) for other in pending):
             return
-        self.application_transaction = transaction
-        if self.renewal and contacts:
+        if self.renewal and transaction.contacts:
             self.renewal.is_superseded = True
-            self.overlapped_contacts = self.renewal.request.get_elements("contact")
+            self.overlapped_contacts = self.renewal.contacts or self.overlapped_contacts
         # A removal counts without a response, which may be lost.
-        for contact in contacts:
-            if _find_lifetime_s(request, contact) == 0:
-                self.bindings = [
-                    binding
-                    for binding in self.bindings
-                    if contact != "*" and not _has_identical_uri(binding.contact, contact)
-                ]
+        removals = [item for item in transaction.contacts if _find_lifetime_s(request, item) == 0]
+
+        def is_kept(contact: str) -> bool:
+            return not any(item == "*" or _has_identical_uri(contact, item) for item in removals)
+
+        self.bindings = [binding for binding in self.bindings if is_kept(binding.contact)]
+        for earlier in pending:
+            earlier.contacts = list(filter(is_kept, earlier.contacts))
+        self.application_transactions = [*pending, transaction][-MAX_PENDING_REGISTER_COUNT:]
+        self.has_query_result = False
 
     def receive_final_response(self, now: int, response: SipMessage) -> None:
-        if (transaction := self.application_transaction) and transaction.is_answered_by(response):
-            self.application_transaction = None
-            if response.status_code < 300:
-                self._confirm_bindings(now, transaction, response)
-        elif self.renewal and self.renewal.is_answered_by(response):
+        for index, transaction in enumerate(self.application_transactions):
+            if transaction.is_answered_by(response):
+                del self.application_transactions[index]
+                if response.status_code < 300:
+                    self._confirm_bindings(now, transaction, response)
+                return
+        if self.renewal and self.renewal.is_answered_by(response):
             self._complete_renewal(now, self.renewal, response)
 
     def take_due_request(self, now: int, flow_number: int) -> bytes | None:
         self.bindings = [binding for binding in self.bindings if binding.expiry_time > now]
-        if _has_timed_out(now, self.application_transaction):
-            self.application_transaction = None
+        self.application_transactions = [
+            pending for pending in self.application_transactions if not _has_timed_out(now, pending)
+        ]
         if _has_timed_out(now, self.renewal):
             self._schedule_retry(now, 0)
         if now < self.next_send_time:
@@ -96,52 +107,84 @@ class _Registration:
         if self.renewal is None:
             is_stale = any(binding.flow_number != flow_number for binding in self.bindings)
             # A registrar orders only requests with one Call-ID.
-            if self.application_transaction or not (is_stale or self.overlapped_contacts):
+            if self.application_transactions or not (is_stale or self.overlapped_contacts):
                 return None
             self.renewal = _Transaction(self._make_renewal(now), now, flow_number)
+            self.has_query_result = False
         elif self.renewal.is_superseded or now > self.renewal.start_time + REPEAT_PERIOD:
             return None
         self.next_send_time = now + REPEAT_INTERVAL
         return self.renewal.request.content
 
     def is_in_use(self) -> bool:
-        transactions = self.application_transaction, self.renewal
+        transactions = self.application_transactions, self.renewal
         return any((self.bindings, self.overlapped_contacts, *transactions))
 
     def _confirm_bindings(self, now: int, transaction: _Transaction, response: SipMessage) -> None:
         """Each Contact of `response` confirms at most one binding."""
         candidates = self.bindings
-        for contact in transaction.request.get_elements("contact"):
+        for contact in transaction.contacts:
             self.request = transaction.request
             if (lifetime_s := _find_lifetime_s(self.request, contact)) != 0:
                 expiry_time = now + (lifetime_s or DEFAULT_LIFETIME_S) * SECOND
-                candidates.append(_Binding(contact, expiry_time, transaction.flow_number))
+                candidates.append(
+                    _Binding(contact, expiry_time, transaction.flow_number, transaction.number)
+                )
+        candidates.sort(key=lambda binding: binding.transaction_number)
 
         def find_indexes(is_match: Callable[[str, str], bool], contact: str) -> list[int]:
             entries = enumerate(candidates)
             return [index for index, binding in entries if is_match(binding.contact, contact)]
 
-        confirmed_indexes: set[int] = set()
+        # Other devices may have an equal Contact. The best match has the identical URI, and then
+        # the least deviation from the expected expiry. The third element is its expiry.
+        matches: list[list[tuple[bool, int, int]]] = [[] for _ in candidates]
         for contact in response.get_elements("contact"):
             identical_indexes = find_indexes(_has_identical_uri, contact)
             for index in (identical_indexes or find_indexes(_has_equivalent_uri, contact))[-1:]:
                 lifetime_s = _find_lifetime_s(response, contact)
-                if lifetime_s is not None and (identical_indexes or index not in confirmed_indexes):
-                    candidates[index].expiry_time = now + lifetime_s * SECOND
-                confirmed_indexes.add(index)
-        self.bindings = [candidates[index] for index in sorted(confirmed_indexes)]
+                expected_time = candidates[index].expiry_time
+                expiry_time = expected_time if lifetime_s is None else now + lifetime_s * SECOND
+                deviation = abs(expiry_time - expected_time)
+                matches[index].append((not identical_indexes, deviation, expiry_time))
+        self.bindings = []
+        for binding, binding_matches in zip(candidates, matches):
+            # The response may predate the execution of a later REGISTER.
+            if binding.transaction_number <= transaction.number:
+                if not binding_matches:
+                    continue
+                binding.expiry_time = min(binding_matches)[2]
+            self.bindings.append(binding)
 
     def _complete_renewal(self, now: int, renewal: _Transaction, response: SipMessage) -> None:
         if response.status_code in (408, 423, 480) or response.status_code // 100 == 5:
             min_lifetime_s = _parse_seconds(response.get_value("min-expires"))
             self.min_lifetime_s = min_lifetime_s or self.min_lifetime_s
             return self._schedule_retry(now, _parse_seconds(response.get_value("retry-after")) or 0)
-        self.renewal, self.failure_count, self.next_send_time = None, 0, now
+        self.renewal, self.next_send_time = None, now
+        if renewal.is_superseded:
+            return
+        if not renewal.contacts and response.status_code < 300:
+            return self._apply_query_result(renewal, response)
         # Only the application can answer a challenge or a refusal, so those end the renewal too.
-        if not renewal.is_superseded:
-            self.overlapped_contacts = []
-            for binding in self.bindings:
-                binding.flow_number = renewal.flow_number
+        self.failure_count, self.overlapped_contacts = 0, []
+        for binding in self.bindings:
+            binding.flow_number = renewal.flow_number
+
+    def _apply_query_result(self, query: _Transaction, response: SipMessage) -> None:
+        def is_match(binding: _Binding, contact: str) -> bool:
+            # An equal Contact with a longer lifetime is from another device's REGISTER.
+            lifetime = max(binding.expiry_time - query.start_time, self.min_lifetime_s * SECOND)
+            excess = (_find_lifetime_s(response, contact) or 0) * SECOND - lifetime
+            return _has_equivalent_uri(binding.contact, contact) and excess <= TRANSACTION_TIMEOUT
+
+        self.bindings = [
+            binding
+            for binding in self.bindings
+            if binding.flow_number <= self.lost_flow_number
+            or any(is_match(binding, contact) for contact in response.get_elements("contact"))
+        ]
+        self.has_query_result = True
 
     def _schedule_retry(self, now: int, min_delay_s: int) -> None:
         backoff = REPEAT_INTERVAL << min(self.failure_count, MAX_BACKOFF_EXPONENT)
@@ -163,7 +206,8 @@ class _Registration:
         for contact in self.overlapped_contacts:
             if not any(_has_identical_uri(binding.contact, contact) for binding in self.bindings):
                 lines.append(_make_contact_line(contact, 0))
-        for binding in self.bindings:
+        is_query = not (self.has_query_result or self.overlapped_contacts)
+        for binding in [] if is_query else self.bindings:
             lifetime_s = max(math.ceil((binding.expiry_time - now) / SECOND), self.min_lifetime_s)
             lines.append(_make_contact_line(binding.contact, lifetime_s))
         section = join_lines([self.request.start_line, *lines, f"Call-ID: {call_id}"])
@@ -177,13 +221,15 @@ class Registrations:
         self._entries: dict[str, _Registration] = {}  # By canonical address of record.
         self._flow_id = b""
         self._flow_number = 0
+        self._request_count = 0
 
     def record_request(self, now: int, request: SipMessage) -> None:
         """Take a REGISTER of the application."""
         address = _get_address_of_record(request)
         if address in self._entries or len(self._entries) < MAX_REGISTRATION_COUNT:
             entry = self._entries.setdefault(address, _Registration(request))
-            entry.record_request(_Transaction(request, now, self._flow_number))
+            self._request_count += 1
+            entry.record_request(_Transaction(request, now, self._flow_number, self._request_count))
 
     def receive_response(self, now: int, response: SipMessage) -> bool:
         """Return False for the response to a renewal, which is not for the application."""
@@ -197,6 +243,15 @@ class Registrations:
     def set_flow(self, flow_id: bytes) -> None:
         self._flow_number += self._flow_id not in (b"", flow_id)
         self._flow_id = flow_id
+
+    def record_flow_loss(self) -> None:
+        """Call this before set_flow() if the proxies no longer accept the current flow.
+
+        It may have been revoked, upon which the core deletes its bindings, so those are renewed
+        even if the registrar does not list them.
+        """
+        for entry in self._entries.values():
+            entry.lost_flow_number = self._flow_number
 
     def take_due_requests(self, now: int) -> list[bytes]:
         requests = []

@@ -90,6 +90,9 @@ class TransactionLayer:
         for request in self._registrations.take_due_requests(get_local_time()):
             self._start_task(self._send_copy(request))
 
+    def record_flow_loss(self) -> None:
+        self._registrations.record_flow_loss()
+
     def query_ringing_calls(self) -> None:
         """Call this periodically."""
         for query in self._ringing_monitor.take_due_queries(get_local_time()):

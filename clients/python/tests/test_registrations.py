@@ -6,13 +6,15 @@ import pytest
 
 from sigedge.clock import SECOND
 from sigedge.registrations import Registrations
-from sigedge.sip_message import parse_message
+from sigedge.sip_message import parse_message, split_address
 
 
 class Phone:
     def __init__(self):
         self.now, self.registrations, self.numbers = 0, Registrations(), itertools.count(1)
         self.renewal = None
+        # By default it lists every Contact that was ever sent, so it prevents no renewal.
+        self.query_result = "Contact: <sip:other@h>"
         self.replace_flow()
 
     def replace_flow(self):
@@ -27,6 +29,8 @@ class Phone:
             f"CSeq: {number} REGISTER\r\n{header_lines}\r\nContent-Length: 0\r\n\r\n".encode()
         )
         self.registrations.record_request(self.now, request)
+        for contact in request.get_elements("contact"):
+            self.query_result += f", <{split_address(contact)[0]}>"
         return request
 
     def answer_request(self, request, status_code, *lines):
@@ -39,9 +43,12 @@ class Phone:
     def take_renewed_contacts(self, delay_s=0):
         self.now += delay_s * SECOND
         contacts = []
-        for request in self.registrations.take_due_requests(self.now):
-            self.renewal = parse_message(request)
-            contacts += self.renewal.get_elements("contact")
+        for _ in ("query", "renewal"):
+            for request in self.registrations.take_due_requests(self.now):
+                self.renewal = parse_message(request)
+                contacts += self.renewal.get_elements("contact")
+                if not self.renewal.get_elements("contact"):
+                    assert not self.answer_request(self.renewal, 200, self.query_result)
         return contacts
 
 
@@ -123,3 +130,44 @@ def test_renewal_that_may_have_overtaken_a_register_is_undone(phone, contact, ex
     assert phone.take_renewed_contacts(5) == []
     phone.answer_request(phone.renewal, 200, "Contact: <sip:old@h>")
     assert phone.take_renewed_contacts() == ["<sip:old@h>;expires=0", *expected_bindings]
+
+
+def test_no_binding_that_another_device_removed_or_replaced_is_renewed(phone):
+    phone.register_contacts("m: <sip:removed@h>, <sip:replaced@h>, <sip:kept@h>\r\nExpires: 600")
+    phone.query_result = "Contact: <sip:replaced@h>;expires=590, <sip:kept@H;x>;expires=501"
+    phone.replace_flow()
+    assert phone.take_renewed_contacts(100) == ["<sip:kept@h>;expires=500"]
+    phone.answer_request(phone.renewal, 503)
+    phone.query_result = "Server: test"
+    assert phone.take_renewed_contacts(5) == []
+
+
+def test_unlisted_binding_is_restored_only_after_the_loss_of_its_flow(phone):
+    phone.register_contacts("Contact: <sip:a@h>")
+    phone.query_result = "Server: test"
+    phone.registrations.record_flow_loss()
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == ["<sip:a@h>;expires=3600"]
+    phone.answer_request(phone.renewal, 200)
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == []
+
+
+def test_lifetimes_of_other_devices_with_an_equal_contact_are_ignored(phone):
+    listing = "Contact: <sip:a@h>;expires=3000, <sip:a@h>;expires=599, <sip:a@h>;expires=60"
+    phone.answer_request(phone.send_register("Contact: <sip:a@h>;expires=600"), 200, listing)
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == ["<sip:a@h>;expires=599"]
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+def test_overlapping_registers_are_confirmed_in_either_order(phone, order):
+    exchanges = [
+        (phone.send_register("Contact: <sip:a@h>, <sip:x@h>"), "Contact: <sip:a@h>, <sip:x@h>"),
+        (phone.send_register("Contact: <sip:x@h>;expires=0"), "Contact: <sip:a@h>"),
+        (phone.send_register("Contact: <sip:b@h>"), "Contact: <sip:a@h>, <sip:b@h>"),
+    ]
+    for request, listing in order(exchanges):
+        phone.answer_request(request, 200, listing)
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == ["<sip:a@h>;expires=3600", "<sip:b@h>;expires=3600"]

@@ -74,7 +74,10 @@ class Site(contextlib.ExitStack):
             register = self.core.receive_message()
             if not register.data.startswith(b"REGISTER "):
                 continue
-            self.core.send_message(register.make_response(), self.core.last_source)
+            contacts = [f"Contact: <{binding.contact_uri}>" for binding in self.bindings.values()]
+            self.core.send_message(register.make_response(200, contacts), self.core.last_source)
+            if not register.get_elements("Contact"):
+                continue
             if owner := stale_phones.pop(get_contact_uri(register), None):
                 path = register.get_value("Path")
                 self.bindings[owner] = self.bindings[owner]._replace(path=path)

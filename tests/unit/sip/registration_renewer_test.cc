@@ -25,6 +25,9 @@ class RegistrationRenewerTest : public testing::Test {
         "CSeq: {2} REGISTER\r\n{1}\r\nContent-Length: 0\r\n\r\n",
         user, header_lines, ++cseq_number_);
     renewer_.record_sent_message(now_, parse_message(text));
+    for (const std::string_view contact : parse_message(text).get_elements(HeaderType::kContact)) {
+      if (contact != "*") query_result_ += fmt::format(", <{}>", parse_name_address(contact).uri);
+    }
     return text;
   }
 
@@ -40,13 +43,18 @@ class RegistrationRenewerTest : public testing::Test {
     EXPECT_TRUE(answer_request(send_register(header_lines, user), 200, header_lines));
   }
 
-  // Returns the Contacts of the renewals that are due after `delay`.
+  // Answers the queries, and returns the Contacts of the renewals that are due after `delay`.
   std::vector<std::string> take_renewed_contacts(Duration delay = {}) {
     std::vector<std::string> contacts;
-    for (const Bytes& request : renewer_.take_due_requests(now_ += delay)) {
-      renewal_ = to_string_view(request);
-      const auto elements = parse_message(renewal_).get_elements(HeaderType::kContact);
-      contacts.insert(contacts.end(), elements.begin(), elements.end());
+    for (const Duration step : {delay, Duration{}}) {
+      for (const Bytes& request : renewer_.take_due_requests(now_ += step)) {
+        renewal_ = to_string_view(request);
+        const auto elements = parse_message(renewal_).get_elements(HeaderType::kContact);
+        contacts.insert(contacts.end(), elements.begin(), elements.end());
+        if (elements.empty()) {
+          EXPECT_FALSE(answer_request(renewal_, 200, query_result_));
+        }
+      }
     }
     EXPECT_GT(renewer_.get_next_deadline(), now_);
     return contacts;
@@ -55,6 +63,8 @@ class RegistrationRenewerTest : public testing::Test {
   MonotonicTime now_ = MonotonicTime(1h);
   RegistrationRenewer renewer_;
   std::string renewal_;  // The latest.
+  // By default it lists every Contact that was ever sent, so it prevents no renewal.
+  std::string query_result_ = "Contact: <sip:other@h>";
   int flow_count_ = 0;
   int cseq_number_ = 0;
 };
@@ -156,12 +166,58 @@ TEST_F(RegistrationRenewerTest, RecoversOnlyOwnBindingsOfAnEarlierProcess) {
   const BindingQuery query{"sip:alice@example.org",
                            [](const Uri& uri) { return uri.host_port.host == "own"; }};
   renewer_.recover_bindings(now_, query);
-  EXPECT_THAT(take_renewed_contacts(), IsEmpty());
-  EXPECT_THAT(std::string(parse_message(renewal_).top_via.branch), testing::StartsWith("z9hG4bK"));
-  EXPECT_FALSE(
-      answer_request(renewal_, 200, "Contact: <sip:a@other>;expires=9, <sip:a@own>;expires=7"));
-  renewer_.recover_bindings(now_, query);
+  query_result_ = "Contact: <sip:a@other>;expires=9, <sip:a@own>;expires=7";
   EXPECT_THAT(take_renewed_contacts(), ElementsAre("<sip:a@own>;expires=7"));
+  EXPECT_THAT(std::string(parse_message(renewal_).top_via.branch), testing::StartsWith("z9hG4bK"));
+  answer_request(renewal_, 200);
+  renewer_.recover_bindings(now_, query);
+  EXPECT_THAT(renewer_.take_due_requests(now_), IsEmpty());
+}
+
+TEST_F(RegistrationRenewerTest, RenewsNoBindingThatAnotherDeviceRemovedOrReplaced) {
+  register_contacts("Contact: <sip:removed@h>, <sip:replaced@h>, <sip:kept@h>\r\nExpires: 600");
+  query_result_ = "Contact: <sip:replaced@h>;expires=590, <sip:kept@H;x>;expires=501";
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(100s), ElementsAre("<sip:kept@h>;expires=500"));
+  answer_request(renewal_, 503);
+  query_result_ = "Server: test";
+  EXPECT_THAT(take_renewed_contacts(5s), IsEmpty());
+  EXPECT_THAT(renewer_.take_due_requests(now_ + 60s), IsEmpty());
+  EXPECT_EQ(renewer_.get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(RegistrationRenewerTest, RestoresAnUnlistedBindingOnlyAfterTheLossOfItsFlow) {
+  register_contacts("Contact: <sip:a@h>");
+  query_result_ = "Server: test";
+  renewer_.record_flow_loss();
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(), ElementsAre("<sip:a@h>;expires=3600"));
+  answer_request(renewal_, 200);
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(), IsEmpty());
+}
+
+TEST_F(RegistrationRenewerTest, IgnoresTheLifetimesOfOtherDevicesWithAnEqualContact) {
+  answer_request(send_register("Contact: <sip:a@h>;expires=600"), 200,
+                 "Contact: <sip:a@h>;expires=3000, <sip:a@h>;expires=599, <sip:a@h>;expires=60");
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(), ElementsAre("<sip:a@h>;expires=599"));
+}
+
+TEST_F(RegistrationRenewerTest, OverlappingRegistersAreConfirmedInEitherOrder) {
+  for (const bool is_reversed : {false, true}) {
+    std::vector<std::pair<std::string, std::string>> exchanges{
+        {send_register("Contact: <sip:a@h>, <sip:x@h>"), "Contact: <sip:a@h>, <sip:x@h>"},
+        {send_register("Contact: <sip:x@h>;expires=0"), "Contact: <sip:a@h>"},
+        {send_register("Contact: <sip:b@h>"), "Contact: <sip:a@h>, <sip:b@h>"}};
+    if (is_reversed) std::ranges::reverse(exchanges);
+    for (const auto& [request, listing] : exchanges) answer_request(request, 200, listing);
+    replace_flow();
+    EXPECT_THAT(take_renewed_contacts(),
+                ElementsAre("<sip:a@h>;expires=3600", "<sip:b@h>;expires=3600"));
+    renewer_ = {};
+    replace_flow();
+  }
 }
 
 }  // namespace
