@@ -55,6 +55,11 @@ std::size_t calibrate_limits(World& world, const std::vector<Capacity*>& capacit
   return control_count;
 }
 
+Duration generate_surge_duration(World& world) {
+  if (world.strict_check != StrictCheck::kLongSurge) return kSurgeDuration;
+  return world.random.generate_duration(kSurgeDuration, 20s);
+}
+
 }  // namespace
 
 void run_congestion(World& world, FaultInjector& injector) {
@@ -66,14 +71,18 @@ void run_congestion(World& world, FaultInjector& injector) {
   const std::size_t normal_count = calibrate_limits(world, capacities, measurement_time);
 
   const Duration settling_time =
-      world.parameters.small_mtu_percent == 0 ? kSettlingTime : kSettlingTimeWithStreams;
+      world.parameters.small_mtu_percent == 0 || world.strict_check == StrictCheck::kSettling
+          ? kSettlingTime
+          : kSettlingTimeWithStreams;
   const bool is_surge = world.random.generate_bool(50);
-  const Duration duration =
-      is_surge ? kSurgeDuration : world.random.generate_duration(5s, interval * 3 / 2);
+  const Duration duration = is_surge ? generate_surge_duration(world)
+                                     : world.random.generate_duration(5s, interval * 3 / 2);
   world.record_fault(is_surge ? "fault: surge" : "fault: outage of all phones");
   // SIP offers the requests of that time again, until their transactions end.
   const Duration repetition_time =
-      world.parameters.has_transactions ? sip::kTransactionTimeout : 0s;
+      world.parameters.has_transactions && world.strict_check != StrictCheck::kTransactions
+          ? sip::kTransactionTimeout
+          : 0s;
   world.delay_checker.suspend_bound(duration + repetition_time + settling_time);
   if (!is_surge) injector.isolate_phones(duration);
   run_traffic(world, duration, is_surge ? kSurgeFactor : 1);

@@ -92,7 +92,8 @@ void DelayChecker::check_hitless_delivery(std::size_t index) const {
   constexpr Duration kGatewayFirstTimeout = 500ms;
   const Duration round_trip_time = 2 * world_.access_network.get_link(*message.phone).one_way_delay;
   // SIP repeats a request whose response takes longer than T1.
-  const Duration repetition_age = round_trip_time > 500ms ? 500ms : 0ms;
+  const Duration repetition_age =
+      round_trip_time > 500ms && world_.strict_check != StrictCheck::kSipBurst ? 500ms : 0ms;
   std::size_t burst_size = 0;
   bool follows_timeout = false;
   for (const Message& other : messages_) {
@@ -127,7 +128,7 @@ void DelayChecker::check_deadline(std::size_t index) {
     return world_.scheduler.schedule_task(deadline - now, [this, index] { check_deadline(index); });
   }
   if (const Host* gateway = message.reset_gateway;
-      gateway != nullptr &&
+      gateway != nullptr && world_.strict_check != StrictCheck::kCoreReset &&
       gateway->has_reconnected_since(*message.core_node, message.sent_at - kMaxTcpBackoff)) {
     message.has_bound = false;
     return world_.count_event("message exempt, because its connection to the core was reset");

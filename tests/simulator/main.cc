@@ -13,6 +13,7 @@ ABSL_FLAG(std::uint64_t, seed, 1, "The first seed.");
 ABSL_FLAG(std::uint64_t, count, 1, "The number of consecutive seeds.");
 ABSL_FLAG(std::string, profile, "",
           "The profile of every seed. By default, each seed selects one.");
+ABSL_FLAG(std::string, strict, "", "The name of a stricter check, which some seeds fail.");
 ABSL_FLAG(bool, trace, false, "Print every fault, message and datagram.");
 
 namespace sigedge::simulator {
@@ -23,6 +24,20 @@ std::string crash_message;
 void report_crash(int signal_number) {
   std::ignore = write(STDERR_FILENO, crash_message.data(), crash_message.size());
   std::signal(signal_number, SIG_DFL);
+}
+
+// An empty `text` leaves `value` unset. Returns false if `text` is not in `names`.
+template <typename Enum>
+bool parse_enum_flag(std::string_view flag_name, std::string_view text, const auto& names,
+                     std::optional<Enum>& value) {
+  if (text.empty()) return true;
+  const auto* entry = std::ranges::find(names, text);
+  if (entry == names.end()) {
+    fmt::print(stderr, "--{} is {}, expected one of {}\n", flag_name, text, fmt::join(names, ", "));
+    return false;
+  }
+  value = static_cast<Enum>(entry - names.begin());
+  return true;
 }
 
 // Standard output depends only on the flags, so that two runs can be compared.
@@ -53,21 +68,18 @@ int run_seeds(std::uint64_t first_seed, std::uint64_t seed_count,
 
 int main(int argument_count, char** arguments) {
   using namespace sigedge::simulator;
-  constexpr const char* kUsage = "[--seed N] [--count N] [--profile NAME] [--trace]";
+  constexpr const char* kUsage =
+      "[--seed N] [--count N] [--profile NAME] [--strict NAME] [--trace]";
   absl::SetProgramUsageMessage(kUsage);
   if (absl::ParseCommandLine(argument_count, arguments).size() != 1) {
     fmt::print(stderr, "usage: {} {}\n", arguments[0], kUsage);
     return 2;
   }
   SimulationOptions options{.is_tracing = absl::GetFlag(FLAGS_trace)};
-  if (const std::string name = absl::GetFlag(FLAGS_profile); !name.empty()) {
-    const auto* entry = std::ranges::find(kProfileNames, name);
-    if (entry == kProfileNames.end()) {
-      fmt::print(stderr, "--profile is {}, expected one of {}\n", name,
-                 fmt::join(kProfileNames, ", "));
-      return 2;
-    }
-    options.profile = static_cast<Profile>(entry - kProfileNames.begin());
+  if (!parse_enum_flag("profile", absl::GetFlag(FLAGS_profile), kProfileNames, options.profile) ||
+      !parse_enum_flag("strict", absl::GetFlag(FLAGS_strict), kStrictCheckNames,
+                       options.strict_check)) {
+    return 2;
   }
   return run_seeds(absl::GetFlag(FLAGS_seed), absl::GetFlag(FLAGS_count), options);
 }

@@ -36,7 +36,10 @@ bool RouteChecker::is_exempt_from_downlink(const Host& phone) const {
 Duration RouteChecker::compute_repair_time(RouteLoss loss) const {
   const KeepalivePolicy& keepalive = world_.parameters.issuer.keepalive;
   const Duration keepalive_repair_time = keepalive.interval + kMaxTakeoverDelay;
-  if (loss == RouteLoss::kIsolationFromPhones) return keepalive.interval + keepalive_repair_time;
+  if (loss == RouteLoss::kIsolationFromPhones &&
+      world_.strict_check != StrictCheck::kIsolationRepair) {
+    return keepalive.interval + keepalive_repair_time;
+  }
   if (loss != RouteLoss::kCrash && loss != RouteLoss::kSilent) return keepalive_repair_time;
   const Duration alert_repair_time = loss == RouteLoss::kCrash ? 5s : 10s;
   const std::size_t proxy_count = world_.get_hosts(Role::kProxy).size();

@@ -76,6 +76,7 @@ const Host* find_failing_phone(World& world, Direction direction) {
 // An idle phone tries TCP, a discovery or a handshake only after the silence timeout and several
 // unanswered rounds.
 Duration compute_recovery_timeout(World& world, const Host& phone) {
+  if (world.strict_check == StrictCheck::kProgress) return kRecoveryTimeout;
   const Parameters& parameters = world.parameters;
   const AccessLink& link = world.access_network.get_link(phone);
   const bool is_udp_blocked =

@@ -12,6 +12,7 @@ World::World(std::uint64_t seed, const SimulationOptions& options, Statistics& s
     : statistics(statistics),
       random(seed),
       parameters(generate_parameters(random, options.profile)),
+      strict_check(options.strict_check),
       scheduler(options.is_tracing) {
   const std::array keys = {ClusterKey{1, SecretKey(random.generate_array<sizeof(SecretKey)>())}};
   key_ring = std::make_shared<KeyRing>(*KeyRing::create(keys, 1));

@@ -58,6 +58,7 @@ struct World {
   Statistics& statistics;
   SeededRandom random;
   Parameters parameters;
+  std::optional<StrictCheck> strict_check;
   std::shared_ptr<const KeyRing> key_ring;
   Scheduler scheduler;
 

@@ -1,0 +1,34 @@
+"""The simulator without each of its allowances. Which seeds fail changes with the code."""
+
+import pytest
+
+from harness.processes import BINARY_DIRECTORY, run_command
+from test_known_misses import MissedBoundError, expect_miss
+
+
+def make_failing_case(check_name, profile, seed_count, reason):
+    return pytest.param(check_name, profile, seed_count, marks=expect_miss(reason))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "check_name, profile, seed_count",
+    [
+        ("cut", "cut", 1000),
+        ("sip-burst", "takeover", 10_000),
+        make_failing_case("progress", "chaos", 1500, "an idle phone recovers after over 60 s"),
+        make_failing_case("settling", "congestion", 360, "TCP phones prolong congestion"),
+        make_failing_case("transactions", "congestion", 120, "SIP's copies prolong congestion"),
+        make_failing_case("long-surge", "congestion", 360, "recovery from a long surge is late"),
+        make_failing_case("core-reset", "membership", 2000, "a request is resent after over 5 s"),
+        make_failing_case("isolation-repair", "repair", 500, "repair needs a second interval"),
+    ],
+)
+def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
+    result = run_command(
+        BINARY_DIRECTORY / "sigedge-simulator", f"--strict={check_name}", f"--profile={profile}",
+        f"--count={seed_count}", expected_status=None, timeout_s=3600,
+    )
+    assert f" of {seed_count} seeds failed" in result.stdout, result.stderr
+    if result.returncode != 0:
+        raise MissedBoundError([line for line in result.stdout.splitlines() if "violates" in line])
