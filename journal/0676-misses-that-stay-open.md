@@ -9,6 +9,7 @@ Unless noted, each has an expected failure, in the two `known_misses_test.cc` or
 | A link at 85% after 150 s | See below. |
 | Half of the phones on 0.2.0 | 203 messages were lost from 15 s after the outage, in one run. |
 | Seed 29469 at 7bae98b exceeds P8 by one | It happens in a gateway outage, without a new flow, so 0674 is not its cause. It passed after our changes, untraced, and has no test. |
+| Seeds 56466 (repair) and 56725 (P8) at 7bae98b | They too passed after our changes, untraced, and have no test. |
 | A misdated flow, a NAT that expires only a filter, 8 s without alerts, forged sources, 16 certificates | Scripted as 0092, 0162, 0420 and 0170 describe them. |
 
 `congestion/keepalive-overload` is restored as it was at f153637. It and the other scenarios that need 8 or 32 idle cores were not run.

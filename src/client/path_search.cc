@@ -71,6 +71,10 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
       // One keepalive tells a stalled gateway from a silent path.
       add_step(rank, carrier_, rank == 0 ? Priority::kRoutine : Priority::kNone,
                /*is_skippable=*/true);
+    } else if (rank == 1 && !is_carrier_confirmed_ && ranked.size() > 1 &&
+               pass.output.has_both_ip_versions(routes_[ranked[1]])) {
+      // The new network may lack this IP version while the first proxy is dead.
+      add_step(1, other_version, priority);
     } else {
       add_step(rank, carrier_, priority);
     }

@@ -423,6 +423,15 @@ TEST_F(ClientTest, UsesTheDiscoveredNat64PrefixOnANewNetwork) {
   EXPECT_LT(run_until_reachable_through(0, 1), 2s);
 }
 
+TEST_F(ClientTest, TriesTheStandbyThroughNat64IfThePrimaryIsDead) {
+  connect_phone();
+  proxies[0].is_running = false;
+  put_phone_behind_nat64(kNetworkPrefix);
+  options.nat64_prefix = kNetworkPrefix;
+  notify_network_change();
+  EXPECT_LT(send_message(), 5s);
+}
+
 TEST_F(ClientTest, UsesTcpWhileThePathMtuIsTooSmall) {
   max_downlink_size = 1000;
   connect_phone();
