@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are not
+One entry for each design decision or bug: the problem, the options with their numbers, and what failed. Entries are not
 updated when the code changes; the [manual](../README.md#documentation) describes the present.
 [alternatives/](alternatives/) has the code of designs that lost, and [baseline.md](baseline.md) the first baseline.
 
@@ -258,3 +258,99 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0451](0451-exemptions-as-wide-as-the-promises.md) Exemptions as wide as the promises
 - [0452](0452-second-review-and-promise-check.md) Second review of changed tests, and the promise check
 - [0432](0432-calls-at-full-size.md) Calls at 2,000 a second
+
+## Known bugs of release 0.3.0
+
+- [0501](0501-empty-header-values.md) An empty Call-ID let a phone send as another user
+- [0502](0502-two-maps-with-one-version.md) Two partition maps with one version
+- [0503](0503-second-cluster-time.md) A minority of the stores started a second cluster time
+- [0504](0504-concurrent-revocations.md) Two revocations succeeded, and one was lost
+- [0505](0505-identity-spellings.md) `flow revoke` revoked nothing for ordinary spellings
+- [0506](0506-old-register-overwrites-a-later-one.md) An old REGISTER overwrote a later one
+- [0507](0507-register-lost-with-its-node.md) A confirmed REGISTER was lost with its node
+- [0508](0508-replaced-contact-leaves-no-binding.md) A REGISTER that replaced its Contact left no binding
+- [0509](0509-renewal-of-replaced-contacts.md) Clients registered Contacts that were replaced or removed
+- [0510](0510-long-path-of-a-revoked-device.md) A revoked device with a long Path kept getting pushes
+- [0510](0510-stale-path-of-a-connected-phone.md) A connected phone lost its registration
+- [0511](0511-not-sent-without-proof.md) A gateway said "not sent" for a delivered request
+- [0512](0512-python-acknowledged-an-unsent-request.md) Python reported success for a request that it never sent
+- [0513](0513-bye-refused-after-an-event.md) After an event in a call, the phone's BYE got 403
+- [0514](0514-empty-arguments.md) `cluster export --host ""` copied every host's keys
+- [0515](0515-requests-lost-after-a-heal.md) Requests were lost after a link to the core had healed
+- [0516](0516-no-retry-without-a-trunk.md) Final responses and ACKs were dropped after 10 s without a trunk
+- [0517](0517-old-requests-after-a-pause.md) A resumed gateway delivered old requests again
+- [0518](0518-late-delivery-by-a-dead-gateways-kernel.md) A killed gateway's kernel delivered a request 26 s late
+- [0519](0519-requests-on-two-core-nodes.md) Requests execute on two core nodes (open)
+- [0521](0521-cancel-at-another-node.md) A CANCEL went to another core node than its INVITE
+- [0522](0522-provisional-responses-to-a-paused-gateway.md) A paused gateway swallowed provisional responses
+- [0524](0524-bye-lost-between-two-flows.md) A BYE was lost between a phone's two flows
+- [0530](0530-user-names-that-could-not-register.md) Identities that could not register
+- [0531](0531-phone-unreachable-after-agent-restart.md) After an agent's restart, a UDP phone got no calls
+- [0532](0532-java-listener-under-the-monitor.md) Java's listener ran under the client's monitor
+- [0533](0533-process-did-not-return.md) `sigedge_process` did not return while a callback resent a refused request
+- [0534](0534-python-callee-rang-for-ever.md) A Python callee rang for ever after its core node died
+- [0535](0535-privacy-in-the-wrong-messages.md) Privacy was kept after 433, and lost after a callee's response
+- [0536](0536-connection-from-a-listening-port.md) The agent reset a TCP phone that connects from its listening port
+- [0537](0537-backoff-outlasted-the-outage.md) Clients ignored the network's return during their backoff
+- [0538](0538-emergency-numbers-differed.md) Three lists of emergency numbers differed
+- [0539](0539-agent-without-dns.md) An agent exited if its proxy's name did not resolve
+- [0539](0539-unresolvable-etcd-name.md) A node exited because one etcd name did not resolve
+- [0540](0540-restart-on-a-nearly-full-disk.md) A store that restarts on a nearly full disk
+- [0541](0541-rejected-reload.md) A proxy served the certificate that its reload had rejected
+- [0542](0542-healthy-status-with-refused-handshakes.md) `status` was healthy while handshakes were refused
+- [0543](0543-drain-of-unregistered-node.md) `drain` took a missing registration for a stopped process
+- [0544](0544-readded-nodes.md) `add` treated a drained or half-added node differently from a new one
+- [0545](0545-host-start-without-etcd.md) `cluster up --host` started nothing while etcd was down
+- [0546](0546-wall-clock-before-certificates.md) A wall clock before the peers' certificates
+- [0547](0547-replay-moves-watchdog-and-foreign-disks.md) Four gaps that earlier entries left open
+- [0548](0548-old-via-tokens-after-each-start.md) Via tokens of 0.1.0 were accepted after every gateway start
+- [0548](0548-thief-unregisters-other-devices.md) A phone's thief could unregister the victim's other devices
+- [0548](0548-unrecorded-certificates.md) Certificates that 0.2.0 replaced escape `exclude` at etcd (open)
+- [0549](0549-live-flows-evict-each-other.md) A short idle timeout let live flows evict each other
+- [0549](0549-lost-challenge.md) One lost challenge hid a NAT's rebinding
+- [0550](0550-four-simulator-seeds.md) Four seeds that missed P2 or P8
+- [0551](0551-gateway-overload.md) A gateway's overload loses messages
+- [0560](0560-inherited-arp-setting.md) The network audit failed in set-up on some hosts
+- [0561](0561-false-replay-violation.md) The checker reported replays that had not happened
+- [0562](0562-contradictions-in-the-manual.md) Pages of the manual contradicted each other
+
+## Further bugs, and bugs in their fixes
+
+- [0600](0600-quarantine-after-a-read-error.md) One read error quarantined a whole database
+- [0601](0601-provisional-cluster-time.md) Three faults in the new rules for cluster time
+- [0602](0602-swapped-store-disks.md) Stores accepted each other's disks
+- [0603](0603-restored-plan-readdresses-a-store.md) A restored plan gave a running store's partitions to an empty one
+- [0604](0604-first-map-from-a-stale-export.md) A stale export published version 1 again
+- [0610](0610-upgrade-lost-core-files.md) `cluster upgrade` lost Kamailio edits and replaced the dialog key
+- [0611](0611-key-commands.md) The `key` commands reused IDs and lost concurrent changes
+- [0612](0612-only-member-with-earlier-clock.md) A role's only node was ignored after a restart with an earlier clock
+- [0613](0613-repeated-restore.md) An unconfirmed `flow restore` could not be checked again
+- [0614](0614-rejecting-firewall.md) A firewall made `flow revoke` take running nodes for stopped ones
+- [0615](0615-two-stale-stores.md) Two stores without a revocation declared each other up to date
+- [0616](0616-plan-from-a-backup.md) A plan from a backup undid later changes
+- [0617](0617-plan-file-checks.md) Three commands trusted a plan's files too much
+- [0618](0618-replayed-registration.md) A drained node's registration can be replayed (open)
+- [0619](0619-records-in-the-plan.md) Three faults in how commands handle stored revocations
+- [0620](0620-store-without-state-directory.md) A store without its state directory never learned of exclusions
+- [0640](0640-portable-library-did-not-link.md) The portable library of 0.3.0 did not link
+- [0641](0641-leak-after-a-failed-allocation.md) A failed client leaked its pending messages
+- [0642](0642-subscription-outlived-its-key.md) A subscription outlived the key of its route set
+- [0643](0643-agent-gave-up-a-pushed-call.md) The agent gave up a pushed call before the app could wake
+- [0645](0645-renewal-undid-another-devices-register.md) A flow renewal undid another device's REGISTER
+- [0646](0646-wrongly-confirmed-bindings.md) Clients misread which binding a 200 confirmed
+- [0647](0647-restarted-agent-after-a-restoration.md) A restarted agent stayed unreachable after `flow restore`
+- [0648](0648-idle-connection-got-calls.md) An idle local connection got a listening phone's calls
+- [0649](0649-late-ack-made-a-call-private.md) A late ACK made a public retry private again
+- [0660](0660-cancel-with-privacy-none.md) A call with an anonymous From and `Privacy: none` could not be cancelled
+- [0661](0661-contact-without-token.md) Only Contacts under `.invalid` were transfer targets
+- [0662](0662-contact-in-a-failure-response.md) An anonymous caller's Contact reached the callee in a failure response
+- [0663](0663-tcp-only-to-a-dead-primary.md) On a network without UDP, a phone tried TCP only to its dead primary
+- [0664](0664-intermittent-connection-test.md) A test of a call's connection failed now and then
+- [0670](0670-nat64-without-a-flow.md) Behind NAT64, a client with IPv4 proxies could not handshake
+- [0671](0671-late-nat64-prefix.md) A move to NAT64 after a short gap took 10.6 s
+- [0672](0672-tcp-phones-after-a-restart.md) Idle phones on TCP were unreachable after their proxies had restarted
+- [0673](0673-older-flow-after-a-close.md) After a newer client of its endpoint had closed, a phone got no requests
+- [0674](0674-closes-outside-the-budget.md) A replaced flow's CLOSEs exceeded P8
+- [0675](0675-eviction-in-hash-order.md) One simulator seed gave two traces
+- [0676](0676-misses-that-stay-open.md) Misses of phones and proxies that stay open
+- [0677](0677-nat64-only-to-a-dead-primary.md) On a network with NAT64, a phone tried IPv6 only to its dead primary
