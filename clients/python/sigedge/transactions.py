@@ -78,6 +78,8 @@ class TransactionLayer:
             self._ringing_monitor.record_response(message)
             for response in self._filter.record_response(get_local_time(), message):
                 self._start_task(self._send_copy(response))
+            if message.status_code >= 300 and message.method == "INVITE":
+                return await self._send_failure_response(message)
         elif message:
             if message.method == "REGISTER":
                 self._registrations.record_request(get_local_time(), message)
@@ -117,6 +119,9 @@ class TransactionLayer:
         return content if self._admit_request(message) else None
 
     def _admit_request(self, request: SipMessage) -> bool:
+        if request.method == "ACK":
+            if failure_response := self._sent_requests.get(make_request_key(request, "ACK")):
+                failure_response.is_answered = True
         verdict = self._filter.receive_request(get_local_time(), request)
         if verdict.response:
             self._start_task(self._send_copy(verdict.response))
@@ -142,9 +147,24 @@ class TransactionLayer:
             return await self._send_new_request(key, request)
         await self._send_on_flow(request.content, Priority.NORMAL)
 
-    async def _send_new_request(self, key: bytes, request: SipMessage) -> None:
+    async def _send_failure_response(self, response: SipMessage) -> None:
+        """Repeat `response` until its ACK, since the core may use UDP."""
+        key = make_request_key(response, "ACK")
+        if sent_response := self._sent_requests.get(key):
+            sent_response.is_repeated = True
+            return await self._send_on_flow(response.content, Priority.NORMAL)
+        sent_response = self._add_sent_request(key)
+        end_time = get_local_time() + REPEAT_PERIOD_S * SECOND
+        await self._send_on_flow(response.content, Priority.NORMAL)
+        self._start_task(self._repeat_request(sent_response, response.content, end_time))
+
+    def _add_sent_request(self, key: bytes) -> _SentRequest:
         sent_request = self._sent_requests[key] = _SentRequest()
         asyncio.get_running_loop().call_later(REQUEST_LIFETIME_S, self._sent_requests.pop, key)
+        return sent_request
+
+    async def _send_new_request(self, key: bytes, request: SipMessage) -> None:
+        sent_request = self._add_sent_request(key)
         end_time = get_local_time() + REPEAT_PERIOD_S * SECOND
         try:
             await self._send_on_flow(request.content, _select_priority(request))
