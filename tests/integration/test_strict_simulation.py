@@ -16,10 +16,10 @@ def make_failing_case(check_name, profile, seed_count, reason):
     [
         ("cut", "cut", 1000),
         ("sip-burst", "takeover", 10_000),
+        ("long-surge", "congestion", 360),
         make_failing_case("progress", "chaos", 1500, "an idle phone recovers after over 60 s"),
         make_failing_case("settling", "congestion", 360, "TCP phones prolong congestion"),
         make_failing_case("transactions", "congestion", 120, "SIP's copies prolong congestion"),
-        make_failing_case("long-surge", "congestion", 360, "recovery from a long surge is late"),
         make_failing_case("core-reset", "membership", 2000, "a request is resent after over 5 s"),
         make_failing_case("isolation-repair", "repair", 500, "repair needs a second interval"),
     ],
