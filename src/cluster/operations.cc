@@ -43,6 +43,14 @@ Result<> check_process_stopped(const Node& node) {
                     closed.error().message);
 }
 
+// A container's address ends with its process, and then no host refuses a connection.
+Result<> check_drained_process_stopped(control::ControlAdmin& control, const Node& node) {
+  const Result<bool> has_marker = control.has_exit_marker(node.role, node.name);
+  if (!has_marker || !*has_marker) return check_process_stopped(node);
+  if (!service::fetch_http(node.admin_address, "/ready")) return {};
+  return make_error("{} has drained, but its process is still running", node.name);
+}
+
 // add_store() would take a new store with a known name for a change of that store's address.
 Result<> check_store_name_unused(control::ControlAdmin& control, const Node& node) {
   const Result<std::optional<PartitionMap>> map = control.read_partition_map();
@@ -159,7 +167,7 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
   if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
-  if (result) result = poll_node([&] { return check_process_stopped(node); });
+  if (result) result = poll_node([&] { return check_drained_process_stopped(control, node); });
   if (result) options.report_progress(node.name + " has drained");
   return result;
 }

@@ -268,6 +268,17 @@ Result<std::vector<NodeRecord>> ControlAdmin::read_nodes() {
   return nodes;
 }
 
+Result<bool> ControlAdmin::has_exit_marker(net::NodeRole role, const std::string& name) {
+  const auto entries = state_->list_entries(state_->keys.get_node_prefix(role));
+  if (!entries) return entries.error();
+  const auto entry = entries->find(name);
+  if (entry == entries->end()) return false;
+  const std::string& value = entry->second.value;
+  if (value.empty()) return !state_->verifier.requires_signatures();
+  const Result<NodeRecord> record = verify_node_record(state_->verifier, role, name, value);
+  return record && record->has_exited;
+}
+
 Result<> ControlAdmin::request_drain(net::NodeRole role, std::string_view name) {
   const Result<LeaseId> lease = state_->read_node_lease(role, name);
   if (!lease) return lease.error();

@@ -30,6 +30,9 @@ class ControlAdmin {
 
   // Returns the nodes that hold a lease, and whose registration other nodes would accept.
   Result<std::vector<NodeRecord>> read_nodes();
+  // Whether the node has replaced its registration with the marker of a clean exit, which lasts
+  // until its lease expires.
+  Result<bool> has_exit_marker(net::NodeRole role, const std::string& name);
   // Fails if no such node is registered.
   Result<> request_drain(net::NodeRole role, std::string_view name);
   // Records the intent to drain a registered node, until its process exits. Returns the other nodes
