@@ -64,7 +64,8 @@ void read_sip_table(const ConfigValue& table, GatewayConfig& config) {
 }
 
 // One name that does not resolve is no outage, so it does not keep a gateway from starting.
-CoreResolver read_core_addresses(const ConfigValue& value, const IpAddress& local_ip) {
+CoreResolver read_core_addresses(const ConfigValue& value, const IpAddress& local_ip,
+                                 const CoreResolver& previous_resolver) {
   std::vector<std::string> names;
   for (const ConfigValue& entry :
        value.is_array() ? value.read_array(1, kMaxCoreNameCount) : std::vector{value}) {
@@ -79,15 +80,17 @@ CoreResolver read_core_addresses(const ConfigValue& value, const IpAddress& loca
     }
   }
   CoreResolver resolver(names, local_ip);
+  resolver.copy_addresses(previous_resolver);
   const std::vector<Error> errors = resolver.resolve_names();
-  if (errors.size() == names.size()) {
+  if (errors.size() == names.size() && resolver.list_members().empty()) {
     value.reject(fmt::format("a valid address: {}", errors.front().message));
   }
   return resolver;
 }
 
 void read_core_table(const ConfigValue& table, GatewayConfig& config) {
-  config.core_resolver = read_core_addresses(table["address"], config.sip_listen_address.ip);
+  config.core_resolver =
+      read_core_addresses(table["address"], config.sip_listen_address.ip, config.core_resolver);
   config.core_connection_count =
       table["connections"].read_integer<std::size_t>(1, 256, config.core_connection_count);
   config.sip.max_core_message_size = table["max_message_size"].read_integer<std::size_t>(
@@ -113,7 +116,13 @@ HepConfig read_hep_table(const ConfigValue& table) {
 }  // namespace
 
 Result<GatewayConfig> load_gateway_config(const std::string& path) {
+  return reload_gateway_config(path, CoreResolver());
+}
+
+Result<GatewayConfig> reload_gateway_config(const std::string& path,
+                                            const CoreResolver& previous_resolver) {
   GatewayConfig config{.path = path};
+  config.core_resolver = previous_resolver;
   Result<> result = service::read_config_file(path, [&](const ConfigValue& root) {
     config.node = service::read_node_config(root, net::NodeRole::kGateway);
     const auto port_count =

@@ -76,5 +76,9 @@ struct GatewayConfig {
 
 // Opens no socket.
 Result<GatewayConfig> load_gateway_config(const std::string& path);
+// As load_gateway_config(), but a name that does not resolve keeps its addresses from
+// `previous_resolver`.
+Result<GatewayConfig> reload_gateway_config(const std::string& path,
+                                            const CoreResolver& previous_resolver);
 
 }  // namespace sigedge::gateway

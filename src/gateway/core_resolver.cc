@@ -1,5 +1,6 @@
 #include "gateway/core_resolver.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "net/socket.h"
@@ -10,6 +11,13 @@ namespace sigedge::gateway {
 CoreResolver::CoreResolver(const std::vector<std::string>& names, const IpAddress& local_ip)
     : local_ip_(local_ip) {
   for (const std::string& name : names) entries_.push_back({name});
+}
+
+void CoreResolver::copy_addresses(const CoreResolver& previous) {
+  for (Entry& entry : entries_) {
+    const auto match = std::ranges::find(previous.entries_, entry.name, &Entry::name);
+    if (match != previous.entries_.end()) entry.addresses = match->addresses;
+  }
 }
 
 std::vector<Error> CoreResolver::resolve_names() {

@@ -15,6 +15,8 @@ class CoreResolver {
   // Addresses to which a socket on `local_ip` cannot send are left out.
   CoreResolver(const std::vector<std::string>& names, const IpAddress& local_ip);
 
+  // Copies the addresses of each name that `previous` has too.
+  void copy_addresses(const CoreResolver& previous);
   // Blocks on DNS. Returns an error for each name that keeps its previous addresses, if any.
   std::vector<Error> resolve_names();
   [[nodiscard]] std::vector<CoreMember> list_members() const;

@@ -122,7 +122,7 @@ class GatewayProcess {
 
   // Runs on `resolver_thread_`, because loading the file resolves its host names.
   Result<> reload_config() {
-    const Result<GatewayConfig> config = load_gateway_config(config_.path);
+    const Result<GatewayConfig> config = reload_gateway_config(config_.path, core_resolver_);
     if (!config) return config.error();
     if (Result<> result = configure_hep(*config); !result) return result;
     core_resolver_ = config->core_resolver;

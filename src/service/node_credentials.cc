@@ -32,10 +32,12 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
                                        const net::TlsContext& candidate) {
   const net::CertificateInfo certificate = candidate.get_certificate_info();
   if (Result<> checked = check_node_certificate(config, certificate); !checked) return checked;
+  const bool is_unchanged = certificate.serial == current.get_certificate_info().serial;
+  // With a wall clock that is behind, a rejection would only keep the same certificate in force.
+  if (is_unchanged && !net::check_own_validity_period(current)) return {};
   Result<> result = net::check_own_validity_period(candidate);
   // Removing an authority must take effect even in a node that still has its certificate.
-  if (result && certificate.serial != current.get_certificate_info().serial)
-    result = net::check_own_issuer(candidate);
+  if (result && !is_unchanged) result = net::check_own_issuer(candidate);
   if (result) return {};
   return make_error("cannot load {}: {}", config.tls.certificate, result.error().message);
 }
