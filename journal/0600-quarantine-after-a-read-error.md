@@ -7,7 +7,7 @@ would have cost their copies. Now only a wrong checksum or a missing file quaran
 failures in succession quarantine. A bad sector is therefore repaired a minute later than before.
 
 That first version only moved the loss to outages of over a minute. A store with a failing read is now unready and not copyable, and it quarantines only once all its peers have
-been copyable for 10 s. Two replicas with bad sectors at once therefore need an operator.
+been copyable for 10 s. Two replicas with bad sectors at once then waited for each other; see journal 0621.
 
 **A disk over half full.** The quarantined database kept its space, so the copy from the peers ran into the reserve and never finished. The store now deletes the quarantine when it
 needs the space. Nothing reads that directory, and the manual already told operators to delete it.

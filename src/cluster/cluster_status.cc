@@ -226,7 +226,8 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
       (*map)->partitions,
       [&](const Partition& partition) { return !partition.is_quorum(ready_stores); });
   if (unavailable_count == 0) return {};
-  return make_error("{} of {} partitions have no write quorum", unavailable_count, kPartitionCount);
+  return make_error("{} of {} partitions have no write quorum of ready stores", unavailable_count,
+                    kPartitionCount);
 }
 
 Result<> query_control_plane(const Plan& plan, ClusterStatus& status) {

@@ -13,9 +13,6 @@ constexpr std::uintmax_t kMaxReserveDivisor = 20;
 // A sync has a fixed CPU cost however few records it covers, so a fast disk's sync rate is limited.
 // The first commit after an idle period does not wait.
 constexpr Duration kMinCommitInterval = 4ms;
-// A read with an I/O error is repeated every second. Shared storage can fail briefly on all
-// replicas.
-constexpr int kMaxReadRepeatCount = 60;
 
 std::filesystem::path get_quarantine_path(const std::string& data_directory) {
   return std::filesystem::path(data_directory) / "quarantine";
@@ -115,10 +112,6 @@ void DiskStorage::repeat_failed_read() {
   } else if (result.error().kind != DatabaseError::Kind::kNoDescriptors) {
     ++failed_repeat_count_;
   }
-}
-
-bool DiskStorage::has_permanent_read_error() const {
-  return failed_repeat_count_ >= kMaxReadRepeatCount;
 }
 
 Error DiskStorage::report_read_error(const DatabaseError& error, Read repeat_read) const {

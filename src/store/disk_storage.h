@@ -27,8 +27,8 @@ class DiskStorage final : public Storage {
   // Returns the error after which the database must be opened again. Until then every commit fails,
   // and reads continue.
   [[nodiscard]] std::optional<DatabaseError> get_fault() const { return *fault_.get_value(); }
-  // Whether a read has failed for so long that its file is as damaged as one with a wrong checksum.
-  [[nodiscard]] bool has_permanent_read_error() const;
+  // A read with an I/O error is repeated every second. Returns the failures in succession.
+  [[nodiscard]] int get_failed_repeat_count() const { return failed_repeat_count_; }
 
  private:
   using Read = std::function<DatabaseResult<>()>;

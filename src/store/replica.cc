@@ -116,6 +116,11 @@ bool Replica::have_peers_been_intact(MonotonicTime now) const {
          now - peer_degraded_at_ >= kMinPeerIntactTime;
 }
 
+bool Replica::may_rebuild_first(MonotonicTime now) const {
+  return synchronizer_.get_progress().may_rebuild_first &&
+         now - rebuild_blocked_at_ >= kMinPeerIntactTime;
+}
+
 Result<> Replica::check_readiness() const {
   if (storage_.has_read_error()) return make_error("a read of the disk fails with an I/O error");
   if (queue_.is_stalled()) {
@@ -230,6 +235,7 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.needs_client_time = clock_.needs_client_samples(now);
   snapshot_.is_time_confirmed = clock_.is_confirmed();
   if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;
+  if (!progress.may_rebuild_first) rebuild_blocked_at_ = now;
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();
   snapshot_.status = {
       .is_ready = is_ready,

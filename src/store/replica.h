@@ -60,6 +60,8 @@ class Replica final : private LinkObserver {
   [[nodiscard]] bool is_conflicting_map(const PartitionMap& map) const;
   // Whether every other replica of its partitions has been complete and readable for some seconds.
   [[nodiscard]] bool have_peers_been_intact(MonotonicTime now) const;
+  // Whether SyncProgress::may_rebuild_first has held for some seconds.
+  [[nodiscard]] bool may_rebuild_first(MonotonicTime now) const;
   // The error says what the replica is waiting for.
   Result<> check_readiness() const;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
@@ -95,7 +97,8 @@ class Replica final : private LinkObserver {
   ReplicaCounters counters_;
   std::uint64_t saved_map_version_;
   bool has_control_map_ = false;
-  MonotonicTime peer_degraded_at_;  // The latest time at which one was not copyable.
+  MonotonicTime peer_degraded_at_;    // The latest time at which one was not copyable.
+  MonotonicTime rebuild_blocked_at_;  // The latest time without SyncProgress::may_rebuild_first.
   MonotonicTime next_maintenance_at_;
   MonotonicTime next_disk_probe_at_;
   MonotonicTime next_proposal_at_;

@@ -6,6 +6,9 @@ namespace sigedge::store {
 namespace {
 
 constexpr std::size_t kMaxForwardedBytes = std::size_t{32} << 20;
+// Shared storage can fail briefly, which is the more likely cause if a peer is degraded too.
+constexpr int kMaxReadRepeatCount = 60;
+constexpr int kMaxReadRepeatCountWithDegradedPeer = 90;
 
 }  // namespace
 
@@ -64,8 +67,10 @@ void StoreServer::set_map(std::shared_ptr<const PartitionMap> map) {
 
 std::optional<DatabaseError> StoreServer::get_fault() const {
   // An I/O error proves no damage, so the records are given up only if the peers can replace them.
-  if (storage_.has_permanent_read_error() &&
-      replica_.have_peers_been_intact(net::read_monotonic_time())) {
+  const int repeat_count = storage_.get_failed_repeat_count();
+  const MonotonicTime now = net::read_monotonic_time();
+  if ((repeat_count >= kMaxReadRepeatCount && replica_.have_peers_been_intact(now)) ||
+      (repeat_count >= kMaxReadRepeatCountWithDegradedPeer && replica_.may_rebuild_first(now))) {
     return DatabaseError{DatabaseError::Kind::kCorrupt, "a read keeps failing with an I/O error"};
   }
   return storage_.get_fault();

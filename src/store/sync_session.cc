@@ -64,6 +64,15 @@ void SyncSession::handle_digests(MonotonicTime now, const DigestReply& reply) {
   const std::optional<Step> step = take_sent_step(now, reply.id);
   if (!step) return;
   const auto own_children = queue_.get_index().get_children(step->range, plan_.partitions);
+  for (const ChildDigest& child : own_children) {
+    if (is_skipped(child)) continue;
+    const auto match =
+        std::ranges::lower_bound(reply.children, child.range, {}, &ChildDigest::range);
+    // Above the buckets, the descent examines a difference.
+    has_unmatched_range_ |=
+        match == reply.children.end() || match->range != child.range || is_skipped(*match) ||
+        (child.range.level == RangeLevel::kBucket && match->digest != child.digest);
+  }
   // Pushing in reverse fetches in key order, in which the disk appends.
   auto own = own_children.rbegin();
   for (auto child = reply.children.rbegin(); child != reply.children.rend(); ++child) {

@@ -33,6 +33,8 @@ class SyncSession : public std::enable_shared_from_this<SyncSession> {
   [[nodiscard]] State get_state() const;
   [[nodiscard]] bool has_timed_out(MonotonicTime now) const;
   [[nodiscard]] const SyncPlan& get_plan() const { return plan_; }
+  // Whether the peer may lack one of this replica's records, outside the ranges that it skips.
+  [[nodiscard]] bool has_unmatched_range() const { return has_unmatched_range_; }
 
  private:
   struct Step {
@@ -59,6 +61,7 @@ class SyncSession : public std::enable_shared_from_this<SyncSession> {
   MonotonicTime progress_at_;
   MonotonicTime next_fetch_at_;
   bool has_failed_ = false;
+  bool has_unmatched_range_ = false;
 };
 
 }  // namespace sigedge::store

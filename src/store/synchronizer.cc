@@ -12,6 +12,7 @@ void Synchronizer::Coverage::remove_partitions(const PartitionSet& partitions) {
   verified &= ~partitions;
   copied &= ~partitions;
   fenced &= ~partitions;
+  matched &= ~partitions;
 }
 
 Synchronizer::Synchronizer(MonotonicTime now, const ReplicaOptions& options, const Storage& storage,
@@ -103,6 +104,7 @@ void Synchronizer::finish_session(MonotonicTime now, SyncStream& stream) {
   Peer& peer = peers_.at(session->get_plan().peer_name);
   peer.has_timed_out = session->has_timed_out(now);
   peer.last_sync_at = now;
+  peer.coverage.matched &= ~stream.coverage.synced;
   if (session->get_state() != SyncSession::State::kFinished) {
     peer.retry_at = now + kSyncRetryDelay;
     return;
@@ -111,6 +113,7 @@ void Synchronizer::finish_session(MonotonicTime now, SyncStream& stream) {
   peer.coverage.verified |= stream.coverage.verified;
   peer.coverage.copied |= stream.coverage.copied;
   peer.coverage.fenced |= stream.coverage.fenced;
+  if (!session->has_unmatched_range()) peer.coverage.matched |= stream.coverage.synced;
 }
 
 void Synchronizer::start_session(MonotonicTime now, ClusterTime cluster_time, SyncStream& stream) {
@@ -175,14 +178,20 @@ void Synchronizer::update_progress() {
   PartitionSet copied_twice;
   PartitionSet copied_from_departing;
   PartitionSet copied_from_remaining;
+  PartitionSet replaceable;
+  bool precedes_degraded_peers = true;
   progress_.has_map_of_every_peer = true;
   progress_.is_every_peer_copyable = true;
   for (auto& [name, peer] : peers_) {
     const StoreLink& link = links_.get_link(peer.node);
     peer.has_reported_map |= link.state == LinkState::kUp && link.map_version <= map_version_;
     progress_.has_map_of_every_peer &= peer.has_reported_map || peer.owned.none();
-    progress_.is_every_peer_copyable &=
-        link.state == LinkState::kUp && (peer.owned & ~link.status.copyable).none();
+    const bool is_up = link.state == LinkState::kUp;
+    const bool is_copyable = (peer.owned & ~link.status.copyable).none();
+    progress_.is_every_peer_copyable &= is_up && is_copyable;
+    precedes_degraded_peers &= is_up && (is_copyable || options_.name < name);
+    if (!is_up) peer.coverage.matched.reset();  // It may return with another disk.
+    replaceable |= peer.owned & link.status.copyable & peer.coverage.matched;
     has_source |= peer.owned;
     synced_once |= peer.owned & peer.coverage.synced;
     if (link.state != LinkState::kDown && !peer.has_timed_out) {
@@ -196,6 +205,7 @@ void Synchronizer::update_progress() {
     copied_once |= peer.coverage.copied;
   }
   progress_.is_every_peer_copyable &= (progress_.owned & ~has_source).none();
+  progress_.may_rebuild_first = precedes_degraded_peers && (progress_.owned & ~replaceable).none();
   progress_.caught_up |= progress_.owned & (synced_once | ~has_source) & ~awaits_reachable_peer;
   // With all of the departing replica's records, a move reduces no record's number of copies.
   progress_.caught_up |= progress_.joining & (copied_twice | ~uncopied |

@@ -19,6 +19,9 @@ struct SyncProgress {
   // Its map is at least as new as one that each other replica of its partitions has reported.
   bool has_map_of_every_peer = false;
   bool is_every_peer_copyable = false;  // For each partition of which the peer is a replica too.
+  // Each partition has a copyable peer that had all of this replica's records at the latest sync.
+  // The other peers are up and follow it in name order, so they keep their databases meanwhile.
+  bool may_rebuild_first = false;
 };
 
 // Decides which peer a replica syncs with next, for catch-up, anti-entropy and partition moves, and
@@ -52,6 +55,7 @@ class Synchronizer {
     PartitionSet copied;  // The peer had them as copyable.
     // The peer had their moves on disk, so it had stored every write that it accepted before them.
     PartitionSet fenced;
+    PartitionSet matched;  // In the latest sync, the peer had every record of this replica.
 
     void remove_partitions(const PartitionSet& partitions);
   };

@@ -89,6 +89,24 @@ def test_long_read_outage_of_two_replicas_discards_no_database(start_cluster, tm
     assert cluster.sum_metric("store", "sigedge_store_quarantines_total") == 0
 
 
+@pytest.mark.slow
+def test_two_replicas_with_permanent_read_errors_rebuild_from_the_third(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    cluster.start_agent()
+    wait_for_records(cluster.stores, 3)
+    stores = cluster.stores[:2]
+    restart_with_faults(stores, tmp_path)
+    for store in stores:
+        for path in store.data_directory.glob("records/*.sst"):
+            path.chmod(0o1600)
+    wait_until(
+        lambda: all((store.data_directory / "quarantine").exists() for store in stores),
+        "both stores have quarantined their databases", timeout_s=180, interval_s=1,
+    )
+    cluster.wait_until_healthy()
+    wait_for_records(cluster.stores, 3)
+
+
 def test_store_refuses_the_disk_of_another_store(start_cluster):
     store, other_store, _ = start_cluster(proxies=1).stores
     for node in (store, other_store):

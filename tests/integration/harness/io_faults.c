@@ -2,10 +2,13 @@
 //   sync          blocks fsync() and fdatasync()
 //   read          fails pread() with EIO
 //   thread-NAME   blocks the threads with that name
+// pread() of a file with the sticky bit always fails with EIO, as that of a bad sector does.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <stdbool.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -24,7 +27,9 @@ int fsync(int descriptor) {
 int fdatasync(int descriptor) { return fsync(descriptor); }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  if (access(FAULT_DIRECTORY "/read", F_OK) != 0) {
+  struct stat status;
+  const bool is_damaged = fstat(descriptor, &status) == 0 && (status.st_mode & S_ISVTX) != 0;
+  if (!is_damaged && access(FAULT_DIRECTORY "/read", F_OK) != 0) {
     return syscall(SYS_pread64, descriptor, buffer, size, offset);
   }
   errno = EIO;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/storage.h"
 
 namespace sigedge::store {
@@ -8,6 +10,7 @@ namespace sigedge::store {
 struct MemoryDisk {
   StoredState state;
   std::map<FlowId, SealedRecord> records;
+  std::set<FlowId> unreadable_flow_ids;
 };
 
 // One process's access to a MemoryDisk. A commit stays pending until the test ends it.
@@ -19,6 +22,7 @@ class MemoryStorage final : public Storage {
       std::span<const FlowId> flow_ids) const override {
     std::vector<std::optional<SealedRecord>> records;
     for (const FlowId& flow_id : flow_ids) {
+      if (disk_.unreadable_flow_ids.contains(flow_id)) return make_error("I/O error");
       const auto entry = disk_.records.find(flow_id);
       records.push_back(entry == disk_.records.end() ? std::nullopt : std::optional(entry->second));
     }
@@ -30,10 +34,13 @@ class MemoryStorage final : public Storage {
     std::vector<SealedRecord> records;
     for (auto entry = disk_.records.lower_bound(first); entry != disk_.records.end(); ++entry) {
       if (get_bucket(entry->first) != get_bucket(first) || records.size() == max_count) break;
+      if (disk_.unreadable_flow_ids.contains(entry->first)) return make_error("I/O error");
       records.push_back(entry->second);
     }
     return records;
   }
+
+  [[nodiscard]] bool has_read_error() const override { return !disk_.unreadable_flow_ids.empty(); }
 
   void start_commit(std::shared_ptr<const Commit> commit) override {
     SIGEDGE_CHECK(!pending_commit_);
