@@ -111,11 +111,12 @@ def test_carrier_gets_an_anonymous_call_without_the_identity(network, start_phon
 
 
 @pytest.mark.parametrize(
-    "server_name, user, node_count", [("carrier", "+15550100", 1), ("voicemail", "unknown", 2)]
+    "server_name, user, node_count", [("carrier", "+15550100", 1), ("voicemail", "unknown", 1)]
 )
 def test_call_to_a_server_passes_the_expected_nodes_and_its_answer_is_repeated(
     network, start_phone, server_name, user, node_count
 ):
+    """A peer without a binding must stay out of the call, which would otherwise fail with it."""
     phone, server = start_phone(), getattr(network, server_name)
     wait_for_probes(network)
     invite = phone.send_request("INVITE", f"sip:{user}@{DOMAIN}")

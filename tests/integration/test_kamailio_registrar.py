@@ -217,3 +217,58 @@ def test_nodes_evict_the_same_devices_after_a_partition(pool, user):
         for number, host in enumerate(hosts):
             user.register_contacts(number % 2, f"<sip:a@{host}>", device=host)
     user.check_hosts(*hosts[-10:])
+
+
+def test_wildcard_removes_an_earlier_binding_that_its_node_lacked(pool, user):
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(1, "<sip:a@earlier>", device="earlier")
+        user.register_contacts(1, "<sip:a@other>", device="other", certificate="b1")
+        user.register_contacts(0, "*")
+        user.register_contacts(1, "<sip:a@later>", device="later")
+    user.check_hosts("other", "later")
+
+
+def test_later_binding_of_an_instance_wins_after_a_partition(pool, user):
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(0, f"<sip:a@old>{INSTANCE}")
+        user.register_contacts(1, f"<sip:a@new>{INSTANCE}", device="reinstalled")
+    user.check_hosts("new")
+
+
+def test_node_that_reads_the_move_of_an_instance_evicts_no_device(pool, user):
+    hosts = [f"host{number}" for number in range(9)]
+    for host in hosts:
+        user.register_contacts(1, f"<sip:a@{host}>", device=host)
+    user.register_contacts(1, f"<sip:a@old>{INSTANCE}")
+    pool.wait_for_replication()
+    with pool.cut_links(*ISOLATE_FIRST_NODE, (1, 2)):
+        # Until then, TCP would keep the pushed changes for the peers.
+        pool.wait_for_failed_probes(1, set_id=3)
+        user.register_contacts(1, f"<sip:a@new>{INSTANCE}", device="reinstalled")
+    user.check_hosts(*hosts, "new")
+    for core in pool.cores:
+        assert "urn:uuid:1" in core.run_rpc("ul.lookup", "location", f"{user.name}@sigedge.test")
+
+
+def test_refresh_that_is_submitted_again_after_a_logout_is_refused(pool, user):
+    user.register_contacts(0, "<sip:a@host>", cseq=1)
+    user.register_contacts(0, "<sip:a@host>;expires=0", cseq=3)
+    pool.wait_for_replication()
+    response = pool.run_transaction(1, user.make_register("<sip:a@host>", cseq=2))
+    user.check_hosts()
+    assert response.status_code == 500
+
+
+def test_logout_wins_against_a_refresh_that_was_submitted_again(pool, user):
+    logout = user.make_register("<sip:a@host>;expires=0", cseq=3)
+    user.register_contacts(0, "<sip:a@host>", cseq=2)
+    assert pool.run_transaction(0, logout).status_code == 200
+    user.check_hosts()
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="Replication does not compare CSeq.")
+def test_repeated_refresh_loses_although_its_node_lacks_the_logout(pool, user):
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(1, "<sip:a@host>;expires=0", cseq=3)
+        pool.run_transaction(0, user.make_register("<sip:a@host>", cseq=2))
+    user.check_hosts()

@@ -4,6 +4,7 @@ import pytest
 
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import get_status_code
+from harness.waiting import wait_until
 
 
 @pytest.mark.parametrize(
@@ -38,3 +39,12 @@ def test_revoked_device_with_a_long_path_gets_no_push(network, start_phone):
     network.voicemail.send_response(network.voicemail.receive_message(invite), 486)
     with pytest.raises(TimeoutError):
         network.push_relay.receive_message(timeout_s=0.1)
+
+
+def test_revoked_device_with_a_hashed_user_loses_its_binding(network, start_phone):
+    phone, core = start_phone(user="ren%C3%A9"), network.cores[0]
+    wait_until(lambda: "sip:ren%" in core.run_rpc("ul.dump"), "core:0 has the binding")
+    network.cluster.run_admin_command("flow", "revoke", phone.uri)
+    message = network.carrier.send_request("MESSAGE", phone.uri)
+    assert get_status_code(network.carrier, message) == 480
+    assert "sip:ren%" not in core.run_rpc("ul.dump")

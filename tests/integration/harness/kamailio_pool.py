@@ -95,8 +95,14 @@ class CorePool(contextlib.ExitStack):
         ])
 
     def run_transaction(self, core_index: int, request: SipMessage) -> SipMessage:
+        """Once a gateway's probe has failed, a pending response may go to the other gateway."""
         self.gateway.send_message(request, Peer(self.addresses[core_index], "tcp"))
-        return self.gateway.receive_final_message(request)
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            for gateway in (self.gateway, self.other_gateway):
+                with contextlib.suppress(TimeoutError):
+                    return gateway.receive_final_message(request, timeout_s=0.1)
+        raise TimeoutError(f"core:{core_index} sent no final response in 30 s")
 
     def send_register(
         self,
@@ -115,6 +121,13 @@ class CorePool(contextlib.ExitStack):
         response = self.send_register(core_index, user, contact, device)
         assert response.status_code == 200
         return response
+
+    def wait_for_failed_probes(self, core_index: int, set_id: int) -> None:
+        def is_set_inactive() -> bool:
+            output = self.cores[core_index].run_rpc("dispatcher.list")
+            return "FLAGS: A" not in output.split(f"ID: {set_id}")[1].split("SET:")[0]
+
+        wait_until(is_set_inactive, f"set {set_id} of core:{core_index} has no active destination")
 
     def wait_for_replication(self) -> None:
         def get_log_end(core: CoreNode) -> str:

@@ -1,0 +1,62 @@
+"""Apps that deploy/kamailio wakes through a push relay."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+
+from harness.kamailio_network import KamailioNetwork, answer_call, end_call
+
+PUSH_PARAMETERS = ";pn-provider=fcm;pn-prid=token"
+
+
+def receive_push(relay, phone, timeout_s=30):
+    while True:
+        push = relay.receive_message(timeout_s=timeout_s)
+        relay.send_response(push, 200)
+        if push.get_value("To") == f"<{phone.uri}>":
+            return push
+
+
+@pytest.mark.parametrize("suspends_agent", [True, False])
+def test_app_with_a_resident_flow_rings_when_it_wakes(network, start_phone, suspends_agent):
+    caller, app = network.carrier, start_phone(PUSH_PARAMETERS)
+    with contextlib.ExitStack() as cleanup:
+        if suspends_agent:
+            app.agent.pause()
+            cleanup.callback(app.agent.resume)
+        invite = caller.send_request("INVITE", app.uri)
+        receive_push(network.push_relay, app)
+        with pytest.raises(TimeoutError):
+            network.voicemail.receive_message(invite, timeout_s=9)
+    end_call(caller, app, answer_call(caller, app, invite, app.receive_request(invite)))
+
+
+def test_only_a_valid_app_is_told_to_refresh_its_binding(network, start_phone):
+    revoked_app, app = start_phone(PUSH_PARAMETERS), start_phone(PUSH_PARAMETERS)
+    revoked_app.contact += ";expires=165"
+    revoked_app.register_contact()
+    deadline = time.monotonic() + 20
+    network.cluster.run_admin_command("flow", "revoke", revoked_app.uri)
+    app.contact += ";expires=153"
+    app.register_contact()
+    app.agent.send_signal(signal.SIGTERM)
+    push = receive_push(network.push_relay, app)
+    assert PUSH_PARAMETERS in push.start_line and push.get_value("Subject") == "refresh"
+    with pytest.raises(TimeoutError):
+        receive_push(network.push_relay, revoked_app, deadline - time.monotonic())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A sole gateway cancels after 6 s.")
+def test_pushed_call_waits_20_s_behind_a_sole_gateway(start_cluster, ports):
+    with contextlib.ExitStack() as resources:
+        network = resources.enter_context(
+            KamailioNetwork(lambda **options: start_cluster(**options | {"gateways": 1}), ports)
+        )
+        app = resources.enter_context(network.open_phone_factory(ports))(PUSH_PARAMETERS)
+        app.agent.pause()
+        resources.callback(app.agent.resume)
+        start_time = time.monotonic()
+        network.voicemail.receive_request(network.carrier.send_request("INVITE", app.uri))
+        assert time.monotonic() - start_time > 19
