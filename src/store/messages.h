@@ -31,6 +31,7 @@ struct StatusRequest {
 
   std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
   std::string client_name;                  // Not encoded: the store takes it from the certificate.
+  bool is_from_store = false;               // The same.
 };
 
 struct WriteRequest {

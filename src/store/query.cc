@@ -48,8 +48,7 @@ std::optional<Request> decode_permitted_request(ByteView message, Requester requ
   std::optional<Request> request = decode_request(message);
   if (auto* status = request ? std::get_if<StatusRequest>(&request->body) : nullptr) {
     status->client_name = requester_name;
-    // A store's time counts once, in its replies.
-    if (requester == Requester::kStore) status->cluster_time.reset();
+    status->is_from_store = requester == Requester::kStore;
   }
   if (!request || requester == Requester::kStore) return request;
   const bool is_for_clients = std::holds_alternative<StatusRequest>(request->body) ||

@@ -70,8 +70,7 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
     set_map(now, std::move(offer->map));
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
-    if (status->cluster_time)
-      clock_.add_client_sample(now, status->client_name, *status->cluster_time);
+    clock_.add_client_sample(now, *status);
     snapshot_.clock_offset = clock_.get_offset();
     send_reply(make_status_reply(now, snapshot_, request.map_version));
   }

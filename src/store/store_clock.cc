@@ -58,12 +58,15 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
                                               .is_cluster_time = reply.status.has_cluster_time});
 }
 
-void StoreClock::add_client_sample(MonotonicTime now, const std::string& client_name,
-                                   ClusterTime client_time) {
-  const Duration offset = client_time.time_since_epoch() - now.time_since_epoch();
-  client_samples_.insert_or_assign(client_name, Sample{now, offset, offset, true});
-  // The client would follow a later time in the reply at once.
-  try_override(now, offset, /*is_client=*/true);
+void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
+  if (!request.cluster_time) return;
+  const Duration offset = request.cluster_time->time_since_epoch() - now.time_since_epoch();
+  // A store has one vote, in its replies.
+  if (!request.is_from_store) {
+    client_samples_.insert_or_assign(request.client_name, Sample{now, offset, offset, true});
+  }
+  // The requester would follow a wrong time in the reply at once.
+  try_override(now, offset, /*is_client=*/!request.is_from_store);
 }
 
 void StoreClock::update_time(MonotonicTime now) {

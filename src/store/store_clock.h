@@ -21,8 +21,7 @@ class StoreClock {
   void add_peer_sample(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
                        const StatusReply& reply);
   // Can change the time. Needed only while needs_client_samples().
-  void add_client_sample(MonotonicTime now, const std::string& client_name,
-                         ClusterTime client_time);
+  void add_client_sample(MonotonicTime now, const StatusRequest& request);
   // Starts, corrects and confirms the time from the samples. Requires that the links have a map.
   void update_time(MonotonicTime now);
 

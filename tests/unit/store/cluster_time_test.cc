@@ -193,6 +193,27 @@ TEST_F(ThreeStoreTimeTest, RunningStoreOverridesAMajorityThatRestartedWhileCutOf
   }
 }
 
+TEST_F(ThreeStoreTimeTest, RunningStoreThatReconnectsFirstDoesNotFollowAProvisionalTime) {
+  for (const Duration error : {7h, -7h}) {
+    client_connections.network_side = 2;
+    for (const std::size_t index : {0, 1}) {
+      stores[index].wall_clock_error = error;
+      stores[index].connections.network_side = 1;
+    }
+    start_stores({0, 1});
+    run_for(10s);
+    for (const std::size_t index : {0, 1}) {
+      stores[index].connections.network_side = 0;
+      stores[index].connections.is_blocked = true;
+    }
+    run_for(10s);
+    ASSERT_LT(get_clock_error(*this, 2), 20ms);
+    for (Store& store : stores) store.connections.is_blocked = false;
+    run_for(45s);
+    heal_network_and_expect_no_loss();
+  }
+}
+
 TEST_F(ThreeStoreTimeTest, ClientThatReconnectsLateOverridesEveryWallClock) {
   client_connections.network_side = 1;
   for (Store& store : stores) store.wall_clock_error = 7h;

@@ -162,7 +162,7 @@ void TestCluster::run_connection(Connections& connections, StoreLinks& links,
   const auto entry = connections.by_store.find(store_index);
   Store& target = stores[store_index];
   if (entry == connections.by_store.end() || target.is_paused) return;
-  if (connections.network_side != target.connections.network_side) return;
+  if (connections.is_blocked || connections.network_side != target.connections.network_side) return;
   Connection& connection = entry->second;
   const auto get_name = [&] { return make_test_node(store_index).name; };
 

@@ -22,7 +22,8 @@ class TestCluster {
   // The outgoing connections of one process, by store index.
   struct Connections final : LinkOutput {
     std::map<std::size_t, Connection> by_store;
-    int network_side = 0;  // No packet passes between processes on different sides.
+    int network_side = 0;     // No packet passes between processes on different sides.
+    bool is_blocked = false;  // Only the connections of other processes to this one work.
 
     void open_connection(const StoreNode& store) override;
     void close_connection(const StoreNode& store) override;
