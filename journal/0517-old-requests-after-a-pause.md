@@ -9,6 +9,8 @@ connections in the listen queue. Reading the code showed a third place: a reques
 **Fix.** The tick empties the UDP socket. A connection that the kernel established over 10 s ago is closed when it is accepted; its age comes from `TCP_INFO`, because
 another thread accepts it, at any time after the tick. A message that has waited over 10 s for the end of its batch times out.
 
+The first version checked the age in the agent too. A tester (a model) found that a paused agent then lost a TCP phone's BYE, which nobody repeats. Only gateways check it now.
+
 **Cost.** Input from the last moments of such a pause is discarded too, and the core must repeat it.
 
 **Tests.** `test_resumed_gateway_discards_the_requests_of_a_long_pause` and `RequestTimesOutInPauseBeforeEndOfItsBatch`.

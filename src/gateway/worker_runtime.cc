@@ -49,6 +49,11 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
 
 void WorkerRuntime::accept_connection(net::FileDescriptor socket,
                                       const SocketAddress& remote_address) {
+  // The core has given up the requests that waited in the listen queue during a long pause.
+  if (const Duration age = net::read_connection_age(socket); age > timing::kSendTimeout) {
+    return service::log_warning("closed a SIP connection that waited too long to be accepted",
+                                {{"peer", remote_address}, {"age_ms", age / 1ms}});
+  }
   transport_.accept_connection(std::move(socket), remote_address);
 }
 

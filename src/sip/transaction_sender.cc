@@ -33,19 +33,21 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
   const auto [send, is_new] = sends_.try_emplace(key);
   ++send->second.copy_count;
   if (!is_new) return;
+  // Only the first submission does, so that the 480 for a BYE precedes its sender's timeout.
+  bool awaits_flow = false;
   // A receiver that has one of these already is not harmed by a second copy.
   if (message.status_code >= 200 || method == "ACK" || method == "CANCEL" || method == "BYE") {
     send->second.resubmit_until = now + kResubmissionPeriod;
     // Most ACKs for a phone without a flow answer the gateway's own 430. A phone that needs one
     // repeats its response.
-    send->second.awaits_flow = method != "ACK";
+    awaits_flow = method != "ACK";
   }
 
   const bool is_new_call = is_initial_invite(message);
   send->second.fails_fast = is_new_call || (awaits_response && is_in_dialog(message));
   if (!output_.send_on_flow({key, std::move(content),
                              is_new_call ? kInviteSendTimeout : timing::kSendTimeout,
-                             send->second.fails_fast, send->second.awaits_flow})) {
+                             send->second.fails_fast, awaits_flow})) {
     sends_.erase(send);
   }
 }
@@ -60,8 +62,7 @@ std::optional<UndeliveredMessage> TransactionSender::complete_send(
   // Unless a message fails fast, kNoTrunk means that it has waited for a trunk until its timeout.
   const bool has_expired = outcome == SendOutcome::kTimedOut ||
                            (outcome == SendOutcome::kNoTrunk && !pending.fails_fast);
-  if (has_expired && now < pending.resubmit_until &&
-      output_.send_on_flow({.key = key, .content = content, .awaits_flow = pending.awaits_flow})) {
+  if (has_expired && now < pending.resubmit_until && output_.send_on_flow({key, content})) {
     pending.fails_fast = false;
     return std::nullopt;
   }

@@ -58,8 +58,7 @@ class TransactionSender {
  private:
   struct Send {
     MonotonicTime resubmit_until;
-    bool fails_fast = false;  // These two are those of the pending FlowMessage.
-    bool awaits_flow = false;
+    bool fails_fast = false;  // Of the pending FlowMessage.
     bool has_timed_out = false;
     std::uint32_t copy_count = 0;
     Bytes waiting_cancel;  // Of an INVITE.

@@ -59,11 +59,6 @@ TransportLayer::TransportLayer(net::EventLoop& loop, net::UdpSocket socket,
 void TransportLayer::accept_connection(net::FileDescriptor socket,
                                        const SocketAddress& remote_address) {
   if (!admit_source({remote_address, Transport::kTcp})) return;
-  // The peer has given up the requests that waited in the listen queue during a long pause.
-  if (const Duration age = net::read_connection_age(socket); age > timing::kSendTimeout) {
-    return service::log_warning("closed a SIP connection that waited too long to be accepted",
-                                {{"peer", remote_address}, {"age_ms", age / 1ms}});
-  }
   const ConnectionKey key(remote_address, Direction::kAccepted);
   // The kernel has ended an earlier connection with the same addresses.
   if (const auto previous = connections_.find(key); previous != connections_.end()) {

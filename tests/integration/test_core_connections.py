@@ -96,3 +96,17 @@ def test_resumed_gateway_discards_the_requests_of_a_long_pause(
         with pytest.raises(TimeoutError):
             phone.receive_message(timeout_s=5)
         complete_transaction(core, phone, binding.make_request(core))
+
+
+def test_resumed_agent_serves_a_connection_that_waited_to_be_accepted(cluster, ports):
+    agent = cluster.start_agent()
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address)) as core,
+        SipSocket(ports.allocate_address(), Peer(agent.address, "tcp")) as phone,
+    ):
+        agent.pause()
+        phone.get_connection(agent.address)
+        time.sleep(11)
+        phone.send_message(request := phone.make_request())
+        agent.resume()
+        assert core.receive_message(like=request).get_value("CSeq") == "1 MESSAGE"

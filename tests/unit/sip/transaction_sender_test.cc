@@ -22,7 +22,7 @@ class TransactionSenderTest : public TransactionTest, private FlowOutput {
           message.content);
       EXPECT_EQ(undelivered.has_value(),
                 index + 1 == submissions.size() && outcome != SendOutcome::kAcknowledged);
-      EXPECT_EQ(message.awaits_flow, submissions.front().awaits_flow);
+      EXPECT_TRUE(index == 0 || !message.awaits_flow);
     }
     return submissions.size();
   }
