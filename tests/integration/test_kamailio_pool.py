@@ -120,8 +120,6 @@ def test_unmatched_cancel_reaches_every_other_node_whatever_its_probes_show(pool
 
 
 def test_refusal_is_not_final_while_another_gateway_has_a_copy(pool):
-    # A probe that first fails during the request could move its response to the other gateway.
-    pool.wait_for_failed_probes(0, set_id=1)
     uri = f"sip:caller@{DOMAIN}"
     pool.register_contact(0, "caller", "host")
     request = pool.gateway.make_request("MESSAGE", uri, [f"P-Asserted-Identity: <{uri}>"])

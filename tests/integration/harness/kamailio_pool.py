@@ -42,6 +42,9 @@ class CorePool(contextlib.ExitStack):
         )
         for path in directory.glob("kamailio/*/dispatcher.list"):
             gateway_addresses = re.findall(r"(?m)^1 sip:(.*);", path.read_text())
+            # The scripted gateways answer no probe. They start inactive (flags 9), as the first
+            # failure would reroute the responses that are pending at that moment.
+            path.write_text(re.sub(r"(?m)^(1 \S+) 8", r"\1 9", path.read_text()))
             with path.with_name("node.cfg").open("a") as node_file:
                 node_file.write(f'modparam("dispatcher", "list_file", "{path}")\n')
         self.gateway, self.other_gateway = (
@@ -95,14 +98,8 @@ class CorePool(contextlib.ExitStack):
         ])
 
     def run_transaction(self, core_index: int, request: SipMessage) -> SipMessage:
-        """Once a gateway's probe has failed, a pending response may go to the other gateway."""
         self.gateway.send_message(request, Peer(self.addresses[core_index], "tcp"))
-        deadline = time.monotonic() + 30
-        while time.monotonic() < deadline:
-            for gateway in (self.gateway, self.other_gateway):
-                with contextlib.suppress(TimeoutError):
-                    return gateway.receive_final_message(request, timeout_s=0.1)
-        raise TimeoutError(f"core:{core_index} sent no final response in 30 s")
+        return self.gateway.receive_final_message(request)
 
     def send_register(
         self,

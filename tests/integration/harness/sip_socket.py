@@ -109,10 +109,10 @@ class SipSocket:
                 raise TimeoutError(f"{self.address} received no message in timeout_s={timeout_s}")
             self._poll_sockets(remaining_s)
 
-    def receive_final_message(self, like: SipMessage, timeout_s: float = 30) -> SipMessage:
+    def receive_final_message(self, like: SipMessage) -> SipMessage:
         """Return the request or final response with the Call-ID and CSeq of `like`."""
         while True:
-            message = self.receive_message(like, timeout_s)
+            message = self.receive_message(like)
             if message.get_value("CSeq") == like.get_value("CSeq") and (
                 message.status_code is None or message.status_code >= 200
             ):
