@@ -258,6 +258,24 @@ def test_phone_has_a_binding_after_the_restoration_of_its_identity(cluster, port
         registrar.assert_reachable(phone)
 
 
+@pytest.mark.slow  # The handshake's backoff can take a minute.
+def test_python_phone_whose_flow_expired_while_revoked_has_a_binding(short_flow_cluster, ports):
+    cluster, user = short_flow_cluster, "sip:expired@sigedge.test"
+    certificate, key = cluster.issue_phone_credential(user)
+    with open_tcp_core(cluster) as core, contextlib.ExitStack() as cleanup:
+        phone = PythonPhone(cluster, cleanup, core, certificate_path=certificate, key_path=key)
+        registrar = Registrar(core)
+        registrar.register_contact(phone, f"<sip:phone@{ports.allocate_address()}>", user)
+        cluster.run_admin_command("flow", "revoke", user)
+        registrar.binding = None  # The core's reaction to 430 for a revoked device.
+        time.sleep(12)  # Exceeds the flow lifetime.
+        cluster.run_admin_command("flow", "restore", user)
+        wait_until(
+            lambda: registrar.serve_register() and registrar.binding, "the binding is renewed", 90
+        )
+        registrar.assert_reachable(phone)
+
+
 @pytest.mark.xfail(strict=True, reason="an agent does not query its bindings when it starts")
 def test_agent_that_restarts_with_a_new_certificate_keeps_its_binding(cluster, ports):
     user = "sip:redeployed@sigedge.test"

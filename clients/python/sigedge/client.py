@@ -227,8 +227,11 @@ class Client:
             try:
                 return await self._open_flow(address)
             except OSError as error:
-                if isinstance(error, HandshakeDeniedError) and self.handshake_count == 0:
-                    raise
+                if isinstance(error, HandshakeDeniedError):
+                    if self.handshake_count == 0:
+                        raise
+                    # A revoked flow can expire before its silence shows that it is lost.
+                    self._transactions.record_flow_loss()
                 logger.warning("handshake with %s failed: %r", address, error)
                 self._last_handshake_error = error
                 if isinstance(error, RetryAfterError):
