@@ -136,6 +136,29 @@ def test_refusal_is_not_final_while_another_gateway_has_a_copy(pool):
     assert status_code == 200
 
 
+def test_request_is_repeated_after_both_gateways_lacked_trunks(pool):
+    uri = f"sip:caller@{DOMAIN}"
+    pool.register_contact(0, "caller", "host")
+    request = pool.gateway.make_request("MESSAGE", uri, [f"P-Asserted-Identity: <{uri}>"])
+    pool.gateway.send_message(request)
+    copy_count = 0
+
+    def refuse_next_copies():
+        nonlocal copy_count
+        for gateway in (pool.gateway, pool.other_gateway):
+            with contextlib.suppress(TimeoutError):
+                message = gateway.receive_message(request, timeout_s=0.02)
+                if message.status_code:
+                    return True
+                copy_count += 1
+                refusal = message.make_response(503, ["Sigedge-Reason: no-trunk"])
+                gateway.send_message(refusal, gateway.last_source)
+        return False
+
+    wait_until(refuse_next_copies, "the request has a final response", timeout_s=20)
+    assert copy_count >= 5
+
+
 @pytest.mark.parametrize("kind", ["forked body", "Via parameters", "CSeq method"])
 def test_memory_that_one_identity_takes_is_bounded(pool, ports, kind):
     pool.restart_core(0)
