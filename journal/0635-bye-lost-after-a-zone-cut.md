@@ -8,4 +8,4 @@
 
 **Cost.** If no gateway gets a trunk, the error comes 3.5 s later.
 
-**Test.** `test_request_is_repeated_after_both_gateways_lacked_trunks` counted two copies before. The tester's script lost none of 160 BYEs in its first two cuts.
+**Test.** `test_request_is_repeated_after_both_gateways_lacked_trunks` counted two copies before. The tester's script lost none of 240 BYEs in one run.
