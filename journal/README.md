@@ -281,9 +281,16 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0517](0517-old-requests-after-a-pause.md) A resumed gateway delivered old requests again
 - [0518](0518-late-delivery-by-a-dead-gateways-kernel.md) A killed gateway's kernel delivered a request 26 s late
 - [0519](0519-requests-on-two-core-nodes.md) Requests execute on two core nodes (open)
+- [0520](0520-answered-cancel-not-forwarded.md) A CANCEL got 200 and was never forwarded
 - [0521](0521-cancel-at-another-node.md) A CANCEL went to another core node than its INVITE
 - [0522](0522-provisional-responses-to-a-paused-gateway.md) A paused gateway swallowed provisional responses
+- [0523](0523-failure-response-lost-on-udp.md) A library phone's 486 was lost with a core on UDP
 - [0524](0524-bye-lost-between-two-flows.md) A BYE was lost between a phone's two flows
+- [0525](0525-voicemail-through-a-stopped-node.md) Maintenance of one node failed voicemail calls on the other
+- [0526](0526-voicemail-answer-dropped-after-a-restart.md) A restarted node dropped a voicemail server's 2xx
+- [0527](0527-node-without-gateways-took-calls.md) A node without gateways kept taking carriers' calls
+- [0528](0528-pushed-call-ended-early.md) A pushed call went to voicemail early, and a sleeping app's binding expired
+- [0529](0529-routing-errors-without-a-fault.md) Routing errors without a fault
 - [0530](0530-user-names-that-could-not-register.md) Identities that could not register
 - [0531](0531-phone-unreachable-after-agent-restart.md) After an agent's restart, a UDP phone got no calls
 - [0532](0532-java-listener-under-the-monitor.md) Java's listener ran under the client's monitor
@@ -304,12 +311,14 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0546](0546-wall-clock-before-certificates.md) A wall clock before the peers' certificates
 - [0547](0547-replay-moves-watchdog-and-foreign-disks.md) Four gaps that earlier entries left open
 - [0548](0548-old-via-tokens-after-each-start.md) Via tokens of 0.1.0 were accepted after every gateway start
+- [0548](0548-restarted-node-relayed-any-answer.md) A restarted node relayed any 2xx for 185 s
 - [0548](0548-thief-unregisters-other-devices.md) A phone's thief could unregister the victim's other devices
 - [0548](0548-unrecorded-certificates.md) Certificates that 0.2.0 replaced escape `exclude` at etcd (open)
 - [0549](0549-live-flows-evict-each-other.md) A short idle timeout let live flows evict each other
 - [0549](0549-lost-challenge.md) One lost challenge hid a NAT's rebinding
 - [0550](0550-four-simulator-seeds.md) Four seeds that missed P2 or P8
 - [0551](0551-gateway-overload.md) A gateway's overload loses messages
+- [0558](0558-loosened-tests.md) Tests that were loosened after they failed
 - [0560](0560-inherited-arp-setting.md) The network audit failed in set-up on some hosts
 - [0561](0561-false-replay-violation.md) The checker reported replays that had not happened
 - [0562](0562-contradictions-in-the-manual.md) Pages of the manual contradicted each other
@@ -321,6 +330,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0602](0602-swapped-store-disks.md) Stores accepted each other's disks
 - [0603](0603-restored-plan-readdresses-a-store.md) A restored plan gave a running store's partitions to an empty one
 - [0604](0604-first-map-from-a-stale-export.md) A stale export published version 1 again
+- [0605](0605-running-store-followed-a-provisional-time.md) A running store followed two stores' provisional time
 - [0610](0610-upgrade-lost-core-files.md) `cluster upgrade` lost Kamailio edits and replaced the dialog key
 - [0611](0611-key-commands.md) The `key` commands reused IDs and lost concurrent changes
 - [0612](0612-only-member-with-earlier-clock.md) A role's only node was ignored after a restart with an earlier clock
@@ -332,6 +342,16 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0618](0618-replayed-registration.md) A drained node's registration can be replayed (open)
 - [0619](0619-records-in-the-plan.md) Three faults in how commands handle stored revocations
 - [0620](0620-store-without-state-directory.md) A store without its state directory never learned of exclusions
+- [0621](0621-two-unreadable-replicas.md) Two stores with bad sectors waited for each other
+- [0622](0622-drain-of-a-container.md) A successful `drain` failed if the node's address ended with its process
+- [0623](0623-restart-without-etcd-and-one-zone.md) No proxy starts from two restarted zones without etcd (open)
+- [0624](0624-reload-rejected-valid-files.md) SIGHUP rejected valid files because of DNS or the wall clock
+- [0630](0630-cancel-lost-in-a-zone-cut.md) A CANCEL was lost in a short zone cut
+- [0631](0631-removals-missed-unseen-bindings.md) A REGISTER did not remove the bindings that its node lacked
+- [0632](0632-eviction-in-the-middle-of-a-log.md) A node that caught up evicted a confirmed binding
+- [0633](0633-repeated-refresh-after-a-logout.md) A repeated refresh undid a confirmed logout
+- [0634](0634-revoked-binding-with-a-hashed-key.md) A revoked binding stayed if its user had a hashed key
+- [0635](0635-bye-lost-after-a-zone-cut.md) A BYE was lost just after a zone cut healed
 - [0640](0640-portable-library-did-not-link.md) The portable library of 0.3.0 did not link
 - [0641](0641-leak-after-a-failed-allocation.md) A failed client leaked its pending messages
 - [0642](0642-subscription-outlived-its-key.md) A subscription outlived the key of its route set
@@ -346,6 +366,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0662](0662-contact-in-a-failure-response.md) An anonymous caller's Contact reached the callee in a failure response
 - [0663](0663-tcp-only-to-a-dead-primary.md) On a network without UDP, a phone tried TCP only to its dead primary
 - [0664](0664-intermittent-connection-test.md) A test of a call's connection failed now and then
+- [0665](0665-python-flow-expired-while-revoked.md) A Python phone stayed unregistered after `flow restore`
 - [0670](0670-nat64-without-a-flow.md) Behind NAT64, a client with IPv4 proxies could not handshake
 - [0671](0671-late-nat64-prefix.md) A move to NAT64 after a short gap took 10.6 s
 - [0672](0672-tcp-phones-after-a-restart.md) Idle phones on TCP were unreachable after their proxies had restarted
@@ -354,3 +375,5 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0675](0675-eviction-in-hash-order.md) One simulator seed gave two traces
 - [0676](0676-misses-that-stay-open.md) Misses of phones and proxies that stay open
 - [0677](0677-nat64-only-to-a-dead-primary.md) On a network with NAT64, a phone tried IPv6 only to its dead primary
+- [0680](0680-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
+- [0681](0681-two-mutations-did-not-apply.md) Two mutations did not apply
