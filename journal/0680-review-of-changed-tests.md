@@ -36,3 +36,13 @@ That model wrote the simulator's `--strict` ([0558](0558-loosened-tests.md)) and
 ## Testers' scripts
 
 A fix made one script's set-up impossible (0600). Its variant waits for the quarantine's metric instead of its directory. The corruption, the disk and the verdict are unchanged.
+
+## Later changes
+
+Another model, which wrote none of them, read these.
+
+| Change | Verdict |
+|---|---|
+| The simulator's `--strict`, and the two repaired mutations | Each option only removes an allowance or lengthens a surge; the defaults are unchanged |
+| A voicemail call passes one core node, not two | Equally exact. The second node was the bug of 0525 |
+| The pool's scripted gateways start inactive | Set-up. They answered no probe before either, and no assertion changed |
