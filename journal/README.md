@@ -367,6 +367,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0663](0663-tcp-only-to-a-dead-primary.md) On a network without UDP, a phone tried TCP only to its dead primary
 - [0664](0664-intermittent-connection-test.md) A test of a call's connection failed now and then
 - [0665](0665-python-flow-expired-while-revoked.md) A Python phone stayed unregistered after `flow restore`
+- [0666](0666-unprompted-datagrams-in-short-pauses.md) The network audit reports two unprompted datagrams
 - [0670](0670-nat64-without-a-flow.md) Behind NAT64, a client with IPv4 proxies could not handshake
 - [0671](0671-late-nat64-prefix.md) A move to NAT64 after a short gap took 10.6 s
 - [0672](0672-tcp-phones-after-a-restart.md) Idle phones on TCP were unreachable after their proxies had restarted
