@@ -378,3 +378,4 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0677](0677-nat64-only-to-a-dead-primary.md) On a network with NAT64, a phone tried IPv6 only to its dead primary
 - [0680](0680-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
 - [0681](0681-two-mutations-did-not-apply.md) Two mutations did not apply
+- [0667](0667-two-intermittent-tests.md) Two tests that fail now and then
