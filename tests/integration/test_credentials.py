@@ -302,5 +302,5 @@ def test_bad_file_leaves_the_loaded_one_in_force(start_cluster, file_name):
         reload_nodes(cluster.proxies, expects_failure=True)
         path.write_text(contents)
         cluster.start_agent()
-    log = cluster.proxies[0].read_log()
-    assert file_name in log and contents[-60:-40] not in log
+    cluster.proxies[0].wait_for_log(file_name)
+    assert contents[-60:-40] not in cluster.proxies[0].read_log()

@@ -88,7 +88,7 @@ def test_status_warns_of_capped_buffers_and_of_missing_capacity(start_cluster):
     proxy = cluster.proxies[0]
     proxy.command[:0] = ["setpriv", "--bounding-set", "-net_admin"]
     proxy.restart()
-    assert "socket buffers are capped" in proxy.read_log()
+    proxy.wait_for_log("socket buffers are capped")
     wait_until(lambda: "loss of zone-0, a proxy" in str(cluster.list_warnings()), "status warns")
     warnings = str(cluster.list_warnings())
     assert "proxy:0 has capped socket buffers" in warnings and "zone-1" not in warnings

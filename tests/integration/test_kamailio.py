@@ -126,6 +126,9 @@ def test_call_to_a_server_passes_the_expected_nodes_and_its_answer_is_repeated(
     for _ in range(2):
         server.send_response(received_invite, 200)
         assert phone.receive_response(invite).status_code == 200
+        # The gateway absorbs a copy until it has the agent's acknowledgement of the previous one.
+        # That acknowledgement precedes this request on the flow.
+        phone.register_contact()
 
 
 def test_message_of_60_kb_reaches_a_phone(start_phone):

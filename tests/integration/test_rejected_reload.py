@@ -56,7 +56,7 @@ def test_proxy_presents_its_previous_certificate(start_cluster, tmp_path, defect
         run_sigedge("cert", "node", "proxy:0", *flags)
         copy_credential(tmp_path / "new", prefix)
     assert_reload_fails(cluster.proxies[0])
-    assert "proxy-0.crt" in cluster.proxies[0].read_log()
+    cluster.proxies[0].wait_for_log("proxy-0.crt")
     assert cluster.start_agent().is_ready()
 
 

@@ -6,6 +6,7 @@ For a longer run, set SIGEDGE_FUZZ_MESSAGES (per test) and SIGEDGE_FUZZ_SEED.
 import contextlib
 import os
 import random
+import time
 from types import SimpleNamespace
 
 import pytest
@@ -79,9 +80,10 @@ def send_uplink_mutants(peers, make_message):
     """Return Kamailio's reading of one original, and of each mutant that the gateway forwards."""
 
     def count_forwarded():
+        # The library repeats an unanswered request after 5 s, and the gateway absorbs that copy.
         return peers.gateway.get_metric(
             "sigedge_sip_messages_total", direction="uplink", outcome="forwarded"
-        )
+        ) - peers.gateway.get_metric("sigedge_gateway_absorbed_requests_total")
 
     initial_count = count_forwarded()
     for message in (make_message(), *generate_mutants(make_message)):
@@ -90,16 +92,16 @@ def send_uplink_mutants(peers, make_message):
             lambda: peers.phone.send_results.get(message_id), "the send ends", interval_s=0.002
         )
         assert result == EventType.SEND_ACKNOWLEDGED, message
-    forwarded_count = count_forwarded() - initial_count
-    assert forwarded_count > MESSAGE_COUNT / 10
 
     def has_read_all():
         peers.oracle.check_connections()
-        return len(peers.oracle.get_messages()) >= forwarded_count
+        return len(peers.oracle.get_messages()) >= count_forwarded() - initial_count
 
-    wait_until(has_read_all, f"Kamailio has read {forwarded_count} messages", timeout_s=20)
-    messages = peers.oracle.get_messages()
-    assert len(messages) == forwarded_count
+    peers.phone.close()
+    time.sleep(1)  # The gateway publishes its count of absorbed requests every 50 ms.
+    wait_until(has_read_all, "Kamailio has read each forwarded message", timeout_s=20)
+    messages, forwarded_count = peers.oracle.get_messages(), count_forwarded() - initial_count
+    assert len(messages) == forwarded_count > MESSAGE_COUNT / 10
     for message in messages:
         assert message.identity == IDENTITY or (message.identity, message.is_parsed) == (
             "<null>", False

@@ -121,6 +121,10 @@ class Node:
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 
+    def wait_for_log(self, text: str) -> None:
+        """A node logs on a thread of its own, so a line can follow the effects of its event."""
+        wait_until(lambda: text in self.read_log(), f"{self.log_path} contains {text!r}")
+
     def _has_stopped(self) -> bool:
         try:
             paths = Path(f"/proc/{self.pid}/task").glob("*/status")
