@@ -74,6 +74,9 @@ void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
 }
 
 void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after) {
+  if (handshake_reason_ == HandshakeReason::kProxyScan) {
+    return finish_scan_step(now, /*has_verdict=*/retry_after.has_value());
+  }
   // Backs off only after every configured address, or 3 of many, has failed.
   const std::size_t backoff_count =
       ++handshake_failure_count_ / std::min<std::size_t>(options_.proxy_addresses.size(), 3);
@@ -86,10 +89,19 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   Flow* flow = get_newest_flow();
   if (flow == nullptr) return;
   if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
+  if (!retry_after && now < verdict_deadline_) {
+    return flow->get_paths().record_refused_connection(random_, list_handshake_addresses().size());
+  }
   flow->get_paths().record_failed_connection(random_);
+  if (!retry_after) return;
+  flow->record_verdict(now, handshake_address_);
+  send_due_datagrams(now);
 }
 
 void Client::handle_admission(MonotonicTime now) {
+  if (handshake_reason_ == HandshakeReason::kProxyScan) {
+    return finish_scan_step(now, /*has_verdict=*/true);
+  }
   handshake_allowed_at_ = now;
   retry_silent_flow(now);
 }
@@ -273,53 +285,76 @@ void Client::promote_next_flow(MonotonicTime now) {
 }
 
 void Client::start_handshake(MonotonicTime now) {
-  HandshakeRequest request{.proxy_address = select_handshake_address(),
-                           .reason = HandshakeReason::kInitial};
+  Flow* const flow = get_newest_flow();
+  handshake_reason_ = select_handshake_reason(now);
+  if (handshake_reason_ == HandshakeReason::kProxyScan) {
+    const std::optional<SocketAddress> address = flow->take_scan_address(now);
+    if (!address) return;
+    handshake_address_ = *address;
+  } else {
+    const std::vector<SocketAddress> addresses = list_handshake_addresses();
+    handshake_address_ = addresses[handshake_failure_count_ % addresses.size()];
+  }
+  HandshakeRequest request{.proxy_address = handshake_address_, .reason = handshake_reason_};
   // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
   if (options_.nat64_prefix && (handshake_failure_count_ == 0 || random_.generate_u64() % 4 != 0)) {
     request.proxy_address = options_.nat64_prefix->translate_address(request.proxy_address);
   }
-  if (Flow* flow = get_newest_flow()) {
-    if (flow->get_silence_deadline() > now) {
-      // Priority is for flows that work. After a mass outage it would cover every phone.
-      request.reason = HandshakeReason::kRenewal;
-      request.preamble = flow->make_preamble(now);
-    } else {
-      request.reason = flow->get_paths().is_admitted() ? HandshakeReason::kSilence
-                                                       : HandshakeReason::kAdmissionCheck;
-    }
-  }
+  if (request.reason == HandshakeReason::kRenewal) request.preamble = flow->make_preamble(now);
   // The SYNs that TCP retransmits would all arrive together when an outage ends. Every fourth check
   // allows for a round-trip time that has grown.
-  if (request.reason == HandshakeReason::kAdmissionCheck && handshake_failure_count_ % 4 != 3) {
-    const RttEstimator rtt = get_newest_flow()->get_routes(now).rtt;
+  if (request.reason == HandshakeReason::kProxyScan ||
+      (request.reason == HandshakeReason::kAdmissionCheck && handshake_failure_count_ % 4 != 3)) {
+    const RttEstimator rtt = flow->get_routes(now).rtt;
     if (rtt.has_estimate()) request.verdict_timeout = 2 * rtt.get_timeout(0) + 500ms;
   }
   // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
   if (request.reason == HandshakeReason::kSilence) output_.replace_udp_sockets();
   handshake_ip_version_ = get_ip_version(request.proxy_address);
+  verdict_deadline_ = now + request.verdict_timeout;
   handshake_allowed_at_ = kNoDeadline;
   output_.start_handshake(request);
 }
 
-// The configured proxies may have left the cluster, so the attempts after a failure alternate
-// between them and the flow's routes.
-SocketAddress Client::select_handshake_address() {
-  const std::uint32_t number = handshake_address_number_ + handshake_failure_count_;
-  Flow* flow = get_newest_flow();
-  if (flow == nullptr || flow->get_route_table().size() == 0) {
-    return options_.proxy_addresses[number % options_.proxy_addresses.size()];
+HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
+  Flow* const flow = get_newest_flow();
+  if (flow == nullptr) return HandshakeReason::kInitial;
+  // A renewal's priority is for flows that work. After a mass outage it would cover every phone.
+  if (flow->get_silence_deadline() <= now) {
+    return flow->get_paths().is_admitted() ? HandshakeReason::kSilence
+                                           : HandshakeReason::kAdmissionCheck;
   }
-  if (handshake_failure_count_ % 2 == 0) return options_.proxy_addresses[get_configured_index()];
-  const RouteIndexes ranked = flow->get_paths().get_ranking().ranked;
-  return flow->get_address(
-      flow->get_route_table()[ranked[handshake_failure_count_ / 2 % ranked.size()]],
-      flow->get_paths().get_carrier().ip_version);
+  return flow->get_renewal_deadline() <= now ? HandshakeReason::kRenewal
+                                             : HandshakeReason::kProxyScan;
 }
 
-std::size_t Client::get_configured_index() const {
-  return (handshake_address_number_ + handshake_failure_count_ / 2) %
-         options_.proxy_addresses.size();
+// The configured proxies may have left the cluster, so the attempts after a failure alternate
+// between them and the flow's routes. No address is listed twice.
+std::vector<SocketAddress> Client::list_handshake_addresses() const {
+  const std::vector<SocketAddress>& configured = options_.proxy_addresses;
+  Flow* const flow = get_newest_flow();
+  const RouteIndexes ranked =
+      flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
+  std::vector<SocketAddress> addresses;
+  const auto add_address = [&](const SocketAddress& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
+  for (std::size_t index = 0; index < std::max(configured.size(), ranked.size()); ++index) {
+    add_address(configured[(handshake_address_number_ + index) % configured.size()]);
+    if (index >= ranked.size()) continue;
+    add_address(flow->get_address(flow->get_route_table()[ranked[index]],
+                                  flow->get_paths().get_carrier().ip_version));
+  }
+  return addresses;
+}
+
+// A scan is no attempt to obtain a flow, so it leaves the handshakes' backoff unchanged.
+void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
+  handshake_allowed_at_ = now + kMinHandshakeDelay;
+  Flow* const flow = get_newest_flow();
+  if (flow == nullptr || !has_verdict) return;
+  flow->record_verdict(now, handshake_address_);
+  send_due_datagrams(now);
 }
 
 void Client::reset_handshake_backoff(MonotonicTime now) {
@@ -332,7 +367,8 @@ void Client::reset_handshake_backoff(MonotonicTime now) {
 void Client::retry_silent_flow(MonotonicTime now) {
   Flow* flow = get_newest_flow();
   if (flow == nullptr || flow->get_silence_deadline() > now) return;
-  flow->record_admission(get_configured_index());
+  flow->get_paths().record_admission();
+  flow->record_verdict(now, handshake_address_);
   send_due_datagrams(now);
   handshake_allowed_at_ = std::max(handshake_allowed_at_, now + kSilentFlowRetryTime);
 }
@@ -346,7 +382,8 @@ MonotonicTime Client::get_handshake_deadline() const {
   const Flow* flow = get_newest_flow();
   if (flow == nullptr) return handshake_allowed_at_;
   return std::max(handshake_allowed_at_,
-                  std::min(flow->get_renewal_deadline(), flow->get_silence_deadline()));
+                  std::min({flow->get_renewal_deadline(), flow->get_silence_deadline(),
+                            flow->get_scan_deadline()}));
 }
 
 }  // namespace sigedge::client

@@ -38,7 +38,7 @@ class Client final : private SenderLink {
   void handle_handshake_success(MonotonicTime now, const FlowGrant& grant, const SecretKey& secret);
   // `retry_after` is the proxy's hint, if it gave one.
   void handle_handshake_failure(MonotonicTime now, std::optional<Duration> retry_after);
-  // The verdict of a HandshakeReason::kAdmissionCheck admitted the phone.
+  // The verdict of a request that stops_at_verdict() admitted the phone.
   void handle_admission(MonotonicTime now);
 
   // Call after the local address changed or the device woke: contacts the routes at once.
@@ -89,8 +89,9 @@ class Client final : private SenderLink {
   void send_due_datagrams(MonotonicTime now);
   void promote_next_flow(MonotonicTime now);
   void start_handshake(MonotonicTime now);
-  SocketAddress select_handshake_address();
-  [[nodiscard]] std::size_t get_configured_index() const;
+  [[nodiscard]] HandshakeReason select_handshake_reason(MonotonicTime now) const;
+  [[nodiscard]] std::vector<SocketAddress> list_handshake_addresses() const;
+  void finish_scan_step(MonotonicTime now, bool has_verdict);
   void reset_handshake_backoff(MonotonicTime now);
   void retry_silent_flow(MonotonicTime now);
   [[nodiscard]] Flow* get_newest_flow() const;
@@ -110,6 +111,10 @@ class Client final : private SenderLink {
   std::uint32_t handshake_address_number_;
   std::uint32_t handshake_failure_count_ = 0;
   std::uint32_t requested_renewal_count_ = 0;
+  // Of the latest attempt. The address is the one before NAT64's translation.
+  MonotonicTime verdict_deadline_;
+  SocketAddress handshake_address_;
+  HandshakeReason handshake_reason_{};
   IpVersion handshake_ip_version_{};
 
   // Of the fragments that `sender_` is sending.

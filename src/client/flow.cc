@@ -1,6 +1,7 @@
 #include "client/flow.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "protocol/renewal_proof.h"
 
@@ -119,10 +120,22 @@ void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
   paths_.send_due_datagrams(now, has_pending_messages, *this);
 }
 
-void Flow::record_admission(std::size_t address_index) {
+void Flow::record_verdict(MonotonicTime now, const SocketAddress& address) {
+  const std::vector<SocketAddress>& configured = options_.proxy_addresses;
+  const auto entry = std::ranges::find(configured, address);
+  if (entry == configured.end()) return;
   discovery_sequence_number_ = 0;
-  discovery_address_index_ = address_index + options_.proxy_addresses.size() - 1;
-  paths_.record_admission();
+  discovery_address_index_ = entry - configured.begin() + configured.size() - 1;
+  if (!is_route_address(address)) paths_.record_unlisted_proxy(now);
+}
+
+std::optional<SocketAddress> Flow::take_scan_address(MonotonicTime now) {
+  std::vector<SocketAddress> addresses = options_.proxy_addresses;
+  std::erase_if(addresses, std::bind_front(&Flow::is_route_address, this));
+  const std::optional<std::size_t> step_index = paths_.take_scan_step(now, addresses.size());
+  if (!step_index) return std::nullopt;
+  // The flow ID's last byte is random, so that all phones do not contact the same address at once.
+  return addresses[(id_.bytes.back() + *step_index) % addresses.size()];
 }
 
 void Flow::close_routes() {
@@ -185,10 +198,8 @@ void Flow::send_discovery(MonotonicTime now) {
   const std::size_t address_count = options_.proxy_addresses.size();
   for (std::size_t count = 0; count <= address_count; ++count) {
     discovery_address_index_ = (discovery_address_index_ + 1) % address_count;
-    const bool is_known = std::ranges::any_of(routes_, [&](const Route& route) {
-      return route.entry.address == get_configured_address(discovery_address_index_);
-    });
-    if (!is_known || paths_.is_admitted()) break;
+    if (!is_route_address(get_configured_address(discovery_address_index_)) || paths_.is_admitted())
+      break;
   }
   discovery_sequence_number_ = sealer_.get_next_sequence_number();
   Route route{.entry = {.address = get_configured_address(discovery_address_index_)}};
@@ -338,6 +349,11 @@ SocketAddress Flow::get_address(const Route& route, IpVersion ip_version) const 
 // The list can shrink when its host names are resolved again.
 const SocketAddress& Flow::get_configured_address(std::size_t index) const {
   return options_.proxy_addresses[index % options_.proxy_addresses.size()];
+}
+
+bool Flow::is_route_address(const SocketAddress& address) const {
+  return std::ranges::any_of(routes_,
+                             [&](const Route& route) { return route.entry.address == address; });
 }
 
 // A route with an address in only one IP version uses it under either carrier.

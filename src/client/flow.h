@@ -35,8 +35,10 @@ class Flow final : private PathOutput {
   void send_ack(ProxyId proxy_id, const AckFrame& ack);
   void add_rtt_sample(ProxyId proxy_id, Duration rtt);
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages);
-  // The proxy at the configured address `address_index` would admit a handshake.
-  void record_admission(std::size_t address_index);
+  // The proxy at `address` has sent a verdict, so it is running.
+  void record_verdict(MonotonicTime now, const SocketAddress& address);
+  // Returns the next configured address that is not a route's, or nothing at the end of a scan.
+  std::optional<SocketAddress> take_scan_address(MonotonicTime now);
   void request_renewal() { renew_at_ = {}; }
   void close_routes();
   // For a replaced flow. The other routes reach their idle timeout.
@@ -53,6 +55,7 @@ class Flow final : private PathOutput {
   [[nodiscard]] bool is_retired() const { return is_retired_; }
   [[nodiscard]] MonotonicTime get_renewal_deadline() const;
   [[nodiscard]] MonotonicTime get_silence_deadline() const { return paths_.get_silence_deadline(); }
+  [[nodiscard]] MonotonicTime get_scan_deadline() const { return paths_.get_scan_deadline(); }
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
@@ -77,6 +80,7 @@ class Flow final : private PathOutput {
   void infer_nat64_prefix();
   [[nodiscard]] Carrier get_carrier(const Route& route, ArrivalPath path) const;
   [[nodiscard]] const SocketAddress& get_configured_address(std::size_t index) const;
+  [[nodiscard]] bool is_route_address(const SocketAddress& address) const;
 
   // flow_clock.cc: cluster time.
   void sample_clock(MonotonicTime now, Route& route, ClusterTime cluster_time, Duration rtt);

@@ -209,6 +209,13 @@ void PathModel::record_failed_connection(RandomSource& random) {
       unanswered_count_ + 1 + random.generate_u64() % (failed_connection_count_ + 1);
 }
 
+// Neither an outage nor congestion refuses a connection, so the next address need not wait.
+void PathModel::record_refused_connection(RandomSource& random, std::size_t address_count) {
+  if (!is_admitted_ && get_silence_deadline() == kNoDeadline) return;
+  if (is_admitted_ || ++refused_connection_count_ >= address_count)
+    record_failed_connection(random);
+}
+
 void PathModel::record_stream_loss() {
   has_lost_stream_ |= search_count_ == 0;
   record_doubt();
@@ -245,7 +252,8 @@ MonotonicTime PathModel::get_silence_deadline() const {
       latest_timeout_at_ - first_timeout_at_ < options_.silence_timeout * 7 / 8) {
     return kNoDeadline;
   }
-  return first_timeout_at_ + options_.silence_timeout;
+  // The check then directly follows a round's timeouts, before the network can have returned.
+  return first_timeout_at_ + options_.silence_timeout * 49 / 50;
 }
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {
@@ -265,6 +273,7 @@ void PathModel::record_reply(MonotonicTime now, Route& route) {
     }
     unanswered_count_ = search_count_ = failed_connection_count_ = 0;
     max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
+    refused_connection_count_ = 0;
     is_admitted_ = false;
     search_at_ = {};
     deferred_challenge_.reset();

@@ -63,8 +63,12 @@ class PathModel {
   void record_network_change(MonotonicTime now, RandomSource& random);
   // A proxy at a configured address would admit a handshake, so the network works.
   void record_admission();
+  // A proxy that is not a route runs at the address of the next discovery.
+  void record_unlisted_proxy(MonotonicTime now);
   // No proxy was reachable on TCP either.
   void record_failed_connection(RandomSource& random);
+  // The connection to one of `address_count` addresses failed before its timeout.
+  void record_refused_connection(RandomSource& random, std::size_t address_count);
   // Something suggests that the answering paths no longer work.
   void record_doubt();
   // A TCP connection that carried datagrams has closed.
@@ -86,6 +90,11 @@ class PathModel {
   [[nodiscard]] MonotonicTime get_silence_deadline() const;
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
 
+  // Returns when to check the next unlisted address on TCP, because a message waits for a route.
+  [[nodiscard]] MonotonicTime get_scan_deadline() const { return scan_.deadline; }
+  // Returns the index of that check, or nothing after `address_count`, which starts a pause.
+  std::optional<std::size_t> take_scan_step(MonotonicTime now, std::size_t address_count);
+
  private:
   static constexpr std::uint16_t kAttemptsBeforeAdmissionCheck = 9;
 
@@ -99,6 +108,12 @@ class PathModel {
     MonotonicTime deadline = kNoDeadline;  // Of the probe in flight.
     Priority request = Priority::kNone;
     bool has_lost_probe = false;
+  };
+  // Finds a running proxy without spending the budget on discoveries to dead addresses.
+  struct ProxyScan {
+    MonotonicTime deadline = kNoDeadline;  // Of the next step.
+    std::uint16_t step_count = 0;
+    bool is_discovery_due = false;
   };
   // The arguments of one send_due_datagrams() call.
   struct Pass {
@@ -123,7 +138,7 @@ class PathModel {
 
   // path_schedule.cc
   void answer_challenge(const Pass& pass, const Challenge& challenge);
-  void start_round(MonotonicTime now);
+  void start_round(MonotonicTime now, bool has_pending_messages);
   void serve_path(const Pass& pass, std::uint8_t index);
   void report_other_route(const Pass& pass, Route& route);
   void check_size(const Pass& pass, Route& route);
@@ -138,6 +153,11 @@ class PathModel {
   void search_for_path(const Pass& pass, bool has_pending_messages);
   std::vector<SearchStep> list_search_steps(const Pass& pass, bool has_pending_messages);
   void send_discovery(const Pass& pass);
+  void update_scan(const Pass& pass, bool has_pending_messages);
+  // Neither congestion nor an outage explains the silence of a new network, or of one that admits.
+  [[nodiscard]] bool is_silence_suspicious() const {
+    return !is_carrier_confirmed_ || is_admitted_;
+  }
 
   const ClientOptions& options_;
   RouteTable& routes_;
@@ -158,6 +178,7 @@ class PathModel {
   bool has_lost_stream_ = false;  // Before the search began.
   bool is_search_prepaid_ = false;
   std::uint8_t failed_connection_count_ = 0;
+  std::uint16_t refused_connection_count_ = 0;
   std::uint16_t search_count_ = 0;
   std::uint32_t unanswered_count_ = 0;
   std::uint32_t max_unanswered_count_ = kAttemptsBeforeAdmissionCheck;
@@ -168,6 +189,7 @@ class PathModel {
   std::optional<Challenge> challenge_;           // Until the next send_due_datagrams().
   std::optional<Challenge> deferred_challenge_;  // From another carrier, until the next timeout.
   SizeCheck size_check_;
+  ProxyScan scan_;
   // When the latest datagram arrived, or kNoDeadline after a timeout or a network change.
   MonotonicTime idle_since_ = kNoDeadline;
   MonotonicTime round_deadline_ = kNoDeadline;

@@ -35,7 +35,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
                                    PathOutput& output) {
   record_timeouts(now);
   budget_.expire_surplus(now);
-  if (round_deadline_ <= now) start_round(now);
+  if (round_deadline_ <= now) start_round(now, has_pending_messages);
   next_deadline_ = round_deadline_;
 
   const Pass pass{now, output, get_ranking()};
@@ -47,6 +47,7 @@ void PathModel::send_due_datagrams(MonotonicTime now, bool has_pending_messages,
   }
   for (const std::uint8_t index : pass.ranking.ranked) serve_path(pass, index);
 
+  update_scan(pass, has_pending_messages);
   if (pass.ranking.is_silent) {
     search_for_path(pass, has_pending_messages);
   } else {
@@ -82,7 +83,7 @@ void PathModel::answer_challenge(const Pass& pass, const Challenge& challenge) {
   if (is_free || budget_.try_spend(Priority::kAnswer)) send_probe(pass, *route, carrier_);
 }
 
-void PathModel::start_round(MonotonicTime now) {
+void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
   interval_.handle_periodic_round();
   round_deadline_ = now + get_round_period();
   was_silent_in_round_ = false;
@@ -107,9 +108,12 @@ void PathModel::start_round(MonotonicTime now) {
     }
   }
   // With an empty budget, one periodic keepalive gives way to the search, unless the other is
-  // answered.
+  // answered. An idle phone keeps both: at the end of a mass outage, each single lost keepalive
+  // would otherwise cost a store read or a TCP connection, and so cause more loss.
+  const bool is_search_urgent = (has_pending_messages || is_silence_suspicious()) &&
+                                now - first_timeout_at_ > get_round_period() * 5 / 2;
   if (ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kRoutine) &&
-      (ranking.in_use.size() == 1 || now - first_timeout_at_ > get_round_period() * 5 / 2)) {
+      (ranking.in_use.size() == 1 || is_search_urgent)) {
     routes_[ranking.in_use.back()].path.is_round_due = false;
     is_search_prepaid_ = true;
   }

@@ -5,8 +5,17 @@
 #include <utility>
 
 #include "client/path_model.h"
+#include "protocol/timing.h"
 
 namespace sigedge::client {
+namespace {
+
+// By then, the search has tried the routes and the other transport.
+constexpr Duration kScanDelay = 2500ms;
+// The proxy may have to read the flow's record first.
+constexpr Duration kDiscoveryTimeout = timing::kStoreOperationTimeout;
+
+}  // namespace
 
 struct PathModel::SearchStep {
   Route* route = nullptr;  // Null for a discovery.
@@ -19,9 +28,10 @@ void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
   const std::vector<SearchStep> steps = list_search_steps(pass, has_pending_messages);
   const SearchStep& step = steps[search_count_ % steps.size()];
   if (search_at_ <= pass.now) {
+    // A long silence leaves enough for the attempts after an admission, and for the repair.
+    const bool is_retry = !step.is_skippable && pass.now - first_timeout_at_ < get_round_period();
     if (std::exchange(is_search_prepaid_, false) ||
-        (step.is_skippable ? budget_.try_spend(step.priority)
-                           : budget_.try_spend_on_retry(step.priority))) {
+        (is_retry ? budget_.try_spend_on_retry(step.priority) : budget_.try_spend(step.priority))) {
       step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery(pass);
     } else if (!step.is_skippable) {
       return;
@@ -34,8 +44,7 @@ void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
 
 std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass,
                                                                 bool has_pending_messages) {
-  // Neither congestion nor an outage explains the silence of a new network, or of one that admits.
-  const bool is_suspicious = !is_carrier_confirmed_ || is_admitted_;
+  const bool is_suspicious = is_silence_suspicious();
   const bool is_idle = !is_suspicious && !has_pending_messages;
   const bool is_on_tcp = carrier_.transport == Transport::kTcp;
   // A connection costs as many packets as three rounds, so a whole fleet must not try one.
@@ -57,7 +66,7 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
                                                       : IpVersion::kIpv4};
 
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
-  if (is_suspicious) priority = is_admitted_ ? Priority::kRepair : Priority::kSuspicion;
+  if (is_suspicious) priority = is_admitted_ ? Priority::kAnswer : Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
   if (is_udp_too_small_ && has_pending_messages && !is_on_tcp) {
     add_step(0, other_transport, Priority::kAnswer);
@@ -100,6 +109,37 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
 void PathModel::send_discovery(const Pass& pass) {
   count_unanswered_attempt(pass.now);
   pass.output.send_discovery(pass.now);
+}
+
+void PathModel::update_scan(const Pass& pass, bool has_pending_messages) {
+  if (!pass.ranking.is_silent) {
+    scan_ = {};
+    return;
+  }
+  if (std::exchange(scan_.is_discovery_due, false) && budget_.try_spend(Priority::kRepair)) {
+    send_discovery(pass);
+    search_at_ = std::max(search_at_, pass.now + kDiscoveryTimeout);
+  }
+  // Without an unanswered keepalive, a stalled gateway explains the silence.
+  const bool needs_scan = has_pending_messages && !deferred_challenge_ &&
+                          !pass.ranking.ranked.empty() &&
+                          routes_[pass.ranking.ranked.front()].path.probe_count != 0;
+  if (!needs_scan) {
+    scan_.deadline = kNoDeadline;
+  } else if (scan_.deadline == kNoDeadline) {
+    scan_.deadline = pass.now + kScanDelay;
+  }
+}
+
+std::optional<std::size_t> PathModel::take_scan_step(MonotonicTime now, std::size_t address_count) {
+  if (scan_.step_count < address_count) return scan_.step_count++;
+  scan_ = {.deadline = now + timing::kSendTimeout};
+  return std::nullopt;
+}
+
+void PathModel::record_unlisted_proxy(MonotonicTime now) {
+  scan_.is_discovery_due = true;
+  scan_.deadline = std::max(scan_.deadline, now + kDiscoveryTimeout);
 }
 
 }  // namespace sigedge::client

@@ -251,7 +251,7 @@ void Session::send_datagram(const SocketAddress& destination, Transport transpor
 void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
   options.verdict_timeout = request.verdict_timeout;
-  options.stops_at_verdict = request.reason == HandshakeReason::kAdmissionCheck;
+  options.stops_at_verdict = request.stops_at_verdict();
   handshake_.emplace(RunningHandshake{
       ++last_stream_id_, request, now_, Handshake(std::move(options), request.preamble),
       handshake_options_.tls_context->get_certificate_info().serial});
@@ -370,8 +370,11 @@ void Session::finish_handshake(const HandshakeResult& result) {
     }
     return client_->handle_handshake_success(now_, result->grant, result->secret);
   }
-  if (request.reason == HandshakeReason::kAdmissionCheck && result.error().was_admitted) {
+  if (request.stops_at_verdict() && result.error().was_admitted) {
     return client_->handle_admission(now_);
+  }
+  if (request.reason == HandshakeReason::kProxyScan) {
+    return client_->handle_handshake_failure(now_, result.error().retry_after);
   }
   const HandshakeFailure failure = add_proxy_address(result.error(), request.proxy_address);
   ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);

@@ -91,14 +91,14 @@ void PhoneProcess::start_handshake(const client::HandshakeRequest& request) {
   world_.scheduler.write_trace("{} starts a handshake with {}: is_renewal={}", host_.name,
                                proxy.name, is_renewal);
   if (world_.parameters.has_delivery_bound() && has_received_grant_ && !is_renewal &&
-      request.reason != client::HandshakeReason::kAdmissionCheck) {
+      !request.stops_at_verdict()) {
     throw Violation("P2", "{} started a handshake that is not a renewal", host_.name);
   }
 
   const Duration delay = world_.access_network.get_link(host_).one_way_delay;
   const std::uint64_t number = handshake_number_;
   host_.post_task(request.verdict_timeout, [this, number] { finish_handshake(number, {}); });
-  if (request.reason == client::HandshakeReason::kAdmissionCheck) {
+  if (request.stops_at_verdict()) {
     return host_.post_task(4 * delay,
                            [this, number, &proxy] { finish_admission_check(number, proxy); });
   }

@@ -282,7 +282,7 @@ void PhoneFleet::replace_phone(std::uint32_t phone_index, bool closes_flow) {
 
 void PhoneFleet::start_handshake(const client::HandshakeRequest& request) {
   Phone& phone = phones_[current_index_];
-  const bool is_admission_check = request.reason == client::HandshakeReason::kAdmissionCheck;
+  const bool is_admission_check = request.stops_at_verdict();
   const auto handle_result = [=, this, index = current_index_,
                               generation =
                                   phone.client_generation](const client::HandshakeResult& result) {

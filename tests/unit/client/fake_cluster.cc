@@ -100,7 +100,7 @@ void FakeCluster::start_handshake(const HandshakeRequest& request) {
   scheduler_.schedule_task(2 * kRtt, [this, request] {
     if (find_reachable_proxy(request.proxy_address) == nullptr) {
       client_.handle_handshake_failure(get_time(), {});
-    } else if (request.reason == HandshakeReason::kAdmissionCheck) {
+    } else if (request.stops_at_verdict()) {
       client_.handle_admission(get_time());
     } else {
       flow_id_.bytes[0] = ++handshake_count;

@@ -38,25 +38,6 @@ TEST_F(ClientKnownMissTest, IdlePhoneIsReachableWithin15SecondsOfALongOutage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 15s), "max_delay");
 }
 
-// Expected to fail: most attempts of the search go to the dead routes, and its pauses double.
-TEST(ClientDiscoveryTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveCrashed) {
-  int lost_count = 0;
-  for (std::size_t survivor_index = 3; survivor_index < 12; ++survivor_index) {
-    FakeCluster cluster;
-    std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
-    for (std::uint8_t number = 5; number <= 12; ++number) {
-      addresses.push_back({IpAddress::from_ipv4({192, 0, 2, number}), 7400});
-    }
-    std::swap(addresses[3], addresses[survivor_index]);
-    cluster.connect_phone();
-    cluster.run_for(5min);
-    ASSERT_EQ(cluster.send_message(), FakeCluster::kRtt);
-    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
-    if (cluster.send_message() == kSendTimeout) ++lost_count;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
-}
-
 // Expected to fail: the phone's address stays the same, so nothing shortens its interval.
 TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   constexpr Duration kFilterTimeout = 20s;
@@ -67,22 +48,6 @@ TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
     keepalive_gap = run_until([&] { return proxies[1].keepalive_count > initial_count; });
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(keepalive_gap, kFilterTimeout), "keepalive_gap");
-}
-
-// Expected to fail: each connection to a dead address waits for more unanswered attempts.
-TEST(ClientRecordLossTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreDead) {
-  Duration max_delay{};
-  for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
-    FakeCluster cluster;
-    cluster.connect_phone();
-    cluster.run_for(5min);
-    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
-    FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
-    max_delay =
-        std::max(max_delay, cluster.run_until([&] { return cluster.handshake_count == 2; }));
-  }
-  EXPECT_LT(max_delay, 5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 95s), "max_delay");
 }
 
 }  // namespace

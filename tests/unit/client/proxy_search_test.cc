@@ -1,0 +1,85 @@
+// How a phone whose routes are all silent finds a running proxy, and what that costs the cluster.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+constexpr std::size_t kAddressCount = 12;
+
+// Connects a phone whose only running unlisted proxy has the configured address `survivor_index`.
+void connect_with_dead_addresses(FakeCluster& cluster, std::size_t survivor_index) {
+  std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+  for (std::uint8_t number = 5; number <= kAddressCount; ++number) {
+    addresses.push_back({IpAddress::from_ipv4({192, 0, 2, number}), 7400});
+  }
+  std::swap(addresses[3], addresses[survivor_index]);
+  cluster.connect_phone();
+  cluster.run_for(5min);
+}
+
+void run_until_next_datagram(FakeCluster& cluster) {
+  const int initial_count = cluster.datagram_count;
+  cluster.run_until([&] { return cluster.datagram_count > initial_count; });
+}
+
+TEST(ProxySearchTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveCrashed) {
+  for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
+    FakeCluster cluster;
+    connect_with_dead_addresses(cluster, survivor_index);
+    ASSERT_EQ(cluster.send_message(), FakeCluster::kRtt);
+    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+    EXPECT_LT(cluster.send_message(), kSendTimeout) << "survivor_index=" << survivor_index;
+    EXPECT_EQ(cluster.handshake_count, 1);
+  }
+}
+
+TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostProxiesAreDead) {
+  for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
+    FakeCluster cluster;
+    connect_with_dead_addresses(cluster, survivor_index);
+    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
+    FakeCluster::restart_proxy(cluster.proxies[3]);
+    run_until_next_datagram(cluster);
+    EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 90s)
+        << "survivor_index=" << survivor_index;
+  }
+}
+
+TEST(ProxySearchTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreDead) {
+  for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
+    FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
+    EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 95s);
+  }
+}
+
+// Each other proxy would read the flow's record, over a link that is already losing keepalives.
+TEST(ProxySearchTest, OneLostKeepaliveAfterALongOutageContactsNoOtherProxy) {
+  for (Duration outage = 90s; outage < 400s; outage += 29s) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    run_until_next_datagram(cluster);
+    cluster.has_ipv4 = false;
+    cluster.run_for(outage + 20s);
+    cluster.has_ipv4 = true;
+    cluster.proxies[0].is_running = false;
+    const int initial_count = cluster.proxies[1].keepalive_count;
+    run_until_next_datagram(cluster);
+    cluster.run_for(FakeCluster::kRtt);
+    cluster.proxies[0].is_running = true;
+    EXPECT_EQ(cluster.proxies[1].keepalive_count, initial_count + 1) << "outage_s=" << outage / 1s;
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.get_status().answering_route_count, 2);
+    EXPECT_EQ(cluster.proxies[2].keepalive_count + cluster.proxies[3].keepalive_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace sigedge::client
