@@ -26,10 +26,25 @@ Equal versions are ordered by `server_id`. A change is now read under the lock; 
 | An old `Contact: *` removed devices that registered later | It removed whatever was there | Each device's entry is compared with the request. |
 | After a partition, nodes evicted different devices, and so too many | By order of arrival, with a new version | By version. An eviction's version is the binding's plus 1 us, so an unseen refresh wins. |
 
-**Limits.** A node that is paused for over an hour can still execute a REGISTER whose successor's entry has been trimmed. A REGISTER that the agent
-still repeats after the application has abandoned it counts as later, unless its node has already executed it.
+**Limits.** A node that is paused for over an hour can still execute a REGISTER whose successor's entry has been trimmed.
 
 **Cost.** A header of about 60 bytes in each REGISTER, and a longer log entry. Nodes of 0.3.0 ignore the new fields of a change.
 
 **Tests.** `test_kamailio_registrar.py`: `..._follows_a_later_one_is_refused`, `..._although_its_node_lacks_the_later_one`, `..._old_wildcard_...`,
 `..._lower_cseq` and `..._evict_the_same_devices_...`. All fail with 0.3.0. The tester's script passes.
+
+## A retransmitted refresh undid a logout
+
+Each retransmission is submitted anew, so it has a later time than the logout. A node that had the logout compared their CSeq numbers, but replication compared only versions.
+Reading that rule also showed that it cannot help if the logout has another Call-ID, even without a partition.
+
+**Fix.** Clients no longer send a copy of a REGISTER once later ones have named all its Contacts. For released clients, replication now compares CSeq too. That order is
+not transitive, so it never overrides a version: the node logs the higher CSeq again, with a version above both. The 60 s for which CSeq decides are now measured
+between the submissions, on which all nodes agree, and not from a node's own log entry.
+
+**Cost.** If the response to a superseded REGISTER is lost, its sender gets a timeout.
+
+**Limits.** A released client's repeated refresh still wins against a logout with another Call-ID.
+
+**Tests.** `test_repeated_refresh_loses_although_its_node_lacks_the_logout` was an expected failure. `test_repeated_logout_loses_...` and
+`test_unanswered_refresh_is_not_repeated_after_a_logout` are new.

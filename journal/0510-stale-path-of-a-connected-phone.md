@@ -35,9 +35,24 @@ lead, and a test confirmed it. A restarted agent had nothing to repeat.
 records. `test_registration_and_call_survive_flow_renewal` required that the core get none. It now requires that of the softphones, and
 `test_binding_needs_no_renewal_to_outlive_its_flow` checks that an old Path works after its flow has expired, with every renewal refused.
 
-**What remains.** A client that *restarts* into a new certificate, or between `revoke` and `restore`, and whose phone does not register
-afterwards, still has the stale Path until the next refresh. So does a restarted agent's binding whose Contact has a host name, and thus no alias.
+**What remained.** A client that *restarts* into a new certificate, or between `revoke` and `restore`, and whose phone does not register
+afterwards, still had the stale Path until the next refresh (see below). So does a restarted agent's binding whose Contact has a host name, and thus no alias.
 
 This fix had four bugs of its own: 0645, 0646 and 0647.
 
 **Tests.** `test_registration_renewal.py`.
+
+## A client that restarts with a new certificate
+
+**Fix.** The second option above was built after all, because it alone also covers apps, released clients and every Contact. The gateway forwards a request
+for a revoked Path like any other: only a valid flow can receive it. A parameter in the gateway's Via makes each of its own responses say `revoked`, for which
+no release of the core sends a push. That answers the earlier objection. The status is 430, which deletes the binding, only if no proxy has a valid flow.
+An identity that is revoked as a whole still gets 430 at once.
+
+**Cost.** While a proxy is unreachable, a revoked certificate's binding stays, and its calls reach voicemail as late as those of any unreachable phone.
+
+**What remains.** Such a device gets no push, and loses its binding if a request arrives while it has no flow, until its phone registers. Without a flow, nothing
+tells it from the revoked device. Only a REGISTER at every client's start could replace the Path earlier, and an app's library does not know its Contact.
+
+**Tests.** `test_agent_that_restarts_with_a_new_certificate_keeps_its_binding` was an expected failure. `test_revoked_paths.py` uses the shipped core.
+`RefusesOnlyTheBindingsOfRevokedDevices` had required 430 from the routing rules alone, and now checks the response to each outcome of the send.

@@ -17,7 +17,23 @@ unlisted bindings are still renewed if reachable proxies had stopped accepting t
 
 **Cost.** Two REGISTERs per address of record and flow instead of one. A core that has lost its bindings gets them back only at the phones' refreshes, as with 0.3.0.
 
-**What remains.** SIP has no conditional REGISTER, so a removal between the query and the renewal is undone. So is one that is followed by the loss of the flow, or by another device's
+**What remained.** SIP has no conditional REGISTER, so a removal between the query and the renewal is undone. So is one that is followed by the loss of the flow, or by another device's
 registration of an equal Contact that expires no more than 32 s later.
 
 **Tests.** `test_flow_renewal_restores_no_binding_that_another_device_removed`, `test_phone_has_a_binding_after_the_restoration_of_its_identity`, and both renewers' unit tests.
+
+## Conditional renewals
+
+The rejected option was then built, since no client can close the rest alone: a standard registrar gives the same listing after a logout as after a revocation, and executes
+every REGISTER unconditionally. With such a registrar, both cases therefore remain.
+
+The shipped core names the request and its version in `SIP-ETag`, and a renewal returns that in `SIP-If-Match`, as RFC 3903 does for PUBLISH. The log already told the
+cases apart: a removal by REGISTER changes the entry, and the deletion after 430 does not. An eviction keeps the entry's request, so it now adds a mark.
+
+A check alone would have failed on a node that has not yet read the removal. So a renewal does not take its own time as its version, but the renewed request's plus
+2 us for each second of age. That orders renewals among themselves, and below any removal that was submitted over 8 ms after the request. The tag has the version because
+the renewal's node may lack the request.
+
+**Cost.** A header of about 45 bytes in each 200 to a REGISTER. A renewal no longer protects a device from eviction by an eleventh.
+
+**Tests.** The cases of `test_kamailio_registrar.py` with `renewal` in their names, and both renewers' unit tests.

@@ -39,6 +39,24 @@ std::optional<std::string_view> find_identity(const OrderedMap& entries, std::st
   return std::nullopt;
 }
 
+// An abbreviated identity is looked up in `revocations`.
+bool has_matching_owner(const Uri& route, const Revocations& revocations, const auto& predicate) {
+  const auto abbreviated_owner = find_parameter(route.parameters, "owner-hash");
+  std::string_view text =
+      abbreviated_owner ? abbreviated_owner->value : get_parameter_value(route.parameters, "owner");
+  const auto tick_count = consume_field<Duration::rep>(text);
+  const auto certificate_tag = consume_field<std::uint32_t>(text);
+  const auto is_match = [&](std::optional<std::string_view> identity) {
+    return identity && tick_count &&
+           predicate(BindingOwner{*identity, ClusterTime(Duration(*tick_count)), certificate_tag});
+  };
+  if (!abbreviated_owner) return is_match(unescape_uri_text(text));
+  const auto hash = consume_field<std::uint64_t>(text);
+  const std::string prefix = unescape_uri_text(text);
+  return is_match(find_identity(revocations.revoked_until, prefix, hash)) ||
+         is_match(find_identity(revocations.revoked_serials, prefix, hash));
+}
+
 }  // namespace
 
 std::string make_path(std::string_view uri, const BindingOwner& owner) {
@@ -63,20 +81,15 @@ std::string make_path(std::string_view uri, const BindingOwner& owner) {
 bool is_binding_route(const Uri& route) { return find_uri_parameter(route, "ob").has_value(); }
 
 bool has_revoked_owner(const Uri& route, const Revocations& revocations) {
-  const auto abbreviated_owner = find_parameter(route.parameters, "owner-hash");
-  std::string_view text =
-      abbreviated_owner ? abbreviated_owner->value : get_parameter_value(route.parameters, "owner");
-  const auto tick_count = consume_field<Duration::rep>(text);
-  const auto certificate_tag = consume_field<std::uint32_t>(text);
-  const auto is_revoked = [&](std::optional<std::string_view> identity) {
-    return identity && tick_count &&
-           revocations.is_revoked(*identity, ClusterTime(Duration(*tick_count)), certificate_tag);
-  };
-  if (!abbreviated_owner) return is_revoked(unescape_uri_text(text));
-  const auto hash = consume_field<std::uint64_t>(text);
-  const std::string prefix = unescape_uri_text(text);
-  return is_revoked(find_identity(revocations.revoked_until, prefix, hash)) ||
-         is_revoked(find_identity(revocations.revoked_serials, prefix, hash));
+  return has_matching_owner(route, revocations, [&](const BindingOwner& owner) {
+    return revocations.is_revoked(owner.identity, owner.flow_created_at, owner.certificate_tag);
+  });
+}
+
+bool has_blocked_owner(const Uri& route, const Revocations& revocations) {
+  return has_matching_owner(route, revocations, [&](const BindingOwner& owner) {
+    return revocations.is_blocked(owner.identity);
+  });
 }
 
 }  // namespace sigedge::sip

@@ -27,6 +27,9 @@ std::string make_path(std::string_view uri, const BindingOwner& owner);
 
 // Whether `route` is a Path, as opposed to a Record-Route.
 bool is_binding_route(const Uri& route);
+// Whether the flow that registered `route` is revoked. Its endpoint may have a valid one by now.
 bool has_revoked_owner(const Uri& route, const Revocations& revocations);
+// Whether every flow of the identity in `route` is revoked.
+bool has_blocked_owner(const Uri& route, const Revocations& revocations);
 
 }  // namespace sigedge::sip

@@ -17,6 +17,9 @@ constexpr Status kForbidden = {403, "Invalid Route Token"};
 constexpr Status kUnknownDialog = {481, "Call/Transaction Does Not Exist"};
 // A parameter of the gateway's Via toward the phone, which returns in the phone's responses.
 constexpr std::string_view kListTagParameter = "list";
+// In that Via, it marks a request for a binding that a revoked flow has registered.
+constexpr std::string_view kRevokedPathParameter = "revoked-path";
+constexpr Status kFlowFailed = {430, "Flow Failed"};
 constexpr std::size_t kPrivateTokenIdLength = 16;
 // How many Route entries may precede the gateway's own, and so the decryptions for one request.
 constexpr std::size_t kMaxSkippedRouteCount = 3;
@@ -75,6 +78,16 @@ void replace_misleading_status(MessageEditor& editor) {
   for (const Header& header : response.headers) {
     if (is_equal_ignoring_case(header.name, "Retry-After")) editor.remove_text(header.line);
   }
+}
+
+// Any other reason would let the core send a push. It deletes the binding after 430, which
+// therefore requires proof that the endpoint has no valid flow.
+Bytes answer_request_for_revoked_path(const Message& request, Status status,
+                                      std::string_view reason_header) {
+  if (status.code == kFlowFailed.code && reason_header != make_reason_header("no-flow")) {
+    status = kUnavailable;
+  }
+  return answer_undelivered_request(request, status, make_reason_header("revoked"));
 }
 
 }  // namespace
@@ -172,7 +185,9 @@ DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& f
 std::optional<UplinkDecision> GatewayRules::answer_undelivered_downlink(
     ByteView forwarded_message, Status status, std::string_view header_lines) {
   const Message request = parse_message(to_string_view(forwarded_message));
-  Bytes response = answer_undelivered_request(request, status, header_lines);
+  Bytes response = find_parameter(request.top_via.parameters, kRevokedPathParameter)
+                       ? answer_request_for_revoked_path(request, status, header_lines)
+                       : answer_undelivered_request(request, status, header_lines);
   if (response.empty()) return std::nullopt;
   if (find_parameter(request.top_via.parameters, kPrivateParameter)) {
     const Message message = parse_message(to_string_view(response));
@@ -340,12 +355,16 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
     return {is_probe ? request.answer_message(Outcome::kLocal, probe_status_)
                      : request.answer_message(Outcome::kInvalidRoute, kForbidden)};
   }
-  const std::optional<std::string> scope_parameter = make_scope_parameter(*recipient, message);
+  std::optional<std::string> scope_parameter = make_scope_parameter(*recipient, message);
   if (!scope_parameter) return {request.answer_message(Outcome::kInvalidRoute, kUnknownDialog)};
   if (recipient->binding_route) {
-    if (revocations_ && has_revoked_owner(*recipient->binding_route, *revocations_)) {
-      return {request.answer_message(Outcome::kUnreachable, {430, "Flow Failed"},
+    if (revocations_ && has_blocked_owner(*recipient->binding_route, *revocations_)) {
+      return {request.answer_message(Outcome::kUnreachable, kFlowFailed,
                                      make_reason_header("revoked"))};
+    }
+    // The device may have restarted with a new certificate. Only a valid flow gets the request.
+    if (revocations_ && has_revoked_owner(*recipient->binding_route, *revocations_)) {
+      append_parts(*scope_parameter, {";", kRevokedPathParameter});
     }
     if (message.method == "INVITE")
       invite_recipients_.add_invite(message, recipient->content.endpoint);

@@ -101,19 +101,36 @@ void RegistrationRenewer::record_sent_message(MonotonicTime now, const Message& 
     registration.is_renewal_superseded = true;
     if (!renewal->contacts.empty()) registration.overlapped_contacts = renewal->contacts;
   }
-  // A removal counts without a response, which may be lost.
   for (const std::string_view contact : contacts) {
-    if (find_contact_lifetime(message, contact) != 0s) continue;
-    const auto is_removed = [&](std::string_view other_contact) {
+    const auto is_named = [&](std::string_view other_contact) {
       return contact == "*" || has_identical_uri(other_contact, contact);
     };
+    for (Transaction& earlier : pending) {
+      std::erase_if(earlier.latest_contacts, is_named);
+      if (find_contact_lifetime(message, contact) != 0s) std::erase(earlier.latest_contacts, "*");
+    }
+    // A removal counts without a response, which may be lost.
+    if (find_contact_lifetime(message, contact) != 0s) continue;
     std::erase_if(registration.bindings,
-                  [&](const Binding& binding) { return is_removed(binding.contact); });
-    for (Transaction& earlier : pending) std::erase_if(earlier.contacts, is_removed);
+                  [&](const Binding& binding) { return is_named(binding.contact); });
+    for (Transaction& earlier : pending) std::erase_if(earlier.contacts, is_named);
   }
   if (pending.size() == kMaxPendingRegisterCount) pending.erase(pending.begin());
   pending.push_back(std::move(transaction));
   registration.has_query_result = false;
+}
+
+bool RegistrationRenewer::is_superseded_request(const Message& message) const {
+  if (!message.is_valid() || message.method != "REGISTER" ||
+      message.get_elements(HeaderType::kContact).empty()) {
+    return false;
+  }
+  const auto entry = registrations_.find(get_address_of_record(message));
+  if (entry == registrations_.end()) return false;
+  const std::vector<Transaction>& pending = entry->second.application_transactions;
+  const auto transaction =
+      std::ranges::find(pending, make_request_key(message, "REGISTER"), &Transaction::key);
+  return transaction != pending.end() && transaction->latest_contacts.empty();
 }
 
 bool RegistrationRenewer::receive_message(MonotonicTime now, const Message& message) {
@@ -192,7 +209,8 @@ RegistrationRenewer::Transaction RegistrationRenewer::make_transaction(Monotonic
           .started_at = now,
           .flow_number = flow_number_,
           .number = ++transaction_count_,
-          .contacts = {contacts.begin(), contacts.end()}};
+          .contacts = {contacts.begin(), contacts.end()},
+          .latest_contacts = {contacts.begin(), contacts.end()}};
 }
 
 // Each Contact of a 2xx response confirms at most one binding.
@@ -207,7 +225,9 @@ void RegistrationRenewer::confirm_bindings(MonotonicTime now, Registration& regi
     const auto lifetime =
         find_contact_lifetime(request, contact).value_or(kDefaultRegistrationLifetime);
     if (lifetime == 0s) continue;
-    candidates.push_back({contact, now + lifetime, transaction.flow_number, transaction.number});
+    const Header* entity_tag = response.find_header("SIP-ETag");
+    candidates.push_back({contact, now + lifetime, transaction.flow_number, transaction.number,
+                          std::string(entity_tag == nullptr ? "" : entity_tag->value)});
   }
   std::ranges::stable_sort(candidates, {}, &Binding::transaction_number);
 
@@ -255,6 +275,7 @@ void RegistrationRenewer::complete_renewal(MonotonicTime now, Registration& regi
     return apply_query_result(now, registration, renewal, response);
   }
 
+  if (response.status_code == 412) registration.bindings.clear();
   // Only the application can answer a challenge or a refusal, so those end the renewal too.
   registration.failure_count = 0;
   registration.overlapped_contacts.clear();
@@ -327,6 +348,9 @@ std::string RegistrationRenewer::make_renewal(MonotonicTime now, const Registrat
     for (const Binding& binding : registration.bindings) {
       const auto lifetime = std::chrono::ceil<std::chrono::seconds>(binding.expires_at - now);
       append_contact_header(text, binding.contact, std::max(lifetime, registration.min_lifetime));
+    }
+    if (!registration.bindings.empty() && !registration.bindings.back().entity_tag.empty()) {
+      append_parts(text, {"SIP-If-Match: ", registration.bindings.back().entity_tag, kCrlf});
     }
   }
   append_parts(text, {"Call-ID: ", call_id, kCrlf, kCrlf, request.body});

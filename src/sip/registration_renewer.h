@@ -24,11 +24,15 @@ struct BindingQuery {
 //
 // Another device can remove or replace a binding, so a query precedes each renewal. The renewal has
 // the confirmed Contacts that the registrar still lists, with their remaining lifetimes. Its own
-// Call-ID keeps the application's CSeq numbers valid (RFC 3261 section 10.3).
+// Call-ID keeps the application's CSeq numbers valid (RFC 3261 section 10.3). If the registrar
+// supplies an entity tag, the renewal is conditional, and fails with 412 after a removal.
 class RegistrationRenewer {
  public:
   // Takes a message of the application.
   void record_sent_message(MonotonicTime now, const Message& message);
+  // Whether `message` is a copy of an unanswered REGISTER whose Contacts later ones have all named.
+  // It must not be sent: a registrar orders different Call-IDs by their arrival or submission.
+  [[nodiscard]] bool is_superseded_request(const Message& message) const;
   // Returns false for the response to a renewal, which is not for the application.
   bool receive_message(MonotonicTime now, const Message& message);
 
@@ -50,6 +54,7 @@ class RegistrationRenewer {
     MonotonicTime expires_at;
     std::uint64_t flow_number = 0;  // Of the oldest flow that may have carried its REGISTER.
     std::uint64_t transaction_number = 0;
+    std::string entity_tag;  // The SIP-ETag of its response, if any.
   };
 
   struct Transaction {
@@ -59,6 +64,7 @@ class RegistrationRenewer {
     std::uint64_t flow_number = 0;
     std::uint64_t number = 0;
     std::vector<std::string> contacts;  // Without those that the application has since removed.
+    std::vector<std::string> latest_contacts;  // Those that no later REGISTER has named.
   };
 
   // The state of one address of record.

@@ -46,6 +46,13 @@ class User:
         assert response.status_code == 200
         return response
 
+    def renew_contact(self, core_index, response, **options):
+        """Return the status code for a client's renewal of the binding that `response` confirms."""
+        request = self.make_register(response.get_elements("Contact")[0], **options)
+        condition = f"SIP-If-Match: {''.join(response.get_values('SIP-ETag'))}"
+        request = request.replace_text("Expires:", f"{condition}\r\nExpires:")
+        return self.pool.run_transaction(core_index, request).status_code
+
     def check_hosts(self, *expected_hosts):
         self.pool.wait_for_replication()
         self.pool.wait_for_hosts(self.name, expected_hosts)
@@ -266,9 +273,79 @@ def test_logout_wins_against_a_refresh_that_was_submitted_again(pool, user):
     user.check_hosts()
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="Replication does not compare CSeq.")
 def test_repeated_refresh_loses_although_its_node_lacks_the_logout(pool, user):
     with pool.cut_links(*ISOLATE_FIRST_NODE):
         user.register_contacts(1, "<sip:a@host>;expires=0", cseq=3)
         pool.run_transaction(0, user.make_register("<sip:a@host>", cseq=2))
     user.check_hosts()
+
+
+def test_repeated_logout_loses_although_its_node_lacks_the_login(pool, user):
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(0, "<sip:a@host>", cseq=3)
+        user.register_contacts(1, "<sip:a@host>;expires=0", cseq=2)
+    user.check_hosts("host")
+
+
+REMOVALS = [("*", []), ("<sip:a@host>;expires=0", []), (f"<sip:a@other>{INSTANCE}", ["other"])]
+
+
+@pytest.mark.parametrize("contact, expected_hosts", REMOVALS)
+def test_renewal_of_a_removed_binding_is_refused(pool, user, contact, expected_hosts):
+    response = user.register_contacts(0, f"<sip:a@host>{INSTANCE}")
+    user.register_contacts(0, contact, device="tablet")
+    pool.wait_for_replication()
+    assert user.renew_contact(1, response) == 412
+    user.check_hosts(*expected_hosts)
+
+
+def test_renewal_of_an_evicted_binding_is_refused(user):
+    response = user.register_contacts(0, "<sip:a@host>")
+    hosts = [f"host{number}" for number in range(10)]
+    for host in hosts:
+        user.register_contacts(0, f"<sip:a@{host}>", device=host)
+    assert user.renew_contact(0, response) == 412
+    user.check_hosts(*hosts)
+
+
+def test_renewal_loses_although_its_node_lacks_the_removal(pool, user):
+    owners = [User(pool) for _ in REMOVALS]
+    responses = [owner.register_contacts(0, f"<sip:a@host>{INSTANCE}") for owner in owners]
+    pool.wait_for_replication()
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        for owner, response, (contact, _) in zip(owners, responses, REMOVALS):
+            owner.register_contacts(1, contact, device="tablet")
+            assert owner.renew_contact(0, response) == 200
+    for owner, (_, expected_hosts) in zip(owners, REMOVALS):
+        owner.check_hosts(*expected_hosts)
+
+
+def test_removal_wins_against_a_renewal_that_overtook_it(pool, user):
+    response = user.register_contacts(0, "<sip:a@host>")
+    removal = user.make_register("*", device="tablet")
+    assert user.renew_contact(0, response) == 200
+    assert pool.run_transaction(0, removal).status_code == 200
+    user.check_hosts()
+
+
+def test_renewals_replace_the_path_although_their_node_lacks_the_binding(pool, user):
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        response = user.register_contacts(1, "<sip:a@host>")
+        for certificate in ("b1", "c1"):
+            assert user.renew_contact(0, response, certificate=certificate) == 200
+    user.check_hosts("host")
+    for core in pool.cores:
+        assert ";owner=1.c1." in core.run_rpc("ul.lookup", "location", f"{user.name}@sigedge.test")
+
+
+@pytest.mark.parametrize("is_logged_out", [False, True])
+def test_renewal_restores_a_binding_that_no_register_removed(pool, user, is_logged_out):
+    response = user.register_contacts(0, "<sip:a@host>")
+    user.check_hosts("host")
+    for core in pool.cores:  # As after a gateway's 430.
+        core.run_rpc("ul.rm", "location", f"{user.name}@sigedge.test")
+    user.check_hosts()
+    if is_logged_out:
+        user.register_contacts(0, "*", device="tablet")
+    assert user.renew_contact(0, response) == (412 if is_logged_out else 200)
+    user.check_hosts(*["host"] * (not is_logged_out))

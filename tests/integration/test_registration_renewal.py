@@ -276,7 +276,6 @@ def test_python_phone_whose_flow_expired_while_revoked_has_a_binding(short_flow_
         registrar.assert_reachable(phone)
 
 
-@pytest.mark.xfail(strict=True, reason="an agent does not query its bindings when it starts")
 def test_agent_that_restarts_with_a_new_certificate_keeps_its_binding(cluster, ports):
     user = "sip:redeployed@sigedge.test"
     old_paths, new_paths = (cluster.issue_phone_credential(user) for _ in range(2))
@@ -296,3 +295,20 @@ def test_agent_that_restarts_with_a_new_certificate_keeps_its_binding(cluster, p
         request = registrar.binding.make_request(core)
         core.send_message(request)
         phone.receive_message(like=request, timeout_s=3)
+
+
+@pytest.mark.parametrize("kind", ["agent", "library", "python"])
+def test_unanswered_refresh_is_not_repeated_after_a_logout(start_cluster, ports, tmp_path, kind):
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
+        phone = factory.open_phone(kind, core)[0]
+        refresh, logout = (
+            phone.make_request("REGISTER", headers=[f"Contact: <sip:a@device.test>;expires={value}"])
+            for value in (600, 0)
+        )
+        for request in (refresh, logout):
+            phone.send_message(request)
+            core.receive_message(like=request)
+        # The gateway forwards the copies of an unanswered REGISTER after 7 s.
+        for _ in range(2):
+            assert core.receive_message().get_value("Call-ID") == logout.get_value("Call-ID")

@@ -31,6 +31,7 @@ class _Binding:
     expiry_time: int
     flow_number: int  # Of the oldest flow that may have carried its REGISTER.
     transaction_number: int
+    entity_tag: str  # The SIP-ETag of its response, if any.
 
 
 @dataclass(slots=True)
@@ -41,9 +42,21 @@ class _Transaction:
     number: int = 0
     is_superseded: bool = False
     contacts: list[str] = field(init=False)  # Without those that the application has since removed.
+    latest_contacts: list[str] = field(init=False)  # Those that no later REGISTER has named.
 
     def __post_init__(self) -> None:
         self.contacts = self.request.get_elements("contact")
+        self.latest_contacts = list(self.contacts)
+
+    def record_later_request(self, request: SipMessage) -> None:
+        for item in request.get_elements("contact"):
+            is_added = _find_lifetime_s(request, item) != 0
+            self.latest_contacts = [
+                contact
+                for contact in self.latest_contacts
+                if not (item == "*" or _has_identical_uri(contact, item))
+                and not (is_added and contact == "*")
+            ]
 
     def is_answered_by(self, response: SipMessage) -> bool:
         return make_request_key(self.request) == make_request_key(response)
@@ -82,6 +95,7 @@ class _Registration:
         self.bindings = [binding for binding in self.bindings if is_kept(binding.contact)]
         for earlier in pending:
             earlier.contacts = list(filter(is_kept, earlier.contacts))
+            earlier.record_later_request(request)
         self.application_transactions = [*pending, transaction][-MAX_PENDING_REGISTER_COUNT:]
         self.has_query_result = False
 
@@ -127,8 +141,9 @@ class _Registration:
             self.request = transaction.request
             if (lifetime_s := _find_lifetime_s(self.request, contact)) != 0:
                 expiry_time = now + (lifetime_s or DEFAULT_LIFETIME_S) * SECOND
+                numbers = transaction.flow_number, transaction.number
                 candidates.append(
-                    _Binding(contact, expiry_time, transaction.flow_number, transaction.number)
+                    _Binding(contact, expiry_time, *numbers, response.get_value("sip-etag"))
                 )
         candidates.sort(key=lambda binding: binding.transaction_number)
 
@@ -166,6 +181,8 @@ class _Registration:
             return
         if not renewal.contacts and response.status_code < 300:
             return self._apply_query_result(renewal, response)
+        if response.status_code == 412:
+            self.bindings = []
         # Only the application can answer a challenge or a refusal, so those end the renewal too.
         self.failure_count, self.overlapped_contacts = 0, []
         for binding in self.bindings:
@@ -210,6 +227,8 @@ class _Registration:
         for binding in [] if is_query else self.bindings:
             lifetime_s = max(math.ceil((binding.expiry_time - now) / SECOND), self.min_lifetime_s)
             lines.append(_make_contact_line(binding.contact, lifetime_s))
+        if not is_query and self.bindings and self.bindings[-1].entity_tag:
+            lines.append(f"SIP-If-Match: {self.bindings[-1].entity_tag}")
         section = join_lines([self.request.start_line, *lines, f"Call-ID: {call_id}"])
         return parse_message(section + self.request.body)
 
@@ -230,6 +249,20 @@ class Registrations:
             entry = self._entries.setdefault(address, _Registration(request))
             self._request_count += 1
             entry.record_request(_Transaction(request, now, self._flow_number, self._request_count))
+
+    def is_superseded_request(self, request: SipMessage) -> bool:
+        """Return True for a copy of an unanswered REGISTER whose Contacts later ones all named.
+
+        It must not be sent: a registrar orders different Call-IDs by their arrival or submission.
+        """
+        if request.method != "REGISTER" or not request.get_elements("contact"):
+            return False
+        entry = self._entries.get(_get_address_of_record(request))
+        return entry is not None and any(
+            make_request_key(pending.request) == make_request_key(request)
+            for pending in entry.application_transactions
+            if not pending.latest_contacts
+        )
 
     def receive_response(self, now: int, response: SipMessage) -> bool:
         """Return False for the response to a renewal, which is not for the application."""

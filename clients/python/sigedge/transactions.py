@@ -142,6 +142,11 @@ class TransactionLayer:
                     f"the transaction with branch {request.branch!r} was refused, so its "
                     f"{request.method} was not sent; a retry needs a new branch"
                 )
+            if self._registrations.is_superseded_request(request):
+                raise TimeoutError(
+                    f"the REGISTER with branch {request.branch!r} is unanswered, and was not sent "
+                    "again because a later REGISTER has superseded it"
+                )
             sent_request.is_repeated = True
         elif not is_ack:
             return await self._send_new_request(key, request)
@@ -180,6 +185,8 @@ class TransactionLayer:
     async def _repeat_request(self, request: _SentRequest, content: bytes, end_time: int) -> None:
         await asyncio.sleep(REPEAT_INTERVAL_S)
         while not (request.is_answered or request.is_repeated) and get_local_time() <= end_time:
+            if self._registrations.is_superseded_request(parse_message(content)):
+                return
             self._start_task(self._send_copy(content))
             await asyncio.sleep(REPEAT_INTERVAL_S)
 

@@ -171,3 +171,29 @@ def test_overlapping_registers_are_confirmed_in_either_order(phone, order):
         phone.answer_request(request, 200, listing)
     phone.replace_flow()
     assert phone.take_renewed_contacts() == ["<sip:a@h>;expires=3600", "<sip:b@h>;expires=3600"]
+
+
+def test_forgets_a_binding_whose_conditional_renewal_fails(phone):
+    phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first")
+    phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second")
+    phone.replace_flow()
+    phone.take_renewed_contacts()
+    assert phone.renewal.get_value("sip-if-match") == "second"
+    phone.answer_request(phone.renewal, 412)
+    phone.registrations.record_flow_loss()
+    phone.replace_flow()
+    assert phone.take_renewed_contacts() == []
+
+
+def test_register_is_superseded_once_later_ones_name_all_its_contacts(phone):
+    is_superseded = phone.registrations.is_superseded_request
+    query = phone.send_register("Expires: 1")
+    wildcard = phone.send_register("Contact: *\r\nExpires: 0")
+    phone.send_register("Contact: <sip:a@h>;expires=0")
+    assert not is_superseded(wildcard)
+    refresh = phone.send_register("Contact: <sip:a@h>, <sip:b@h>")
+    assert is_superseded(wildcard)
+    logout = phone.send_register("Contact: <sip:a@h>;expires=0")
+    assert not is_superseded(refresh)
+    phone.send_register("Contact: <sip:b@h>")
+    assert is_superseded(refresh) and not is_superseded(logout) and not is_superseded(query)

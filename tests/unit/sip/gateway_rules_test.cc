@@ -467,9 +467,25 @@ TEST_F(GatewayRulesTest, RefusesOnlyTheBindingsOfRevokedDevices) {
     return send_downlink(
         make_request({.headers = "Route: " + get_elements(registration, kPath).at(0) + "\r\n"}));
   };
-  EXPECT_TRUE(call_binding(200s, "0B").is_forwarded());
-  EXPECT_EQ(get_status_code(call_binding(50s, "0B")), 430);
-  EXPECT_THAT(copy_text(call_binding(200s, "0A").message), HasSubstr("Sigedge-Reason: revoked"));
+  const auto answer_call = [](const Decision& call, std::uint32_t code, std::string_view reason) {
+    EXPECT_TRUE(call.is_forwarded());
+    const auto response = GatewayRules::answer_undelivered_downlink(
+        call.message, {code, "Test"}, fmt::format("Sigedge-Reason: {}\r\n", reason));
+    const Message message = parse_message(to_string_view(response.value().message));
+    return fmt::format("{} {}", message.status_code, message.find_header("Sigedge-Reason")->value);
+  };
+  EXPECT_EQ(answer_call(call_binding(200s, "0B"), 430, "no-flow"), "430 no-flow");
+  for (const auto& call : {call_binding(50s, "0B"), call_binding(200s, "0A")}) {
+    EXPECT_EQ(answer_call(call, 430, "no-flow"), "430 revoked");
+    EXPECT_EQ(answer_call(call, 430, "timeout"), "480 revoked");
+    EXPECT_EQ(answer_call(call, 503, "no-trunk"), "503 revoked");
+    EXPECT_EQ(answer_call(call, 100, "sent"), "100 revoked");
+  }
+
+  revocations.revoked_until["alice@example.net"] = ClusterTime::max();
+  rules_.set_revocations(std::make_shared<Revocations>(revocations));
+  EXPECT_EQ(get_status_code(call_binding(200s, "0B")), 430);
+  EXPECT_THAT(copy_text(call_binding(200s, "0B").message), HasSubstr("Sigedge-Reason: revoked"));
 }
 
 TEST_F(GatewayRulesTest, RoutesCancelWithoutRouteWhileItsInviteCanRing) {

@@ -197,6 +197,36 @@ TEST_F(RegistrationRenewerTest, RestoresAnUnlistedBindingOnlyAfterTheLossOfItsFl
   EXPECT_THAT(take_renewed_contacts(), IsEmpty());
 }
 
+TEST_F(RegistrationRenewerTest, ForgetsABindingWhoseConditionalRenewalFails) {
+  register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first");
+  register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second");
+  replace_flow();
+  take_renewed_contacts();
+  EXPECT_THAT(renewal_, testing::HasSubstr("\r\nSIP-If-Match: second\r\n"));
+  answer_request(renewal_, 412);
+  renewer_.record_flow_loss();
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(), IsEmpty());
+}
+
+TEST_F(RegistrationRenewerTest, RegisterIsSupersededOnceLaterOnesNameAllItsContacts) {
+  const auto is_superseded = [this](std::string_view request) {
+    return renewer_.is_superseded_request(parse_message(request));
+  };
+  const std::string query = send_register("Expires: 1");
+  const std::string wildcard = send_register("Contact: *\r\nExpires: 0");
+  send_register("Contact: <sip:a@h>;expires=0");
+  EXPECT_FALSE(is_superseded(wildcard));
+  const std::string refresh = send_register("Contact: <sip:a@h>, <sip:b@h>");
+  EXPECT_TRUE(is_superseded(wildcard));
+  const std::string logout = send_register("Contact: <sip:a@h>;expires=0");
+  EXPECT_FALSE(is_superseded(refresh));
+  send_register("Contact: <sip:b@h>");
+  EXPECT_TRUE(is_superseded(refresh));
+  EXPECT_FALSE(is_superseded(logout));
+  EXPECT_FALSE(is_superseded(query));
+}
+
 TEST_F(RegistrationRenewerTest, IgnoresTheLifetimesOfOtherDevicesWithAnEqualContact) {
   answer_request(send_register("Contact: <sip:a@h>;expires=600"), 200,
                  "Contact: <sip:a@h>;expires=3000, <sip:a@h>;expires=599, <sip:a@h>;expires=60");
