@@ -12,5 +12,16 @@ wrong node, so a core repeats the 487 until its timer H.
 
 **Test.** `test_cancel_of_an_unknown_invite_reaches_the_node_that_has_the_call`.
 
-**Open, for lack of time:** a node that restarts within a second of the INVITE (0431), and an anonymous call's CANCEL after the removal of a key (0131).
-`test_ringing_callees.py` has both as expected failures.
+## A node that restarted within a second of the INVITE
+
+The node compared its uptime with the call's age, both in whole seconds (0431). Finer times would only have narrowed the gap, because the age omits the INVITE's transit.
+The Record-Route of a call to a phone now names the process, and the callee's query returns it. That costs 13 bytes in each message with the route set.
+`test_call_is_cancelled_if_its_node_restarts_at_once` was an expected failure.
+
+## An anonymous call that rang during `key remove`
+
+Its branch and Call-ID derive from the key with the lowest ID (0131), so its CANCEL matched nothing. The gateway now keeps that secret for each anonymous INVITE, in the kind of table
+that already had the recipients of the core's INVITEs: 40 bytes for 200 to 400 s. A repeated INVITE no longer becomes a second call either.
+`test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal` was an expected failure.
+
+If the CANCEL also passes another gateway than its INVITE, it still matches nothing. Only a gateway that kept the removed key could prevent that.

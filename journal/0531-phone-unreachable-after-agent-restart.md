@@ -22,8 +22,19 @@ port changes, and a logout from a new port would not match the old one.
 
 **Cost.** None measured.
 
-**What remains.** A phone whose Contact has a host name, and which sends no keepalive, gets 480 until it sends something. Nothing authenticates that port,
-so any caller could otherwise aim SIP at any local port. An alias for names would close this, but changes the Contacts of registered phones.
-
-**Test.** `test_agent_reachability.py::test_udp_phone_gets_requests_after_an_agent_restart`. Five cases fail on 0.3.0; the sixth is the expected failure.
+**Test.** `test_agent_reachability.py::test_udp_phone_gets_requests_after_an_agent_restart`. Five cases fail on 0.3.0.
 `test_tcp_phone_gets_requests_on_a_new_connection_before_it_sends` has the TCP cases.
+
+## Host names
+
+A phone whose Contact has a host name, and which sends no keepalive, still got 480. Nothing authenticated that port, so any caller could have aimed SIP at any local port.
+An alias or a URI parameter in REGISTER would change the Contacts of registered phones, and a registrar that compares text would keep both.
+
+**Fix.** The gateway puts a MAC of the name and port into the Path, and marks its Via if a request's target matches. In a dialog, where the Contact may change, the agent adds
+its own label as a URI parameter. It then uses that port as in step 3, or on the only entry of `phone_ips`.
+
+**Cost.** 16 bytes in such a Path, and 29 in such a Contact.
+
+**What remains.** The agent resolves no name, so with several `phone_ips` it cannot know the host. A name under `.invalid` has no meaningful port.
+
+**Tests.** The sixth case above was an expected failure. `test_restarted_agent_uses_only_the_port_that_its_phone_named` also checks that another port gets nothing.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sip/contact_alias.h"
+#include "sip/dialog_contact.h"
 #include "sip/privacy.h"
 
 namespace sigedge::sip {
@@ -38,6 +39,20 @@ std::vector<HostPort> get_contact_hosts(const Message& message) {
     }
   }
   return hosts;
+}
+
+// Returns whether the phone chose the host name and port of the target, and removes its label.
+bool consume_target_proof(const SecretKey& device_key, ProxiedMessage& request) {
+  std::string text(request.get_routes().get_target());
+  const Uri target = parse_uri(text).value_or(Uri{});
+  const auto label = find_uri_parameter(target, kDeviceUriParameter);
+  if (!label ||
+      !is_equal_ignoring_case(label->value, make_device_label(device_key, target.host_port))) {
+    return find_parameter(request.get_message().top_via.parameters, kRegisteredViaParameter)
+        .has_value();
+  }
+  return request.get_routes().set_target(
+      text.erase(label->text.data() - text.data(), label->text.size()));
 }
 
 }  // namespace
@@ -138,6 +153,12 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
       }
     }
   }
+  const std::string_view dialog_contact = find_dialog_contact(message);
+  const auto dialog_uri = parse_uri(parse_name_address(dialog_contact).uri);
+  if (dialog_uri && has_host_name(dialog_uri->host_port)) {
+    add_contact_parameter(proxied.get_editor(), dialog_contact, kDeviceUriParameter,
+                          make_device_label(options_.device_key, dialog_uri->host_port));
+  }
   return proxied.forward_message();
 }
 
@@ -224,6 +245,13 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
                                  : *original_host;
     contact_peer = parse_peer({host, target.host_port.port},
                               get_parameter_value(target.parameters, "transport"));
+  } else if (consume_target_proof(options_.device_key, request)) {
+    // Without an IP address, select_default_destination() uses only the port and the transport.
+    contact_peer = parse_peer({"0.0.0.0", target.host_port.port},
+                              get_parameter_value(target.parameters, "transport"));
+    if (contact_peer && options_.phone_ips.size() == 1 && keepalive_sources_.empty()) {
+      contact_peer->address.ip = options_.phone_ips.front();
+    }
   }
 
   const auto socket = std::ranges::find_if(phone_sockets_, [&](const PhoneSocket& candidate) {

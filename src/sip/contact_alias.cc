@@ -14,17 +14,25 @@ constexpr std::string_view kAliasDomain = ".invalid";
 
 }  // namespace
 
-std::optional<std::string> make_host_alias(const SecretKey& device_key, const HostPort& contact) {
-  if (contact.host != "localhost" && !parse_ip_address(contact.host)) return std::nullopt;
+bool has_host_name(const HostPort& contact) {
+  return contact.host != "localhost" && !parse_ip_address(contact.host) &&
+         !is_invalid_domain(contact.host);
+}
+
+std::string make_device_label(const SecretKey& device_key, const HostPort& contact) {
   const Digest digest =
       compute_hmac(device_key, {to_byte_view(fmt::format("{}:{}", contact.host, contact.port))});
+  return encode_hex(ByteView(digest).first(kDeviceLabelSize));
+}
+
+std::optional<std::string> make_host_alias(const SecretKey& device_key, const HostPort& contact) {
+  if (contact.host != "localhost" && !parse_ip_address(contact.host)) return std::nullopt;
   std::string host(contact.host);
   if (host.starts_with('[')) {
     std::ranges::replace(host, ':', '-');
     host.front() = host.back() = 'x';
   }
-  return fmt::format("{}.{}{}", host, encode_hex(ByteView(digest).first(kDeviceLabelSize)),
-                     kAliasDomain);
+  return fmt::format("{}.{}{}", host, make_device_label(device_key, contact), kAliasDomain);
 }
 
 std::optional<std::string> restore_host_alias(const SecretKey& device_key, const HostPort& alias) {

@@ -18,4 +18,14 @@ std::optional<std::string> make_host_alias(const SecretKey& device_key, const Ho
 // Returns the original host, or nothing unless make_host_alias() returned `alias` for this key.
 std::optional<std::string> restore_host_alias(const SecretKey& device_key, const HostPort& alias);
 
+// A host name gets no alias, which would change registered Contacts. These two parameters show a
+// restarted agent that its phone, and not a caller, chose the target's port.
+inline constexpr std::string_view kRegisteredViaParameter = "registered";  // From the gateway.
+inline constexpr std::string_view kDeviceUriParameter = "edge-device";     // In a dialog's Contact.
+
+// Whether the host is a name other than localhost, and not under .invalid.
+bool has_host_name(const HostPort& contact);
+// Returns the label of an alias, and the value of kDeviceUriParameter.
+std::string make_device_label(const SecretKey& device_key, const HostPort& contact);
+
 }  // namespace sigedge::sip

@@ -58,14 +58,19 @@ bool has_contact_token(const Message& message) {
   });
 }
 
-void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token) {
+void add_contact_parameter(MessageEditor& editor, std::string_view contact, std::string_view name,
+                           std::string_view value) {
   const std::string_view text = parse_name_address(contact).uri;
   const auto uri = parse_uri(text);
-  if (!uri || is_gruu(*uri) || find_uri_parameter(*uri, kTokenUriParameter)) return;
+  if (!uri || is_gruu(*uri) || find_uri_parameter(*uri, name)) return;
   const bool has_brackets = text.data() != contact.data();
   const std::string_view address(text.begin(), uri->parameters.end());
-  editor.replace_text(text, {has_brackets ? "" : "<", address, ";", kTokenUriParameter, "=", token,
+  editor.replace_text(text, {has_brackets ? "" : "<", address, ";", name, "=", value,
                              text.substr(address.size()), has_brackets ? "" : ">"});
+}
+
+void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token) {
+  add_contact_parameter(editor, contact, kTokenUriParameter, token);
 }
 
 void conceal_contact(MessageEditor& editor, std::string_view contact, std::string_view token) {

@@ -16,7 +16,9 @@ namespace sigedge::sip {
 std::string_view find_dialog_contact(const Message& message);
 
 bool has_contact_token(const Message& message);
-// Leaves a GRUU unchanged, which the registrar routes (RFC 5627).
+// Both leave a GRUU unchanged, which the registrar routes (RFC 5627).
+void add_contact_parameter(MessageEditor& editor, std::string_view contact, std::string_view name,
+                           std::string_view value);
 void add_contact_token(MessageEditor& editor, std::string_view contact, std::string_view token);
 // Replaces `contact` with an anonymous URI, whose private `token` contains the original one.
 void conceal_contact(MessageEditor& editor, std::string_view contact, std::string_view token);

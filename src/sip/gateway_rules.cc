@@ -4,6 +4,7 @@
 
 #include "sip/binding_owner.h"
 #include "sip/call_alias.h"
+#include "sip/contact_alias.h"
 #include "sip/dialog_contact.h"
 #include "sip/phone_syntax.h"
 #include "sip/privacy.h"
@@ -19,6 +20,9 @@ constexpr Status kUnknownDialog = {481, "Call/Transaction Does Not Exist"};
 constexpr std::string_view kListTagParameter = "list";
 // In that Via, it marks a request for a binding that a revoked flow has registered.
 constexpr std::string_view kRevokedPathParameter = "revoked-path";
+constexpr std::string_view kContactTagParameter = "ct";  // Of a Path.
+// With a longer location, a Path with that parameter could exceed the size that cores store.
+constexpr std::size_t kMaxTaggedLocationSize = 128;
 constexpr Status kFlowFailed = {430, "Flow Failed"};
 constexpr std::size_t kPrivateTokenIdLength = 16;
 // How many Route entries may precede the gateway's own, and so the decryptions for one request.
@@ -49,6 +53,23 @@ std::string make_submission_header(const Submission& submission) {
   const Duration time = submission.time.time_since_epoch();
   return fmt::format("Sigedge-Submission: {}.{:06}.{:x}.{}\r\n", time / 1s, (time % 1s).count(),
                      submission.message_id.sender_instance, submission.message_id.number);
+}
+
+// Covers the last Contact with a host name that `request` does not remove.
+std::string make_contact_tag_parameter(const KeyRing& key_ring, const EndpointId& endpoint,
+                                       const Message& request) {
+  std::optional<HostPort> host_port;
+  for (const std::string_view contact : request.get_elements(HeaderType::kContact)) {
+    const NameAddress address = parse_name_address(contact);
+    const auto uri = parse_uri(address.uri);
+    if (uri && has_host_name(uri->host_port) &&
+        get_parameter_value(address.parameters, "expires") != "0") {
+      host_port = uri->host_port;
+    }
+  }
+  if (!host_port) return "";
+  return fmt::format(";{}={}", kContactTagParameter,
+                     make_contact_tag(key_ring, endpoint, *host_port));
 }
 
 // Returns whether the target has a valid token of the endpoint that `route` names in the clear.
@@ -102,6 +123,7 @@ GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing
 
 void GatewayRules::advance_time(MonotonicTime now) {
   invite_recipients_.advance_time(now);
+  invite_secrets_.advance_time(now);
   // At the first call, this process may have just replaced such a gateway.
   if (!legacy_deadline_ || token_version_ < kPrivateTokenVersion) {
     legacy_deadline_ = now + kLegacyTransactionLifetime;
@@ -110,13 +132,15 @@ void GatewayRules::advance_time(MonotonicTime now) {
 }
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                          std::string_view text, const FlowDetails& flow) const {
+                                          std::string_view text, const FlowDetails& flow) {
   ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
   const Message& message = proxied.get_message();
+  Digest endpoint_secret{};
   if (message.is_request() && token_version_ >= kPrivateTokenVersion &&
       has_anonymous_sender(message)) {
     // A callee who knows the endpoint from another call could otherwise recompute the branch.
-    proxied.set_sender_id(derive_endpoint_secret(*key_ring_, endpoint));
+    endpoint_secret = select_endpoint_secret(endpoint, message);
+    proxied.set_sender_id(endpoint_secret);
   }
   if (auto rejection = proxied.validate_message()) return {std::move(*rejection)};
   if (const std::string_view error = find_phone_syntax_error(message); !error.empty()) {
@@ -136,7 +160,10 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
       return {proxied.answer_message(Outcome::kInvalidRoute, {403, "Contact Has A Token"})};
     }
     const std::string uri =
-        fmt::format("sip:{}@{}", make_endpoint_token(*key_ring_, endpoint), own_location_);
+        fmt::format("sip:{}@{}{}", make_endpoint_token(*key_ring_, endpoint), own_location_,
+                    own_location_.size() <= kMaxTaggedLocationSize
+                        ? make_contact_tag_parameter(*key_ring_, endpoint, message)
+                        : "");
     editor.add_header(HeaderType::kPath,
                       {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
     if (flow.submission) {
@@ -147,8 +174,16 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
       editor.prepend_header(HeaderType::kSupported, {"path"});
     }
   }
-  return message.is_request() ? route_uplink_request(endpoint, proxied)
+  return message.is_request() ? route_uplink_request(endpoint, endpoint_secret, proxied)
                               : route_uplink_response(endpoint, proxied);
+}
+
+// CANCEL and ACK need their INVITE's branch and Call-ID, also if a key has been removed since.
+Digest GatewayRules::select_endpoint_secret(const EndpointId& endpoint, const Message& request) {
+  if (const auto secret = invite_secrets_.find_value(request, endpoint)) return *secret;
+  const Digest secret = derive_endpoint_secret(*key_ring_, endpoint);
+  if (request.method == "INVITE") invite_secrets_.add_invite(request, secret, endpoint);
+  return secret;
 }
 
 bool GatewayRules::needs_phone_address(std::string_view text) const {
@@ -225,6 +260,7 @@ std::optional<Decision> GatewayRules::check_proxy_require(const ProxiedMessage& 
 }
 
 UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
+                                                  ByteView endpoint_secret,
                                                   ProxiedMessage& request) const {
   if (auto rejection = check_proxy_require(request)) return {std::move(*rejection)};
   RouteSet& routes = request.get_routes();
@@ -256,7 +292,8 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   }
 
   const bool is_private = requests_privacy || (dialog && dialog->is_private);
-  SenderEditor sender(*key_ring_, token_version_, endpoint, request.get_editor(), is_private);
+  SenderEditor sender(*key_ring_, token_version_, endpoint, request.get_editor(), is_private,
+                      endpoint_secret);
   sender.edit_headers();
   translate_references_for_core(request.get_editor());
   if (request.can_create_dialog()) {
@@ -344,7 +381,7 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
   const Message& message = request.get_message();
   auto recipient = consume_recipient(request.get_routes());
   if (!recipient && (message.method == "CANCEL" || message.method == "ACK")) {
-    if (const auto endpoint = invite_recipients_.find_recipient(message)) {
+    if (const auto endpoint = invite_recipients_.find_value(message)) {
       recipient = Recipient{.content = {*endpoint}};
     }
   }
@@ -365,6 +402,12 @@ DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_p
     // The device may have restarted with a new certificate. Only a valid flow gets the request.
     if (revocations_ && has_revoked_owner(*recipient->binding_route, *revocations_)) {
       append_parts(*scope_parameter, {";", kRevokedPathParameter});
+    }
+    const auto target = parse_uri(request.get_routes().get_target());
+    if (target && verify_contact_tag(*key_ring_, recipient->content.endpoint, target->host_port,
+                                     get_parameter_value(recipient->binding_route->parameters,
+                                                         kContactTagParameter))) {
+      append_parts(*scope_parameter, {";", kRegisteredViaParameter});
     }
     if (message.method == "INVITE")
       invite_recipients_.add_invite(message, recipient->content.endpoint);

@@ -9,8 +9,8 @@
 #include "protocol/identifiers.h"
 #include "protocol/message_id.h"
 #include "protocol/revocations.h"
-#include "sip/invite_recipients.h"
 #include "sip/proxied_message.h"
+#include "sip/recent_invites.h"
 #include "sip/tokens.h"
 #include "sip/trusted_headers.h"
 
@@ -85,8 +85,7 @@ class GatewayRules {
 
   // Only `text` is untrusted.
   [[nodiscard]] UplinkDecision route_uplink(const EndpointId& endpoint, std::string_view identity,
-                                            std::string_view text,
-                                            const FlowDetails& flow = {}) const;
+                                            std::string_view text, const FlowDetails& flow = {});
   // Returns whether route_uplink() would report the phone's address in `text`.
   [[nodiscard]] bool needs_phone_address(std::string_view text) const;
   // The caller has checked that `source` belongs to the core.
@@ -109,7 +108,9 @@ class GatewayRules {
 
   [[nodiscard]] std::optional<Decision> check_proxy_require(const ProxiedMessage& request) const;
 
-  UplinkDecision route_uplink_request(const EndpointId& endpoint, ProxiedMessage& request) const;
+  Digest select_endpoint_secret(const EndpointId& endpoint, const Message& request);
+  UplinkDecision route_uplink_request(const EndpointId& endpoint, ByteView endpoint_secret,
+                                      ProxiedMessage& request) const;
   UplinkDecision route_uplink_response(const EndpointId& endpoint, ProxiedMessage& response) const;
   // Removes the entries up to the first with a token, and returns its content. If `owner` is set,
   // only its tokens count.
@@ -132,7 +133,10 @@ class GatewayRules {
   GatewayOptions options_;
   std::shared_ptr<const KeyRing> key_ring_;
   std::shared_ptr<const Revocations> revocations_;  // May be null.
-  InviteRecipients invite_recipients_;
+  // Which phone got the core's INVITEs. Their CANCEL and ACK must repeat the Route (RFC 3261
+  // section 9.1), but OpenSIPS omits one that came from a Path.
+  RecentInvites<EndpointId> invite_recipients_;
+  RecentInvites<Digest> invite_secrets_;  // Of the phones' anonymous INVITEs.
   std::uint8_t worker_index_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
   std::uint8_t token_version_ = kTokenVersion;

@@ -12,8 +12,9 @@ namespace sigedge::sip {
 class SenderEditor {
  public:
   // `key_ring` and `editor` must outlive it. Every gateway can read tokens of `token_version`.
+  // A request with an anonymous sender needs `endpoint_secret`.
   SenderEditor(const KeyRing& key_ring, std::uint8_t token_version, const EndpointId& endpoint,
-               MessageEditor& editor, bool is_private);
+               MessageEditor& editor, bool is_private, ByteView endpoint_secret = {});
 
   // Edits Privacy, Contact and Call-ID.
   void edit_headers();

@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kTokenTagSize = 11;
 constexpr std::size_t kReturnPathSize = 22;
 constexpr std::size_t kListTagSize = 12;
+constexpr std::size_t kContactTagSize = 9;
 // Set in the worker index of a return token that has a list tag, so that a phone cannot pass it off
 // as one of version 1. A gateway of that version reduces the index modulo its worker count.
 constexpr std::uint8_t kHasListTagFlag = 0x80;
@@ -33,6 +34,7 @@ constexpr ByteArray<1> kReturnDomain = {2};
 constexpr ByteArray<1> kListDomain = {3};
 constexpr ByteArray<1> kSaltDomain = {4};
 constexpr ByteArray<1> kEndpointSecretDomain = {5};
+constexpr ByteArray<1> kContactDomain = {6};
 
 // Accepts only whole groups of 4 characters, so that the bytes have exactly one encoding.
 std::optional<std::string> decode_base64url(std::string_view text) {
@@ -42,6 +44,10 @@ std::optional<std::string> decode_base64url(std::string_view text) {
     return std::nullopt;
   }
   return bytes;
+}
+
+std::string encode_host_port(const HostPort& contact) {
+  return absl::AsciiStrToLower(std::string(contact.host)) + ":" + std::to_string(contact.port);
 }
 
 template <std::size_t PayloadSize>
@@ -256,6 +262,24 @@ Digest derive_endpoint_secret(const KeyRing& key_ring, const EndpointId& endpoin
   const KeyId key_id = std::ranges::min(key_ring.get_key_ids());
   return compute_hmac(*key_ring.find_key(key_id, KeyPurpose::kSipToken),
                       {kEndpointSecretDomain, endpoint.bytes});
+}
+
+std::string make_contact_tag(const KeyRing& key_ring, const EndpointId& endpoint,
+                             const HostPort& contact) {
+  const Digest tag = key_ring.compute_tag(
+      KeyPurpose::kSipToken,
+      {kContactDomain, endpoint.bytes, to_byte_view(encode_host_port(contact))});
+  return encode_base64url(ByteView(tag).first(kContactTagSize));
+}
+
+bool verify_contact_tag(const KeyRing& key_ring, const EndpointId& endpoint,
+                        const HostPort& contact, std::string_view tag) {
+  const auto bytes = decode_base64url(tag);
+  return bytes && bytes->size() == kContactTagSize &&
+         key_ring.verify_tag(
+             KeyPurpose::kSipToken,
+             {kContactDomain, endpoint.bytes, to_byte_view(encode_host_port(contact))},
+             to_byte_view(*bytes));
 }
 
 ReturnToken make_return_token(const KeyRing& key_ring, const RequestBinding& request,

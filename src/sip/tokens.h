@@ -57,6 +57,12 @@ std::optional<EndpointId> decode_endpoint_token(std::string_view token);
 // does.
 Digest derive_endpoint_secret(const KeyRing& key_ring, const EndpointId& endpoint);
 
+// A contact tag shows that `endpoint` has registered a Contact with this host and port.
+std::string make_contact_tag(const KeyRing& key_ring, const EndpointId& endpoint,
+                             const HostPort& contact);
+bool verify_contact_tag(const KeyRing& key_ring, const EndpointId& endpoint,
+                        const HostPort& contact, std::string_view tag);
+
 // What every response must copy from a request of the core.
 struct RequestBinding {
   EndpointId endpoint;                     // The request's recipient.

@@ -10,9 +10,6 @@ from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 
 KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
-UNVERIFIED_PORT = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="only an alias authenticates a Contact's port"
-)
 
 
 @pytest.fixture(scope="module")
@@ -34,7 +31,7 @@ def core(cluster):
         ("desk.example.test", "crlf"),
         ("desk.example.test", "stun"),
         ("df7jal23ls0d.invalid", "options"),
-        pytest.param("desk.example.test", None, marks=UNVERIFIED_PORT),
+        ("desk.example.test", None),
     ],
 )
 def test_udp_phone_gets_requests_after_an_agent_restart(cluster, core, ports, host, keepalive):
@@ -53,6 +50,30 @@ def test_udp_phone_gets_requests_after_an_agent_restart(cluster, core, ports, ho
         request = binding.make_request(core)
         core.send_message(request)
         assert phone.receive_message(like=request, timeout_s=10).start_line.split()[1] == uri
+
+
+@pytest.mark.parametrize("method, header", [("REGISTER", "Path"), ("SUBSCRIBE", "Record-Route")])
+def test_restarted_agent_uses_only_the_port_that_its_phone_named(
+    cluster, core, ports, method, header
+):
+    agent = cluster.start_agent()
+    with (
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as other_service,
+    ):
+        uri = f"sip:phone@desk.example.test:{phone.address.port}"
+        sent_request = phone.make_request(method, headers=[f"Contact: <{uri}>"])
+        received_request = complete_transaction(phone, core, sent_request)
+        agent.restart()
+        target = received_request.get_value("Contact").strip("<>")
+        route = ", ".join(received_request.get_elements(header))
+        for port in (other_service.address.port, phone.address.port):
+            binding = Binding(target.replace(f":{phone.address.port}", f":{port}"), route)
+            request = binding.make_request(core)
+            core.send_message(request)
+        assert phone.receive_message(like=request, timeout_s=10).start_line.split()[1] == uri
+        with pytest.raises(TimeoutError):
+            other_service.receive_message(timeout_s=0.2)
 
 
 def test_tcp_phone_connects_from_the_port_to_which_the_agent_is_connected(cluster, core, ports):

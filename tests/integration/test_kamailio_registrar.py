@@ -349,3 +349,11 @@ def test_renewal_restores_a_binding_that_no_register_removed(pool, user, is_logg
         user.register_contacts(0, "*", device="tablet")
     assert user.renew_contact(0, response) == (412 if is_logged_out else 200)
     user.check_hosts(*["host"] * (not is_logged_out))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="It looks like a renewed certificate.")
+def test_other_certificate_with_the_same_instance_spares_the_binding(user):
+    user.register_contacts(0, "<sip:a@owner>")
+    user.register_contacts(0, "<sip:a@owner>;expires=0", certificate="b1")
+    user.check_hosts("owner")

@@ -22,7 +22,6 @@ def test_only_calls_of_the_failed_node_are_cancelled(network, start_phone, is_re
         for index, core in enumerate(network.cores)
         if f"<sip:{core.address};" in "".join(received_invite.get_values("Record-Route"))
     )
-    time.sleep(2)  # A node compares the call's age with its uptime in whole seconds.
     network.cores[core_index].stop()
     if is_restarted:
         network.cores[core_index] = network.start_core(core_index)
@@ -36,6 +35,33 @@ def test_only_calls_of_the_failed_node_are_cancelled(network, start_phone, is_re
         with pytest.raises(TimeoutError):
             caller.receive_message(later_call[0], timeout_s=later_deadline - time.monotonic())
         answer_call(callee, caller, *later_call)
+    finally:
+        if not is_restarted:
+            network.cores[core_index] = network.start_core(core_index)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["dead", "restarted"])
+@pytest.mark.parametrize("uri", ["urn:service:sos", "tel:+1-555-0123"])
+def test_carrier_gets_the_cancel_of_a_failed_nodes_call(network, start_phone, uri, is_restarted):
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request("INVITE", uri)
+    received_invite = carrier.receive_request(invite)
+    carrier.send_response(received_invite, 180)
+    phone.receive_response(invite, 180)
+    sent_by, branch = received_invite.get_values("Via")[0].split(";")[:2]
+    core_index = [str(core.address) for core in network.cores].index(sent_by.split()[1])
+    network.cores[core_index].stop()
+    if is_restarted:
+        network.cores[core_index] = network.start_core(core_index)
+    try:
+        cancel = invite.replace_text("INVITE", "CANCEL")
+        phone.send_message(cancel)
+        received_cancel = carrier.receive_request(cancel)
+        while received_cancel.get_values("Via")[0].split(";")[:2] != [sent_by, branch]:
+            received_cancel = carrier.receive_request(cancel)
+        assert received_cancel.start_line.split()[1] == received_invite.start_line.split()[1]
+        for name in ("From", "To"):
+            assert received_cancel.get_value(name) == received_invite.get_value(name)
     finally:
         if not is_restarted:
             network.cores[core_index] = network.start_core(core_index)

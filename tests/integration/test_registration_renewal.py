@@ -303,7 +303,7 @@ def test_unanswered_refresh_is_not_repeated_after_a_logout(start_cluster, ports,
     with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
         phone = factory.open_phone(kind, core)[0]
         refresh, logout = (
-            phone.make_request("REGISTER", headers=[f"Contact: <sip:a@device.test>;expires={value}"])
+            phone.make_request("REGISTER", headers=[f"Contact: <sip:a@host.test>;expires={value}"])
             for value in (600, 0)
         )
         for request in (refresh, logout):

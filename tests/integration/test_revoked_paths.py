@@ -35,7 +35,8 @@ def assert_no_push(network):
 def test_device_that_restarted_with_a_valid_flow_keeps_ringing(network, phone, has_new_certificate):
     cluster = network.cluster
     if has_new_certificate:
-        for path, new_path in zip(phone.credential_paths, cluster.issue_phone_credential(phone.uri)):
+        new_paths = cluster.issue_phone_credential(phone.uri)
+        for path, new_path in zip(phone.credential_paths, new_paths):
             path.write_bytes(new_path.read_bytes())
         phone.agent.restart()
         cluster.run_admin_command("flow", "revoke", phone.uri, "--serial", phone.serial)

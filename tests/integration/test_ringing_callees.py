@@ -12,7 +12,6 @@ from harness.sip_socket import Peer, SipSocket, complete_transaction
 pytestmark = pytest.mark.slow
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the branch depends on the key")
 def test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal(cluster, ports):
     def change_key_ring(*arguments):
         run_sigedge("key", *arguments, "--file", cluster.credential_directory / "cluster-keys.toml")
@@ -38,7 +37,6 @@ def test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal(cluster, p
         assert branch in core.receive_message().get_values("Via")[0]
 
 
-@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="a node's uptime has whole seconds")
 def test_call_is_cancelled_if_its_node_restarts_at_once(network, start_phone):
     for _ in range(3):
         caller, callee = start_phone(), start_phone()

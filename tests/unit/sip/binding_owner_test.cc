@@ -33,7 +33,7 @@ TEST(BindingOwnerTest, PathOfEveryLengthNamesItsOwner) {
 }
 
 TEST(BindingOwnerTest, RegisterHasOnlyTheGatewaysSubmissionHeader) {
-  const GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
+  GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
   const UplinkDecision decision = rules.route_uplink(
       EndpointId{{1}}, "sip:r&d$,/@example.net",
       make_request({.method = "REGISTER", .headers = "Sigedge-Submission: 9.9.9.9\r\n"}),

@@ -318,6 +318,10 @@ TEST_F(GatewayRulesTest, BranchOfAnonymousRequestNeedsTheKeyAndIsSharedWithItsCa
   rules_.set_key_ring(make_key_ring({2, 1}));
   EXPECT_EQ(get_branch({.method = "CANCEL"}), branch);
   rules_.set_key_ring(make_key_ring({3}));
+  for (const char* method : {"CANCEL", "INVITE", "ACK"}) {
+    EXPECT_EQ(get_branch({.method = method}), branch);
+  }
+  for (const Duration time : {1s, 400s}) rules_.advance_time(MonotonicTime(time));
   EXPECT_NE(get_branch({}), branch);
 }
 

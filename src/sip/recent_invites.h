@@ -12,18 +12,20 @@
 
 namespace sigedge::sip {
 
-// Remembers which phone got the core's recent INVITEs. Their CANCEL and ACK must repeat the Route
-// (RFC 3261 section 9.1), but OpenSIPS omits one that came from a Path.
-class InviteRecipients {
+// Remembers a value for each INVITE that may still ring, for its copies, its CANCEL and its ACK.
+template <typename Value>
+class RecentInvites {
  public:
-  void add_invite(const Message& invite, const EndpointId& endpoint) {
+  // `sender` is omitted for the core.
+  void add_invite(const Message& invite, const Value& value, const EndpointId& sender = {}) {
     if (current_.size() == kMaxGenerationSize) previous_ = std::exchange(current_, {});
-    current_[hash_transaction(invite)] = endpoint;
+    current_[hash_transaction(invite, sender)] = value;
   }
 
-  [[nodiscard]] std::optional<EndpointId> find_recipient(const Message& request) const {
+  [[nodiscard]] std::optional<Value> find_value(const Message& request,
+                                                const EndpointId& sender = {}) const {
     for (const Generation* generation : {&current_, &previous_}) {
-      const auto entry = generation->find(hash_transaction(request));
+      const auto entry = generation->find(hash_transaction(request, sender));
       if (entry != generation->end()) return entry->second;
     }
     return std::nullopt;
@@ -36,13 +38,13 @@ class InviteRecipients {
   }
 
  private:
-  using Generation = absl::flat_hash_map<std::size_t, EndpointId>;
+  using Generation = absl::flat_hash_map<std::size_t, Value>;
 
   static constexpr Duration kGenerationLifetime = 200s;  // Over SIP's timer C.
   static constexpr std::size_t kMaxGenerationSize = 200'000;
 
-  static std::size_t hash_transaction(const Message& request) {
-    return absl::HashOf(request.top_via.branch, request.get_value(HeaderType::kCallId));
+  static std::size_t hash_transaction(const Message& request, const EndpointId& sender) {
+    return absl::HashOf(sender, request.top_via.branch, request.get_value(HeaderType::kCallId));
   }
 
   Generation current_;
