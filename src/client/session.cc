@@ -43,7 +43,7 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
     parsed = sip::parse_message(to_string_view(message));
   }
   const std::optional<MessagePriority> priority = refusable_requests_.select_priority(now, parsed);
-  if (!priority) {
+  if (!priority || registration_renewer_.is_superseded_request(parsed)) {
     const std::uint64_t message_number = client_->reserve_message_number();
     unsent_messages_.emplace_back(now + kUnsentMessageDelay, message_number);
     return message_number;
@@ -133,6 +133,9 @@ void Session::handle_timeout(MonotonicTime now) {
   }
   request_filter_.remove_expired_records(now);
   while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
+    if (registration_renewer_.is_superseded_request(sip::parse_message(to_string_view(*request)))) {
+      continue;
+    }
     internal_messages_.push_back(*std::move(request));
   }
   std::ranges::move(registration_renewer_.take_due_requests(now),

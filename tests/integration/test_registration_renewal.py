@@ -297,6 +297,7 @@ def test_agent_that_restarts_with_a_new_certificate_keeps_its_binding(cluster, p
         phone.receive_message(like=request, timeout_s=3)
 
 
+@pytest.mark.slow  # It waits for 15 s of retransmissions.
 @pytest.mark.parametrize("kind", ["agent", "library", "python"])
 def test_unanswered_refresh_is_not_repeated_after_a_logout(start_cluster, ports, tmp_path, kind):
     cluster = start_cluster(core_transport="tcp")
