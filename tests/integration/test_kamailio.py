@@ -15,14 +15,6 @@ from harness.sip_socket import Peer
 from harness.waiting import wait_until
 
 
-def wait_for_probes(network):
-    for core in network.cores:
-        wait_until(
-            lambda: core.run_rpc("dispatcher.list").count("FLAGS: AP") == 3,
-            "both gateways and the other core node answer probes",
-        )
-
-
 def test_plan_has_the_shipped_files_unchanged(network):
     for path in (REPOSITORY_ROOT / "deploy/kamailio").iterdir():
         assert (network.cores[1].directory / path.name).read_text() == path.read_text()
@@ -118,7 +110,7 @@ def test_call_to_a_server_passes_the_expected_nodes_and_its_answer_is_repeated(
 ):
     """A peer without a binding must stay out of the call, which would otherwise fail with it."""
     phone, server = start_phone(), getattr(network, server_name)
-    wait_for_probes(network)
+    network.wait_for_probes()
     invite = phone.send_request("INVITE", f"sip:{user}@{DOMAIN}")
     received_invite = server.receive_request(invite)
     # The phone and the gateway add the other two.
@@ -195,7 +187,7 @@ def test_call_to_sleeping_app_sends_a_push_and_rings_once_it_wakes(network, star
 @pytest.mark.parametrize("gateway_index", [0, 1])
 def test_calls_survive_the_loss_of_either_gateway(network, start_phone, gateway_index):
     caller, callee = start_phone(), start_phone()
-    wait_for_probes(network)
+    network.wait_for_probes()
     answer = answer_call(caller, callee, *start_call(caller, callee))
     ringing_call = start_call(caller, callee)
     cancelled_call = start_call(caller, callee)
@@ -249,7 +241,7 @@ def test_node_in_maintenance_serves_phones_and_turns_servers_away(network, start
 
 def test_requests_execute_once_across_a_gateway_pause(network, start_phone):
     sender, receiver = network.carrier, start_phone()
-    wait_for_probes(network)
+    network.wait_for_probes()
     gateway = network.cluster.gateways[0]
     gateway.pause()
     try:

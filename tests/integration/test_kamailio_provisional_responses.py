@@ -14,10 +14,9 @@ def wait_for_gateways(network, expected_count):
 
 def test_provisional_response_avoids_the_paused_gateway_of_its_invite(network, start_phone):
     def count_forwarded_messages(gateway):
-        return gateway.get_metric("sigedge_sip_deliveries_total", result="delivered")
+        return gateway.get_metric("sigedge_sip_messages_total", direction="uplink")
 
     phone, carrier, gateways = start_phone(), network.carrier, network.cluster.gateways
-    wait_for_gateways(network, 2)
     counts = {gateway: count_forwarded_messages(gateway) for gateway in gateways}
     invite = phone.send_request("INVITE", f"sip:+15550100@{DOMAIN}")
     received_invite = carrier.receive_request(invite)

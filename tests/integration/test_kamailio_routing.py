@@ -37,8 +37,7 @@ def wait_for_live_destinations(core, expected_count):
 
 @pytest.fixture(autouse=True)
 def wait_for_probes(network):
-    for core in network.cores:
-        wait_for_live_destinations(core, 3)
+    network.wait_for_probes()
 
 
 @pytest.mark.parametrize("leaving_index", [0, 1])

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import time
 from collections.abc import Callable, Iterator, Sequence
 
 from harness.cluster import Cluster
@@ -10,7 +11,9 @@ from harness.node import Node
 from harness.ports import Address, PortAllocator
 from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket
+from harness.waiting import wait_until
 
+PROBE_TIMEOUT_S = 1.5
 SERVER_SETS = {"voicemail": 4, "carrier": 5, "push_relay": 6}
 user_numbers = itertools.count()
 
@@ -98,6 +101,25 @@ class KamailioNetwork(contextlib.ExitStack):
             with path.with_name("node.cfg").open("a") as node_file:
                 node_file.write('modparam("dispatcher", "reload_delta", 0)\n')  # Instead of 5 s.
         self.cores = [self.start_core(index) for index in range(2)]
+        self.wait_for_probes()
+
+    def wait_for_probes(self) -> None:
+        """Return once both nodes have had all gateways and each other active for PROBE_TIMEOUT_S.
+
+        Until then, the timeout of an earlier probe can deactivate a destination that answers.
+        """
+        active_since = time.monotonic()
+
+        def is_stable() -> bool:
+            nonlocal active_since
+            duration_s = time.monotonic() - active_since
+            counts = {core.run_rpc("dispatcher.list").count("FLAGS: AP") for core in self.cores}
+            if counts == {len(self.cluster.gateways) + 1}:
+                return duration_s > PROBE_TIMEOUT_S
+            active_since = time.monotonic()
+            return False
+
+        wait_until(is_stable, "the gateways and the other core node answer probes")
 
     def start_core(self, index: int) -> CoreNode:
         core = self.enter_context(CoreNode(self.cluster.directory, index, self.addresses[index]))

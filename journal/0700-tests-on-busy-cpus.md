@@ -1,0 +1,13 @@
+# Tests that failed on busy CPUs
+
+**Found by** the tests. After [three intermittent failures](0667-two-intermittent-tests.md), the integration suite ran in a loop on pairs of CPUs with 6 or 8 workers, where CI has 4.
+
+**A probe's late timeout.** `test_restarted_node_relays_only_answers_to_its_own_invites` followed a test that pauses the gateways, and waited until Kamailio listed them as active.
+A probe's timeout closes the connection on which the next probe is waiting. If the gateway then resumes, a third probe succeeds before the second times out, and the
+gateway is inactive for another 1.3 s. A carrier gets 503 meanwhile, which is a correct refusal. The pair of tests failed in 4 of 5 loops of 8.
+`KamailioNetwork.wait_for_probes` now waits until all destinations have been active for longer than a probe's timeout, and 6 of 6 loops passed.
+`test_cancel_that_crosses_the_first_provisional_response_is_forwarded` once missed a 487. By reading, the first probe of the peer, which had not started yet, failed and removed
+the return paths of all senders on its IP address. The network's start now waits for the probes too, and the test passed 28 of 28 runs.
+
+**The wrong counter.** `test_provisional_response_avoids_the_paused_gateway_of_its_invite` found its INVITE's gateway by `sigedge_sip_deliveries_total`, which grew on both gateways in 2 of 4 runs.
+It now uses the count of uplink messages, which grows before the message leaves, and passed 28 of 28.
