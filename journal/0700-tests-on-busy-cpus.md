@@ -11,3 +11,11 @@ the return paths of all senders on its IP address. The network's start now waits
 
 **The wrong counter.** `test_provisional_response_avoids_the_paused_gateway_of_its_invite` found its INVITE's gateway by `sigedge_sip_deliveries_total`, which grew on both gateways in 2 of 4 runs.
 It now uses the count of uplink messages, which grows before the message leaves, and passed 28 of 28.
+
+**A compiler beside a deadline.** `test_cpu_limit_holds_and_time_series_has_node_counters` was invalid once, because its generator lagged by 3 s while `test_portable_build.py` compiled on the same
+CPUs. That build now runs two jobs at the lowest priority.
+
+**A silent child.** The child of `test_child_process_reuses_no_sequence_number` failed once without any output, and 3,000 further children passed. It is not traced. An exception in the test's function would have
+been printed, but not one in the exit hooks of `threading`, which multiprocessing runs in the child, nor a signal. The harness now uses `os.fork` and `os._exit`, and reports the exit status.
+
+**Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500.

@@ -1,17 +1,26 @@
 """Tests of a client that fork() has copied."""
 
 import contextlib
-import multiprocessing
+import os
+import traceback
 from collections.abc import Callable, Iterator
 
 from harness.cluster import Cluster
 
 
 def run_in_child_process(function: Callable[[], None]) -> None:
-    child = multiprocessing.get_context("fork").Process(target=function)
-    child.start()
-    child.join()
-    assert child.exitcode == 0, "the child process failed; see the captured output"
+    """Unlike a child of multiprocessing, this one runs no exit hooks of other tests' threads."""
+    process_id = os.fork()
+    if process_id == 0:
+        try:
+            function()
+            os._exit(0)
+        except BaseException:
+            os.write(2, traceback.format_exc().encode())
+        finally:
+            os._exit(1)
+    exit_status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    assert exit_status == 0, f"the child's exit_status is {exit_status}; see the captured output"
 
 
 @contextlib.contextmanager
