@@ -28,6 +28,11 @@ class RateLimiter {
     return true;
   }
 
+  void remove_all_tokens(MonotonicTime now, RateLimit limit) {
+    refilled_at_ =
+        now.time_since_epoch() + std::chrono::nanoseconds(1s) / limit.rate_per_s * limit.burst;
+  }
+
   // Returns when the bucket is full again, which is soon after the latest acquisition.
   [[nodiscard]] MonotonicTime get_refill_time() const {
     return MonotonicTime(std::chrono::ceil<Duration>(refilled_at_));

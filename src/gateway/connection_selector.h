@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -42,21 +43,32 @@ class ConnectionSelector {
  private:
   struct IdentityWindows {
     RateLimiter common_requests;
-    RateLimiter all_requests;
+    RateLimiter allowance;  // For requests that need no token of the shared window.
+    // An exponentially decaying sum of its requests on all connections, as of `last_request_at`.
+    double usage_kib = 0;
+    MonotonicTime last_request_at;
   };
   // A call whose latest request the core may not have read.
   struct Call {
     std::uint64_t transaction_hash = 0;
+    std::uint64_t request_number = 0;
+    std::uint64_t* read_number = nullptr;  // Its connection's entry of `read_numbers_`.
     bool is_on_overflow = false;
   };
   // A call that is leaving a common connection.
   struct WaitingCall {
-    MonotonicTime deadline;
-    std::vector<CoreRequest> requests;
+    MonotonicTime deadline;  // Until then it sends nothing, so that the core can answer.
+    std::deque<CoreRequest> requests;
   };
 
   IdentityWindows& get_windows(IdentityHash identity);
-  bool try_acquire_tokens(MonotonicTime now, const CoreMessage& message, RateLimit limit);
+  const Call* find_unread_call(MonotonicTime now, const sip::TransactionKey& key);
+  // Returns whether `message` is within the allowance of an ordinary phone.
+  bool record_usage(MonotonicTime now, const CoreMessage& message);
+  bool try_acquire_tokens(MonotonicTime now, const CoreMessage& message, RateLimit limit,
+                          bool is_ordinary);
+  // Moves from `request` only on success.
+  bool try_assign_connection(MonotonicTime now, CoreRequest& request, bool is_ordinary);
   void assign_connection(MonotonicTime now, CoreRequest request, bool is_on_overflow);
   void release_requests(MonotonicTime now, WaitingCall& call);
 
@@ -64,6 +76,10 @@ class ConnectionSelector {
   std::size_t overflow_count_;
   std::vector<IdentityWindows> windows_;
   RateLimiter shared_window_;
+  std::uint64_t request_count_ = 0;
+  // The highest request_number with a response, by node and connection index. The core has read all
+  // earlier requests on that connection, including the ACKs, which get no response.
+  std::map<std::pair<SocketAddress, std::size_t>, std::uint64_t> read_numbers_;
   sip::TransactionTable<Call> calls_;
   std::map<sip::TransactionKey, WaitingCall> waiting_calls_;
   std::vector<CoreRequest> ready_requests_;

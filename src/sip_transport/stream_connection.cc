@@ -148,11 +148,17 @@ void StreamConnection::handle_close(const Error& reason) {
   callbacks_.on_close(was_open);
 }
 
+// Under a lasting backlog, the oldest message would always expire in the window, and reset the
+// connection. A slow reader's TCP acknowledges in bursts that are seconds apart, so the age of the
+// window says little then.
+Duration StreamConnection::estimate_window_delay(MonotonicTime now) const {
+  const Duration age = unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
+  const bool has_lasting_backlog = backlog_started_at_ <= now - timing::kCoreStallTimeout;
+  return has_lasting_backlog ? std::max(age, timing::kSendTimeout / 2) : age;
+}
+
 bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& message) {
-  // Under a lasting backlog, the oldest message would otherwise always expire in the window.
-  const Duration window_delay =
-      unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
-  if (message.deadline <= now + window_delay) {
+  if (message.deadline <= now + estimate_window_delay(now)) {
     complete_delivery(message, DeliveryOutcome::kUnreachable);
     return true;
   }
@@ -160,6 +166,7 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   const bool is_window_full =
       !unacknowledged_.empty() &&
       stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
+  if (is_window_full) backlog_started_at_ = std::min(backlog_started_at_, now);
   if (is_window_full || !write_bytes(message.content)) return false;
   if (unacknowledged_.empty()) {
     poll_timer_.start_at(now + kMinPollInterval);
@@ -172,6 +179,7 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
 
 void StreamConnection::write_unsent_messages(MonotonicTime now) {
   while (!unsent_.is_empty() && try_write_message(now, unsent_.get_front())) unsent_.pop_front();
+  if (unsent_.is_empty()) backlog_started_at_ = kNoDeadline;
 }
 
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon

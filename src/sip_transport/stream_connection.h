@@ -82,6 +82,8 @@ class StreamConnection {
   void handle_data(ByteView data);
   void handle_close(const Error& reason);
 
+  // Returns how long a message that is written now may remain unacknowledged.
+  [[nodiscard]] Duration estimate_window_delay(MonotonicTime now) const;
   // Returns false if the connection can take no message now. Otherwise consumes `message`.
   bool try_write_message(MonotonicTime now, OutgoingMessage& message);
   void write_unsent_messages(MonotonicTime now);
@@ -108,6 +110,8 @@ class StreamConnection {
   std::deque<UnacknowledgedMessage> unacknowledged_;
   std::uint64_t acknowledged_offset_ = 0;
   MonotonicTime last_acknowledged_at_;
+  // When the window was first full since `unsent_` was last empty.
+  MonotonicTime backlog_started_at_ = kNoDeadline;
 
   net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};

@@ -10,10 +10,6 @@ from harness.sip_socket import Peer, SipSocket
 
 FLOODING_PHONE_COUNT = 100
 CORE_BYTES_PER_S = 800_000
-EXPECT_MISSING_REQUESTS = pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="beside a flood of small requests, some of an ordinary phone's do not arrive",
-)
 
 
 class SlowCore(SipSocket):
@@ -30,9 +26,7 @@ class SlowCore(SipSocket):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "size, batch_size", [(64_000, 10), pytest.param(3_000, 200, marks=EXPECT_MISSING_REQUESTS)]
-)
+@pytest.mark.parametrize("size, batch_size", [(64_000, 10), (3_000, 200)])
 def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, size, batch_size):
     cluster = start_cluster(core_transport="tcp")
     with contextlib.ExitStack() as cleanup:

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <set>
+#include <utility>
 
 namespace sigedge::gateway {
 namespace {
@@ -132,7 +133,13 @@ TEST_F(ConnectionSelectorTest, MovesAFloodingCallOnlyAfterItsEarlierRequestsAreR
     if (is_answered) {
       record_response(3, 96);
     } else {
-      selector.handle_tick(now += 1s);
+      // Another identity's later request on the same connection is answered.
+      const std::uint64_t last_number = request_number;
+      identity = IdentityHash{2};
+      ASSERT_EQ(submit_request(3 + kCommonCount), 3);
+      record_response(3 + kCommonCount, std::exchange(request_number, last_number));
+      identity = IdentityHash{1};
+      selector.handle_tick(now += 50ms);
     }
     std::uint64_t expected_number = 96;
     for (const CoreRequest& request : take_ready_requests()) {
@@ -140,6 +147,57 @@ TEST_F(ConnectionSelectorTest, MovesAFloodingCallOnlyAfterItsEarlierRequestsAreR
       EXPECT_EQ(request.connection_index, selector.select_overflow_connection(identity));
     }
     EXPECT_EQ(expected_number, request_number);
+  }
+}
+
+TEST_F(ConnectionSelectorTest, KeepsACallOnOneConnectionWhileTheCoreIsStalled) {
+  const std::size_t first_index = submit_request(0).value();
+  selector.handle_tick(now += 2s);
+  for (std::uint64_t call_number = 1; call_number <= 24; ++call_number) submit_request(call_number);
+  EXPECT_EQ(submit_request(0), first_index);
+}
+
+TEST_F(ConnectionSelectorTest, SendsAnUnansweredFloodingCallInOrderAtTheRateOfItsWindow) {
+  while (request_number < 200) submit_request(3);
+  std::uint64_t sent_count = 96;
+  for (Duration elapsed = 50ms; elapsed <= 7s; elapsed += 50ms) {
+    selector.handle_tick(now + elapsed);
+    for (const CoreRequest& request : take_ready_requests()) {
+      ASSERT_EQ(request.transaction.hash, ++sent_count);
+      ASSERT_EQ(request.connection_index, 3);
+    }
+    ASSERT_LE(sent_count, 96 + elapsed / 50ms);
+  }
+  EXPECT_EQ(sent_count, 200);
+}
+
+TEST_F(ConnectionSelectorTest, BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections) {
+  // For 60 s, they send 3 MB/s together, and the core answers nothing.
+  for (const std::uint64_t identity_count : {400, 4000}) {
+    selector = ConnectionSelector(kCommonCount);
+    request_size = 3000;
+    std::size_t common_byte_count = 0;
+    for (std::uint64_t number = 0; number < 60'000; ++number, now += 1ms) {
+      identity = IdentityHash{number % identity_count};
+      // The first three requests of each are those of an ordinary phone.
+      const bool is_counted = identity_count == 400 || number >= 3 * identity_count;
+      if (submit_request(number).value() < kCommonCount && is_counted) {
+        common_byte_count += request_size;
+      }
+    }
+    EXPECT_LT(common_byte_count / 60, 200'000) << identity_count;
+  }
+}
+
+TEST_F(ConnectionSelectorTest, GivesTheSharedWindowToTheIdentityThatSendsLeast) {
+  for (std::uint64_t number = 0; number < 60'000; ++number, now += 1ms) {
+    identity = IdentityHash{number % 400};
+    request_size = 3000;
+    submit_request(request_number);
+    if (number % 200 != 0) continue;
+    identity = IdentityHash{400};
+    request_size = 500;
+    ASSERT_LT(submit_request(request_number).value(), kCommonCount) << number;
   }
 }
 

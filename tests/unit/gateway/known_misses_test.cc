@@ -5,7 +5,6 @@
 #include <map>
 
 #include "crypto/system_random.h"
-#include "gateway/connection_selector.h"
 #include "gateway/overload_monitor.h"
 #include "gateway/relay.h"
 #include "protocol/limits.h"
@@ -16,8 +15,6 @@ namespace {
 // Connects a Relay and an OverloadMonitor as GatewayWorker does. Trunks 1 and 2 are two proxies'.
 class GatewayKnownMissTest : public testing::Test, public RelayOutput {
  protected:
-  static constexpr std::size_t kCommonCount = 8;
-
   void receive_message(TrunkId trunk_id, const TrunkMessage& message) {
     TrunkMessageBuffer buffer;
     relay_.handle_trunk_message(now_, trunk_id, encode_trunk_message(message, buffer));
@@ -36,18 +33,6 @@ class GatewayKnownMissTest : public testing::Test, public RelayOutput {
       monitor_.finish_batch(now_);
       relay_.set_overload_state(monitor_.get_state());
     }
-  }
-
-  // Returns the index of the core connection.
-  std::size_t submit_request(std::uint64_t call_number, IdentityHash identity, std::size_t size) {
-    selector_.submit_request(now_, {.call = {{}, call_number},
-                                    .transaction = {{}, ++request_count_},
-                                    .destination = {.transport = Transport::kTcp},
-                                    .message = {.content = Bytes(size), .identity = identity}});
-    std::optional<std::size_t> index;
-    selector_.send_ready_requests(
-        [&](const CoreRequest& request) { index = request.connection_index; });
-    return index.value();
   }
 
   [[nodiscard]] ClusterTime get_cluster_time() const {
@@ -77,8 +62,6 @@ class GatewayKnownMissTest : public testing::Test, public RelayOutput {
   OverloadMonitor monitor_;
   std::map<TrunkId, Duration> queue_timeouts_;
   std::string delivered_text_;
-  ConnectionSelector selector_{kCommonCount};
-  std::uint64_t request_count_ = 0;
 };
 
 // Expected to fail: each delay over 0.5 s restarts the 10 s in which the next lowers the timeout.
@@ -120,32 +103,6 @@ TEST_F(GatewayKnownMissTest, KeepsTheOrderOfACallWhoseFirstRequestIsRetransmitte
   const std::string expected_text = make_request(1) + make_request(2);
   ASSERT_EQ(delivered_text_.size(), expected_text.size());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delivered_text_, expected_text), "delivered_text_");
-}
-
-// Expected to fail: after 1.5 s, an unanswered request counts as read.
-TEST_F(GatewayKnownMissTest, KeepsACallOnOneConnectionWhileTheCoreIsStalled) {
-  const IdentityHash identity{1};
-  const std::size_t first_index = submit_request(0, identity, 500);
-  selector_.handle_tick(now_ += 2s);
-  for (std::uint64_t call_number = 1; call_number <= 24; ++call_number) {
-    submit_request(call_number, identity, 500);
-  }
-  const std::size_t second_index = submit_request(0, identity, 500);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_index, first_index), "second_index");
-}
-
-// Expected to fail: identities under 10 KiB/s share no window. The bound is the one that holds for
-// 100 identities at 30 kB/s each.
-TEST_F(GatewayKnownMissTest, BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections) {
-  constexpr std::size_t kRequestSize = 3000;
-  std::size_t common_byte_count = 0;
-  // For 60 s, each of 400 identities sends 7.5 kB/s, and the core answers nothing.
-  for (std::uint64_t number = 0; number < 60'000; ++number, now_ += 1ms) {
-    if (submit_request(number, IdentityHash{number % 400}, kRequestSize) < kCommonCount) {
-      common_byte_count += kRequestSize;
-    }
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(common_byte_count / 60, 200'000), "common_byte_count");
 }
 
 }  // namespace

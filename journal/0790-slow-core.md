@@ -1,0 +1,46 @@
+# Many phones at a slow core
+
+**Found by** `test_ordinary_requests_pass_the_backlog_of_many_identities[3000-200]`, and by the review of [0322](0322-order-of-a-call.md). A hundred identities send 3 MB/s to a
+core that reads at most 0.8 MB/s. In the traced run, 36 of another phone's 100 requests never arrived, and the slowest took 17 s.
+
+## The gateway multiplied the flood's connections
+
+The ordinary phone's delay was 0.1 s from the fourth second to the eleventh. Then the gateway began to reset its overflow connections, about three times a second.
+
+Under a lasting backlog, the message at the head of a connection's queue is almost 10 s old. The gateway wrote it unless the oldest unacknowledged message was older than its
+remaining time. But a slow reader's TCP opens its window in bursts, seconds apart, and directly after a burst nothing old is unacknowledged. So the kernel got 128 KiB that
+was about to expire, and only a reset withdraws that. The core went on reading each dead connection's receive buffer, beside its replacement, and the common connections got an
+ever smaller part of its time.
+
+**Fix.** Once a connection's backlog has lasted 1.5 s, it writes only messages with at least 5 s left. **Cost:** during such a backlog, a message waits at most 5 s instead of 10.
+A core that acknowledges nothing for 5 s still causes a reset.
+
+**Wrong guess:** that the flood moved to a common connection while its own reconnected. Keeping it there changed nothing (34 missing), the counts by connection showed no such traffic,
+and we removed that change. Writing only within the peer's advertised window would be exact, but the C library's `tcp_info` lacks that field.
+
+## Small identities shared no window
+
+Only identities above 10 KiB/s paid from the shared window, so 400 at 7.5 kB/s filled the common connections. Now everything beyond an ordinary phone's allowance (8 KiB, and
+256 bytes/s) pays. That includes the test's ordinary phone, so the window needs an order: an identity may use 184 tokens, less 12 for each doubling of what it sent in the last 2 s.
+The heavier identities keep the window at their own limit, and a lighter one always finds room. A prompt response returns two tokens, because more ACKs now take one.
+
+| Not built | Reason |
+|---|---|
+| No allowance | A storm of registrations would use 4 connections instead of 8, and so half of the core's processes |
+| An exact window per connection, and a queue in the gateway | A core whose responses take another way would stop it |
+
+**No fix is possible** for identities that each stay within the allowance, which takes 12,000 of them for 3 MB/s. They send what real phones send, so no rule can prefer another phone.
+**Cost:** if no response comes within 100 ms, the identities beyond the allowance share 20 requests/s on common connections, and their others use overflow connections.
+
+## A stalled core reordered a call
+
+After 1.5 s, an unanswered request counted as read, and its call's next request could take another connection. Now only a response shows that: to that request, or to any later one
+on its connection, which also covers ACKs. Until then, or for 32 s, the call stays, and sends what its windows allow. **Cost:** the record of an ACK lasts 32 s instead of 1.5, and a
+flooding call on a connection without any response gets 20 requests/s.
+
+`MovesAFloodingCallOnlyAfterItsEarlierRequestsAreRead` required the move after 1.5 s without a response. It now supplies another call's response.
+
+## Tests
+
+The slow test passes at both sizes: in its first run nothing was missing, and the slowest requests took 2.3 and 1.0 s. `connection_selector_test.cc` has
+`BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections` and `KeepsACallOnOneConnectionWhileTheCoreIsStalled`, which were expected failures before.
