@@ -14,6 +14,8 @@ constexpr Duration kMaxRenewalQueueDelay = 1s;
 // The capacity that hints assume while the data path is overloaded, when even refusals take CPU
 // time from established flows.
 constexpr Duration kOverloadedHandshakeInterval = 40ms;
+// A burst of refusals, such as those of the listen queue after a pause, is no lasting overload.
+constexpr int kRetryDelayGrowthRate = 3;
 
 }  // namespace
 
@@ -59,8 +61,11 @@ Refusal AdmissionController::make_refusal(MonotonicTime now, const ProxyLoad& lo
                                           ? kOverloadedHandshakeInterval
                                           : load.handshake_interval;
   const double excess_ratio = refusals_per_s_ * Seconds(handshake_interval).count();
+  if (excess_ratio <= 1) excess_started_at_ = now;
   const auto delay = std::chrono::duration_cast<Duration>(kMinRetryDelay * (1 + excess_ratio));
-  return {reason, std::min(delay, kMaxRetryDelay)};
+  const Duration max_delay =
+      2 * kMinRetryDelay + kRetryDelayGrowthRate * (now - excess_started_at_);
+  return {reason, std::min({delay, max_delay, kMaxRetryDelay})};
 }
 
 }  // namespace sigedge::proxy

@@ -86,6 +86,7 @@ class AdmissionController {
   FairRateLimiter renewal_limiter_;
   double refusals_per_s_ = 0;  // An exponential moving average, as of `last_refused_at_`.
   MonotonicTime last_refused_at_;
+  MonotonicTime excess_started_at_;  // Since then, refusals have exceeded the handshake capacity.
 };
 
 // For an admitted handshake whose record did not reach a quorum.

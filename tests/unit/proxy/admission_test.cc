@@ -115,5 +115,16 @@ TEST_F(AdmissionTest, RetryHintFollowsTheExcessLoad) {
   EXPECT_NEAR(measure_hint_ms(250), 5500, 100);
 }
 
+TEST_F(AdmissionTest, ListenQueueOfAPauseCausesNoLongRetryHint) {
+  // 83 handshakes arrive each second, during and after a pause of 7 s.
+  load_.is_worker_overloaded = true;
+  Duration max_hint{};
+  for (int index = 0; index < 17 * 83; ++index) {
+    now_ += index < 7 * 83 ? Duration(50us) : Duration(12ms);
+    max_hint = std::max(max_hint, std::get<Refusal>(request_admission()).retry_after);
+  }
+  EXPECT_LT(max_hint / 1ms, 5500);
+}
+
 }  // namespace
 }  // namespace sigedge::proxy
