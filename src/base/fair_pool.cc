@@ -12,12 +12,16 @@ IdentityHash hash_identity(std::string_view identity) {
   return IdentityHash{absl::Hash<std::string_view>()(identity)};
 }
 
+std::size_t compute_share(ShareLimits limits, std::size_t other_usage) {
+  const std::size_t eighth = (limits.capacity - 1) / 8 + 1;
+  return limits.max_share >> (other_usage / eighth);
+}
+
 bool FairPool::try_acquire(IdentityHash identity, std::size_t amount) {
   if (amount > limits_.capacity - total_usage_) return false;
   if (amount == 0) return true;
   std::size_t& usage = usage_by_identity_[identity];
-  const std::size_t eighth = (limits_.capacity - 1) / 8 + 1;
-  const std::size_t share = limits_.max_share >> ((total_usage_ - usage) / eighth);
+  const std::size_t share = compute_share(limits_, total_usage_ - usage);
   if (usage != 0 && usage + amount > share) return false;
   usage += amount;
   total_usage_ += amount;

@@ -24,6 +24,9 @@ struct ShareLimits {
   std::size_t max_share = capacity / 8;
 };
 
+// Returns limits.max_share, halved for each eighth of the capacity that `other_usage` is.
+std::size_t compute_share(ShareLimits limits, std::size_t other_usage);
+
 // Accounts for a bounded resource. An identity may hold `max_share`, halved for each eighth of the
 // capacity that the others hold. One that holds nothing may acquire any amount that is free. Heavy
 // users therefore limit each other long before they exclude a light one: with small amounts, it

@@ -62,13 +62,15 @@ Digest KeyRing::compute_tag(KeyPurpose purpose, std::initializer_list<ByteView> 
   return compute_hmac(*find_key(get_active_key_id(), purpose), parts);
 }
 
-bool KeyRing::verify_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts,
-                         ByteView tag) const {
+const SecretKey* KeyRing::find_tag_key(KeyPurpose purpose, std::initializer_list<ByteView> parts,
+                                       ByteView tag) const {
   SIGEDGE_CHECK(!tag.empty() && tag.size() <= sizeof(Digest));
-  return std::any_of(entries_.begin(), entries_.end(), [&](const PurposeKeys& entry) {
-    const Digest expected = compute_hmac(*find_key(entry.id, purpose), parts);
-    return is_equal_in_constant_time(ByteView(expected).first(tag.size()), tag);
-  });
+  for (const PurposeKeys& entry : entries_) {
+    const SecretKey* key = find_key(entry.id, purpose);
+    const Digest expected = compute_hmac(*key, parts);
+    if (is_equal_in_constant_time(ByteView(expected).first(tag.size()), tag)) return key;
+  }
+  return nullptr;
 }
 
 }  // namespace sigedge

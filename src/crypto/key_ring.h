@@ -56,7 +56,13 @@ class KeyRing {
   // Returns whether `tag` is a prefix of the HMAC of `parts` under any key. The caller must have
   // checked that `tag` has the size that its format requires.
   [[nodiscard]] bool verify_tag(KeyPurpose purpose, std::initializer_list<ByteView> parts,
-                                ByteView tag) const;
+                                ByteView tag) const {
+    return find_tag_key(purpose, parts, tag) != nullptr;
+  }
+  // Like verify_tag(), but returns that key, or nullptr.
+  [[nodiscard]] const SecretKey* find_tag_key(KeyPurpose purpose,
+                                              std::initializer_list<ByteView> parts,
+                                              ByteView tag) const;
 
  private:
   KeyRing() = default;

@@ -3,9 +3,11 @@
 namespace sigedge {
 namespace {
 
-constexpr std::size_t kRandomSize = 10;
+constexpr std::size_t kRandomSize = 7;
+constexpr std::size_t kIdentityTagSize = 3;
 constexpr std::size_t kTagSize = 3;
 constexpr std::size_t kTagOffset = FlowId::kSize - kTagSize;
+constexpr std::size_t kIdentityTagOffset = kTagOffset - kIdentityTagSize;
 constexpr Duration kMaxReferenceTimeLag = 2h;
 
 ByteArray<4> encode_slot(CreationSlot slot) {
@@ -14,16 +16,29 @@ ByteArray<4> encode_slot(CreationSlot slot) {
   return bytes;
 }
 
+const SecretKey* find_issuing_key(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now) {
+  const ByteView bytes = flow_id.bytes;
+  return key_ring.find_tag_key(
+      KeyPurpose::kFlowId, {encode_slot(get_creation_slot(flow_id, now)), bytes.first(kTagOffset)},
+      bytes.subspan(kTagOffset));
+}
+
 }  // namespace
 
 FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, ClusterTime now,
-                        RandomSource& random) {
+                        RandomSource& random, std::string_view identity) {
   const CreationSlot slot = to_creation_slot(now);
   FlowId flow_id;
   ByteWriter writer(flow_id.bytes);
   writer.write_u16(static_cast<std::uint16_t>(slot));
   writer.write_u8(get_shard(endpoint));
   random.fill_bytes(writer.reserve_bytes(kRandomSize));
+  const Digest mask =
+      key_ring.compute_tag(KeyPurpose::kFlowId, {encode_slot(slot), writer.get_written()});
+  const Digest identity_hash = compute_sha256({to_byte_view(identity)});
+  for (std::size_t index = 0; index < kIdentityTagSize; ++index) {
+    writer.write_u8(identity_hash[index] ^ mask[index]);
+  }
   const Digest tag =
       key_ring.compute_tag(KeyPurpose::kFlowId, {encode_slot(slot), writer.get_written()});
   writer.write_bytes(ByteView(tag).first(kTagSize));
@@ -31,10 +46,20 @@ FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, Clu
 }
 
 bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now) {
-  const ByteView bytes = flow_id.bytes;
-  return key_ring.verify_tag(
-      KeyPurpose::kFlowId, {encode_slot(get_creation_slot(flow_id, now)), bytes.first(kTagOffset)},
-      bytes.subspan(kTagOffset));
+  return find_issuing_key(key_ring, flow_id, now) != nullptr;
+}
+
+std::optional<IdentityTag> decode_identity_tag(const KeyRing& key_ring, const FlowId& flow_id,
+                                               ClusterTime now) {
+  const SecretKey* key = find_issuing_key(key_ring, flow_id, now);
+  if (key == nullptr) return std::nullopt;
+  const Digest mask = compute_hmac(*key, {encode_slot(get_creation_slot(flow_id, now)),
+                                          ByteView(flow_id.bytes).first(kIdentityTagOffset)});
+  std::uint32_t value = 0;
+  for (std::size_t index = 0; index < kIdentityTagSize; ++index) {
+    value = value << 8 | (flow_id.bytes[kIdentityTagOffset + index] ^ mask[index]);
+  }
+  return IdentityTag{value};
 }
 
 CreationSlot to_creation_slot(ClusterTime time) {

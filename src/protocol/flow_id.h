@@ -2,7 +2,8 @@
 //
 //   offset 0, 2 bytes    creation slot, modulo 2^16
 //   offset 2, 1 byte     shard of the endpoint
-//   offset 3, 10 bytes   random
+//   offset 3, 7 bytes    random
+//   offset 10, 3 bytes   IdentityTag, XOR an HMAC of the full creation slot and the preceding bytes
 //   offset 13, 3 bytes   tag over the full creation slot and the preceding bytes
 #pragma once
 
@@ -19,12 +20,20 @@ inline constexpr Duration kCreationSlotDuration = 2s;
 
 inline constexpr std::size_t kFlowIdShardOffset = 2;
 
+// A 24-bit hash of the identity, by which a proxy shares the reads of records. In a flow ID of
+// release 0.3.0 or older, it is random.
+enum class IdentityTag : std::uint32_t {};
+
 FlowId generate_flow_id(const KeyRing& key_ring, const EndpointId& endpoint, ClusterTime now,
-                        RandomSource& random);
+                        RandomSource& random, std::string_view identity = {});
 
 // Returns whether this cluster issued `flow_id` within the last 34 hours. A made-up ID passes with
 // probability 2^-24 per key, and then costs one store read.
 [[nodiscard]] bool verify_flow_id(const KeyRing& key_ring, const FlowId& flow_id, ClusterTime now);
+
+// Returns nothing unless verify_flow_id() holds.
+std::optional<IdentityTag> decode_identity_tag(const KeyRing& key_ring, const FlowId& flow_id,
+                                               ClusterTime now);
 
 CreationSlot to_creation_slot(ClusterTime time);
 

@@ -31,7 +31,7 @@ IssueResult FlowIssuer::issue_flow(MonotonicTime monotonic_time, ClusterTime now
   }
 
   const EndpointId endpoint = make_endpoint_id(phone.identity, phone.instance);
-  const FlowId flow_id = generate_flow_id(*view.key_ring, endpoint, now, random_);
+  const FlowId flow_id = generate_flow_id(*view.key_ring, endpoint, now, random_, phone.identity);
   const FlowRecord record{
       .flow_id = flow_id,
       .secret = export_secret(flow_id),

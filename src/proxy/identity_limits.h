@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <vector>
 
 #include "base/fair_pool.h"
@@ -16,8 +17,11 @@ class IdentityLimits {
  public:
   explicit IdentityLimits(const WorkerOptions& options);
 
-  // Returns false if the identity has its share of the flow table.
-  [[nodiscard]] bool try_add_flow(Flow& flow);
+  // Returns false if the identity has its share of the flow table, or of the replay floor table,
+  // which has `floor_count` entries. A resident flow counts as the floor that it will leave.
+  [[nodiscard]] bool try_add_flow(Flow& flow, std::size_t floor_count);
+  // Call it before remove_flow() if the eviction of `flow` adds a replay floor.
+  void count_replay_floor(const Flow& flow);
   void remove_flow(const Flow& flow);
 
   // Applies the flow's own limit, and then that of its identity.
@@ -27,6 +31,7 @@ class IdentityLimits {
   [[nodiscard]] bool admit_early_eviction(MonotonicTime now, const Flow& flow);
 
   void remove_full_limiters(MonotonicTime now);
+  void release_expired_floors(ClusterTime now);
 
  private:
   FairPool& get_flow_pool(IdentityHash identity);
@@ -36,6 +41,11 @@ class IdentityLimits {
   std::vector<FairPool> flow_pools_;  // They grow independently, so that no rehash is long.
   absl::flat_hash_map<IdentityHash, RateLimiter> datagram_limiters_;
   FairRateLimiter eviction_limiter_;
+
+  using FloorCounts = absl::flat_hash_map<IdentityHash, std::size_t>;
+  ShareLimits floor_limits_;
+  FloorCounts floor_counts_;
+  std::map<ClusterTime, FloorCounts> floor_counts_by_expiry_;
 };
 
 }  // namespace sigedge::proxy

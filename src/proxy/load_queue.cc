@@ -42,8 +42,8 @@ LoadQueue::LoadQueue(std::size_t max_held_bytes)
       message_queue_(kReadQueueLimits),
       keepalive_queue_(kReadQueueLimits) {}
 
-std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, HeldDatagram datagram,
-                                                   bool is_new_flow) {
+std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, IdentityTag identity_tag,
+                                                   HeldDatagram datagram, bool is_new_flow) {
   const auto [entry, is_new] = loads_.try_emplace(flow_id);
   Load& load = entry->second;
   if (load.datagrams.size() == kMaxHeldDatagramsPerFlow) return DropReason::kOverload;
@@ -51,13 +51,18 @@ std::optional<DropReason> LoadQueue::hold_datagram(const FlowId& flow_id, HeldDa
     return DropReason::kCoalesced;
   }
   const std::size_t size = datagram.bytes.size();
-  const IdentityHash source_hash = hash_source(datagram.source.address.ip);
-  if (!held_bytes_.try_acquire(source_hash, size + kHeldDatagramOverhead)) {
+  if (load.datagrams.empty()) {
+    load.identity_tag = identity_tag;
+    load.shares_identity = load_counts_.contains(identity_tag);
+  }
+  const IdentityHash share = select_share(load, datagram);
+  if (!held_bytes_.try_acquire(share, size + kHeldDatagramOverhead)) {
     if (is_new) loads_.erase(entry);
     return DropReason::kOverload;
   }
 
-  queue_read(flow_id, load, source_hash, is_new_flow || size > kMaxControlDatagramSize);
+  if (load.datagrams.empty()) ++load_counts_[identity_tag];
+  queue_read(flow_id, load, share, is_new_flow || size > kMaxControlDatagramSize);
   load.datagrams.push_back(std::move(datagram));
   return std::nullopt;
 }
@@ -111,14 +116,22 @@ HeldInputs LoadQueue::finish_load(const FlowId& flow_id) {
   auto load = loads_.extract(flow_id);
   SIGEDGE_CHECK(load && load.mapped().state >= LoadState::kReading);
   if (load.mapped().state == LoadState::kReading) --read_count_;
+  if (!load.mapped().datagrams.empty() && --load_counts_[load.mapped().identity_tag] == 0) {
+    load_counts_.erase(load.mapped().identity_tag);
+  }
   for (const HeldDatagram& datagram : load.mapped().datagrams) {
-    held_bytes_.release(hash_source(datagram.source.address.ip),
+    held_bytes_.release(select_share(load.mapped(), datagram),
                         datagram.bytes.size() + kHeldDatagramOverhead);
   }
   for (const HeldFrame& frame : load.mapped().frames) {
     held_bytes_.release(hash_flow_id(flow_id), frame.bytes.size() + kHeldDatagramOverhead);
   }
   return {std::move(load.mapped().datagrams), std::move(load.mapped().frames)};
+}
+
+IdentityHash LoadQueue::select_share(const Load& load, const HeldDatagram& datagram) {
+  return load.shares_identity ? IdentityHash{static_cast<std::uint64_t>(load.identity_tag)}
+                              : hash_source(datagram.source.address.ip);
 }
 
 void LoadQueue::queue_read(const FlowId& flow_id, Load& load, IdentityHash source,
@@ -136,7 +149,10 @@ void LoadQueue::handle_tick(MonotonicTime now) {
   if (now < next_cleanup_at_) return;
   next_cleanup_at_ = now + kCleanupInterval;
   unusable_flows_ = {};
-  if (loads_.empty()) loads_ = {};  // Releases the capacity that a mass takeover needed.
+  if (!loads_.empty()) return;
+  // Releases the capacity that a mass takeover needed.
+  loads_ = {};
+  load_counts_ = {};
 }
 
 }  // namespace sigedge::proxy

@@ -10,6 +10,7 @@
 #include "base/fair_queue.h"
 #include "base/time.h"
 #include "protocol/drop_reason.h"
+#include "protocol/flow_id.h"
 #include "protocol/flow_record.h"
 #include "proxy/phone_path.h"
 
@@ -35,13 +36,15 @@ struct HeldInputs {
 
 // Holds the datagrams of flows whose records are being read. It allows one read per flow and a
 // bounded number at a time, and serves flows with a message, and new ones, before the others.
-// The identity is in the record, so memory and reads are shared by source address.
+// Memory and reads are shared by source address. That can be forged, so only one waiting flow of
+// an identity counts against its source, and the others against the identity.
 class LoadQueue {
  public:
   explicit LoadQueue(std::size_t max_held_bytes);
 
   // Returns why the datagram is dropped, or nothing if it is held.
   [[nodiscard]] std::optional<DropReason> hold_datagram(const FlowId& flow_id,
+                                                        IdentityTag identity_tag,
                                                         HeldDatagram datagram,
                                                         bool is_new_flow = false);
   // An empty `frame` only requests the read. Drops a frame in excess of the limits.
@@ -70,13 +73,18 @@ class LoadQueue {
   struct Load : HeldInputs {
     LoadState state = LoadState::kNew;
     bool has_priority = false;
+    // These two are set with the first datagram.
+    bool shares_identity = false;
+    IdentityTag identity_tag{};
   };
 
+  static IdentityHash select_share(const Load& load, const HeldDatagram& datagram);
   void queue_read(const FlowId& flow_id, Load& load, IdentityHash source, bool has_priority);
 
   FairPool held_bytes_;
   std::size_t read_count_ = 0;
   absl::flat_hash_map<FlowId, Load> loads_;
+  absl::flat_hash_map<IdentityTag, std::uint32_t> load_counts_;  // Of loads with a datagram.
   // A flow that gains priority is in both queues, and its second entry is skipped.
   FairQueue<FlowId> message_queue_;
   FairQueue<FlowId> keepalive_queue_;

@@ -143,6 +143,7 @@ void Worker::handle_tick(MonotonicTime now) {
   path_validator_.remove_expired(now);
   replay_floors_.remove_expired(cluster_time_);
   identity_limits_.remove_full_limiters(now);
+  identity_limits_.release_expired_floors(cluster_time_);
   evict_idle_flows();
   hints_.expire_restored_hints(cluster_time_, options_.idle_timeout);
   update_peers();
@@ -231,7 +232,9 @@ std::optional<DropReason> Worker::insert_record(const SealedRecord& sealed) {
   flow.datagram_limiter = RateLimiter(now_);
   flow.confirmed_cause = notices_.get_latest_cause();
   std::optional<DropReason> reason = check_validity(flow);
-  if (!reason && !identity_limits_.try_add_flow(flow)) reason = DropReason::kIdentityShare;
+  if (!reason && !identity_limits_.try_add_flow(flow, replay_floors_.get_floor_count())) {
+    reason = DropReason::kIdentityShare;
+  }
   if (reason) {
     flows_.erase_flow(flow);
   } else {
@@ -308,7 +311,9 @@ void Worker::forget_path(Flow& flow, std::string_view cause) {
 
 void Worker::evict_flow(Flow& flow, std::string_view cause) {
   if (flow.epoch_number == epoch_number_ && flow.expires_at > cluster_time_) {
+    const std::size_t floor_count = replay_floors_.get_floor_count();
     replay_floors_.raise_floor(flow.id, flow.expires_at, flow.window.get_highest());
+    if (replay_floors_.get_floor_count() > floor_count) identity_limits_.count_replay_floor(flow);
   }
   forget_path(flow, cause);
   identity_limits_.remove_flow(flow);

@@ -80,8 +80,9 @@ void Worker::load_flow(const FlowId& flow_id, const PhonePath& source, ByteView 
   // Its phone has no other route yet.
   const bool is_new_flow = get_creation_slot(flow_id, cluster_time_) >=
                            to_creation_slot(cluster_time_ - timing::kHandshakeStepTimeout);
-  if (const auto reason =
-          load_queue_.hold_datagram(flow_id, {now_, source, copy_bytes(datagram)}, is_new_flow)) {
+  const IdentityTag identity_tag = *decode_identity_tag(*view_.key_ring, flow_id, cluster_time_);
+  if (const auto reason = load_queue_.hold_datagram(
+          flow_id, identity_tag, {now_, source, copy_bytes(datagram)}, is_new_flow)) {
     return count_drop(*reason);
   }
   start_reads();

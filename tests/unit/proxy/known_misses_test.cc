@@ -45,35 +45,5 @@ TEST_F(ProxyKnownMissTest, AcceptsALossWithin5SecondsAfterItsOwnIsolation) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 5s), "delay");
 }
 
-// Expected to fail: the share is per source address, which is not validated before the load.
-TEST_F(ProxyKnownMissTest, ForgedSourcesDoNotDelayAnotherPhonesLoad) {
-  LoadQueue queue(1'000'000);
-  const auto hold_datagram = [&](std::uint8_t number) {
-    const PhonePath source{{IpAddress::from_ipv4({192, 0, 2, number}), 1}};
-    EXPECT_EQ(queue.hold_datagram(FlowId{{number}}, {{}, source, Bytes(1000)}), std::nullopt);
-  };
-  for (std::uint8_t number = 0; number < 200; ++number) hold_datagram(number);
-  hold_datagram(255);
-  int earlier_read_count = 0;
-  while (queue.start_read(1000, 1000).value() != FlowId{{255}}) ++earlier_read_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(earlier_read_count, 1), "earlier_read_count");
-}
-
-// Expected to fail: nothing limits the replay floors of flows that are evicted as idle.
-TEST_F(ProxyKnownMissTest, SixteenIdentitiesCannotForceANewEpoch) {
-  // Scaled down from the defaults, so that one identity's share fills a sixteenth per cycle.
-  start_worker({.idle_timeout = 1s, .max_flows_per_identity = 4, .max_replay_floor_count = 64});
-  const Epoch epoch = worker_->get_epoch();
-  for (int cycle = 0; cycle < 2; ++cycle) {
-    for (int index = 0; index < 64; ++index) {
-      replace_phone(fmt::format("user{}", index % 16));
-      send_from_phone(seal_frame(KeepaliveFrame{}));
-    }
-    advance_time(1min);
-    ASSERT_EQ(worker_->get_statistics().flow_count, 0);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(worker_->get_epoch(), epoch), "get_epoch");
-}
-
 }  // namespace
 }  // namespace sigedge::proxy
