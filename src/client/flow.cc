@@ -82,9 +82,14 @@ Result<ReceivedFrames, DropReason> Flow::receive_datagram(MonotonicTime now,
   if (!route->window.try_accept(header.sequence_number)) return DropReason::kReplay;
 
   received.proxy_id = route->entry.proxy_id;
-  // The proxy has since received a later datagram, and challenged that too if necessary.
-  if (echo < route->latest_echo && find_frame<PathChallengeFrame>(received.frames) != nullptr)
+  // The proxy has since received a later datagram, and challenged that too if necessary. So this
+  // one neither starts a validation nor completes one.
+  if (echo < route->latest_echo &&
+      (find_frame<PathChallengeFrame>(received.frames) != nullptr ||
+       (route->path.challenge_token &&
+        find_frame<KeepaliveReplyFrame>(received.frames) != nullptr))) {
     return ReceivedFrames{received.proxy_id};
+  }
   route->latest_echo = std::max(route->latest_echo, echo);
   route->is_epoch_confirmed = true;
   const bool was_connected = is_connected();

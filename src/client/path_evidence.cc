@@ -247,13 +247,16 @@ bool PathModel::is_trusted(const Route& route) const {
 }
 
 MonotonicTime PathModel::get_silence_deadline() const {
-  // The margin lets two rounds, of 98% of the interval each, span the default timeout.
   if (unanswered_count_ < max_unanswered_count_ || latest_timeout_at_ < overloaded_until_ ||
-      latest_timeout_at_ - first_timeout_at_ < options_.silence_timeout * 7 / 8) {
+      !is_silence_long(latest_timeout_at_)) {
     return kNoDeadline;
   }
-  // The check then directly follows a round's timeouts, before the network can have returned.
-  return first_timeout_at_ + options_.silence_timeout * 49 / 50;
+  return first_timeout_at_ + options_.silence_timeout;
+}
+
+// The margin lets two rounds, of 98% of the interval each, span the default timeout.
+bool PathModel::is_silence_long(MonotonicTime time) const {
+  return time - first_timeout_at_ >= options_.silence_timeout * 7 / 8;
 }
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {

@@ -135,6 +135,7 @@ class PathModel {
   void change_carrier(Carrier carrier);
   void request_validations();
   [[nodiscard]] Duration get_round_period() const;
+  [[nodiscard]] bool is_silence_long(MonotonicTime time) const;
 
   // path_schedule.cc
   void answer_challenge(const Pass& pass, const Challenge& challenge);

@@ -110,8 +110,8 @@ void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
   // With an empty budget, one periodic keepalive gives way to the search, unless the other is
   // answered. An idle phone keeps both: at the end of a mass outage, each single lost keepalive
   // would otherwise cost a store read or a TCP connection, and so cause more loss.
-  const bool is_search_urgent = (has_pending_messages || is_silence_suspicious()) &&
-                                now - first_timeout_at_ > get_round_period() * 5 / 2;
+  const bool is_idle = !has_pending_messages && !is_silence_suspicious();
+  const bool is_search_urgent = !is_idle && now - first_timeout_at_ > get_round_period() * 5 / 2;
   if (ranking.is_silent && !ranking.in_use.empty() && !budget_.can_spend(Priority::kRoutine) &&
       (ranking.in_use.size() == 1 || is_search_urgent)) {
     routes_[ranking.in_use.back()].path.is_round_due = false;
@@ -122,6 +122,9 @@ void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
   if (!ranking.is_silent) return;
   // The round takes the place of the first steps of the search.
   search_count_ = std::max<std::uint16_t>(search_count_, is_carrier_confirmed_ ? path_count_ : 0);
+  // From now on, admission checks find other proxies and carriers. One costs as many packets as
+  // three rounds, so the budget goes to a plain keepalive that can make it unnecessary.
+  if (is_idle && is_silence_long(now)) search_count_ = 0;
   search_at_ =
       std::min(search_at_ > now ? search_at_ : kNoDeadline, now + compute_probe_timeout({}));
 }

@@ -10,6 +10,8 @@
 namespace sigedge::client {
 namespace {
 
+// With the search's pauses, they span about 10 s.
+constexpr std::size_t kRepairAttemptCount = 3;
 // By then, the search has tried the routes and the other transport.
 constexpr Duration kScanDelay = 2500ms;
 // The proxy may have to read the flow's record first.
@@ -28,8 +30,11 @@ void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
   const std::vector<SearchStep> steps = list_search_steps(pass, has_pending_messages);
   const SearchStep& step = steps[search_count_ % steps.size()];
   if (search_at_ <= pass.now) {
-    // A long silence leaves enough for the attempts after an admission, and for the repair.
-    const bool is_retry = !step.is_skippable && pass.now - first_timeout_at_ < get_round_period();
+    // A long silence leaves enough budget for the repair at its end. Only the keepalive before the
+    // first admission check may still use a retry's lower minimum.
+    const bool is_retry =
+        !step.is_skippable && (pass.now - first_timeout_at_ < get_round_period() ||
+                               (search_count_ == 0 && failed_connection_count_ == 0));
     if (std::exchange(is_search_prepaid_, false) ||
         (is_retry ? budget_.try_spend_on_retry(step.priority) : budget_.try_spend(step.priority))) {
       step.route != nullptr ? send_probe(pass, *step.route, step.carrier) : send_discovery(pass);
@@ -66,7 +71,7 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
                                                       : IpVersion::kIpv4};
 
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
-  if (is_suspicious) priority = is_admitted_ ? Priority::kAnswer : Priority::kSuspicion;
+  if (is_suspicious) priority = is_admitted_ ? Priority::kRepair : Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
   if (is_udp_too_small_ && has_pending_messages && !is_on_tcp) {
     add_step(0, other_transport, Priority::kAnswer);
@@ -91,6 +96,17 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
     // The new network may block this transport while the first proxy is dead.
     if (rank == 1 && !is_carrier_confirmed_) add_step(1, other_transport, priority);
     if (rank == 0 && is_admitted_) steps.push_back({.priority = priority});
+  }
+
+  // A repair that the silence has interrupted continues, because no further alert may come.
+  RouteIndexes unvalidated_ranks;
+  for (const std::uint8_t index : pass.ranking.active) {
+    if (is_idle && routes_[index].path.validation != Path::Validation::kComplete) {
+      unvalidated_ranks.push_back(std::ranges::find(ranked, index) - ranked.begin());
+    }
+  }
+  for (std::size_t count = 0; count < kRepairAttemptCount && !unvalidated_ranks.empty(); ++count) {
+    add_step(unvalidated_ranks[count % unvalidated_ranks.size()], carrier_, Priority::kSuspicion);
   }
 
   // Under congestion, many idle phones get this far. They wait for their next round.

@@ -22,6 +22,7 @@ from sigedge.handshake import (
     request_flow,
 )
 from sigedge.messages import MessageReceiver, MessageSender
+from sigedge.proxy_scan import scan_unlisted_addresses
 from sigedge.route import Route
 from sigedge.transactions import TransactionLayer
 from sigedge.transport import UdpTransport
@@ -80,6 +81,7 @@ class Client:
         self._tasks = [
             asyncio.create_task(self._renew_flows()),
             asyncio.create_task(self._retire_flows()),
+            asyncio.create_task(self._scan_for_proxies()),
             asyncio.create_task(self._monitor_ringing_calls()),
         ]
         return self
@@ -220,6 +222,7 @@ class Client:
             if self._flows and not self._flows[0].needs_handshake():
                 return
             addresses = self.route_addresses
+            pass_length = len(self._addresses) * (2 if addresses else 1) - 1
             if addresses and attempt_number % 2:
                 address = addresses[attempt_number // 2 % len(addresses)]
             else:
@@ -236,6 +239,8 @@ class Client:
                 self._last_handshake_error = error
                 if isinstance(error, RetryAfterError):
                     delay_s = max(error.retry_after_ms / 1000, INITIAL_RETRY_DELAY_S)
+                elif isinstance(error, ConnectionRefusedError) and attempt_number < pass_length:
+                    delay_s = INITIAL_RETRY_DELAY_S  # Neither an outage nor congestion refuses.
                 else:
                     delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S / 1.5)
             await asyncio.sleep(min(delay_s * random.uniform(1, 1.5), MAX_RETRY_DELAY_S))
@@ -244,6 +249,12 @@ class Client:
         while True:
             await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
             await self._open_flow_with_retries()
+
+    async def _scan_for_proxies(self) -> None:
+        while True:
+            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
+            if self._flows and self._flows[0].needs_scan():
+                await scan_unlisted_addresses(self._flows[0])
 
     async def _monitor_ringing_calls(self) -> None:
         while True:

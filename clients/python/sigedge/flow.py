@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 RENEWAL_DATAGRAM_COUNT = 2**23
 MAX_CLOCK_SAMPLE_ROUND_TRIP_S = 2
 MAX_DISCOVERY_COUNT = 8
+SCAN_DELAY_S = 2.5
 
 
 class Transport(Protocol):
@@ -105,6 +106,18 @@ class Flow:
         )
         return outage is not None and outage.needs_handshake(now) and not is_explained
 
+    def needs_scan(self) -> bool:
+        """Return whether a message waits, although the search has tried the routes."""
+        search = self.schedule.search
+        return (
+            self._sends_keepalives
+            and search is not None
+            and _get_time_s() >= search.start_time + SCAN_DELAY_S
+            and self._sender.has_pending_message()
+            # Without an unanswered keepalive, a stalled gateway explains the silence.
+            and self.table.rank_routes()[0].evidence.keepalive_count > 0
+        )
+
     def count_timeouts(self) -> int:
         """Return the number of attempts since the latest reply."""
         return self._recorder.outage.timeout_count if self._recorder.outage else 0
@@ -118,8 +131,12 @@ class Flow:
 
     def handle_admission(self, address: Address) -> None:
         """Search again, because the proxy at `address` is reachable."""
-        self._recorder.record_network_change(_get_time_s())
-        self.schedule.send_discovery(_get_time_s(), address)
+        self.schedule.record_admission()
+        self.handle_verdict(address)
+
+    def handle_verdict(self, address: Address) -> None:
+        if self._sends_keepalives:
+            self.schedule.record_verdict(_get_time_s(), address)
         self._update_paths()
 
     def send_fragments(self, route: Route, plaintexts: Sequence[bytes]) -> None:
@@ -150,6 +167,9 @@ class Flow:
             self._recorder.record_prompt(route, echo, frames)
         elif is_accepted := epoch.window.accept_sequence_number(datagram.sequence_number):
             route.has_accepted_datagram = True
+            if echo < route.highest_echo and route.evidence.answered_token:
+                # It predates the challenge, so it does not complete the validation.
+                frames = [] if find_frame(frames, KeepaliveReply) else frames
             route.highest_echo = max(route.highest_echo, echo)
             for frame in frames:
                 self._handle_frame(route, frame)

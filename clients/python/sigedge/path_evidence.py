@@ -19,7 +19,7 @@ from sigedge.frames import (
     Unavailable,
     find_frame,
 )
-from sigedge.path_schedule import PathSchedule
+from sigedge.path_schedule import MIN_OUTAGE_SPAN_S, PathSchedule
 from sigedge.route import Route
 from sigedge.route_table import RouteTable
 from sigedge.wire import RouteList, is_ipv6_address
@@ -28,7 +28,6 @@ from sigedge.wire import RouteList, is_ipv6_address
 REPLY_FRAMES = (Ack, KeepaliveReply, PathChallenge, Refusal, Unavailable)
 FAILURE_TIMEOUT_COUNT = 3
 OUTAGE_TIMEOUT_COUNT = 9
-MIN_OUTAGE_SPAN_S = 52
 MIN_OUTAGE_DURATION_S = 60
 
 

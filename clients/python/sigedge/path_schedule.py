@@ -24,6 +24,7 @@ from sigedge.wire import Address
 ROUND_PERIOD_FACTOR = 0.98
 IMMEDIATE_KEEPALIVE_COUNT = 3
 IMMEDIATE_ATTEMPT_COUNT = 4
+MIN_OUTAGE_SPAN_S = 52
 
 # The budget that each kind of datagram requires, so that the last tokens go to the most useful.
 RESPONSE_BUDGET = 1
@@ -48,6 +49,7 @@ class Search:
     deadline: float = math.inf  # Of a discovery, or of a keepalive on the other carrier.
     last_timeout_time: float = 0.0
     has_seen_round: bool = False
+    is_admitted: bool = False  # A proxy would admit a handshake, so the network works.
 
 
 def get_timestamp_ms(now: float) -> int:
@@ -89,6 +91,8 @@ class PathSchedule:
         attempt_budget = PENDING_MESSAGE_BUDGET if has_pending_message else RETRY_BUDGET
         if self.is_new_network:
             attempt_budget = REPAIR_BUDGET
+        if self.search and self.search.is_admitted:
+            attempt_budget = VALIDATION_BUDGET
         if now >= self._round_time:
             self._round_time = math.inf
             self._start_round(now, attempt_budget)
@@ -115,6 +119,25 @@ class PathSchedule:
         self._output.send_discovery(address, encode_keepalive(get_timestamp_ms(now), 0))
         if self.search:
             self.search.deadline = now + MIN_KEEPALIVE_TIMEOUT_S
+
+    def record_verdict(self, now: float, address: Address) -> None:
+        """The proxy at `address` is running, so a silent flow may send it a discovery."""
+        used_addresses = [
+            route.get_address(self.is_ipv6) for route in self._table.get_used_routes()
+        ]
+        is_useful = self.search is not None and address not in used_addresses
+        if is_useful and self.budget.spend_token(VALIDATION_BUDGET):
+            self.send_discovery(now, address)
+
+    def record_admission(self) -> None:
+        if self.search:
+            self.search = Search(self.search.start_time, is_admitted=True)
+
+    def list_unlisted_addresses(self) -> list[Address]:
+        """Return the configured addresses that are not a route's."""
+        table = self._table
+        known_addresses = {value for route in table.routes for value in route.addresses.values()}
+        return [address for address in table.configured_addresses if address not in known_addresses]
 
     def close_route(self, route: Route) -> None:
         self._send_frames(route, encode_frame(FrameType.CLOSE))
@@ -170,7 +193,10 @@ class PathSchedule:
         ]
         routes = list(filter(_accepts_keepalive, table.get_used_routes()))
         includes_attempt = False
-        if search and now >= search.start_time + 2.5 * self.period_s:
+        # An idle client keeps both keepalives. At the end of a mass outage, its attempt would
+        # cost a store read, and so cause more loss.
+        is_urgent = attempt_budget < RETRY_BUDGET
+        if search and is_urgent and now >= search.start_time + 2.5 * self.period_s:
             includes_attempt = self.budget.token_count < attempt_budget
             routes = routes[:1] if includes_attempt else routes
         for route in routes:
@@ -180,6 +206,9 @@ class PathSchedule:
             self._review_unused_routes(now)
         else:
             search.has_seen_round = True
+            # From now on, admission checks find other proxies. The budget goes to plain keepalives.
+            if not is_urgent and now >= search.start_time + MIN_OUTAGE_SPAN_S:
+                search.attempt_count = 0
             if includes_attempt:
                 self._make_attempt(now, search)
 
@@ -199,15 +228,32 @@ class PathSchedule:
         is_in_flight = any(route.evidence.is_keepalive_in_flight for route in routes)
         is_urgent = attempt_budget < RETRY_BUDGET
         may_continue = is_urgent or search.has_seen_round or search.attempt_count < len(routes[:3])
+        # A repair that the silence has interrupted continues, because no further alert may come.
+        repair_routes = [] if may_continue else [
+            route
+            for route in self._table.get_active_routes()
+            if route.validated_epoch is not route.epoch
+            or not route.evidence.is_validated
+            or route.evidence.answered_token
+        ]
+        # A long silence leaves enough budget for the repair at its end. Only the keepalive before
+        # the first admission check may still use a retry's lower minimum.
+        silence_s = now - search.start_time
+        is_retry = silence_s < self.period_s + (0 if search.attempt_count else MIN_OUTAGE_SPAN_S)
+        spend_token = self._spend_on_retry if is_retry else self.budget.spend_token
         backoff_s = _get_backoff_s(search.attempt_count, IMMEDIATE_ATTEMPT_COUNT)
         if (
-            may_continue
+            (may_continue or repair_routes)
             and not is_in_flight
             and search.deadline == math.inf
             and self._check_time(now, search.last_timeout_time + backoff_s)
-            and self._spend_on_retry(attempt_budget)
+            and spend_token(REPAIR_BUDGET if repair_routes else attempt_budget)
         ):
-            self._make_attempt(now, search)
+            if repair_routes:
+                self._send_keepalive(now, repair_routes[search.attempt_count % len(repair_routes)])
+                search.attempt_count += 1
+            else:
+                self._make_attempt(now, search)
 
     def _make_attempt(self, now: float, search: Search) -> None:
         def try_other_carrier(route: Route) -> None:
@@ -234,11 +280,7 @@ class PathSchedule:
         search.attempt_count += 1
 
     def _select_discovery_address(self) -> Address:
-        table = self._table
-        known_addresses = {value for route in table.routes for value in route.addresses.values()}
-        addresses = [
-            address for address in table.configured_addresses if address not in known_addresses
-        ] or table.configured_addresses
+        addresses = self.list_unlisted_addresses() or self._table.configured_addresses
         return addresses[next(self._discovery_counter) % len(addresses)]
 
     def _get_other_proxy_id(self, route: Route) -> int:

@@ -100,6 +100,17 @@ async def test_replayed_resync_and_stale_route_list_do_not_restore_an_old_epoch(
 
 
 @run_in_event_loop
+async def test_delayed_reply_does_not_complete_a_later_validation():
+    fixture = FlowFixture()
+    delayed_reply = fixture.seal_downlink(OLD_EPOCH, 1, REPLY)
+    fixture.flow.handle_network_change()
+    fixture.deliver_frames(OLD_EPOCH, 2, encode_frame(FrameType.PATH_CHALLENGE, b"12345678\1"))
+    fixture.flow.handle_datagram(delayed_reply)
+    assert fixture.flow.table.routes[0].evidence.answered_token == b"12345678"
+    assert fixture.get_answering_ids() == []
+
+
+@run_in_event_loop
 async def test_resync_from_unknown_proxy_is_rejected_without_discovery():
     assert not FlowFixture().deliver_frames(OTHER_PROXY_EPOCH, 1, encode_resync(2))
 

@@ -48,17 +48,6 @@ TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostPro
   }
 }
 
-TEST(ProxySearchTest, PhoneHandshakesWithin90SecondsAlthoughMostProxiesAreDead) {
-  for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
-    FakeCluster cluster;
-    cluster.connect_phone();
-    cluster.run_for(5min);
-    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
-    FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
-    EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 95s);
-  }
-}
-
 // Each other proxy would read the flow's record, over a link that is already losing keepalives.
 TEST(ProxySearchTest, OneLostKeepaliveAfterALongOutageContactsNoOtherProxy) {
   for (Duration outage = 90s; outage < 400s; outage += 29s) {

@@ -83,5 +83,42 @@ TEST_F(StaleEvidenceTest, NoticesARebindingAlthoughTheChallengeOfItsOnlyRetryIsL
             2s);
 }
 
+// The round's keepalive may have confirmed the alert, which the proxy then does not repeat.
+TEST_F(StaleEvidenceTest, CompletesARepairThatARadioGapInterruptsAtARound) {
+  connect_phone();
+  run_for(5min);
+  const int initial_count = datagram_count;
+  run_until([&] { return datagram_count > initial_count; });
+  run_for(29400ms - kRtt);
+  proxies[1].is_running = false;
+  send_route_list({0, 2, 3}, {RouteAlertFrame{proxies[1].id}});
+  constexpr Duration kGap = 3s;
+  has_ipv4 = false;
+  run_for(kGap);
+  has_ipv4 = true;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[2]); }), 5s + kGap);
+}
+
+TEST_F(StaleEvidenceTest, DelayedReplyDoesNotCompleteALaterValidation) {
+  connect_phone();
+  run_for(5min);
+  const int initial_count = proxies[1].keepalive_count;
+  const int initial_datagram_count = datagram_count;
+  run_until([&] { return datagram_count > initial_datagram_count; });
+  loss_percent = 100;
+  run_until([&] { return proxies[1].keepalive_count > initial_count; });
+  const Bytes delayed_reply = latest_downlink_datagram;
+  loss_percent = 0;
+  run_for(5s);
+
+  ++mapping_number;
+  loses_path_responses = true;
+  notify_network_change();
+  run_for(kRtt * 2);
+  deliver_datagram(delayed_reply);
+  loses_path_responses = false;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[1]); }), 2s);
+}
+
 }  // namespace
 }  // namespace sigedge::client
