@@ -3,8 +3,6 @@
 Usage: scripts/test -m slow -rP -n "$(nproc)" tests/integration/test_network_audit.py
 """
 
-import re
-
 import pytest
 
 from promise_audit import network_faults as faults
@@ -56,10 +54,4 @@ def test_promises_hold_with_cut_link(run_path, name):
 
 @pytest.mark.parametrize("name", GATEWAY_FAULTS)
 def test_promises_hold_with_radio_gaps_and_gateway_fault(run_path, name):
-    try:
-        audit_case(NetworkCase(GATEWAY_FAULTS[name], has_radio_gaps=True), run_path)
-    except AssertionError as error:
-        failed_checks = re.findall(r"(\w+): \d+ violations", str(error))
-        if name == "short-pauses" and failed_checks == ["check_notice_count"]:
-            pytest.xfail("a Python phone gets a datagram that the check takes for unprompted")
-        raise
+    audit_case(NetworkCase(GATEWAY_FAULTS[name], has_radio_gaps=True), run_path)

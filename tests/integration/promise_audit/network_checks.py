@@ -37,6 +37,7 @@ MAX_KEEPALIVE_SIZE = 90
 MTU_PROBE_SIZE = 1200
 MIN_FULL_FRAGMENT_SIZE = 1186
 MAX_NOTICE_SIZE = 300
+LOSS_NOTICE_SIZE = 64
 MAX_REPLY_DELAY_S = 0.5
 
 
@@ -129,22 +130,38 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
     return max(periods)
 
 
+def precedes_large_fragment(link: AccessRecord, index: int) -> bool:
+    """Return whether the proxy of the LOSS_NOTICE at `index` sends one before its next notice."""
+    notice = link.packets[index]
+    for packet in link.packets[index + 1:]:
+        if packet.is_downlink and packet.proxy_ip == notice.proxy_ip:
+            if packet.size == LOSS_NOTICE_SIZE or packet.time > notice.time + MAX_REPLY_DELAY_S:
+                return False
+            if packet.size > MAX_NOTICE_SIZE:
+                return True
+    return False
+
+
 def count_notices(record: NetworkRecord) -> collections.Counter[tuple[str, str]]:
-    """Count the unprompted datagrams by idle phone and proxy, outside the phone's transactions."""
+    """Count the unprompted datagrams by idle phone and proxy.
+
+    A LOSS_NOTICE is part of a message's retransmission, so it counts unless a large fragment
+    follows it. Any other small datagram counts outside the phone's transactions.
+    """
     counts: collections.Counter[tuple[str, str]] = collections.Counter()
     for uri in record.idle_phones:
         call_ids = {call.call_id for call in record.calls if uri in (call.caller, call.callee)}
         transactions = [entry for entry in record.transactions if entry.call_id in call_ids]
         link = record.links[uri]
         reply_deadlines: dict[str, float] = collections.defaultdict(float)
-        for packet in link.packets:
+        for index, packet in enumerate(link.packets):
             if not packet.is_downlink:
                 reply_deadlines[packet.proxy_ip] = packet.time + link.rtt_s + MAX_REPLY_DELAY_S
-            elif (
-                packet.size <= MAX_NOTICE_SIZE
-                and packet.time > reply_deadlines[packet.proxy_ip]
-                and not any(item.start_time <= packet.time < item.end_time for item in transactions)
-            ):
+            elif packet.size > MAX_NOTICE_SIZE or packet.time <= reply_deadlines[packet.proxy_ip]:
+                continue
+            elif packet.size == LOSS_NOTICE_SIZE:
+                counts[uri, packet.proxy_ip] += not precedes_large_fragment(link, index)
+            elif not any(item.start_time <= packet.time < item.end_time for item in transactions):
                 counts[uri, packet.proxy_ip] += 1
     return counts
 

@@ -67,6 +67,10 @@ def _mutate_packets(record: NetworkRecord) -> Mutations:
             keepalive._replace(time=keepalive.time + 7.5 * index) for index in range(28)
         ]),
         (checks.check_notice_count, [notice] * (10 * len(record.faults) + 1)),
+        (checks.check_notice_count, [  # The fragment explains only the last notice.
+            *[notice._replace(size=checks.LOSS_NOTICE_SIZE)] * (10 * len(record.faults) + 2),
+            notice._replace(size=checks.MIN_FULL_FRAGMENT_SIZE),
+        ]),
     ):
         mutated_link = dataclasses.replace(link, packets=link.packets + packets)
         yield check, dataclasses.replace(record, links={**record.links, uri: mutated_link})
