@@ -135,6 +135,7 @@ void FaultInjector::kill_nodes(const std::vector<NodeId>& nodes) {
     supervisor_.send_signal(get_node(node), SIGKILL);
     add_fault({node, FaultKind::kCrash, {start}, checker::kAllPeers, {read_time()}});
   }
+  if (on_faults_added) on_faults_added();
 }
 
 Result<> FaultInjector::restart_node(const NodeId& node, const Event& event) {

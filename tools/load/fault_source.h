@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "load/scenario.h"
 
 namespace sigedge::load {
@@ -17,6 +19,9 @@ class FaultSource {
   virtual Result<> poll_operations() = 0;
 
   [[nodiscard]] const std::vector<checker::Fault>& get_faults() const { return faults_; }
+
+  // Called when new faults have taken effect, before apply_event() waits for a process.
+  std::function<void()> on_faults_added;
 
  protected:
   // Returns the index of the new fault.

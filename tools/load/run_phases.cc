@@ -18,7 +18,12 @@ class TimedPhase {
  public:
   TimedPhase(const Scenario& scenario, MonotonicTime origin, Generator& generator,
              FaultSource& faults)
-      : scenario_(scenario), origin_(origin), generator_(generator), faults_(faults) {}
+      : scenario_(scenario), origin_(origin), generator_(generator), faults_(faults) {
+    faults_.on_faults_added = [this] { publish_faults(); };
+  }
+  TimedPhase(const TimedPhase&) = delete;
+  TimedPhase& operator=(const TimedPhase&) = delete;
+  ~TimedPhase() { faults_.on_faults_added = nullptr; }
 
   // Returns whether the phase has ended.
   Result<bool> run_step() {
@@ -27,10 +32,7 @@ class TimedPhase {
       if (const Result<> applied = apply_event(next_event_index_); !applied) return applied.error();
     }
     if (const Result<> polled = faults_.poll_operations(); !polled) return polled.error();
-    if (published_faults_ != faults_.get_faults()) {
-      published_faults_ = faults_.get_faults();
-      generator_.set_timeline({scenario_.topology, published_faults_});
-    }
+    publish_faults();
 
     const RunTime time = read_time();
     const Progress progress = generator_.read_progress();
@@ -49,6 +51,12 @@ class TimedPhase {
 
  private:
   [[nodiscard]] RunTime read_time() const { return net::read_monotonic_time() - origin_; }
+
+  void publish_faults() {
+    if (published_faults_ == faults_.get_faults()) return;
+    published_faults_ = faults_.get_faults();
+    generator_.set_timeline({scenario_.topology, published_faults_});
+  }
 
   Result<> apply_event(std::size_t event_index) {
     const Event& event = scenario_.events[event_index];
