@@ -313,3 +313,22 @@ def test_unanswered_refresh_is_not_repeated_after_a_logout(start_cluster, ports,
         # The gateway forwards the copies of an unanswered REGISTER after 7 s.
         for _ in range(2):
             assert core.receive_message().get_value("Call-ID") == logout.get_value("Call-ID")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the registrar has no SIP-ETag")
+def test_renewal_at_a_standard_registrar_keeps_a_removal_that_follows_the_query(
+    short_flow_cluster, ports, tmp_path
+):
+    cluster = short_flow_cluster
+    with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
+        phone, registrar = factory.open_phone("agent", core)[0], Registrar(core)
+        registrar.register_contact(phone, "<sip:phone@device.test>")
+        wait_until(
+            lambda: (request := registrar.serve_register()) and not request.get_elements("Contact"),
+            "the query has been answered",
+        )
+        registrar.binding = None
+        with contextlib.suppress(TimeoutError):
+            registrar.serve_register(timeout_s=10)
+        assert registrar.binding is None

@@ -26,6 +26,14 @@ def phone(network, ports):
     agent.close()
 
 
+def replace_certificate(cluster, phone):
+    new_paths = cluster.issue_phone_credential(phone.uri)
+    for path, new_path in zip(phone.credential_paths, new_paths):
+        path.write_bytes(new_path.read_bytes())
+    phone.agent.restart()
+    cluster.run_admin_command("flow", "revoke", phone.uri, "--serial", phone.serial)
+
+
 def assert_no_push(network):
     with pytest.raises(TimeoutError):
         network.push_relay.receive_message(timeout_s=0.1)
@@ -35,11 +43,7 @@ def assert_no_push(network):
 def test_device_that_restarted_with_a_valid_flow_keeps_ringing(network, phone, has_new_certificate):
     cluster = network.cluster
     if has_new_certificate:
-        new_paths = cluster.issue_phone_credential(phone.uri)
-        for path, new_path in zip(phone.credential_paths, new_paths):
-            path.write_bytes(new_path.read_bytes())
-        phone.agent.restart()
-        cluster.run_admin_command("flow", "revoke", phone.uri, "--serial", phone.serial)
+        replace_certificate(cluster, phone)
     else:
         for action in ("revoke", "restore"):
             cluster.run_admin_command("flow", action, phone.uri)
@@ -61,3 +65,12 @@ def test_device_with_a_revoked_certificate_loses_its_binding(network, phone):
         lambda: "Path:" not in network.cores[0].run_rpc("ul.lookup", "location", phone.uri[4:]),
         "core:0 has deleted the binding",
     )
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Its Path names the old certificate.")
+def test_device_that_restarted_with_a_new_certificate_gets_a_push(network, phone):
+    replace_certificate(network.cluster, phone)
+    phone.agent.close()
+    network.carrier.send_request("INVITE", phone.uri)
+    network.push_relay.receive_message(timeout_s=8)

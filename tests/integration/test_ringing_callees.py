@@ -10,9 +10,15 @@ from harness.processes import run_sigedge
 from harness.sip_socket import Peer, SipSocket, complete_transaction
 
 pytestmark = pytest.mark.slow
+LOST_SECRET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the INVITE's gateway process has its secret"
+)
 
 
-def test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal(cluster, ports):
+@pytest.mark.parametrize("restarts_gateway", [False, pytest.param(True, marks=LOST_SECRET)])
+def test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal(
+    cluster, ports, restarts_gateway
+):
     def change_key_ring(*arguments):
         run_sigedge("key", *arguments, "--file", cluster.credential_directory / "cluster-keys.toml")
         for node in cluster.gateways + cluster.proxies:
@@ -31,6 +37,8 @@ def test_anonymous_cancel_has_its_invites_branch_after_a_keys_removal(cluster, p
         phone.send_message(invite)
         received_invite = core.receive_message()
         change_key_ring("remove", 1)
+        for gateway in cluster.gateways * restarts_gateway:
+            gateway.restart()
         complete_transaction(phone, core, phone.make_request())
         phone.send_message(invite.replace_text("INVITE", "CANCEL"))
         branch = received_invite.get_values("Via")[0].split(";")[1]
