@@ -43,10 +43,10 @@ void TransactionSender::send_message(MonotonicTime now, const EndpointId& endpoi
     awaits_flow = method != "ACK";
   }
 
-  const bool is_new_call = is_initial_invite(message);
-  send->second.fails_fast = is_new_call || (awaits_response && is_in_dialog(message));
+  send->second.fails_fast =
+      is_initial_invite(message) || (awaits_response && is_in_dialog(message));
   if (!output_.send_on_flow({key, std::move(content),
-                             is_new_call ? kInviteSendTimeout : timing::kSendTimeout,
+                             method == "INVITE" ? kInviteSendTimeout : timing::kSendTimeout,
                              send->second.fails_fast, awaits_flow})) {
     sends_.erase(send);
   }

@@ -11,7 +11,8 @@
 
 namespace sigedge::sip {
 
-// A new call's INVITE outlasts a takeover, and then leaves the caller to the voicemail.
+// An INVITE outlasts a takeover. A core takes a longer silence after the gateway's 100 for the
+// gateway's failure.
 inline constexpr Duration kInviteSendTimeout = timing::kMaxTakeoverDelay + 1s;
 
 struct FlowMessage {
