@@ -329,13 +329,7 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
     });
     if (own_entry != entries.end()) sender.conceal_response_routes(own_entry - entries.begin());
   }
-  Decision decision = response.forward_message(SIZE_MAX);
-  if (decision.message.size() > options_.max_core_message_size && message.status_code >= 200) {
-    // The caller would otherwise wait for the transaction's timeout.
-    decision.message = make_response(parse_message(to_string_view(decision.message)),
-                                     {500, "Response Too Large"}, "0");
-  }
-  if (decision.message.size() > options_.max_core_message_size) return {{Outcome::kTooLarge}};
+  Decision decision = response.forward_message(options_.max_core_message_size);
   return {std::move(decision), return_path};
 }
 

@@ -36,10 +36,26 @@ bool is_answerable(const Message& message) {
          message.find_header(HeaderType::kVia) != nullptr;
 }
 
+// Replaces a final response, without which the requester would wait for its timeout.
+Bytes make_size_error_response(const Message& response) {
+  std::string privacy_lines;
+  for (const Header& header : response.headers) {
+    if (header.type != HeaderType::kPrivacy) continue;
+    append_parts(privacy_lines, {"Privacy: ", unfold_lines(header.value), kCrlf});
+  }
+  return make_response(response, {500, "Response Too Large"}, "0", privacy_lines);
+}
+
 // The result may refer to `canonical_text`.
-Message parse_canonical_message(std::string_view text, std::optional<std::string>& canonical_text) {
-  Message message = parse_message(text);
-  if (message.is_valid()) canonical_text = make_canonical_text(message);
+Message parse_canonical_message(const Frame& frame, std::optional<std::string>& canonical_text) {
+  Message message = parse_message(frame.text);
+  if (frame.type == FrameType::kOversized && message.status_code >= 200) {
+    const std::string text(to_string_view(make_size_error_response(message)));
+    message = parse_message(text);
+    canonical_text = message.is_valid() ? make_canonical_text(message).value_or(text) : text;
+  } else if (message.is_valid()) {
+    canonical_text = make_canonical_text(message);
+  }
   if (canonical_text) message = parse_message(*canonical_text);
   return message;
 }
@@ -48,7 +64,7 @@ Message parse_canonical_message(std::string_view text, std::optional<std::string
 
 ProxiedMessage::ProxiedMessage(const Frame& frame, ByteView sender_id)
     : frame_type_(frame.type),
-      message_(parse_canonical_message(frame.text, canonical_text_)),
+      message_(parse_canonical_message(frame, canonical_text_)),
       editor_(message_) {
   set_sender_id(sender_id);
 }
@@ -58,7 +74,7 @@ void ProxiedMessage::set_sender_id(ByteView sender_id) {
 }
 
 std::optional<Decision> ProxiedMessage::validate_message() {
-  if (frame_type_ == FrameType::kOversized) {
+  if (frame_type_ == FrameType::kOversized && message_.status_code < 200) {
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);
   }
   if (!message_.is_valid()) {
@@ -144,6 +160,14 @@ std::optional<Via> ProxiedMessage::remove_top_via() {
 Decision ProxiedMessage::forward_message(std::size_t max_message_size) {
   apply_route_changes();
   if (editor_.get_size() > max_message_size) {
+    if (message_.status_code >= 200) {
+      Bytes response =
+          make_size_error_response(parse_message(to_string_view(editor_.apply_edits())));
+      if (response.size() <= max_message_size &&
+          parse_message(to_string_view(response)).is_valid()) {
+        return {Outcome::kForwarded, std::move(response)};
+      }
+    }
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);
   }
   Bytes edited_text = editor_.apply_edits();

@@ -90,9 +90,6 @@ def test_request_too_large_for_the_selector_gets_513(start_phone):
     assert sender.receive_response(message).status_code == 513
 
 
-@pytest.mark.xfail(
-    raises=TimeoutError, strict=True, reason="The agent drops a response of over 65,536 bytes."
-)
 def test_response_that_is_too_large_becomes_500(start_phone):
     sender, receiver = start_phone(), start_phone()
     message = sender.send_request("MESSAGE", receiver.uri)
