@@ -11,5 +11,6 @@ with `Subject: refresh`. An OPTIONS through a gateway first shows whether the de
 
 **Tests.** The first three cases of `test_kamailio_push.py` failed before.
 
-**Open, with a failed attempt.** A sole gateway cancels the INVITE at its timeout. Hiding that response too gave 9 of a tester's 12 callers a 487 and no voicemail. So with one live gateway, the
-call still goes to voicemail after 6 s. `test_pushed_call_waits_20_s_behind_a_sole_gateway` is an expected failure.
+**A sole gateway** cancelled the INVITE at its timeout, so the call still went to voicemail after 6 s. A first attempt hid that response too, which gave 9 of a tester's 12 callers a 487 and no voicemail.
+Now a sole gateway does what several do, and cancels only when the core acknowledges the 430. The node recognizes an older gateway's 430 by its To tag. The cost: a core that dies
+before its ACK leaves that phone to the ringing query. `test_pushed_call_waits_20_s_behind_a_sole_gateway` was an expected failure before.

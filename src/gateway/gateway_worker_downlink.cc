@@ -104,11 +104,8 @@ void GatewayWorker::complete_downlink(const sip::TransactionKey& key,
     }
   } else if (!sip::is_initial_invite(parsed)) {
     answer_core_request(message->content, response);
-  } else if (has_other_gateway_) {
-    answer_core_request(add_timeout_tag(parsed), response);
   } else {
-    answer_core_request(message->content, response);
-    send_to_phone(key.endpoint, sip::make_cancel(parsed));
+    answer_core_request(add_timeout_tag(parsed), response);
   }
 }
 

@@ -48,7 +48,6 @@ def test_only_a_valid_app_is_told_to_refresh_its_binding(network, start_phone):
         receive_push(network.push_relay, revoked_app, deadline - time.monotonic())
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="A sole gateway cancels after 6 s.")
 def test_pushed_call_waits_20_s_behind_a_sole_gateway(start_cluster, ports):
     with contextlib.ExitStack() as resources:
         network = resources.enter_context(

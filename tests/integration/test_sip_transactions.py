@@ -115,14 +115,13 @@ def test_unacknowledged_invite_fails_in_7_s_and_is_cancelled(start_cluster, port
         callee.phone.send_message(received_invite.make_response(180))
         response = core.receive_message(like=invite, timeout_s=7)
         assert (response.status_code, response.get_value("Sigedge-Reason")) == (430, "timeout")
-        if gateway_count > 1:
-            # The core may have the 180 from another gateway, and then ignores this response.
-            time.sleep(0.5)
-            assert "CANCEL" not in callee.phone.list_messages(invite)
-            ack = invite.replace_text("INVITE", "ACK").replace_text(
-                f"To: {invite.get_value('To')}", f"To: {response.get_value('To')}"
-            )
-            core.send_message(ack, Peer(cluster.gateways[1].address, "tcp"))
+        # A core ignores this response if it has the 180 from another gateway, or waits for a push.
+        time.sleep(0.5)
+        assert "CANCEL" not in callee.phone.list_messages(invite)
+        ack = invite.replace_text("INVITE", "ACK").replace_text(
+            f"To: {invite.get_value('To')}", f"To: {response.get_value('To')}"
+        )
+        core.send_message(ack, Peer(cluster.gateways[-1].address, "tcp"))
         wait_until(lambda: "CANCEL" in callee.phone.list_messages(invite), "the ringing stops", 5)
         cancel = callee.phone.history[-1]
         assert cancel.get_value("To") == received_invite.get_value("To")
