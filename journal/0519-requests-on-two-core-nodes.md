@@ -1,18 +1,51 @@
-# Requests execute on two core nodes (open)
+# Requests executed on two core nodes
 
 **Found by** a tester (a model): with a gateway and a core node killed together, 6, 0 and 1 of 18 INFOs in a dialog executed on two nodes. The manual admitted that only outside
 dialogs. Entries 0303, 0311, 0346, 0390 and 0430 have the other cases.
 
-**Cause.** The phone repeats an unanswered request. The gateway that carried it would keep it on the dead node until it times out. Another gateway has no record, and selects a live node.
+**Cause.** The phone repeats an unanswered request. Only the gateway that carried it knew its node, and another selected whichever was best at that time. A BYE, REGISTER or OPTIONS
+followed the selection even at the same gateway, for example when a dialog's own node returned.
 
-**What cannot be avoided.** Take two histories. In one, a zone dies just before its gateway writes a request. In the other, it dies just after its node has executed it, and before the
-acknowledgement leaves. The phone and all survivors see the same in both. Forwarding the retransmission executes the second twice, and refusing it loses the first, which P2 forbids.
-A paused node is the same: nobody can tell whether it will read the BYE in its socket.
+## Options
 
-**What could be avoided.** In the tester's case the phone did have an acknowledgement. It could mark its repetitions with their age, in a `Sigedge-` header, which old gateways remove. A gateway
-would then keep a marked request on the node that was selected at that time. That needs all clients and a history of the pool, and trades the duplicate for a timeout. There was no time to try it.
+| Option | Verdict |
+|---|---|
+| A repetition states its age, and a gateway remembers its earlier selections | The first design; not built. A new gateway has no history, and the two sides of a cut have different ones |
+| A repetition may pass only the first gateway | Loses every response that a dying gateway holds |
+| Gateways share their records | A write to another zone for each request, which a cut would stop |
+| **The acknowledgement names the node, and the phone returns that name** | Chosen. The phone is the only party that survives all of these faults |
 
-**Done.** The manual names the case. `test_double_execution.py` shows it, in and outside a dialog, and the second BYE, as expected failures. The duplicates at the end of a zone's cut, in
-congestion and in a drain were not examined, and have no test of their own.
+## Fix
 
-Fix 33559ee (0402) now has a test, `DropsDetourThatReturnsToWorkerWithStalledCopy`.
+| Case | Now |
+|---|---|
+| Gateway and node fail, or a cut starts or ends, after the acknowledgement | A CORE_NODE frame follows the ACK. The clients add `Sigedge-Node` to an equal message, whoever repeats it. Every gateway sends that to the named node, on a detour if necessary, or nowhere |
+| A drain | The same. The acknowledgement may have been lost, so a drain also waits while a request under 32 s old lacks its final response |
+| A BYE, REGISTER or OPTIONS whose node is no longer the best | Stays there while it answers probes |
+| A BYE that waits in a paused node | The gateway sends it elsewhere only after 3 s, and the shipped core discards it after a pause that long (0750) |
+
+**Congestion.** One run of `network-surge-10x-messages` before the change had 264 second copies among 32,026 messages. The scenario's limit applies to the proxies' trunks too, and each proxy
+reset a silent trunk 6 or 7 times. To a proxy that is a gateway's failure, so it diverts the retransmission of a message whose acknowledgement was lost. We infer that from the logs, and
+traced no single message. Such a copy has the same branch and goes to the same node, where it is a retransmission. It is the case below without a change of node, and it remains.
+
+## What cannot be avoided
+
+**No acknowledgement reached the phone.** Take two histories. In one, gateway G is lost just before it writes a request. In the other, it is lost just after, before any acknowledgement arrives.
+The phone and every other gateway receive the same in both, so they act alike. If they drop the retransmission, the first history loses a message although a gateway and a node work, which P2
+forbids. So they forward it, and the second history has two copies. They execute twice only if the second gateway selects another node. It cannot ask G, and it cannot compute G's choice,
+which depended on G's own links and on when G got the message. Even where it could guess, the guessed node may be dead, and waiting for it loses the first history's request again.
+
+**A BYE's node stops answering before its response.** It may or may not have relayed the BYE, and no survivor can tell. An established call must survive a node's failure, so another node gets
+the BYE. Its receiver answers a second one with 481. REGISTER and OPTIONS are alike.
+
+## Cost
+
+- An acknowledged request whose node and gateway die now times out, also if the node had not read it. That was already so if the gateway survived.
+- Each request's ACK has 7 more bytes. A request within 26 bytes of the flow's limit cannot be repeated after its acknowledgement.
+- A drain can take 32 s longer. Clients of 0.3.0 and older skip the frame, and keep the old behaviour.
+
+## Tests
+
+`request_node_test.cc` has the end of a cut, a detour, a removed node, a drain, the copies of congestion, and the remaining case as an expected failure. `test_double_execution.py` runs agent, C library
+and Python client; its first two cases were expected failures before. Its BYE case required a scripted node that resumes not to read its socket, which no gateway can bring about. `test_kamailio_pauses.py`
+replaces it. Fix 33559ee (0402) has `DropsDetourThatReturnsToWorkerWithStalledCopy`.

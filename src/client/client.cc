@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "client/flow.h"
+#include "protocol/core_node_header.h"
 
 namespace sigedge::client {
 namespace {
@@ -27,6 +28,10 @@ constexpr Duration kSilentFlowRetryTime = 4s;
 // A SIP stack repeats a request for this long (timers B and F of RFC 3261).
 constexpr Duration kMessageRepetitionPeriod = 32s;
 
+std::size_t hash_message(ByteView message) {
+  return std::hash<std::string_view>()(to_string_view(message));
+}
+
 }  // namespace
 
 Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput& output)
@@ -41,6 +46,11 @@ Client::~Client() = default;
 
 Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
                                                       MessagePriority priority) {
+  // Whichever gateway gets a request's repetition must send it to the core node of the first copy.
+  if (const Destination previous = get_destination(message); previous.core_node != CoreNodeId{}) {
+    add_core_node_header(message, previous.core_node);
+    if (get_destination(message).gateway_id == GatewayId{}) set_destination(message, previous);
+  }
   return sender_.send_message(now, kGatewayPeer, std::move(message), {.priority = priority});
 }
 
@@ -143,9 +153,9 @@ void Client::handle_timeout(MonotonicTime now) {
     send_due_datagrams(now);
   }
   if (current_flow_) receiver_.forget_expired(current_flow_->get_cluster_time(now));
-  if (gateway_ids_by_message_hash_) {
-    gateway_ids_by_message_hash_->remove_expired(now);
-    if (gateway_ids_by_message_hash_->get_size() == 0) gateway_ids_by_message_hash_.reset();
+  if (destinations_by_message_hash_) {
+    destinations_by_message_hash_->remove_expired(now);
+    if (destinations_by_message_hash_->get_size() == 0) destinations_by_message_hash_.reset();
   }
 }
 
@@ -197,18 +207,29 @@ PeerRoutes Client::get_routes(MonotonicTime now, const EndpointId& /*peer*/) {
 // retransmissions must not follow a new offer (journal/0346-retransmissions-and-new-offers.md).
 std::optional<GatewayId> Client::select_gateway(ByteView message, const PeerRoutes& routes) {
   if (!routes.gateway_id || *routes.gateway_id == GatewayId{}) return routes.gateway_id;
-  auto& gateway_ids = gateway_ids_by_message_hash_;
-  if (!gateway_ids) {
-    gateway_ids = std::make_unique<ExpiringMap<std::size_t, GatewayId>>(kMessageRepetitionPeriod);
+  const Destination previous = get_destination(message);
+  if (previous.gateway_id != GatewayId{} &&
+      may_reach_gateway(current_flow_->get_route_table(), routes, previous.gateway_id)) {
+    return previous.gateway_id;
   }
-  const std::size_t hash = std::hash<std::string_view>()(to_string_view(message));
-  const GatewayId* previous_id = gateway_ids->find_value(hash);
-  if (previous_id != nullptr &&
-      may_reach_gateway(current_flow_->get_route_table(), routes, *previous_id)) {
-    return *previous_id;
-  }
-  gateway_ids->set_value(hash, *routes.gateway_id);
+  set_destination(message, {*routes.gateway_id, previous.core_node});
   return routes.gateway_id;
+}
+
+Client::Destination Client::get_destination(ByteView message) const {
+  const auto& destinations = destinations_by_message_hash_;
+  const Destination* destination =
+      destinations ? destinations->find_value(hash_message(message)) : nullptr;
+  return destination != nullptr ? *destination : Destination{};
+}
+
+void Client::set_destination(ByteView message, const Destination& destination) {
+  auto& destinations = destinations_by_message_hash_;
+  if (!destinations) {
+    destinations =
+        std::make_unique<ExpiringMap<std::size_t, Destination>>(kMessageRepetitionPeriod);
+  }
+  destinations->set_value(hash_message(message), destination);
 }
 
 // Every copy of a message names the gateway of its first transmission (I13).
@@ -236,7 +257,10 @@ void Client::send_frame(const EndpointId& /*peer*/, ProxyId proxy_id, const Fram
 }
 
 void Client::complete_send(const EndpointId& /*peer*/, std::uint64_t message_number,
-                           SendOutcome outcome, Bytes /*message*/) {
+                           SendOutcome outcome, Bytes message) {
+  if (outcome == SendOutcome::kAcknowledged && acknowledged_core_node_ != CoreNodeId{}) {
+    set_destination(message, {get_destination(message).gateway_id, acknowledged_core_node_});
+  }
   output_.complete_send(message_number, outcome);
 }
 
@@ -248,6 +272,7 @@ void Client::handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& 
     } else if (const auto* refusal = std::get_if<RefusalFrame>(&frame)) {
       sender_.handle_refusal(kGatewayPeer, refusal->message_number);
     } else if (const auto* ack = std::get_if<AckFrame>(&frame)) {
+      acknowledged_core_node_ = ack->core_node;
       const std::optional<Duration> rtt = sender_.handle_ack(now, kGatewayPeer, proxy_id, *ack);
       if (rtt) flow.add_rtt_sample(proxy_id, *rtt);
     }

@@ -76,6 +76,12 @@ class Client final : private SenderLink {
   }
 
  private:
+  // A field is 0 if it is unknown.
+  struct Destination {
+    GatewayId gateway_id{};
+    CoreNodeId core_node{};
+  };
+
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   std::optional<GatewayId> select_gateway(ByteView message, const PeerRoutes& routes) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
@@ -83,6 +89,8 @@ class Client final : private SenderLink {
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
 
+  [[nodiscard]] Destination get_destination(ByteView message) const;
+  void set_destination(ByteView message, const Destination& destination);
   void handle_frames(MonotonicTime now, Flow& flow, const ReceivedFrames& received);
   void handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
                        const FragmentFrame& fragment);
@@ -121,7 +129,8 @@ class Client final : private SenderLink {
   std::optional<GatewayNameFrame> gateway_name_;
   MonotonicTime transmission_time_;
   // Of recent messages. It is null in an idle client.
-  std::unique_ptr<ExpiringMap<std::size_t, GatewayId>> gateway_ids_by_message_hash_;
+  std::unique_ptr<ExpiringMap<std::size_t, Destination>> destinations_by_message_hash_;
+  CoreNodeId acknowledged_core_node_{};  // Of the AckFrame that `sender_` is handling.
 
   MessageSender sender_;
   MessageReceiver receiver_;

@@ -124,6 +124,11 @@ std::vector<SocketAddress> CorePool::list_reachable_nodes() const {
   return addresses;
 }
 
+CoreNodeId CorePool::get_node_id(const SocketAddress& address) const {
+  const Node* node = find_node(address);
+  return shorten_node_id(node != nullptr ? node->id : make_core_node_id(address));
+}
+
 std::vector<CoreNodeId> CorePool::list_answering_nodes() const {
   std::vector<CoreNodeId> ids;
   for (const Node& node : nodes_) {
@@ -151,8 +156,17 @@ std::optional<SocketAddress> CorePool::find_node_address(CoreNodeId id) const {
 }
 
 bool CorePool::has_node(const SocketAddress& address) const {
-  return std::ranges::any_of(nodes_,
-                             [&](const Node& node) { return node.member.address == address; });
+  return find_node(address) != nullptr;
+}
+
+bool CorePool::is_node_answering(const SocketAddress& address) const {
+  const Node* node = find_node(address);
+  return node != nullptr && is_answering(node->state);
+}
+
+bool CorePool::may_node_be_running(const SocketAddress& address) const {
+  const Node* node = find_node(address);
+  return node != nullptr && !node->has_refused_connection;
 }
 
 bool CorePool::has_node_ip(const IpAddress& ip) const {
@@ -166,6 +180,10 @@ std::size_t CorePool::count_members(CoreNodeState state) const {
 }
 
 CorePool::Node* CorePool::find_node(const SocketAddress& address) {
+  return const_cast<Node*>(std::as_const(*this).find_node(address));
+}
+
+const CorePool::Node* CorePool::find_node(const SocketAddress& address) const {
   const auto node = std::ranges::find_if(
       nodes_, [&](const Node& candidate) { return candidate.member.address == address; });
   return node == nodes_.end() ? nullptr : &*node;

@@ -85,7 +85,8 @@ class CorePool {
   [[nodiscard]] std::optional<SocketAddress> find_named_node(const sip::HostPort& next_hop) const;
   [[nodiscard]] std::vector<SocketAddress> list_reachable_nodes() const;
 
-  // These three translate between addresses and the IDs by which gateways name nodes to each other.
+  // These four translate between addresses and the IDs by which gateways and phones name nodes.
+  [[nodiscard]] CoreNodeId get_node_id(const SocketAddress& address) const;
   [[nodiscard]] std::vector<CoreNodeId> list_answering_nodes() const;
   [[nodiscard]] std::optional<CoreNodeId> find_unreachable_node(const SocketAddress& address) const;
   [[nodiscard]] std::optional<SocketAddress> find_node_address(CoreNodeId id) const;
@@ -93,6 +94,9 @@ class CorePool {
   [[nodiscard]] bool has_unreachable_node() const { return has_unreachable_node_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   [[nodiscard]] bool has_node(const SocketAddress& address) const;
+  [[nodiscard]] bool is_node_answering(const SocketAddress& address) const;
+  // False if the node refuses connections, or has left the pool.
+  [[nodiscard]] bool may_node_be_running(const SocketAddress& address) const;
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
   [[nodiscard]] std::size_t count_members(CoreNodeState state) const;
 
@@ -115,6 +119,7 @@ class CorePool {
   };
 
   Node* find_node(const SocketAddress& address);
+  [[nodiscard]] const Node* find_node(const SocketAddress& address) const;
   [[nodiscard]] const Node& find_best_node(const EndpointId& endpoint) const;
   [[nodiscard]] CoreNodeState evaluate_node(MonotonicTime now, const Node& node) const;
   void update_states(MonotonicTime now);

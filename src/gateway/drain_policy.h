@@ -25,6 +25,7 @@ class WorkerActivity {
   }
   void finish_uplink_message() { --pending_uplink_count_; }
   void record_downlink_message() { has_forwarded_ = true; }
+  void record_unanswered_request() { has_forwarded_ = true; }
   void record_invite_response(std::string_view branch, std::uint32_t status_code) {
     ringing_calls_.record_response(branch, status_code);
   }

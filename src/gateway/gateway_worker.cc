@@ -134,8 +134,9 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
   serve_queued_requests();
   send_ready_requests();
   drain_queue(
-      queued_confirmations_, [&](const MessageKey& key) { relay_.prefetch_delivery(key); },
-      [&](const MessageKey& key) { relay_.confirm_delivery(now, key); });
+      queued_confirmations_,
+      [&](const Confirmation& entry) { relay_.prefetch_delivery(entry.key); },
+      [&](const Confirmation& entry) { relay_.confirm_delivery(now, entry.key, entry.core_node); });
   for (const MessageKey& key : std::exchange(queued_cancellations_, {})) {
     relay_.cancel_delivery(key);
   }
@@ -231,6 +232,11 @@ void GatewayWorker::handle_tick() {
   connection_selector_.handle_tick(now_);
   update_probe_status();
 
+  // Until the phone has an acknowledgement, only this worker knows which node has its request.
+  if (is_draining_ && now_ - last_busy_time_ >= timing::kDrainIdleTime / 4 &&
+      transactions_.has_unanswered_request(now_)) {
+    activity_.record_unanswered_request();
+  }
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);

@@ -82,8 +82,14 @@ class GatewayWorker final : private RelayOutput,
     std::size_t size = 0;
     MonotonicTime deadline;
     SocketAddress node;
+    CoreNodeId node_id{};                            // For the AckFrame.
     std::optional<sip::TransactionKey> transaction;  // Set for a request.
     ProxyId proxy_id{};  // Through which it can take a detour; 0 if it has taken one.
+  };
+
+  struct Confirmation {
+    MessageKey key;
+    CoreNodeId core_node{};  // As in AckFrame.
   };
 
   struct QueuedRequest {
@@ -107,6 +113,9 @@ class GatewayWorker final : private RelayOutput,
   void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
                        Delivery delivery);
   void copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel);
+  // Returns the node that has the transaction of `request`, if no other may get it.
+  std::optional<SocketAddress> find_transaction_node(const EndpointId& endpoint,
+                                                     const sip::Message& request);
   [[nodiscard]] sip::NextHop select_next_hop(const UplinkMessage& message,
                                              const sip::Message& request,
                                              const sip::UplinkDecision& decision);
@@ -181,7 +190,7 @@ class GatewayWorker final : private RelayOutput,
   ExpiringMap<PeerMessageId, MessageDetour> detours_{timing::kSendTimeout};
   // For the Relay, which its own output must not call.
   std::vector<QueuedMessage> queued_messages_;
-  std::vector<MessageKey> queued_confirmations_;
+  std::vector<Confirmation> queued_confirmations_;
   std::vector<MessageKey> queued_cancellations_;
 
   std::shared_ptr<const Revocations> revocations_;  // Null until etcd has answered.

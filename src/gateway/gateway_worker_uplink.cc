@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "gateway/gateway_worker.h"
+#include "protocol/core_node_header.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 // An identity with a larger backlog sends its responses on an overflow connection, because other
 // phones' responses share the request's connection.
 constexpr std::size_t kMaxResponseBacklogSize = std::size_t{256} << 10;
+// A node that another one replaces for a BYE has been paused for this long, which it can detect.
+constexpr Duration kMinByeFailoverDelay = 3s;
 
 sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
   if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
@@ -25,6 +28,15 @@ sip::HostPort get_dialog_next_hop(const sip::Message& request,
                                   const sip::UplinkDecision& decision) {
   if (const auto route = sip::parse_host_port(decision.next_hop)) return *route;
   return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
+}
+
+// Returns the node that the acknowledgement of an earlier copy has named to the phone.
+std::optional<CoreNodeId> find_acknowledged_node(const sip::Message& request) {
+  for (const sip::Header& header : request.headers) {
+    if (header.name != kCoreNodeHeaderName) continue;
+    if (const auto number = sip::parse_decimal(header.value)) return CoreNodeId{*number};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -60,7 +72,7 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
                       sip::kOutcomeNames[static_cast<std::size_t>(decision.outcome)]));
     }
     send_to_phone(endpoint, std::move(decision.message));
-    return queued_confirmations_.push_back(message.key);
+    return queued_confirmations_.push_back({message.key});
   }
 
   output_.trace_identity(endpoint, message.identity);
@@ -104,10 +116,9 @@ std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
     address = get_listening_address(*decision.return_path);
   } else {
     const sip::Message request = sip::parse_message(to_string_view(message.content));
-    if (const auto peer = transactions_.find_transaction_peer(endpoint, request)) {
-      address = peer->address;
-      has_transaction = true;
-    } else if (sip::is_in_dialog(request)) {
+    address = find_transaction_node(endpoint, request);
+    has_transaction = address.has_value();
+    if (!has_transaction && sip::is_in_dialog(request)) {
       address = pool_.find_named_node(get_dialog_next_hop(request, decision));
     }
   }
@@ -156,22 +167,33 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
                                     Delivery delivery) {
   const EndpointId& endpoint = message.key.peer;
   const sip::Message request = sip::parse_message(to_string_view(message.content));
-  if (should_leave_to_majority(message, request)) {
+  const std::optional<CoreNodeId> acknowledged_node = find_acknowledged_node(request);
+  const bool needs_removed_node = acknowledged_node &&
+                                  !pool_.find_node_address(*acknowledged_node) &&
+                                  !sip::is_idempotent_method(request.method);
+  if (needs_removed_node || should_leave_to_majority(message, request)) {
     return queued_cancellations_.push_back(message.key);
   }
   const sip::NextHop next_hop = select_next_hop(message, request, decision);
   const sip::Reception reception =
       transactions_.receive_request(now_, endpoint, request, next_hop, delivery.identity);
-  if (reception == sip::Reception::kAbsorb) return queued_confirmations_.push_back(*delivery.key);
+  // A CANCEL follows its INVITE, and any node of its dialog may relay an ACK.
+  if (request.method != "CANCEL" && request.method != "ACK") {
+    delivery.node_id = pool_.get_node_id(next_hop.peer.address);
+  }
+  if (reception == sip::Reception::kAbsorb) {
+    return queued_confirmations_.push_back({*delivery.key, delivery.node_id});
+  }
   if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
 
   delivery.node = next_hop.peer.address;
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
-  const bool is_unmatched_cancel = request.method == "CANCEL" && !message.detour &&
-                                   !transactions_.find_transaction_peer(endpoint, request);
+  const bool needs_cancel_copies = request.method == "CANCEL" && !message.detour &&
+                                   (!transactions_.find_transaction_peer(endpoint, request) ||
+                                    !pool_.is_node_answering(delivery.node));
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
-    if (is_unmatched_cancel) copy_cancel_to_other_nodes(delivery, *message);
+    if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, *message);
     connection_selector_.submit_request(
         now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
                request.method == "ACK", next_hop.peer, *std::move(message)});
@@ -179,8 +201,9 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
   }
 }
 
-// The gateway that carried the INVITE may have selected any node. The phone repeats the CANCEL
-// until it has a response, so the copies need no outcome.
+// The gateway that carried the INVITE may have selected any node, and another node may cancel the
+// calls of a failed one. The phone repeats the CANCEL until it has a response, so the copies need
+// no outcome.
 void GatewayWorker::copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel) {
   std::vector<SocketAddress> nodes = pool_.list_reachable_nodes();
   std::erase(nodes, delivery.node);
@@ -209,12 +232,31 @@ bool GatewayWorker::should_leave_to_majority(const UplinkMessage& message,
   // A phone tries all of its routes within this time.
   constexpr Duration kRouteCycleTime = 2 * timing::kMaxRetransmissionTimeout;
   if (minority_since_ == kNoDeadline || !pool_.has_unreachable_node() ||
-      transactions_.find_transaction_peer(message.key.peer, request)) {
+      find_transaction_node(message.key.peer, request)) {
     return false;
   }
   const Duration age = timing::kSendTimeout - message.time_to_deadline;
   return now_ - minority_since_ < kHoldTime ||
          (!message.is_first_transmission && age < kRouteCycleTime);
+}
+
+std::optional<SocketAddress> GatewayWorker::find_transaction_node(const EndpointId& endpoint,
+                                                                  const sip::Message& request) {
+  if (const auto peer = transactions_.find_transaction_peer(endpoint, request))
+    return peer->address;
+  const std::optional<CoreNodeId> node_id = find_acknowledged_node(request);
+  std::optional<SocketAddress> node = node_id ? pool_.find_node_address(*node_id) : std::nullopt;
+  if (!sip::is_idempotent_method(request.method)) return node;
+
+  // Losing such a request is worse than repeating it, so it leaves a node that has failed.
+  if (const auto copy = transactions_.find_earlier_copy(endpoint, request)) {
+    node = copy->node;
+    if (request.method == "BYE" && now_ - copy->requested_at < kMinByeFailoverDelay &&
+        pool_.may_node_be_running(*node)) {
+      return node;
+    }
+  }
+  return node && pool_.is_node_answering(*node) ? node : std::nullopt;
 }
 
 sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,
@@ -225,8 +267,8 @@ sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,
   if (const auto required_node =
           message.detour ? pool_.find_node_address(message.detour->core_node) : std::nullopt) {
     node = *required_node;
-  } else if (const auto transaction_peer = transactions_.find_transaction_peer(endpoint, request)) {
-    node = transaction_peer->address;
+  } else if (const auto transaction_node = find_transaction_node(endpoint, request)) {
+    node = *transaction_node;
   } else if (sip::is_in_dialog(request)) {
     node = pool_.select_dialog_node(endpoint, get_dialog_next_hop(request, decision));
   } else {
@@ -257,7 +299,9 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
     transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
   }
   if (outcome == DeliveryOutcome::kUnconfirmed) return;
-  if (outcome == DeliveryOutcome::kDelivered) return queued_confirmations_.push_back(key);
+  if (outcome == DeliveryOutcome::kDelivered) {
+    return queued_confirmations_.push_back({key, delivery.node_id});
+  }
 
   if (delivery.transaction && options_.sip.core_transport == Transport::kUdp &&
       unsent_message.size() > sip::kMaxUdpMessageSize) {
@@ -266,7 +310,7 @@ void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome ou
                                fmt::format("message not sent to the core: {}", kReason));
     send_to_phone(key.peer, rules_.answer_undelivered_uplink(unsent_message, sip::kMessageTooLarge,
                                                              sip::make_reason_header(kReason)));
-    queued_confirmations_.push_back(key);
+    queued_confirmations_.push_back({key});
   } else if (now_ < delivery.deadline) {
     queued_cancellations_.push_back(key);
   }

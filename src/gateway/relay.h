@@ -76,8 +76,8 @@ class Relay final : private SenderLink {
   // Returns the number that complete_send() will report. Moves from `message` only on success.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, const EndpointId& endpoint,
                                                 Bytes&& message, const SendOptions& options = {});
-  // Acknowledges a message that has reached the core (P5).
-  void confirm_delivery(MonotonicTime now, const MessageKey& key);
+  // Acknowledges a message that has reached the core (P5). `core_node` is as in AckFrame.
+  void confirm_delivery(MonotonicTime now, const MessageKey& key, CoreNodeId core_node = {});
   // Lets the next copy of a message be delivered. Requires that no byte of it was sent to the core.
   void cancel_delivery(const MessageKey& key) { receiver_.cancel_delivery(key); }
 

@@ -6,9 +6,9 @@
 
 namespace sigedge::gateway {
 
-void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key) {
-  for (const ProxyId proxy_id : receiver_.confirm_delivery(key)) {
-    send_frame(key.peer, proxy_id, AckFrame{key.id});
+void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key, CoreNodeId core_node) {
+  for (const ProxyId proxy_id : receiver_.confirm_delivery(key, core_node)) {
+    send_frame(key.peer, proxy_id, AckFrame{.message_id = key.id, .core_node = core_node});
   }
 }
 

@@ -38,7 +38,7 @@ FragmentResult MessageReceiver::receive_fragment(ClusterTime now, const Endpoint
     }
     FragmentResult result{.status = FragmentResult::Status::kDuplicate};
     if (message.is_delivered && fragment.index + 1 == fragment.count) {
-      result.ack = AckFrame{fragment.message_id};
+      result.ack = AckFrame{.message_id = fragment.message_id, .core_node = message.core_node};
     }
     return result;
   }
@@ -60,13 +60,14 @@ bool MessageReceiver::is_complete(const MessageKey& key) const {
          bucket->second.complete_messages.contains(PeerMessageId{key.peer, key.id});
 }
 
-ProxyIdList MessageReceiver::confirm_delivery(const MessageKey& key) {
+ProxyIdList MessageReceiver::confirm_delivery(const MessageKey& key, CoreNodeId core_node) {
   const auto bucket = buckets_.find(get_bucket_end(key.deadline));
   if (bucket == buckets_.end()) return {};
   const auto entry = bucket->second.complete_messages.find(PeerMessageId{key.peer, key.id});
   if (entry == bucket->second.complete_messages.end()) return {};
   CompleteMessage& message = entry->second;
   message.is_delivered = true;
+  message.core_node = core_node;
   if (message.previous_proxy == message.latest_proxy) return {message.latest_proxy};
   return {message.previous_proxy, message.latest_proxy};
 }

@@ -56,7 +56,7 @@ class MessageReceiver {
 
   // From now on, copies of the message are acknowledged. Returns the latest two proxies that have
   // relayed it, through which the caller acknowledges it, or none if the message has expired.
-  ProxyIdList confirm_delivery(const MessageKey& key);
+  ProxyIdList confirm_delivery(const MessageKey& key, CoreNodeId core_node = {});
   // Forgets a complete message that the caller has discarded, so that a later copy completes it.
   void cancel_delivery(const MessageKey& key);
 
@@ -81,6 +81,7 @@ class MessageReceiver {
     ProxyId latest_proxy{};
     ProxyId previous_proxy{};  // Equals `latest_proxy` if only one has relayed the message.
     bool is_delivered = false;
+    CoreNodeId core_node{};  // As in AckFrame.
   };
   struct Reassembly {
     Bytes content;

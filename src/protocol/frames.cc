@@ -109,6 +109,12 @@ void append_frame(std::uint8_t type, ByteReader& body, FrameList& frames) {
     case AckFrame::kType:
       frames.emplace_back(AckFrame{{body.read_u64(), body.read_u64()}, body.read_u64()});
       break;
+    case AckFrame::kCoreNodeType: {
+      const CoreNodeId core_node{body.read_u32()};
+      auto* ack = frames.empty() ? nullptr : std::get_if<AckFrame>(&frames.back());
+      if (ack != nullptr) ack->core_node = core_node;
+      break;
+    }
     case KeepaliveFrame::kType:
       frames.emplace_back(KeepaliveFrame{body.read_u32(), body.read_u32()});
       break;
@@ -201,6 +207,11 @@ void write_frame(ByteWriter& writer, const Frame& frame) {
         writer.write_bytes(body.get_written());
       },
       frame);
+  const auto* ack = std::get_if<AckFrame>(&frame);
+  if (ack == nullptr || ack->core_node == CoreNodeId{}) return;
+  writer.write_u8(AckFrame::kCoreNodeType);
+  writer.write_u16(sizeof(CoreNodeId));
+  writer.write_u32(static_cast<std::uint32_t>(ack->core_node));
 }
 
 FrameList read_frames(ByteReader& reader) {

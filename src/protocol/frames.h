@@ -27,12 +27,18 @@ struct FragmentFrame {
   ByteView content;  // kFragmentSize bytes, except in the last fragment.
 };
 
+// A hash of a core node's address. Never 0.
+enum class CoreNodeId : std::uint32_t {};
+
 // Both directions; relayed between phone and gateway.
 struct AckFrame {
   static constexpr std::uint8_t kType = 0x02;
+  // Of the frame after it that encodes `core_node`. A client of release 0.3.0 or older skips it.
+  static constexpr std::uint8_t kCoreNodeType = 0x16;
 
   MessageId message_id;
   std::uint64_t missing_fragments = 0;  // Bit i is fragment i. Zero: the message was delivered.
+  CoreNodeId core_node{};               // That has the phone's request; 0 for any other message.
 };
 
 // Uplink.

@@ -71,8 +71,6 @@ struct GatewayWorkerId {
 
 GatewayId make_gateway_id(std::uint64_t process_id);
 
-// A hash of a core node's address. Never 0.
-enum class CoreNodeId : std::uint32_t {};
 inline constexpr std::size_t kMaxReportedCoreNodeCount = 128;
 
 // Gateway to proxy: the answer to every ProxyStatus.

@@ -14,11 +14,6 @@ constexpr std::size_t kGatewaySegmentCount = 256;
 // For an INVITE that its CANCEL overtook.
 constexpr LocalResponse kCancelled{kRequestTerminated, "cancelled"};
 
-// Executing one of these twice, even on two nodes, has the effect of executing it once.
-bool is_idempotent_method(std::string_view method) {
-  return method == "BYE" || method == "REGISTER" || method == "OPTIONS";
-}
-
 }  // namespace
 
 GatewayTransactions::GatewayTransactions(GatewayTransactionOutput& output)
@@ -59,6 +54,20 @@ std::optional<Peer> GatewayTransactions::find_transaction_peer(const EndpointId&
   return record == nullptr ? std::nullopt : std::optional(record->next_hop.peer);
 }
 
+std::optional<ForwardedRequest> GatewayTransactions::find_earlier_copy(const EndpointId& endpoint,
+                                                                       const Message& request) {
+  const Record* record = find_request(endpoint, request, request.method);
+  if (record == nullptr) return std::nullopt;
+  return ForwardedRequest{record->next_hop.peer.address, record->requested_at};
+}
+
+bool GatewayTransactions::has_unanswered_request(MonotonicTime now) const {
+  return requests_.has_matching_record([&](const Record& record) {
+    return record.may_have_arrived && record.status_code < 200 &&
+           now - record.requested_at < kTransactionTimeout;
+  });
+}
+
 bool GatewayTransactions::record_progress(const TransactionKey& key, RequestProgress progress) {
   const bool may_have_arrived = progress != RequestProgress::kNotSent;
   Record* record = requests_.find_record(key);
@@ -96,9 +105,8 @@ void GatewayTransactions::record_response(MonotonicTime now, const EndpointId& e
   if (record == nullptr || record->status_code >= 200) return;
   const bool is_invite = response.cseq_method == "INVITE";
   if (std::exchange(record->status_code, response.status_code) == 0) {
-    const MonotonicTime requested_at = record->expires_at - get_record_lifetime(is_invite);
     output_.report_response(
-        {make_call_key(endpoint, response), key, record->identity, now - requested_at});
+        {make_call_key(endpoint, response), key, record->identity, now - record->requested_at});
   }
   if (is_invite) record->expires_at = now + get_record_lifetime(response.status_code < 200);
 }
@@ -113,14 +121,20 @@ Reception GatewayTransactions::select_reception(MonotonicTime now, const Endpoin
                                                              : Reception::kForward;
   }
   const TransactionKey key = make_transaction_key(endpoint, request, Side::kFlow, request.method);
+  const bool is_invite = request.method == "INVITE";
+  const Record* cancel = is_invite ? find_request(endpoint, request, "CANCEL") : nullptr;
   if (Record* record = requests_.find_record(key)) {
+    // The core has answered only the CANCEL, so this copy would start a call that nobody cancels.
+    if (cancel != nullptr && cancel->status_code >= 200 && record->status_code == 0) {
+      record->rejection = &kCancelled;
+    }
     return record->rejection != nullptr ? reject_request(now, key, request, *record->rejection)
                                         : receive_copy(now, request.method, next_hop, *record);
   }
 
-  const bool is_invite = request.method == "INVITE";
-  if (is_invite && find_request(endpoint, request, "CANCEL") != nullptr) rejection = &kCancelled;
+  if (cancel != nullptr) rejection = &kCancelled;
   if (Record* record = requests_.add_record(now, key, identity, get_record_lifetime(is_invite))) {
+    record->requested_at = now;
     record->next_hop = next_hop;
     record->rejection = rejection;
   } else {
@@ -140,9 +154,7 @@ Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view 
       record.progress != RequestProgress::kDelivered || next_hop != record.next_hop;
   const bool may_have_lost_request = is_connection_lost && record.status_code == 0;
 
-  const bool is_overdue =
-      method != "INVITE" &&
-      now >= record.expires_at - get_record_lifetime(false) + kLostResponseTimeout;
+  const bool is_overdue = method != "INVITE" && now >= record.requested_at + kLostResponseTimeout;
   const bool may_have_lost_response =
       (is_connection_lost || is_overdue) && record.status_code < 200;
   // Every core keeps an INVITE until its ACK.

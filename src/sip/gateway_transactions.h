@@ -42,6 +42,16 @@ struct FirstResponse {
   Duration response_time{};
 };
 
+struct ForwardedRequest {
+  SocketAddress node;          // Of the latest copy.
+  MonotonicTime requested_at;  // Of the first copy.
+};
+
+// Executing one of these twice, even on two nodes, has the effect of executing it once.
+inline bool is_idempotent_method(std::string_view method) {
+  return method == "BYE" || method == "REGISTER" || method == "OPTIONS";
+}
+
 class GatewayTransactionOutput : public FlowOutput {
  public:
   // Must not call the GatewayTransactions.
@@ -81,6 +91,11 @@ class GatewayTransactions {
   void record_cancel_copies(const TransactionKey& key, std::size_t count);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
+  std::optional<ForwardedRequest> find_earlier_copy(const EndpointId& endpoint,
+                                                    const Message& request);
+  // Returns whether a phone may still repeat a request for lack of a final response. Takes linear
+  // time.
+  [[nodiscard]] bool has_unanswered_request(MonotonicTime now) const;
   // Call it for each forwarded request, whose key has the requester Side::kFlow. Returns whether
   // any copy may have reached the core through this gateway.
   bool record_progress(const TransactionKey& key, RequestProgress progress);
@@ -92,6 +107,7 @@ class GatewayTransactions {
 
  private:
   struct PhoneRequest {
+    MonotonicTime requested_at;
     NextHop next_hop;
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.

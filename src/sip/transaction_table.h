@@ -31,6 +31,14 @@ class TransactionTable {
     return entry == segment.end() ? nullptr : &entry->second;
   }
 
+  // Visits the whole table.
+  [[nodiscard]] bool has_matching_record(auto predicate) const {
+    return std::ranges::any_of(segments_, [&](const Segment& segment) {
+      return std::ranges::any_of(segment,
+                                 [&](const auto& entry) { return predicate(entry.second); });
+    });
+  }
+
   // Replaces any record of `key`. Returns nullptr if the identity's share is exhausted.
   Record* add_record(MonotonicTime now, const TransactionKey& key, IdentityHash identity,
                      Duration lifetime) {

@@ -125,21 +125,45 @@ def test_reload_changes_the_pool(cluster, ports):
         assert find_serving_node(phone, nodes, make_bye(phone, old_node)) is old_node
 
 
-@pytest.mark.parametrize("transport", ["tcp", "udp"])
 @run_in_network_namespace
-def test_requests_leave_a_gateway_that_is_cut_off_from_the_core(start_cluster, ports, transport):
+def test_requests_leave_a_gateway_that_is_cut_off_from_a_udp_core(start_cluster, ports):
+    with CoreNode(ports.allocate_address()) as node:
+        cluster = start_cluster(proxies=1, gateways=2, core=node.address, core_transport="udp")
+        phone = node.enter_context(
+            SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address, "tcp"))
+        )
+
+        def find_gateway_port(request=None):
+            find_serving_node(phone, [node], request)
+            return node.arrivals[-1].source.address.port
+
+        time.sleep(3)  # The choice of a gateway is stable once both have joined.
+        find_gateway_port()  # Replaces an offer from before that.
+        cut_port = find_gateway_port()
+        drop_packets(f"udp sport {cut_port}")
+        request = phone.make_request()
+        assert find_gateway_port(request) != cut_port
+        copy_count = node.count_copies(request)
+        drop_packets()
+        wait_until(lambda: find_gateway_port() == cut_port, "the phone returns")
+        time.sleep(4)
+        assert node.count_copies(request) == copy_count
+
+
+@run_in_network_namespace
+def test_requests_leave_a_gateway_that_is_cut_off_from_the_core(start_cluster, ports):
     addresses = [ports.allocate_address() for _ in range(2)]
     with contextlib.ExitStack() as cleanup:
         nodes = [cleanup.enter_context(CoreNode(address)) for address in addresses]
         cluster = start_cluster(
-            proxies=1, gateways=2, core=addresses[0], core_transport=transport,
+            proxies=1, gateways=2, core=addresses[0], core_transport="tcp",
             overrides={"gateway:1.core.address": str(addresses[1])},
         )
         agent = Peer(cluster.start_agent().address, "tcp")
         phone = cleanup.enter_context(SipSocket(ports.allocate_address(), agent))
         time.sleep(3)  # The choice of a gateway is stable once both have joined.
         find_serving_node(phone, nodes)  # Replaces an offer from before that.
-        drop_packets(f"{transport} dport {find_serving_node(phone, nodes).address.port}")
+        drop_packets(f"tcp dport {find_serving_node(phone, nodes).address.port}")
         request = phone.make_request()
         other_node = find_serving_node(phone, nodes, request)
         drop_packets()

@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import TypeVar
 
@@ -33,6 +33,7 @@ class FrameType(IntEnum):
     GATEWAY_NAME = 0x13
     RENEW = 0x14
     REFUSAL = 0x15
+    CORE_NODE = 0x16
 
 
 class Priority(IntEnum):
@@ -59,6 +60,7 @@ class Fragment:
 class Ack:
     message_id: MessageId
     missing_bitmap: int
+    core_node_id: int = 0  # From the CORE_NODE frame after it.
 
 
 @dataclass(frozen=True)
@@ -172,12 +174,18 @@ def decode_downlink_plaintext(plaintext: bytes) -> tuple[int, list[DownlinkFrame
     """Return the echo and the frames, without those of unknown or uplink-only types."""
     reader = Reader(plaintext)
     echo = reader.read_integer(8)
-    frames = []
+    frames: list[DownlinkFrame] = []
     for _ in range(MAX_FRAME_COUNT):
         if not reader.remaining:
             break
         frame_type = reader.read_integer(1)
-        if frame := _decode_frame(frame_type, Reader(reader.read_bytes(reader.read_integer(2)))):
+        body = Reader(reader.read_bytes(reader.read_integer(2)))
+        if frame_type == FrameType.CORE_NODE:
+            core_node_id = body.read_integer(4)
+            body.check_end()
+            if frames and isinstance(frames[-1], Ack):
+                frames[-1] = replace(frames[-1], core_node_id=core_node_id)
+        elif frame := _decode_frame(frame_type, body):
             frames.append(frame)
     reader.check_end()
     return echo, frames

@@ -3,6 +3,7 @@
 import asyncio
 import heapq
 import itertools
+import re
 import secrets
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -117,6 +118,7 @@ class MessageSender:
         self._message_numbers = itertools.count(1)
         self._messages: dict[MessageId, _OutgoingMessage] = {}
         self._gateway_ids_by_hash: dict[int, int | None] = {}
+        self._core_node_ids_by_hash: dict[int, int] = {}
         self._semaphore = asyncio.Semaphore(MAX_OUTGOING_MESSAGES)
         self._is_closed = False
 
@@ -129,6 +131,9 @@ class MessageSender:
         return bool(self._messages)
 
     async def send_message(self, content: bytes, priority: Priority = Priority.NORMAL) -> None:
+        content_hash = hash(content)
+        if core_node_id := self._core_node_ids_by_hash.get(content_hash):
+            content = _add_core_node_header(content, core_node_id)
         if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
             raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
         message_id = self._instance, next(self._message_numbers)
@@ -136,7 +141,7 @@ class MessageSender:
         try:
             async with asyncio.timeout(MESSAGE_LIFETIME_S), self._semaphore:
                 frames = _split_message(message_id, deadline, content)
-                self._messages[message_id] = _OutgoingMessage(frames, priority, hash(content))
+                self._messages[message_id] = _OutgoingMessage(frames, priority, content_hash)
                 await self._transmit_message(self._messages[message_id])
         except MessageRefusedError:
             raise
@@ -153,6 +158,8 @@ class MessageSender:
             return
         message.missing_bitmap = ack.missing_bitmap
         if ack.missing_bitmap == 0:
+            if ack.core_node_id:
+                self._record_core_node(message.content_hash, ack.core_node_id)
             message.wakeup.set()
         elif message.may_repair:
             message.may_repair = False
@@ -215,6 +222,12 @@ class MessageSender:
             message.gateway_id = previous_id
         gateway_ids[key] = message.gateway_id
 
+    def _record_core_node(self, key: int, core_node_id: int) -> None:
+        node_ids = self._core_node_ids_by_hash
+        if key not in node_ids:
+            asyncio.get_running_loop().call_later(MESSAGE_REPETITION_PERIOD_S, node_ids.pop, key)
+        node_ids[key] = core_node_id
+
     def _retransmit_message(self, message: _OutgoingMessage, flow: MessageFlow) -> None:
         routes = flow.table.select_retransmission_routes(message.timeout_count)
         if message.tried_routes.issuperset(routes):
@@ -224,6 +237,12 @@ class MessageSender:
             message.missing_bitmap = -1  # Another gateway has no fragment yet.
         message.may_repair = True
         message.resend_fragments(flow, route)
+
+
+def _add_core_node_header(request: bytes, core_node_id: int) -> bytes:
+    """Any gateway sends the result to the core node that has the first copy."""
+    header = b"\r\nSigedge-Node: %d" % core_node_id
+    return re.sub(rb"(?<=[^\r\n])(?=\r\n\r\n)", header, request, count=1)
 
 
 def _split_message(message_id: MessageId, deadline: int, content: bytes) -> list[bytes]:

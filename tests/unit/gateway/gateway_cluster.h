@@ -116,14 +116,15 @@ class GatewayCluster : public TrunkOutput {
     }
   }
 
-  // Names gateway 0, and retransmits every second. Returns whether the message was acknowledged.
+  // Retransmits every second. Returns whether the message was acknowledged.
   bool send_from_phone(std::string_view text, bool marks_retransmissions = true) {
     FragmentFrame fragment{
         .message_id = {1, ++message_count_},
         .deadline = make_proxy_status().cluster_time + kSendTimeout,
         .count = static_cast<std::uint8_t>((text.size() - 1) / kFragmentSize + 1)};
     for (int attempt = 0; attempt < 11 && acknowledged_number_ != message_count_; ++attempt) {
-      const GatewayNameFrame name{make_gateway_id(1), 1, marks_retransmissions && attempt != 0};
+      const GatewayNameFrame name{make_gateway_id(named_gateway_index_ + 1), 1,
+                                  marks_retransmissions && attempt != 0};
       for (fragment.index = 0; fragment.index < fragment.count; ++fragment.index) {
         fragment.content = to_byte_view(text.substr(fragment.index * kFragmentSize, kFragmentSize));
         Bytes encoding;
@@ -173,8 +174,10 @@ class GatewayCluster : public TrunkOutput {
       ByteReader reader(relayed->frame);
       const FrameList frames = read_frames(reader);
       const auto* ack = find_frame<AckFrame>(frames);
-      if (ack != nullptr && ack->missing_fragments == 0)
+      if (ack != nullptr && ack->missing_fragments == 0) {
         acknowledged_number_ = ack->message_id.number;
+        acknowledged_node_ = ack->core_node;
+      }
       if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
         phone_input_ = to_string_view(fragment->content);
       }
@@ -207,6 +210,8 @@ class GatewayCluster : public TrunkOutput {
   bool names_gateway_ = true;
   std::uint64_t message_count_ = 0;
   std::uint64_t acknowledged_number_ = 0;
+  CoreNodeId acknowledged_node_{};
+  std::size_t named_gateway_index_ = 0;
   std::string phone_input_;  // The latest fragment.
   std::vector<std::string> core_input_;
 };
