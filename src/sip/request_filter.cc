@@ -1,5 +1,6 @@
 #include "sip/request_filter.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sip/transaction_messages.h"
@@ -11,6 +12,8 @@ namespace {
 // copy must be recognized, but needs no response.
 constexpr Duration kLateCopyLifetime = kTransactionTimeout;
 constexpr Duration kFilterSweepPeriod = 2s;
+// A core node that resumes after a pause can send a copy of any age.
+constexpr std::size_t kMaxExpiredKeyCount = 1024;
 // A node of the map, with the allocator's overhead.
 constexpr std::size_t kFilterRecordSize = 160;
 
@@ -59,8 +62,11 @@ RequestFilter::Verdict RequestFilter::receive_message(MonotonicTime now, const M
 
   const RequestKey key = make_request_key(message, message.method);
   const Record* record = find_record(key);
-  if (record == nullptr) return receive_new_branch(now, key, message);
+  if (record == nullptr && std::ranges::find(expired_keys_, key) == expired_keys_.end()) {
+    return receive_new_branch(now, key, message);
+  }
   ++statistics_.absorbed_count;
+  if (record == nullptr) return {};
   if (record->local_status == nullptr) return {.response = record->response};
   return {.response = make_rejection(key, message, *record->local_status)};
 }
@@ -97,6 +103,7 @@ void RequestFilter::remove_expired_records(MonotonicTime now) {
       take_merged_requests(record);
     }
     if (record.expires_at <= now) {
+      if (record.original_key == RequestKey{}) keep_expired_key(entry->first);
       size_ -= kFilterRecordSize;
       entry = records_.erase(entry);
     } else {
@@ -118,6 +125,11 @@ RequestFilter::Record& RequestFilter::add_record(MonotonicTime now, const Reques
   const bool may_ring = request.method == "INVITE" || request.method == "CANCEL";
   entry->second.expires_at = now + get_record_lifetime(may_ring) + kLateCopyLifetime;
   return entry->second;
+}
+
+void RequestFilter::keep_expired_key(const RequestKey& key) {
+  if (expired_keys_.size() < kMaxExpiredKeyCount) expired_keys_.emplace_back();
+  expired_keys_[expired_key_count_++ % kMaxExpiredKeyCount] = key;
 }
 
 RequestFilter::Verdict RequestFilter::receive_ack(MonotonicTime now, const Message& ack) {

@@ -51,6 +51,7 @@ class RequestFilter {
 
   Record* find_record(const RequestKey& key);
   Record& add_record(MonotonicTime now, const RequestKey& key, const Message& request);
+  void keep_expired_key(const RequestKey& key);
   Verdict receive_ack(MonotonicTime now, const Message& ack);
   Verdict receive_new_branch(MonotonicTime now, const RequestKey& key, const Message& request);
   Verdict receive_merged_request(MonotonicTime now, const RequestKey& key, const Message& request,
@@ -67,6 +68,8 @@ class RequestFilter {
   std::size_t size_ = 0;
   // Unlike Abseil's containers, it can be destroyed after an allocation has failed.
   std::map<RequestKey, Record> records_;
+  std::vector<RequestKey> expired_keys_;  // A ring of the latest.
+  std::size_t expired_key_count_ = 0;
   MonotonicTime next_sweep_at_;
   RequestFilterStatistics statistics_;
 };

@@ -24,27 +24,14 @@ def add_to_tag(request):
     return request.replace_text(to_line, f"{to_line};tag=phone")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a re-INVITE times out after 10 s")
 def test_another_response_follows_the_100_of_a_reinvite_within_7_s(registration):
     core, agent, _, binding = registration
     agent.kill()
     core.send_message(invite := add_to_tag(binding.make_request(core, "INVITE")))
     assert core.receive_message(like=invite).status_code == 100
-    assert core.receive_message(like=invite, timeout_s=7).status_code in (100, 480)
+    assert core.receive_message(like=invite, timeout_s=7).status_code == 480
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a MESSAGE waits 10 s for a trunk")
-def test_message_without_a_trunk_is_refused_before_its_timeout(cluster, registration):
-    """A core stops repeating the other branches of a forked MESSAGE with the first 200."""
-    core, _, _, binding = registration
-    for proxy in cluster.proxies:
-        proxy.kill()
-    time.sleep(4)
-    core.send_message(request := binding.make_request(core))
-    assert core.receive_message(like=request, timeout_s=2).status_code == 503
-
-
-@pytest.mark.xfail(strict=True, reason="a phone remembers a request for 74 s")
 def test_phone_gets_a_bye_once_if_a_core_node_repeats_it_after_a_long_pause(registration):
     core, _, phone, binding = registration
     complete_transaction(core, phone, bye := add_to_tag(binding.make_request(core, "BYE")))

@@ -1,6 +1,7 @@
 """Gives the application each SIP request at most once, although a core repeats it."""
 
 import hashlib
+from collections import deque
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -14,6 +15,8 @@ LATE_COPY_LIFETIME = 32 * SECOND
 RINGING_TIMEOUT = 190 * SECOND
 SWEEP_PERIOD = 2 * SECOND
 RECORD_SIZE = 300
+# A core node that resumes after a pause can send a copy of any age.
+MAX_EXPIRED_KEY_COUNT = 1024
 
 TABLE_FULL = "480 Transaction Table Full"
 LOOP_DETECTED = "482 Loop Detected"
@@ -66,6 +69,7 @@ class RequestFilter:
         self._capacity = capacity
         self._size = 0
         self._records: dict[bytes, _Record] = {}
+        self._expired_keys = deque[bytes](maxlen=MAX_EXPIRED_KEY_COUNT)
         self._next_sweep_time = 0
 
     def receive_request(self, now: int, request: SipMessage) -> Verdict:
@@ -77,6 +81,8 @@ class RequestFilter:
         key = _make_ack_key(request) if request.method == "ACK" else make_request_key(request)
         if record := self._records.get(key):
             return _answer_copy(key, request, record)
+        if request.method != "ACK" and key in self._expired_keys:
+            return Verdict()
         # A reserve holds refusals, and the requests that end or confirm a call. A refusal without a
         # record would be untrue if a later copy were delivered.
         if self._size >= self._capacity * 3 // 2:
@@ -158,6 +164,8 @@ class RequestFilter:
             if record.expiry_time <= now:
                 self._size -= RECORD_SIZE
                 del self._records[key]
+                if not record.original_key:
+                    self._expired_keys.append(key)
 
 
 def _answer_copy(key: bytes, request: SipMessage, record: _Record) -> Verdict:

@@ -81,3 +81,13 @@ def test_full_table_refuses_new_requests_and_never_delivers_them_later():
     assert request_filter.receive_request(60 * SECOND, make_request("BYE")) == DELIVERED
     assert get_status_code(request_filter.receive_request(80 * SECOND, refused_request)) == 480
     assert request_filter.receive_request(80 * SECOND, make_request(call_id=21)) == DELIVERED
+
+
+def test_copy_of_any_age_is_absorbed_until_1024_later_requests_have_expired():
+    request_filter, bye, hour = RequestFilter(), make_request("BYE"), 3600 * SECOND
+    assert request_filter.receive_request(0, bye) == DELIVERED
+    for count in range(1, 1025):
+        assert request_filter.receive_request(count * hour, bye) == Verdict()
+        request = make_request(call_id=count)
+        assert request_filter.receive_request(count * hour, request) == DELIVERED
+    assert request_filter.receive_request(1025 * hour, bye) == DELIVERED

@@ -23,10 +23,10 @@ class RequestFilterTest : public TransactionTest {
     }
   }
   // Returns the number of answered requests before the first that is not delivered.
-  int fill_table() {
+  int fill_table(int first_call_number = 0) {
     int count = 0;
-    for (; receive_message(change_call_id(text_message, count)); ++count) {
-      send_message(make_answer(change_call_id(text_message, count), 200));
+    for (; receive_message(change_call_id(text_message, first_call_number + count)); ++count) {
+      send_message(make_answer(change_call_id(text_message, first_call_number + count), 200));
     }
     return count;
   }
@@ -48,6 +48,17 @@ TEST_F(RequestFilterTest, AbsorbsAByeThatAGatewayResubmittedAfterTheCoresLastCop
   EXPECT_TRUE(receive_message(bye));
   now += 32s + 32s;
   EXPECT_FALSE(receive_message(bye));
+}
+
+TEST_F(RequestFilterTest, AbsorbsAByeOfAnyAgeUntil1024LaterRequestsHaveExpired) {
+  EXPECT_TRUE(receive_message(bye));
+  for (int count = 0; count < 1024; ++count) {
+    now += 1h;
+    ASSERT_FALSE(receive_message(bye));
+    ASSERT_TRUE(receive_message(change_call_id(text_message, count)));
+  }
+  now += 1h;
+  EXPECT_TRUE(receive_message(bye));
 }
 
 TEST_F(RequestFilterTest, DeliversWhatIsNotARequestEveryTime) {
@@ -135,14 +146,14 @@ TEST_F(RequestFilterTest, RefusesNewRequestsButAnswersCopiesAndEndsCallsWhenFull
 }
 
 TEST_F(RequestFilterTest, NeverDeliversARequestThatItHasRefused) {
-  const int request_count = fill_table();
+  const int request_count = fill_table(1000);
   now += 30s;
   EXPECT_FALSE(receive_message(text_message));
   now += 20s;
   EXPECT_FALSE(receive_message(text_message));
   EXPECT_TRUE(receive_message(change_call_id(text_message, -1)));
   now += 80s;
-  EXPECT_EQ(fill_table(), request_count);
+  EXPECT_EQ(fill_table(2000), request_count);
 }
 
 TEST_F(RequestFilterTest, AcceptsOnlyResponsesWhileItsReserveIsExhausted) {

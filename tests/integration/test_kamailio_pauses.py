@@ -1,0 +1,60 @@
+"""A core node that resumes after a pause relays no request that its sender has given up."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.kamailio_network import answer_call, get_status_code
+from harness.sip_socket import Peer
+from test_kamailio_routing import pause_processes, wait_for_live_destinations
+
+
+@pytest.fixture(autouse=True)
+def wait_for_probes(network):
+    for core in network.cores:
+        wait_for_live_destinations(core, 3)
+
+
+def receive_until_silence(receiver):
+    messages = []
+    with contextlib.suppress(TimeoutError):
+        while True:
+            messages.append(receiver.receive_message(timeout_s=3))
+            receiver.send_response(messages[-1], 481)
+    return messages
+
+
+def test_carrier_gets_a_bye_from_one_node_if_the_dialogs_node_is_paused(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request("INVITE", "urn:service:sos")
+    answer = answer_call(phone, carrier, invite, carrier.receive_request(invite))
+    record_route = "".join(answer.get_values("Record-Route"))
+    (core,) = (core for core in network.cores if str(core.address) in record_route)
+    with pause_processes(core):
+        bye = phone.send_in_dialog("BYE", answer)
+        while (request := carrier.receive_message(bye, timeout_s=20)).get_value("CSeq") != "2 BYE":
+            pass
+        carrier.send_response(request, 200)
+        assert phone.receive_response(bye).status_code == 200
+    assert not [
+        message for message in receive_until_silence(carrier)
+        if message.get_value("CSeq") == "2 BYE"
+        and str(core.address) in str(message.get_values("Via"))
+    ]
+
+
+@pytest.mark.slow
+def test_node_relays_no_request_that_waited_for_a_transaction_timeout(network, start_phone):
+    phone, carrier, core = start_phone(), network.carrier, network.cores[0]
+    assert carrier.default_peer == Peer(core.address)
+    with pause_processes(core):
+        for method in ("INVITE", "MESSAGE"):
+            carrier.send_request(method, phone.uri)
+        time.sleep(35)
+    time.sleep(8)
+    assert not receive_until_silence(phone)
+    wait_for_live_destinations(core, 3)
+    message = carrier.send_request("MESSAGE", phone.uri)
+    phone.send_response(phone.receive_request(message), 200)
+    assert get_status_code(carrier, message) == 200
