@@ -15,7 +15,8 @@ It now uses the count of uplink messages, which grows before the message leaves,
 **A compiler beside a deadline.** `test_cpu_limit_holds_and_time_series_has_node_counters` was invalid once, because its generator lagged by 3 s while `test_portable_build.py` compiled on the same
 CPUs. That build now runs two jobs at the lowest priority.
 
-**A silent child.** The child of `test_child_process_reuses_no_sequence_number` failed once without any output, and 3,000 further children passed. It is not traced. An exception in the test's function would have
-been printed, but not one in the exit hooks of `threading`, which multiprocessing runs in the child, nor a signal. The harness now uses `os.fork` and `os._exit`, and reports the exit status.
+**A worker's thread.** The child of `test_child_process_reuses_no_sequence_number` failed without any output, and 3,000 further children passed. Later, all five tests that fork failed in one worker.
+That pointed at the worker: execnet 1.9 can run it outside the main thread. With a plugin that forces such a thread, the test failed at once, and by reading, in the exit hooks of `threading` that multiprocessing
+runs in the child. The harness now uses `os.fork` and `os._exit`. `test_access_network.py` had the same assumption: `/proc/net` shows the main thread's network namespace.
 
 **Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500.

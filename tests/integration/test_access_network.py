@@ -142,7 +142,7 @@ def test_largest_messages_cross_ipv6_at_the_minimum_mtu_without_ip_fragments(sta
         check_transaction("downlink", core, phone, binding.make_request(core).pad_to_size(65536))
         check_transaction("uplink", phone, core, phone.make_request().pad_to_size(65536))
         assert phone.get_status().handshake_count == 1
-    counters = Path("/proc/net/snmp6").read_text()
+    counters = Path("/proc/thread-self/net/snmp6").read_text()
     assert re.findall(r"Ip6Frag(?:Creates|Fails)\s+(\d+)", counters) == ["0", "0"]
 
 
