@@ -10,8 +10,6 @@ The 10 s keep "is ready" true of etcd in an ordinary restart, where scripts run 
 
 Cost: a restart of a whole local cluster includes the nodes' retry backoffs.
 
-A related lead, from reading: such a host starts a drained node again if its `plan.json` was not exported after
-the drain. That is the counterpart of a unit that was not disabled, and the runbook lacked the step. A tester then showed it. The behaviour is unchanged:
-`test_host_does_not_restart_a_drained_node` is an expected failure.
+Journal 0730 has a related fault: such a host started drained nodes again.
 
 Test: `test_host_restarts_its_nodes_while_etcd_is_down`.

@@ -41,10 +41,17 @@ the previous one. Threads that wait for a disk or for DNS are left out: a restar
 The other cluster's later map looks like a successor, and replaced this cluster's. But a move finishes only after two of its three replicas have saved it. If an unlabelled disk's map is
 newer than etcd's, the store now asks its peers, and exits if two replicas of a partition never saw a move that the disk has finished.
 
-**Cost.** Such a store waits up to 2 s for etcd, and up to 3 s for its peers.
+That first fix took the peers' silence for consent, so peers that started later adopted the foreign map. A foreign map without a finished move passed too.
 
-**What remains.** The check needs two running peers. Without them the store cannot tell the foreign disk from its own after an etcd restore, and peers that start later adopt its map.
-Making them compare their maps first was not tried.
-A foreign map without a finished move passes too. `cluster upgrade` labels the disks and ends the ambiguity.
+**Second fix.** The store needs evidence for its disk: etcd's map is as new, or a peer knows the map's stores and moves, or etcd and all peers have no map to lose. Until then it serves nothing.
+Waiting alone would deadlock a 0.1.0 cluster that restarts without etcd, since none of its disks has a label. A waiting store therefore shows its map under an ALPN name that
+only other waiting stores offer. Earlier releases cannot negotiate it, so they cannot adopt the map either.
 
-**Test.** `test_store_refuses_a_foreign_disk_with_equal_addresses`. `test_peers_that_start_later_refuse_the_map_of_a_foreign_disk` is an expected failure.
+**Rejected.** Having the peers refuse a map whose moves they never saw. One peer that missed a move and one that was rolled back look the same, and they must adopt it (0210).
+
+**Cost.** Such a store starts 0.5 s later. It waits without limit if etcd lacks its map and no peer that knows the map runs.
+
+**Limit.** Two disks of the same foreign cluster confirm each other. `cluster upgrade` labels the disks and ends the ambiguity.
+
+**Tests.** `test_store_refuses_a_foreign_disk_with_equal_addresses`, `test_peers_that_start_later_refuse_the_map_of_a_foreign_disk` and
+`test_unlabelled_stores_verify_each_other_without_etcd`.

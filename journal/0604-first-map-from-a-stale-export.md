@@ -10,6 +10,26 @@ other stores had returned with map 16.
 
 **Cost.** The first start with `cluster up --host` needs all store hosts, or the administrator's `cluster init`.
 
-**What remains.** If etcd and every store of a stale export have lost their disks, those hosts hold nothing that tells them from a new cluster.
+That left the case in which etcd and every store of the stale plan are empty, which an expected failure showed.
 
-**Test.** `test_host_without_the_admin_key_waits_for_every_store`. `test_stale_plan_whose_stores_are_all_empty_publishes_no_map` is an expected failure.
+## Second fix
+
+The cause was that a plan did not know whether its cluster had ever run. `cluster init` and `cluster up` now write the file `initialized` when they see a map, and
+`export` copies it. It is a file and not a member of `plan.json`, which a later export from an administrator who never ran `init` would overwrite. A signed store
+list counts too, for plans of release 0.3.0.
+
+Such a plan publishes a map only with `cluster init --lost`. That map gets a version above all that the plan's store list allowed, so an earlier map does not replace it
+when forgotten stores return. A local cluster needs no flag if `data/` has only active stores' directories, because it cannot have a store elsewhere.
+
+**Rejected.** Letting the new map start, and making stores refuse the old one later. The added stores and a proxy with a saved map are a second working cluster, which
+needs no consent from the first.
+
+**Cost.** After the loss of every store and etcd disk, the administrator must run `cluster init --lost`.
+
+## What cannot be fixed
+
+Take a copy of the plan from before its first start, empty disks, and no other node running. Every file and every answer is then byte for byte that of the first start,
+so a command that starts a new cluster in one case does so in the other. A flag for the first start would only move the question to the script that passes it.
+
+**Tests.** `test_host_without_the_admin_key_waits_for_every_store`, `test_stale_plan_whose_stores_are_all_empty_publishes_no_map` and
+`test_host_that_has_lost_its_disk_publishes_no_map`. `test_plan_from_before_the_first_start_publishes_no_map` is an expected failure.

@@ -1,9 +1,9 @@
-# A drained node's registration can be replayed (open)
+# A drained node's registration could be replayed
 
 Found by a tester (a model), who wrote a drained proxy's earlier value to etcd with a store's key. Grants listed the
 dead address, and `flow revoke` could not be confirmed. A sequence number protects only a running node, which overwrites a replay.
 
-These were considered, and none was built:
+These were rejected:
 
 | Option | Problem |
 |---|---|
@@ -12,6 +12,19 @@ These were considered, and none was built:
 | Sign the lease ID | Any etcd client can create a lease with a chosen ID. |
 | Have the administrator sign which nodes are drained | It would work. It is a new kind of record, which released nodes leave out of their digest, and `add --no-wait` would need the cluster. |
 
-`status` reports a spare that is registered. Deleting the key and excluding the writer ends it.
+## Fix
 
-`test_replayed_registration_of_a_drained_proxy_is_ignored` shows it, as an expected failure.
+No etcd client can choose a key's create revision and version, and together they identify one write. A node now signs the pair that its write will get. Nodes and commands
+ignore a registration that is stored with another. This needs no clock and no memory, and covers a crash as well as a drain.
+
+Each write returns the stored entry. If the prediction was wrong, as it is at every start, the node signs and writes again. Earlier releases skip the new members, and accept both writes.
+An exit marker is bound only to the create revision, because it gets one attempt.
+
+**Failed attempt.** The first version signed only the create revision. The test still failed: it overwrites the exit marker before the lease expires, so the key is the same.
+
+**Cost.** One more etcd write at each start and after each lease expiry.
+
+**Limits.** Registrations that release 0.3.0 or earlier signed lack the pair. The holder of a node's key can renew a crashed node's lease, which replays nothing, or
+aim for an old pair during a rebuild of etcd. That holder can also make etcd unusable, and the remedy is the same: `exclude`.
+
+**Test.** `test_replayed_registration_of_a_drained_proxy_is_ignored`.

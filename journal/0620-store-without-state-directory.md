@@ -6,7 +6,18 @@ excluded proxy 10 of 10 flows, although both of its peers had the exclusion.
 It looked for peers only in the saved map, or in a newer one that a peer offered. Its database's map was not older, so
 none did. That map now names the peers too.
 
-The store still accepts connections before a peer has answered. Refusing them until it is up to date would stop running
-proxies from loading flows from the last surviving store. There is no cost.
+The store still served every node until a peer had answered, and for ever if its only peer had lost its directory too.
 
-Test: `test_store_without_a_state_directory_fetches_exclusions_from_its_peers`.
+## Second fix
+
+A store without saved records now neither syncs, returns nor stores a flow record until it is up to date (journal 0615). It still answers status requests and accepts
+a map, because without etcd that is how it finds its peers. Until then its file has the name `incomplete`, so that a restart does not turn a peer's empty
+answer into saved knowledge.
+
+**Rejected.** The same wait for every starting store. Running proxies could then load no flow from the last surviving one.
+
+**Limit.** A store that was stopped during an exclusion, or has a directory from a backup, accepts the node until a peer or etcd tells it.
+
+**Cost.** A store with a new state directory is unready while etcd and one zone are down, unless its running peer is up to date.
+
+**Tests.** `test_store_without_a_state_directory_fetches_exclusions_from_its_peers` and `test_store_without_its_state_serves_no_excluded_proxy`.

@@ -203,6 +203,9 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
       if (supervisor.find_pid(node)) {
         running_names.insert(node.name);
       } else if (running_names.erase(node.name) != 0) {
+        Plan stored_plan = supervisor.get_plan();
+        if (const Result<> saved = cluster::deactivate_drained_nodes(stored_plan); !saved)
+          options.report_warning(saved.error().message);
         fmt::print("{} exited\n", node.name);
       }
     }
@@ -220,7 +223,8 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
 cluster::OperationOptions make_operation_options(const MembershipArguments& arguments) {
   return {.timeout = arguments.timeout,
           .report_progress = [](const std::string& line) { fmt::print("{}\n", line); },
-          .is_lost = arguments.is_lost};
+          .is_lost = arguments.is_lost,
+          .is_stopped = arguments.is_stopped};
 }
 
 }  // namespace
@@ -251,13 +255,15 @@ Result<> run_local_cluster(const std::string& directory, const PlanArguments& ar
   return plan ? supervise_cluster(*plan, options) : plan.error();
 }
 
-Result<> run_planned_cluster(const Plan& plan, const cluster::SupervisorOptions& options) {
+Result<> run_planned_cluster(Plan plan, const cluster::SupervisorOptions& options) {
   if (options.host_name.empty() && plan.options.hosts.size() > 1) {
     return make_error("--host is missing, expected one of the plan's {} hosts",
                       plan.options.hosts.size());
   }
   const Result<net::FileDescriptor> lock = lock_cluster_directory(plan.directory);
-  return lock ? supervise_cluster(plan, options) : lock.error();
+  if (!lock) return lock.error();
+  const Result<> deactivated = cluster::deactivate_drained_nodes(plan);
+  return deactivated ? supervise_cluster(plan, options) : deactivated;
 }
 
 Result<> execute_node(const Plan& plan, const std::string& name,

@@ -19,6 +19,7 @@ struct MembershipArguments {
   std::string host;
   bool wait_until_ready = true;
   bool is_lost = false;
+  bool is_stopped = false;
   Duration timeout = cluster::OperationOptions().timeout;
 };
 
@@ -27,7 +28,7 @@ Result<> plan_cluster(const std::string& directory, const PlanArguments& argumen
 Result<> run_local_cluster(const std::string& directory, const PlanArguments& arguments,
                            const cluster::SupervisorOptions& options);
 // Returns on SIGINT or SIGTERM.
-Result<> run_planned_cluster(const cluster::Plan& plan, const cluster::SupervisorOptions& options);
+Result<> run_planned_cluster(cluster::Plan plan, const cluster::SupervisorOptions& options);
 // Replaces this process with the node's.
 Result<> execute_node(const cluster::Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options);

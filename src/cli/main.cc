@@ -84,6 +84,7 @@ class CommandLine {
   std::uint16_t base_port_ = kDefaultBasePort;
   Duration probe_timeout_ = 10s;
   bool use_json_ = false;
+  bool is_map_lost_ = false;
 };
 
 // `target` is a Duration or an optional one.
@@ -342,7 +343,8 @@ void CommandLine::add_cluster_commands() {
                   "An etcd member's certificate and key, instead of the plan's files");
   add_plan_command(
       group, {"init", "Publish or recover the partition map, and revocations that etcd lacks"},
-      [](cluster::Plan& source) { return cluster::initialize_cluster(source); });
+      [this](cluster::Plan& source) { return cluster::initialize_cluster(source, is_map_lost_); })
+      .add_flag("--lost", is_map_lost_, "Every store of the cluster has lost its disk");
   add_plan_command(group, {"upgrade", "Update the files of an earlier release's plan"},
                    upgrade_cluster);
 }
@@ -381,6 +383,7 @@ void CommandLine::add_operation_commands() {
                        [this](cluster::Plan& plan) { return drain_member(plan, membership_); });
   add_text_option(drain, "node", "ROLE:INDEX", membership_.target, "The node")->required();
   drain.add_flag("--lost", membership_.is_lost, "The node and its disk are destroyed");
+  drain.add_flag("--stopped", membership_.is_stopped, "Its process is known to be stopped");
   for (CLI::App* command : {&add, &drain}) {
     add_seconds_option(*command, "--timeout-s", membership_.timeout,
                        "Timeout without progress (default 300)");
@@ -420,8 +423,14 @@ void CommandLine::add_revocation_commands() {
                     "Only the certificate with this serial number");
   }
   for (CLI::App* command : {&exclude, &revoke, &restore}) {
-    add_seconds_option(*command, "--timeout-s", revocation_.timeout,
+    add_seconds_option(*command, "--timeout-s", revocation_.confirmation.timeout,
                        "Timeout for every node to confirm (default 15)");
+    command
+        ->add_option("--stopped", revocation_.confirmation.stopped_names,
+                     "Nodes whose processes are known to be stopped")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->option_text("ROLE:INDEX,...");
   }
 }
 

@@ -12,8 +12,9 @@ namespace sigedge::cli {
 namespace {
 
 Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
-                                              cluster::AdminConnection& admin, Duration timeout) {
-  Result<cluster::Confirmation> confirmation = cluster::wait_for_confirmation(plan, admin, timeout);
+                                              cluster::AdminConnection& admin,
+                                              const cluster::ConfirmationOptions& options) {
+  Result<cluster::Confirmation> confirmation = cluster::wait_for_confirmation(plan, admin, options);
   if (!confirmation) return confirmation;
   if (!confirmation->etcd_result) {
     fmt::print(stderr, "Warning: the nodes were updated without etcd: {}\n",
@@ -28,11 +29,11 @@ Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
 
 // Applies `change`, and waits until the nodes confirm it.
 Result<> update_revocations(const cluster::Plan& plan, const control::RevocationChange& change,
-                            Duration timeout) {
+                            const cluster::ConfirmationOptions& options) {
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> written = admin->control.update_revocation(change); !written) return written;
-  const auto confirmation = confirm_records(plan, *admin, timeout);
+  const auto confirmation = confirm_records(plan, *admin, options);
   return confirmation ? Result<>() : confirmation.error();
 }
 
@@ -44,7 +45,7 @@ Result<> update_certificate_revocation(const cluster::Plan& plan,
   if (!aliases) return aliases.error();
   Result<> result =
       update_revocations(plan, {*aliases, *serial, is_revoked ? ClusterTime::max() : ClusterTime()},
-                         arguments.timeout);
+                         arguments.confirmation);
   if (result)
     fmt::print("Certificate {} of {} is {}revoked.\n", *serial, arguments.target,
                is_revoked ? "" : "not ");
@@ -84,7 +85,7 @@ Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& argu
   const auto aliases = list_identity_aliases(plan, arguments.target);
   if (!aliases) return aliases.error();
   Result<> confirmed = update_revocations(
-      plan, {.identities = *aliases, .revoked_until = ClusterTime::max()}, arguments.timeout);
+      plan, {.identities = *aliases, .revoked_until = ClusterTime::max()}, arguments.confirmation);
   if (confirmed) fmt::print("{} is revoked.\n", arguments.target);
   return confirmed;
 }
@@ -105,12 +106,12 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
                 [&](const std::string& alias) { return !revocations->is_revoked(alias, *now); });
   if (aliases->empty()) {
     // This completes an earlier restoration that was not confirmed.
-    const auto confirmation = confirm_records(plan, *admin, arguments.timeout);
+    const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);
     return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
                       confirmation ? "every running node admits it" : confirmation.error().message);
   }
-  Result<> confirmed =
-      update_revocations(plan, {.identities = *aliases, .revoked_until = *now}, arguments.timeout);
+  Result<> confirmed = update_revocations(plan, {.identities = *aliases, .revoked_until = *now},
+                                          arguments.confirmation);
   if (confirmed)
     fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", arguments.target);
   return confirmed;
@@ -124,7 +125,7 @@ Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& argument
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> written = admin->control.write_exclusion(node.name); !written) return written;
-  const auto confirmation = confirm_records(plan, *admin, arguments.timeout);
+  const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);
   if (!confirmation) return confirmation.error();
   // The list that etcd checks must also have the nodes that another copy of the plan has excluded.
   for (const std::string& name : admin->control.get_records().get_excluded_names()) {

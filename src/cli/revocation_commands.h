@@ -8,7 +8,7 @@ namespace sigedge::cli {
 struct RevocationArguments {
   std::string target;                 // A phone's identity, or a node's name.
   std::optional<std::string> serial;  // Selects one certificate of the identity.
-  Duration timeout = cluster::kDefaultConfirmationTimeout;
+  cluster::ConfirmationOptions confirmation;
 };
 
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments);

@@ -20,8 +20,7 @@ constexpr std::size_t kMaxConcurrentScrapes = 32;
 // A node that etcd has not updated within this time is sent the records.
 constexpr Duration kWatchDeliveryTimeout = 500ms;
 
-Result<std::uint64_t> fetch_record_digest(const SocketAddress& admin_address) {
-  const Result<service::MetricSamples> metrics = service::fetch_metrics(admin_address);
+Result<std::uint64_t> get_record_digest(const Result<service::MetricSamples>& metrics) {
   if (!metrics) return metrics.error();
   const auto sample = std::ranges::find(metrics->samples, control::kRecordDigestMetric,
                                         &service::MetricSample::name);
@@ -31,8 +30,8 @@ Result<std::uint64_t> fetch_record_digest(const SocketAddress& admin_address) {
 
 class ConfirmationPoller {
  public:
-  ConfirmationPoller(const Plan& plan, AdminConnection& admin)
-      : admin_(admin), stores_(list_active_stores(plan)) {
+  ConfirmationPoller(const Plan& plan, AdminConnection& admin, const ConfirmationOptions& options)
+      : admin_(admin), options_(options), stores_(list_active_stores(plan)) {
     for (const Node& node : plan.nodes) {
       if (node.is_spare || node.role == Role::kControl) continue;
       nodes_[node.name].target = {node.name, node.role, node.admin_address};
@@ -68,7 +67,8 @@ class ConfirmationPoller {
   struct NodeState {
     control::PushTarget target;
     bool is_registered = false;
-    bool is_port_closed = false;
+    bool has_answered = false;
+    bool is_stopped = false;  // Unless it is registered.
     std::optional<std::uint64_t> pushed_digest;
     bool has_unknown_records = false;  // Its digest differs although it has received a push.
     Result<> result = Error{};
@@ -94,14 +94,15 @@ class ConfirmationPoller {
   }
 
   void poll_node(NodeState& node, bool may_push) const {
-    const Result<std::uint64_t> digest = fetch_record_digest(node.target.admin_address);
+    const auto metrics = service::fetch_metrics(node.target.admin_address);
+    const Result<std::uint64_t> digest = get_record_digest(metrics);
     node.result = digest ? Result<>() : digest.error();
-    node.has_unknown_records = node.is_port_closed = false;
-    if (!digest && digest.error().message.ends_with(net::describe_errno(ECONNREFUSED))) {
-      const Result<> closed = net::check_port_closed(node.target.admin_address);
-      node.is_port_closed = static_cast<bool>(closed);
-      if (!closed) node.result = closed;
-    }
+    node.has_unknown_records = false;
+    node.has_answered = static_cast<bool>(metrics);
+    node.is_stopped =
+        !metrics && (std::ranges::count(options_.stopped_names, node.target.name) != 0 ||
+                     (metrics.error().message.ends_with(net::describe_errno(ECONNREFUSED)) &&
+                      net::check_port_closed(node.target.admin_address)));
     if (!digest || expected_digests_.contains(*digest)) return;
     node.result = Error{"it has other records"};
     const std::uint64_t own_digest = admin_.control.get_records().get_digest();
@@ -118,13 +119,15 @@ class ConfirmationPoller {
     std::vector<std::string>& stopped_names = confirmation_.stopped_names;
     stopped_names.clear();
     std::vector<std::string> failures;
+    bool has_silent_node = false;
     for (const auto& [name, node] : nodes_) {
       if (node.result) continue;
       const std::string& cause = node.result.error().message;
-      if (!node.is_registered && node.is_port_closed) {
+      if (!node.is_registered && node.is_stopped) {
         stopped_names.push_back(name);
       } else {
         failures.push_back(fmt::format("{} ({})", name, cause));
+        has_silent_node |= !node.is_registered && !node.has_answered;
       }
     }
     std::set<std::string_view> stopped_domains;
@@ -137,10 +140,13 @@ class ConfirmationPoller {
           fmt::format("enough stores (stopped: {})", fmt::join(stopped_domains, ", ")));
     }
     if (failures.empty()) return {};
-    return make_error("not confirmed by {}", fmt::join(failures, ", "));
+    return make_error(
+        "not confirmed by {}{}", fmt::join(failures, ", "),
+        has_silent_node ? "; list in --stopped each node that you know to be stopped" : "");
   }
 
   AdminConnection& admin_;
+  const ConfirmationOptions& options_;
   std::vector<StoreNode> stores_;
   std::map<std::string, NodeState> nodes_;
   // Each is of a set of records that has the change. Other commands can add records meanwhile.
@@ -153,9 +159,9 @@ class ConfirmationPoller {
 }  // namespace
 
 Result<Confirmation> wait_for_confirmation(const Plan& plan, AdminConnection& admin,
-                                           Duration timeout) {
-  ConfirmationPoller poller(plan, admin);
-  const Result<> result = poll_until_success([&] { return poller.poll_nodes(); }, timeout,
+                                           const ConfirmationOptions& options) {
+  ConfirmationPoller poller(plan, admin, options);
+  const Result<> result = poll_until_success([&] { return poller.poll_nodes(); }, options.timeout,
                                              [&] { return !poller.get_change_result(); });
   if (!poller.get_change_result()) return poller.get_change_result().error();
   if (!result) return make_error("the change is stored, but the {}", result.error().message);

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "cluster/plan_file.h"
 #include "cluster/polling.h"
+#include "net/file.h"
 #include "store/map_query.h"
 #include "store/rebalance.h"
 
@@ -21,6 +23,33 @@ bool has_original_stores(const Plan& plan, const StoreList& store_list) {
            (node.activation_count == 0 &&
             node.is_spare == (node.index >= plan.options.stores.count));
   });
+}
+
+bool is_plan_initialized(const Plan& plan) {
+  return std::filesystem::exists(plan.directory / kInitializedFileName);
+}
+
+Result<> mark_plan_initialized(const Plan& plan) {
+  if (is_plan_initialized(plan)) return {};
+  return net::write_file_atomically(plan.directory / kInitializedFileName,
+                                    "This cluster has had a partition map.\n", 0644,
+                                    net::IfExists::kReplace);
+}
+
+// Every store of a local cluster has its directory in data/, even if plan.json lacks that store.
+bool lists_all_local_stores(const Plan& plan) {
+  if (!plan.options.hosts.empty()) return false;
+  bool has_store_directory = false;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(plan.directory / "data", error)) {
+    if (!entry.path().filename().string().starts_with(to_string(Role::kStore))) continue;
+    has_store_directory = true;
+    const auto owns_directory = [&](const Node& node) {
+      return !node.is_spare && plan.get_data_directory(node) == entry.path();
+    };
+    if (std::ranges::none_of(plan.nodes, owns_directory)) return false;
+  }
+  return has_store_directory;
 }
 
 Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<StoreNode>& stores,
@@ -42,13 +71,14 @@ Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<S
       fmt::join(silent_names, ", "));
 }
 
-Result<> publish_partition_map(const Plan& plan, AdminConnection& admin) {
+Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is_map_lost) {
   control::ControlAdmin& control = admin.control;
   const bool is_admin = admin.tls_context->get_certificate_info().role == Role::kAdmin;
   const std::vector<StoreNode> stores = list_active_stores(plan);
   const Result<bool> has_map = control.has_partition_map();
   if (!has_map) return has_map.error();
   if (*has_map) {
+    if (Result<> marked = mark_plan_initialized(plan); !marked) return marked;
     // The stores replace an invalid map.
     return is_admin && control.read_partition_map() ? store::reconcile_store_maps(control, stores)
                                                     : Result<>();
@@ -62,9 +92,16 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin) {
       is_original && is_admin ? stores.size() / 2 + 1 : stores.size();
   if (Result<> result = check_stores_lack_map(admin, stores, min_answer_count); !result)
     return result;
+  const bool has_had_map = is_plan_initialized(plan) || !store_list.stores.empty();
+  if (has_had_map && !is_map_lost && !lists_all_local_stores(plan)) {
+    return Error{
+        "the cluster has had a partition map, but etcd and the plan's stores have none; start any "
+        "store that this plan lacks, or run `sigedge cluster init --lost` with the current plan if "
+        "every store has lost its disk"};
+  }
   Result<PartitionMap> map = make_initial_partition_map(stores);
   if (!map) return map.error();
-  if (!is_original) {
+  if (!is_original || is_map_lost) {
     if (signed_list && !is_admin) {
       return Error{
           "etcd has no partition map, and the plan's stores have changed; run `sigedge cluster "
@@ -73,7 +110,8 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin) {
     // Proxies can still have any map that the stores have lost.
     *map = renumber_partition_map(*map, store_list.get_max_map_version() + 1);
   }
-  return control.write_partition_map(*map, /*base_version=*/0);
+  const Result<> written = control.write_partition_map(*map, /*base_version=*/0);
+  return written ? mark_plan_initialized(plan) : written;
 }
 
 }  // namespace
@@ -82,14 +120,14 @@ Result<> publish_initial_partition_map(const Plan& plan, const std::string& cred
   Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
   if (!admin) return admin.error();
   if (Result<> result = admin->control.synchronize_records(); !result) return result;
-  return publish_partition_map(plan, *admin);
+  return publish_partition_map(plan, *admin, /*is_map_lost=*/false);
 }
 
-Result<> initialize_cluster(const Plan& plan) {
+Result<> initialize_cluster(const Plan& plan, bool is_map_lost) {
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> result = admin->control.synchronize_records(); !result) return result;
-  return poll_until_success([&] { return publish_partition_map(plan, *admin); },
+  return poll_until_success([&] { return publish_partition_map(plan, *admin, is_map_lost); },
                             kStoreStartTimeout);
 }
 

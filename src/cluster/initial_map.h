@@ -6,12 +6,14 @@
 namespace sigedge::cluster {
 
 // Makes one attempt to give etcd the cluster's partition map. It computes a map only if the stores
-// show that they have none. `credential_name` is a store's, or the administrator's, which also
-// restores the records that etcd has lost and supersedes conflicting maps.
+// show that they have none, and the plan has never seen one or is known to list every store.
+// `credential_name` is a store's, or the administrator's, which also restores the records that etcd
+// has lost and supersedes conflicting maps.
 Result<> publish_initial_partition_map(const Plan& plan,
                                        const std::string& credential_name = "admin");
 
-// As publish_initial_partition_map(), but waits up to 30 s for the stores.
-Result<> initialize_cluster(const Plan& plan);
+// As publish_initial_partition_map(), but waits up to 30 s for the stores. With `is_map_lost`, the
+// operator states that no store outside the plan has a map.
+Result<> initialize_cluster(const Plan& plan, bool is_map_lost);
 
 }  // namespace sigedge::cluster

@@ -30,23 +30,28 @@ Result<> wait_for_registration(control::ControlAdmin& control, const Node& node,
       options.timeout, options.is_cancelled);
 }
 
-// A node that cannot reach etcd has no registration either, so only its host can show this.
-Result<> check_process_stopped(const Node& node) {
+// A node that cannot reach etcd has no registration either, so only its host or the operator can
+// show this.
+Result<> check_process_stopped(const Node& node, const OperationOptions& options) {
   const Result<service::HttpResponse> response = service::fetch_http(node.admin_address, "/ready");
   if (response)
     return make_error(
         "{} is running, but is not registered in etcd; restore its connection to etcd or stop it",
         node.name);
+  if (options.is_stopped) return {};
   const Result<> closed = net::check_port_closed(node.admin_address);
   if (closed) return {};
-  return make_error("{} may be running: {}; use --lost if its host is gone", node.name,
-                    closed.error().message);
+  return make_error(
+      "{} may be running: {}; use --stopped if you know that it is not, or --lost if its host is "
+      "gone",
+      node.name, closed.error().message);
 }
 
-// A container's address ends with its process, and then no host refuses a connection.
-Result<> check_drained_process_stopped(control::ControlAdmin& control, const Node& node) {
+// A container's address ends with its process, and another machine's reset proves nothing.
+Result<> check_drained_process_stopped(control::ControlAdmin& control, const Node& node,
+                                       const OperationOptions& options) {
   const Result<bool> has_marker = control.has_exit_marker(node.role, node.name);
-  if (!has_marker || !*has_marker) return check_process_stopped(node);
+  if (!has_marker || !*has_marker) return check_process_stopped(node, options);
   if (!service::fetch_http(node.admin_address, "/ready")) return {};
   return make_error("{} has drained, but its process is still running", node.name);
 }
@@ -156,7 +161,7 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
     const auto records = control.read_nodes();
     if (!records) return records.error();
     is_registered = contains_node(*records, node);
-    return is_registered || options.is_lost ? Result<>() : check_process_stopped(node);
+    return is_registered || options.is_lost ? Result<>() : check_process_stopped(node, options);
   });
   if (!found) return found;
   if (!is_registered || options.is_lost) {
@@ -167,7 +172,8 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
   options.report_progress("Draining " + node.name);
   Result<> result = control.request_drain(node.role, node.name);
   if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
-  if (result) result = poll_node([&] { return check_drained_process_stopped(control, node); });
+  if (result)
+    result = poll_node([&] { return check_drained_process_stopped(control, node, options); });
   if (result) options.report_progress(node.name + " has drained");
   return result;
 }

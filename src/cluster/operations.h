@@ -14,6 +14,8 @@ struct OperationOptions {
   std::function<void(const std::string&)> report_progress = [](const std::string&) {};
   // For drain_node(): the node and its disk are destroyed, so no move waits for them.
   bool is_lost = false;
+  // For drain_node(): the operator states that the node's process is stopped.
+  bool is_stopped = false;
   // Polled during waits, which fail once it returns true. The change itself continues.
   std::function<bool()> is_cancelled = [] { return false; };
 };

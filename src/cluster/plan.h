@@ -171,5 +171,8 @@ Result<ActivatedNode> activate_node(
 Result<> finish_join(Plan& plan, const std::string& name);
 // Makes the node `name` a spare.
 Result<> deactivate_node(Plan& plan, std::string_view name);
+// Makes each node a spare that has recorded a drain in its state directory. `sigedge drain` changes
+// only its own copy of the plan.
+Result<> deactivate_drained_nodes(Plan& plan);
 
 }  // namespace sigedge::cluster

@@ -10,6 +10,7 @@
 #include "cluster/exclusion.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
+#include "control/control_client.h"
 #include "net/socket.h"
 #include "protocol/partition_map.h"
 #include "service/directory_lock.h"
@@ -200,6 +201,10 @@ Result<> apply_public_addresses(const Plan& plan, const Node& added_node) {
   return {};
 }
 
+fs::path get_drained_path(const Plan& plan, const Node& node) {
+  return plan.get_state_directory(node) / control::kDrainedFileName;
+}
+
 }  // namespace
 
 Result<> create_key_ring(const std::string& path) {
@@ -260,8 +265,8 @@ Result<> renew_node_credentials(const Plan& plan) {
 std::vector<fs::path> list_plan_entries(const fs::path& directory) {
   std::vector<fs::path> entries;
   for (const std::string_view name : std::initializer_list<std::string_view>{
-           kPlanFileName, kProcessListFileName, kAgentConfigFileName, "config", "credentials",
-           "data", "logs", kCoreDirectoryName}) {
+           kPlanFileName, kProcessListFileName, kInitializedFileName, kAgentConfigFileName,
+           "config", "credentials", "data", "logs", kCoreDirectoryName}) {
     std::error_code error;
     if (fs::exists(directory / name, error)) entries.push_back(directory / name);
   }
@@ -293,6 +298,8 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   if (!excluded_names) return excluded_names.error();
   std::set<fs::path> paths = {plan.directory / kPlanFileName,
                               plan.get_credential_path("node-ca.crt")};
+  if (const fs::path path = plan.directory / kInitializedFileName; fs::exists(path))
+    paths.insert(path);
   for (const Node* node : *nodes) {
     if (excluded_names->contains(node->name)) continue;
     paths.insert(plan.get_credential_path(node->get_file_stem() + ".crt"));
@@ -364,13 +371,17 @@ Result<ActivatedNode> activate_node(
     // A command that names the node may share it with the holder of the lock.
     if (auto locked = try_lock_node(plan, *node)) lock = *std::move(locked);
     node->is_joining = node->is_joining || !was_active;
-    if (!was_active && *role != Role::kControl) {
+    // A host's export lacks the files of the role's other nodes.
+    if (!was_active && *role != Role::kControl &&
+        fs::exists(plan.get_credential_path("admin.key"))) {
       const auto differing_keys = inherit_config_edits(plan, *node);
       if (!differing_keys) return differing_keys.error();
       std::ranges::for_each(*differing_keys, report_differing_key);
     }
     node->is_spare = false;
     ++node->activation_count;
+    std::error_code ignored_error;
+    fs::remove(get_drained_path(plan, *node), ignored_error);
     return {};
   });
   if (!updated) return updated.error();
@@ -389,6 +400,24 @@ Result<> deactivate_node(Plan& plan, std::string_view name) {
     for (Node& node : plan.nodes) node.is_spare = node.is_spare || node.name == name;
     return {};
   });
+}
+
+Result<> deactivate_drained_nodes(Plan& plan) {
+  std::error_code error;
+  const auto is_drained = [&](const Node& node) {
+    return fs::exists(get_drained_path(plan, node), error);
+  };
+  if (std::ranges::none_of(plan.nodes, is_drained)) return {};
+  const Result<> updated = update_plan(plan, [&]() -> Result<> {
+    for (Node& node : plan.nodes) node.is_spare = node.is_spare || is_drained(node);
+    return {};
+  });
+  if (!updated) return updated.error();
+  // A later export can then activate the node again.
+  for (const Node& node : plan.nodes) {
+    if (node.is_spare) fs::remove(get_drained_path(plan, node), error);
+  }
+  return {};
 }
 
 }  // namespace sigedge::cluster

@@ -11,6 +11,8 @@ namespace sigedge::cluster {
 
 inline constexpr std::string_view kPlanFileName = "plan.json";
 inline constexpr std::string_view kProcessListFileName = "cluster.json";
+// Exists once this copy of the plan, or its source, has seen a partition map of the cluster.
+inline constexpr std::string_view kInitializedFileName = "initialized";
 
 struct ProcessEntry {
   const Node* node = nullptr;

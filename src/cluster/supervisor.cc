@@ -123,9 +123,14 @@ Result<> Supervisor::start_cluster() {
   if (!nodes) return nodes.error();
   const std::optional<std::string> signer = find_map_signer(plan_, *nodes);
   Result<> result = prepare_directories();
-  if (result)
-    result = has_saved_state(plan_, *nodes) ? restart_nodes(signer) : start_in_stages(signer);
+  is_restart_ = has_saved_state(plan_, *nodes);
+  if (result) result = is_restart_ ? restart_nodes(signer) : start_in_stages(signer);
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
+  for (const Node* node : *nodes) {
+    if (!result || !is_exited_etcd_member(*node)) continue;
+    options_.report_warning(fmt::format("{} exited, as it does after `sigedge drain`; {}",
+                                        node->name, read_log_excerpt(get_log_path(*node))));
+  }
   const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;
   if (result && plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
     result = write_agent_config(plan_, agent_config_path);
@@ -154,7 +159,7 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   if (!nodes) return nodes.error();
   const auto check_nodes = [&](bool selects_etcd) -> Result<> {
     for (const Node* node : *nodes) {
-      if ((node->role == Role::kControl) != selects_etcd) continue;
+      if ((node->role == Role::kControl) != selects_etcd || is_exited_etcd_member(*node)) continue;
       if (const Result<> ready = check_readiness(*node); !ready)
         return make_error("{} is not ready: {}", node->name, ready.error().message);
     }
@@ -280,7 +285,7 @@ Result<> Supervisor::start_roles_and_wait(std::initializer_list<Role> roles) {
 // Readiness does not prove that a child runs: another process that has its ports can answer.
 Result<> Supervisor::poll_while_running(const std::function<Result<>()>& attempt) {
   const auto has_exited = [&](const Node& node) {
-    return children_.contains(node.name) && !find_pid(node);
+    return children_.contains(node.name) && !find_pid(node) && !is_exited_etcd_member(node);
   };
   Result<> result = poll_until_success(attempt, options_.ready_timeout, [&] {
     return options_.is_cancelled() || std::ranges::any_of(plan_.nodes, has_exited);
@@ -288,6 +293,11 @@ Result<> Supervisor::poll_while_running(const std::function<Result<>()>& attempt
   const auto exited = std::ranges::find_if(plan_.nodes, has_exited);
   if (exited == plan_.nodes.end()) return result;
   return make_error("{} exited; {}", exited->name, read_log_excerpt(get_log_path(*exited)));
+}
+
+bool Supervisor::is_exited_etcd_member(const Node& node) {
+  return is_restart_ && node.role == Role::kControl && children_.contains(node.name) &&
+         plan_.get_addresses(Role::kControl).size() > 1 && !find_pid(node);
 }
 
 Result<> Supervisor::prepare_directories() const {

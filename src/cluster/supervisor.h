@@ -85,12 +85,15 @@ class Supervisor {
   // Polls `attempt` until it succeeds. Fails with the end of a child's log if that child has
   // exited.
   Result<> poll_while_running(const std::function<Result<>()>& attempt);
+  // A member that etcd has removed exits at its next start. The host's nodes use the others.
+  [[nodiscard]] bool is_exited_etcd_member(const Node& node);
   Result<> prepare_directories() const;
   Result<> write_process_list() const;
   [[nodiscard]] std::filesystem::path get_log_path(const Node& node) const;
 
   Plan plan_;
   SupervisorOptions options_;
+  bool is_restart_ = false;                // The host's nodes have run before.
   std::map<std::string, Child> children_;  // By node name.
 };
 

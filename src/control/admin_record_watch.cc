@@ -10,6 +10,8 @@ namespace sigedge::control {
 namespace {
 
 constexpr const char* kRecordFileName = "admin-records";
+// In a store's file until its records have first been current. Earlier releases skip the name.
+constexpr const char* kIncompleteMarkerName = "incomplete";
 
 std::vector<StoreNode> select_record_sources(const std::vector<StoreNode>& stores,
                                              const service::NodeConfig& config) {
@@ -52,6 +54,7 @@ AdminRecordWatch::AdminRecordWatch(EtcdClient& client, PrefixMirror& mirror, Sta
       records_(config.control.admin_public_key),
       repairer_(client, mirror) {
   if (const std::optional<NamedValues> saved_values = files.read_values(kRecordFileName)) {
+    was_current_ = !saved_values->contains(kIncompleteMarkerName);
     merge_values(*saved_values);
     apply_records();
     *saved_digest_ = records_.get_digest();
@@ -119,8 +122,11 @@ void AdminRecordWatch::publish_changes() {
   if (!std::exchange(has_unpublished_change_, false)) return;
   apply_records();
   for (const net::Task& subscriber : subscribers_) subscriber();
+  NamedValues values = records_.get_values();
+  if (config_.role == net::NodeRole::kStore && !knows_exclusions())
+    values.try_emplace(kIncompleteMarkerName);
   files_.write_values(
-      kRecordFileName, records_.get_values(),
+      kRecordFileName, std::move(values),
       [saved_digest = saved_digest_, digest = records_.get_digest()] { *saved_digest = digest; });
 }
 

@@ -27,6 +27,11 @@ class AdminRecordWatch {
   // Whether enough stores have answered since the process started. etcd's answer is not enough: it
   // lacks the records that were confirmed during its outage or lost with its data.
   [[nodiscard]] bool is_current() const { return is_current_; }
+  // Whether the records are current, or were in the process that saved them. Without
+  // `admin_public_key` there are no exclusions.
+  [[nodiscard]] bool knows_exclusions() const {
+    return is_current_ || was_current_ || !config_.control.admin_public_key;
+  }
   [[nodiscard]] std::uint64_t get_saved_digest() const { return *saved_digest_; }
   [[nodiscard]] std::shared_ptr<const RecordServer> get_server() const { return server_; }
 
@@ -48,6 +53,7 @@ class AdminRecordWatch {
 
   AdminRecords records_;
   bool is_current_ = false;
+  bool was_current_ = false;
   bool has_read_etcd_ = false;
   bool has_fetched_ = false;                // From enough stores.
   std::set<std::string> answered_domains_;  // Of the stores that have answered this store.

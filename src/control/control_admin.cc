@@ -78,10 +78,17 @@ struct ControlAdmin::State {
     return response->entries.empty() ? KeyValue{key} : response->entries.front();
   }
 
+  [[nodiscard]] Result<NodeRecord> verify_registration(net::NodeRole role, std::string_view name,
+                                                       const KeyValue& entry) const {
+    if (is_stale_node_record(entry))
+      return make_error("record of {} is signed for another write", name);
+    return verify_node_record(verifier, role, name, entry.value);
+  }
+
   Result<LeaseId> read_node_lease(net::NodeRole role, std::string_view name) {
     const Result<KeyValue> entry = read_entry(keys.get_node_prefix(role).append(name));
     if (!entry) return entry.error();
-    const Result<NodeRecord> record = verify_node_record(verifier, role, name, entry->value);
+    const Result<NodeRecord> record = verify_registration(role, name, *entry);
     if (!record || record->has_exited) {
       return make_error("no {} named \"{}\" is registered", to_string(role), name);
     }
@@ -261,7 +268,7 @@ Result<std::vector<NodeRecord>> ControlAdmin::read_nodes() {
     const auto entries = state_->list_entries(state_->keys.get_node_prefix(role));
     if (!entries) return entries.error();
     for (const auto& [name, entry] : *entries) {
-      Result<NodeRecord> record = verify_node_record(state_->verifier, role, name, entry.value);
+      Result<NodeRecord> record = state_->verify_registration(role, name, entry);
       if (record && !record->has_exited) nodes.push_back(*std::move(record));
     }
   }
@@ -275,7 +282,7 @@ Result<bool> ControlAdmin::has_exit_marker(net::NodeRole role, const std::string
   if (entry == entries->end()) return false;
   const std::string& value = entry->second.value;
   if (value.empty()) return !state_->verifier.requires_signatures();
-  const Result<NodeRecord> record = verify_node_record(state_->verifier, role, name, value);
+  const Result<NodeRecord> record = state_->verify_registration(role, name, entry->second);
   return record && record->has_exited;
 }
 

@@ -1,6 +1,7 @@
 #include "control/control_client.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <list>
 
 #include "base/byte_io.h"
@@ -33,6 +34,9 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
     const auto has_host_name = [](const auto& entry) { return !parse_socket_address(entry.first); };
     if (std::ranges::any_of(config.control.endpoints_by_name, has_host_name))
       endpoint_resolver.emplace(etcd, config.control.endpoints_by_name);
+    if (std::error_code error; !config.state_directory.empty())
+      std::filesystem::remove(std::filesystem::path(config.state_directory) / kDrainedFileName,
+                              error);
     poll_stores_until_current();
     maintenance_timer.start_periodic(kMaintenanceInterval);
     write_check_timer.start_periodic(kWriteCheckInterval);
@@ -69,8 +73,18 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   std::string sign_own_record() {
     own_record->sequence = std::max<std::uint64_t>(
         own_record->sequence + 1, net::read_wall_time().time_since_epoch().count());
+    if (verifier.requires_signatures())
+      own_record->key_version = registration.predict_key_version();
     signing_serial = verifier.tls_context->get_certificate_info().serial;
     return sign_node_record(*verifier.tls_context, *own_record);
+  }
+
+  std::optional<std::string> bind_own_record(const KeyValue& stored) {
+    if (!own_record || !own_record->key_version) return std::nullopt;
+    // `own_record` can have changed during the write.
+    if (stored.value == registration.get_value() && !is_stale_node_record(stored))
+      return std::nullopt;
+    return sign_own_record();
   }
 
   void watch_own_registration() {
@@ -113,7 +127,8 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
   EtcdClient etcd;
   std::optional<EndpointResolver> endpoint_resolver;
   Registration registration{etcd, keys.get_node_prefix(config.role) + config.name,
-                            config.control.lease_ttl};
+                            config.control.lease_ttl,
+                            std::bind_front(&State::bind_own_record, this)};
   PrefixMirror shared_mirror{etcd, keys.get_shared_prefix(),
                              PrefixMirror::BurstPolicy::kStayConnected};
   PrefixMirror proxy_mirror{etcd, keys.get_node_prefix(net::NodeRole::kProxy),
@@ -276,6 +291,8 @@ Result<> ControlClient::check_offered_map(const PartitionMap& map) {
   return state_->map_watch.check_map(map);
 }
 
+bool ControlClient::knows_exclusions() const { return state_->record_watch.knows_exclusions(); }
+
 std::shared_ptr<const RecordServer> ControlClient::get_record_server() const {
   return state_->record_watch.get_server();
 }
@@ -295,6 +312,7 @@ void ControlClient::watch_drain_request(net::Task callback) {
         (!object || *object != encode_drain_request(request->lease))) {
       return service::log_warning("drain request ignored: not signed for this process");
     }
+    state.files.write_values(kDrainedFileName, {{"name", state.config.name}});
     state.retry_request(make_delete_request(key),
                         [&state, callback](const EtcdResponse&) { state.post_callback(callback); });
   });

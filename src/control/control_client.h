@@ -18,6 +18,9 @@ namespace sigedge::control {
 
 class RecordServer;
 
+// In `state_directory`, from a request of `sigedge drain` until the node's next start.
+inline constexpr const char* kDrainedFileName = "drained";
+
 template <typename View>
 using ViewCallback = std::function<void(std::shared_ptr<const View>)>;
 
@@ -76,6 +79,8 @@ class ControlClient {
   Result<> check_offered_map(const PartitionMap& map);
   // For stores: `stores` supply the administrator's records until a partition map is known.
   void set_record_sources(std::vector<StoreNode> stores);
+  // For stores: as AdminRecordWatch::knows_exclusions().
+  [[nodiscard]] bool knows_exclusions() const;
   // For a store's channels with kRecordAlpn.
   [[nodiscard]] std::shared_ptr<const RecordServer> get_record_server() const;
 

@@ -42,15 +42,13 @@ json encode_lease_equality(const KeyValue& entry) {
   return encode_equality(entry, "LEASE", "lease", std::to_string(entry.lease));
 }
 
-// `branch` is "success" or "failure".
-EtcdRequest make_conditional_put(const std::vector<json>& comparisons, const char* branch,
-                                 const KeyValue& entry,
+EtcdRequest make_conditional_put(const std::vector<json>& comparisons, const KeyValue& entry,
                                  const std::vector<KeyValue>& other_entries = {}) {
   json transaction;
   transaction["compare"] = comparisons;
-  transaction[branch][0]["request_put"] = encode_put(entry);
+  transaction["success"][0]["request_put"] = encode_put(entry);
   for (const KeyValue& other : other_entries)
-    transaction[branch].push_back({{"request_put", encode_put(other)}});
+    transaction["success"].push_back({{"request_put", encode_put(other)}});
   return {"/v3/kv/txn", transaction.dump()};
 }
 
@@ -72,7 +70,8 @@ KeyValue decode_key_value(const json& object) {
           .value = decode_base64(object, "value"),
           .lease = decode_integer(object, "lease"),
           .mod_revision = decode_integer(object, "mod_revision"),
-          .version = decode_integer(object, "version")};
+          .version = decode_integer(object, "version"),
+          .create_revision = decode_integer(object, "create_revision")};
 }
 
 EtcdResponse decode_response(json& object) {
@@ -86,6 +85,10 @@ EtcdResponse decode_response(json& object) {
   for (const json& entry : object["kvs"]) response.entries.push_back(decode_key_value(entry));
   for (const json& event : object["events"]) {
     response.entries.push_back(decode_key_value(event.at("kv")));
+  }
+  for (json& operation : object["responses"]) {
+    for (const json& entry : operation["response_range"]["kvs"])
+      response.entries.push_back(decode_key_value(entry));
   }
   if (object.contains("prev_kv")) response.entries.push_back(decode_key_value(object["prev_kv"]));
   for (const json& member : object["members"]) {
@@ -125,19 +128,23 @@ EtcdRequest make_put_request(const KeyValue& entry) {
 EtcdRequest make_compare_and_swap_request(const KeyValue& entry,
                                           const std::vector<KeyValue>& other_entries) {
   return make_conditional_put(
-      {encode_equality(entry, "MOD", "mod_revision", std::to_string(entry.mod_revision))},
-      "success", entry, other_entries);
+      {encode_equality(entry, "MOD", "mod_revision", std::to_string(entry.mod_revision))}, entry,
+      other_entries);
 }
 
 EtcdRequest make_put_if_different_request(const KeyValue& entry) {
-  return make_conditional_put(
-      {encode_equality(entry, "VALUE", "value", absl::Base64Escape(entry.value)),
-       encode_lease_equality(entry)},
-      "failure", entry);
+  json transaction;
+  transaction["compare"] = {
+      encode_equality(entry, "VALUE", "value", absl::Base64Escape(entry.value)),
+      encode_lease_equality(entry)};
+  transaction["success"][0]["request_range"] = encode_key(entry.key);
+  transaction["failure"][0]["request_put"] = encode_put(entry);
+  transaction["failure"][1]["request_range"] = encode_key(entry.key);
+  return {"/v3/kv/txn", transaction.dump()};
 }
 
 EtcdRequest make_put_if_leased_request(const KeyValue& entry) {
-  return make_conditional_put({encode_lease_equality(entry)}, "success", entry);
+  return make_conditional_put({encode_lease_equality(entry)}, entry);
 }
 
 EtcdRequest make_delete_request(const std::string& key) {

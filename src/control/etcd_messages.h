@@ -13,13 +13,23 @@ namespace sigedge::control {
 using Revision = std::int64_t;
 using LeaseId = std::int64_t;
 
+// Identifies one write of a key. No client can make etcd repeat it, unless etcd loses data.
+struct KeyVersion {
+  Revision create_revision = 0;
+  std::int64_t version = 0;
+
+  friend bool operator==(const KeyVersion&, const KeyVersion&) = default;
+};
+
 struct KeyValue {
   std::string key;
   std::string value;
   LeaseId lease = 0;
   Revision mod_revision = 0;
   std::int64_t version = 0;  // Counts the writes since the key was created. 0 for a deletion.
+  Revision create_revision = 0;
 
+  [[nodiscard]] KeyVersion get_key_version() const { return {create_revision, version}; }
   friend bool operator==(const KeyValue&, const KeyValue&) = default;
 };
 
@@ -59,7 +69,8 @@ EtcdRequest make_put_request(const KeyValue& entry);
 // `other_entries` are written in the same transaction.
 EtcdRequest make_compare_and_swap_request(const KeyValue& entry,
                                           const std::vector<KeyValue>& other_entries = {});
-// Writes only if the value or lease differs, so that a repetition causes no watch event.
+// Writes only if the value or lease differs, so that a repetition causes no watch event. The
+// response has the stored entry.
 EtcdRequest make_put_if_different_request(const KeyValue& entry);
 // Writes only if the key already has `entry.lease`.
 EtcdRequest make_put_if_leased_request(const KeyValue& entry);

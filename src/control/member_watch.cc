@@ -1,6 +1,7 @@
 #include "control/member_watch.h"
 
 #include "control/key_layout.h"
+#include "service/log.h"
 
 namespace sigedge::control {
 namespace {
@@ -23,6 +24,7 @@ MemberWatch::MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, StateFiles&
       files_(files),
       records_(records.get_records()),
       verifier_(verifier),
+      role_(role),
       prefix_(KeyLayout{config.prefix}.get_node_prefix(role)),
       file_name_(make_member_file_name(role)),
       on_change_(std::move(on_change)),
@@ -54,11 +56,31 @@ void MemberWatch::update_members() {
   for (const std::string& name : records_.get_excluded_names()) registrations.erase(name);
   if (verifier_.requires_signatures()) {
     std::erase_if(registrations, [](const auto& entry) { return entry.second.empty(); });
+    remove_stale_registrations(registrations);
   }
   tracker_.restart_grace_periods(mirror_.get_watch_start_time());
   const bool has_changed = tracker_.update_members(net::read_monotonic_time(), registrations);
   update_timer_.start_at(tracker_.get_next_deadline());
   if (!has_published_ || has_changed) publish_members();
+}
+
+void MemberWatch::remove_stale_registrations(ValuesByName& registrations) {
+  std::erase_if(checked_entries_,
+                [&](const auto& checked) { return !registrations.contains(checked.first); });
+  std::erase_if(registrations, [&](const auto& registration) {
+    const std::string name(registration.first);
+    const KeyValue& entry = *mirror_.find_entry(prefix_ + name);
+    CheckedEntry& checked = checked_entries_[name];
+    if (checked.entry == entry) return checked.is_stale;
+    checked = {entry, is_stale_node_record(entry)};
+    if (!checked.is_stale) return false;
+    if (const auto record = verify_node_record(verifier_, role_, name, entry.value); !record) {
+      service::log_warning("registration ignored", {{"name", name}, {"error", record.error()}});
+    } else {
+      service::log_info("registration ignored until its node signs it again", {{"name", name}});
+    }
+    return true;
+  });
 }
 
 void MemberWatch::publish_members() {

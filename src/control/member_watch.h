@@ -20,17 +20,25 @@ class MemberWatch {
   void restore_saved_members();
 
  private:
+  struct CheckedEntry {
+    KeyValue entry;
+    bool is_stale = false;
+  };
+
   void update_members();
+  void remove_stale_registrations(ValuesByName& registrations);
   void publish_members();
 
   PrefixMirror& mirror_;
   StateFiles& files_;
   const AdminRecords& records_;
   const ValueVerifier& verifier_;
+  net::NodeRole role_;
   std::string prefix_;
   std::string file_name_;
   std::function<void(const MemberTracker&)> on_change_;
   MemberTracker tracker_;
+  std::map<std::string, CheckedEntry> checked_entries_;  // By name. Each is parsed only once.
   bool has_published_ = false;
   net::Timer update_timer_;
 };

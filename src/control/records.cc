@@ -112,6 +112,10 @@ std::string encode_node_record(const NodeRecord& record) {
   object["version"] = record.version;
   object["sequence"] = record.sequence;
   if (record.has_exited) object["exited"] = true;
+  if (record.key_version) {
+    object["create_revision"] = record.key_version->create_revision;
+    object["key_version"] = record.key_version->version;
+  }
   return object.dump();
 }
 
@@ -124,6 +128,10 @@ Result<NodeRecord> decode_node_record(std::string_view text) {
     if (object.contains("sequence"))
       record.sequence = decode_integer<std::uint64_t>(object, "sequence");
     record.has_exited = object.value("exited", false);
+    if (object.contains("create_revision")) {
+      record.key_version = {decode_integer<Revision>(object, "create_revision"),
+                            decode_integer<std::int64_t>(object, "key_version")};
+    }
     return record;
   } catch (const std::exception& exception) {
     return make_error("malformed node record: {}", exception.what());
@@ -146,6 +154,14 @@ Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRo
                       record->get_name(), to_string(role), name);
   }
   return record;
+}
+
+bool is_stale_node_record(const KeyValue& entry) {
+  const Result<NodeRecord> record = decode_node_record(entry.value);
+  if (!record || !record->key_version) return false;
+  // An exit marker is written only once, and can follow a write whose outcome the node never sees.
+  if (record->has_exited) return record->key_version->create_revision != entry.create_revision;
+  return *record->key_version != entry.get_key_version();
 }
 
 std::string encode_revocation_record(const RevocationRecord& record) {

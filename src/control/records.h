@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "control/etcd_messages.h"
 #include "control/signed_values.h"
 #include "net/certificate.h"
 #include "protocol/membership.h"
@@ -31,6 +32,9 @@ struct NodeRecord {
   std::uint64_t sequence = 0;  // Orders one node's records: the Unix time in microseconds.
   // Without `admin_public_key`, an empty value marks a clean exit instead.
   bool has_exited = false;
+  // Of the write that stores the record; zero until the node knows its key. It is absent without
+  // `admin_public_key`, and up to release 0.3.0.
+  std::optional<KeyVersion> key_version;
 
   [[nodiscard]] net::NodeRole get_role() const;
   [[nodiscard]] const std::string& get_name() const;
@@ -42,6 +46,8 @@ std::string sign_node_record(const net::TlsContext& tls_context, const NodeRecor
 // Accepts only a record of the node `name`, signed by that node.
 Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRole role,
                                       std::string_view name, std::string_view value);
+// Returns whether the record in `entry` was signed for another write, as a replayed one is.
+bool is_stale_node_record(const KeyValue& entry);
 
 // A decision or a summary; see revocation_records.h.
 struct RevocationRecord {

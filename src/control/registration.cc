@@ -4,9 +4,11 @@
 
 namespace sigedge::control {
 
-Registration::Registration(EtcdClient& client, std::string key, Duration lease_ttl)
+Registration::Registration(EtcdClient& client, std::string key, Duration lease_ttl,
+                           ValueBinder bind_value)
     : client_(client),
       lease_ttl_(lease_ttl),
+      bind_value_(std::move(bind_value)),
       entry_{std::move(key)},
       timer_(client.get_loop(), [this] { send_next_request(); }) {
   // After a restore, the lease can be alive and the value old.
@@ -29,7 +31,8 @@ void Registration::withdraw_value(std::string final_value, const net::Task& call
 
 bool Registration::check_stored_entry(const KeyValue* stored) {
   if (!has_written_ ||
-      (stored != nullptr && stored->value == entry_.value && stored->lease == entry_.lease)) {
+      (stored != nullptr && stored->value == entry_.value && stored->lease == entry_.lease &&
+       stored->get_key_version() == stored_version_)) {
     return false;
   }
   needs_write_ = true;
@@ -58,9 +61,13 @@ void Registration::send_next_request() {
                  });
   } else if (std::exchange(needs_write_, false)) {
     send_request(make_put_if_different_request(entry_), [this](const EtcdResponse& response) {
-      has_written_ = true;
       checked_revision_ = response.revision;
       backoff_.reset();
+      for (const KeyValue& stored : response.entries) {
+        stored_version_ = stored.get_key_version();
+        if (auto value = bind_value_(stored)) return set_value(*std::move(value));
+      }
+      has_written_ = true;
     });
   } else {
     timer_.start_at(next_renewal_time_);

@@ -5,9 +5,9 @@
 
 namespace sigedge::net {
 
-// Succeeds if a TCP connection to `address` is answered with a reset. A firewall's ICMP error,
-// which also gives ECONNREFUSED, says nothing about the port. Blocks for up to 2 s, and is
-// thread-safe.
+// Succeeds if `address` belongs to this machine, and no TCP socket listens on it. Nothing shows
+// that of another machine, because a firewall can send the same reset as a closed port.
+// Thread-safe.
 Result<> check_port_closed(const SocketAddress& address);
 
 }  // namespace sigedge::net

@@ -11,6 +11,7 @@
 #include "net/socket.h"
 #include "service/descriptor_guard.h"
 #include "service/key_ring_file.h"
+#include "service/key_ring_history.h"
 #include "service/node_credentials.h"
 #include "service/process_metrics.h"
 #include "service/version.h"
@@ -87,7 +88,8 @@ struct Node::State {
     if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
     if (!key_ring) return key_ring;
     if (loaded_key_ring) {
-      const Result<> checked = check_replacement_key_ring(config, *loaded_key_ring, **key_ring);
+      const Result<> checked = check_replacement_key_ring(
+          config, summarize_key_ring(config, *loaded_key_ring), **key_ring);
       if (!checked) return checked.error();
     }
     net::TlsContext& tls_context = *credentials.tls_context;
@@ -97,6 +99,7 @@ struct Node::State {
     });
     if (!reloaded) return reloaded.error();
     loaded_key_ring = *key_ring;
+    if (loaded_key_ring) save_key_ring_history(config, *loaded_key_ring);
     return key_ring;
   }
 
@@ -172,6 +175,7 @@ Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
   Result<net::FileDescriptor> socket = net::listen_tcp_socket(config.admin_address);
   if (!socket) return make_error("admin_address: {}", socket.error().message);
   if (!config.state_directory.empty()) create_state_directory(config.state_directory);
+  if (credentials->key_ring) save_key_ring_history(config, *credentials->key_ring);
   return std::unique_ptr<Node>(
       new Node(std::make_unique<State>(config, *std::move(credentials), *std::move(socket))));
 }

@@ -1,10 +1,9 @@
 #include "service/node_credentials.h"
 
-#include <algorithm>
-
 #include "net/clock.h"
 #include "net/own_certificate.h"
 #include "service/key_ring_file.h"
+#include "service/key_ring_history.h"
 #include "service/secret_file.h"
 
 namespace sigedge::service {
@@ -42,26 +41,6 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
   return make_error("cannot load {}: {}", config.tls.certificate, result.error().message);
 }
 
-Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRing& current,
-                                    const KeyRing& candidate) {
-  if (std::ranges::max(candidate.get_key_ids()) < current.get_active_key_id()) {
-    return make_error(
-        "cannot load {}: all keys are older than the active key {}, expected a later ring",
-        config.key_ring_path, current.get_active_key_id());
-  }
-  const KeyPurpose purpose =
-      config.role == net::NodeRole::kGateway ? KeyPurpose::kSipToken : KeyPurpose::kFlowRecord;
-  for (const KeyId key_id : current.get_key_ids()) {
-    const SecretKey* const key = candidate.find_key(key_id, purpose);
-    if (key != nullptr &&
-        !std::ranges::equal(key->get_bytes(), current.find_key(key_id, purpose)->get_bytes())) {
-      return make_error("cannot load {}: key {} differs from the loaded one, expected a later ring",
-                        config.key_ring_path, key_id);
-    }
-  }
-  return {};
-}
-
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   const auto tls_context = net::TlsContext::load(config.tls);
   if (!tls_context) return tls_context.error();
@@ -71,6 +50,8 @@ Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
 
   const auto key_ring = load_key_ring(config.key_ring_path, config.role);
   if (!key_ring) return key_ring.error();
+  if (const Result<> checked = check_key_ring_history(config, **key_ring); !checked)
+    return checked.error();
   return NodeCredentials{*tls_context, *key_ring};
 }
 

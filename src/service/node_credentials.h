@@ -18,10 +18,6 @@ Result<> check_node_certificate(const NodeConfig& config, const net::Certificate
 Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsContext& current,
                                        const net::TlsContext& candidate);
 
-// Rejects a ring that no rotation derives from `current`, such as one from a backup.
-Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRing& current,
-                                    const KeyRing& candidate);
-
 Result<NodeCredentials> load_node_credentials(const NodeConfig& config);
 
 }  // namespace sigedge::service

@@ -69,4 +69,21 @@ bool has_unknown_move(const PartitionMap& disk_map, const StoreMaps& peer_maps) 
   return false;
 }
 
+bool is_map_corroborated(const PartitionMap& disk_map, const PartitionMap& peer_map) {
+  if (have_map_conflict(disk_map, peer_map)) return false;
+  if (disk_map.version <= peer_map.version) return true;
+  const auto is_known_store = [&](const StoreNode& store) {
+    return std::ranges::count(peer_map.nodes, store) != 0;
+  };
+  const auto is_same_store = [&](NodeIndex disk_node, NodeIndex peer_node) {
+    return disk_map.nodes[disk_node].name == peer_map.nodes[peer_node].name;
+  };
+  const auto has_known_replicas = [&](const Partition& disk, const Partition& peer) {
+    return std::ranges::equal(disk.replicas, peer.replicas, is_same_store) ||
+           std::ranges::equal(disk.replicas, peer.get_next_replicas(), is_same_store);
+  };
+  return std::ranges::all_of(disk_map.nodes, is_known_store) &&
+         std::ranges::equal(disk_map.partitions, peer_map.partitions, has_known_replicas);
+}
+
 }  // namespace sigedge::store

@@ -32,5 +32,8 @@ bool have_common_store(const PartitionMap& first, const PartitionMap& second);
 // replicas have saved it, so it returns whether `disk_map` has moved a partition without two of
 // them.
 bool has_unknown_move(const PartitionMap& disk_map, const StoreMaps& peer_maps);
+// Returns whether `disk_map` can do no harm to a cluster that has `peer_map`: it is an earlier
+// version, or a later one that adds no store and has finished only moves that `peer_map` has begun.
+bool is_map_corroborated(const PartitionMap& disk_map, const PartitionMap& peer_map);
 
 }  // namespace sigedge::store

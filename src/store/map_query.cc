@@ -14,7 +14,7 @@ constexpr Duration kMapQueryTimeout = 3s;
 }  // namespace
 
 StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_context,
-                           const std::vector<StoreNode>& stores) {
+                           const std::vector<StoreNode>& stores, UnverifiedMaps unverified_maps) {
   StoreMaps maps;
   std::set<std::pair<std::string, SocketAddress>> pending;
   net::EventLoop loop;
@@ -35,8 +35,11 @@ StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_con
       std::erase_if(pending, [&](const auto& entry) { return entry.first == store.name; });
     };
     const auto on_close = [&](const Error&) { pending.erase({store.name, store.address}); };
+    net::ChannelOptions options = make_store_channel_options(tls_context, store);
+    if (unverified_maps == UnverifiedMaps::kInclude)
+      options.fallback_alpns.emplace_back(kUnverifiedMapAlpn);
     channel.emplace(
-        loop, store.address, make_store_channel_options(tls_context, store),
+        loop, store.address, options,
         net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_close});
   }
   loop.run_until([&] { return pending.empty(); }, kMapQueryTimeout);

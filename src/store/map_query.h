@@ -12,10 +12,16 @@ namespace sigedge::store {
 // By store name. A store that has no map has a null entry, and one that did not answer has none.
 using StoreMaps = std::map<std::string, std::shared_ptr<const PartitionMap>>;
 
+// The only protocol of a store that has yet to verify its disk. It answers status requests.
+inline constexpr const char* kUnverifiedMapAlpn = "sigedge-unverified-map/1";
+
+enum class UnverifiedMaps : std::uint8_t { kOmit, kInclude };
+
 // Asks each of `stores` that is not lost, and blocks for at most 3 s. A name may occur with several
 // addresses.
 StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_context,
-                           const std::vector<StoreNode>& stores);
+                           const std::vector<StoreNode>& stores,
+                           UnverifiedMaps unverified_maps = UnverifiedMaps::kOmit);
 
 struct SelectedMap {
   PartitionMap map;

@@ -65,7 +65,8 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
   if (const auto* read = std::get_if<ReadRequest>(&request.body)) {
     return make_reply(answer_read(snapshot, storage, request.map_version, *read));
   }
-  if (const auto* fetch = std::get_if<FetchRequest>(&request.body)) {
+  if (const auto* fetch = std::get_if<FetchRequest>(&request.body);
+      fetch != nullptr && snapshot.knows_exclusions) {
     if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
   }
   if (std::holds_alternative<StatusRequest>(request.body) && !snapshot.needs_client_time) {

@@ -13,7 +13,8 @@ struct ReplicaSnapshot {
   Duration clock_offset{};
   bool is_time_confirmed = false;  // By a majority of the stores.
   bool needs_client_time = true;
-  PartitionSet readable;  // Only for these may it answer a read.
+  PartitionSet readable;         // Only for these may it answer a read.
+  bool knows_exclusions = true;  // As in ReplicaOutput.
 
   [[nodiscard]] std::uint64_t get_map_version() const { return map ? map->version : 0; }
   // Whether the partition has not changed since `map_version` (I12).

@@ -128,6 +128,7 @@ Result<> Replica::check_readiness() const {
   if (snapshot_.status.is_ready) return {};
   if (!snapshot_.map) return make_error("waiting for the partition map from etcd or another store");
   if (!clock_.has_cluster_time()) return clock_.describe_wait();
+  if (!snapshot_.knows_exclusions) return Error{"waiting for exclusions from an up-to-date store"};
   const SyncProgress& progress = synchronizer_.get_progress();
   return make_error("catching up: {} of {} partitions are synced, {} records copied{}",
                     (progress.owned & progress.caught_up).count(), progress.owned.count(),
@@ -167,7 +168,8 @@ void Replica::handle_write(ConnectionId connection_id, const Request& request,
     bool may_acknowledge;
   };
   const SyncProgress& progress = synchronizer_.get_progress();
-  const PartitionSet held = progress.owned | progress.joining;
+  const PartitionSet held =
+      snapshot_.knows_exclusions ? progress.owned | progress.joining : PartitionSet();
   WriteReply reply;
   std::vector<AcceptedWrite> accepted;
   std::vector<SealedRecord> records;
@@ -224,10 +226,12 @@ void Replica::save_map() {
 void Replica::advance_state(MonotonicTime now) {
   const bool has_time = clock_.has_cluster_time();
   synchronizer_.set_expiry_cutoff(get_expiry_cutoff(now));
-  if (has_time) synchronizer_.advance_syncs(now, clock_.get_time(now));
+  snapshot_.knows_exclusions = output_.knows_exclusions();
+  const bool may_sync = has_time && snapshot_.knows_exclusions;
+  if (may_sync) synchronizer_.advance_syncs(now, clock_.get_time(now));
 
   const SyncProgress& progress = synchronizer_.get_progress();
-  const bool is_ready = has_time && (progress.owned & ~progress.caught_up).none();
+  const bool is_ready = may_sync && (progress.owned & ~progress.caught_up).none();
   snapshot_.map = links_.get_map();
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
@@ -245,6 +249,7 @@ void Replica::advance_state(MonotonicTime now) {
   // A full disk prevents the catch-up. Records never change, so those that it has are right.
   snapshot_.readable =
       snapshot_.status.serving | (queue_.has_failed_batch() ? progress.owned : PartitionSet());
+  if (!snapshot_.knows_exclusions) snapshot_.readable.reset();
 }
 
 }  // namespace sigedge::store

@@ -20,6 +20,8 @@ class ReplicaOutput {
   virtual void propose_map(const PartitionMap& map) = 0;
   // Whether the administrator has approved the stores and the version of `map`.
   virtual bool is_map_approved(const PartitionMap& /*map*/) { return true; }
+  // Until it is true, a requester or peer may be an excluded node, and no record is exchanged.
+  [[nodiscard]] virtual bool knows_exclusions() const { return true; }
 };
 
 struct ReplicaCounters {

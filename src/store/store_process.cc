@@ -5,13 +5,13 @@
 #include "net/tcp.h"
 #include "service/descriptor_guard.h"
 #include "store/disk_identity.h"
+#include "store/disk_verifier.h"
 #include "store/store_server.h"
 
 namespace sigedge::store {
 namespace {
 
 constexpr Duration kSupervisionInterval = 500ms;
-constexpr Duration kControlMapTimeout = 2s;
 
 // Keeps a StoreServer running, and replaces it after a disk fault.
 class StoreProcess {
@@ -27,7 +27,9 @@ class StoreProcess {
         listener_(node.get_loop(), std::move(listen_socket),
                   service::guard_descriptor_reserve(
                       [this](net::FileDescriptor socket, const SocketAddress&) {
-                        if (server_) server_->add_connection(std::move(socket));
+                        if (server_) return server_->add_connection(std::move(socket));
+                        if (verifier_ && !is_disk_verified_)
+                          verifier_->add_connection(std::move(socket));
                       })),
         supervision_timer_(node.get_loop(), [this] { supervise_server(); }) {
     node.set_readiness_check([this] { return server_ ? server_->check_readiness() : open_error_; });
@@ -68,41 +70,14 @@ class StoreProcess {
 
   // Returns false while the map of a disk without a label is not known to be this cluster's.
   bool verify_disk() {
-    if (is_disk_labelled_ || !disk_map_) return true;
-    const PartitionMap& disk_map = *disk_map_;
-    const std::shared_ptr<const PartitionMap> control_map = control_map_.value_or(nullptr);
-    open_error_ = Error{"waiting for etcd's partition map, to verify data_directory"};
-    if (has_store(disk_map, config_.node.name, config_.listen_address) ||
-        (control_map && have_common_store(disk_map, *control_map))) {
-      return verify_moves(disk_map, control_map.get());
-    }
-    if (control_map) {
-      node_.stop(make_error(
-          "data_directory belongs to another cluster: the partition map in {} has none of the "
-          "stores of the map in etcd",
-          config_.disk.data_directory));
-    }
-    return false;
-  }
-
-  // Blocks while it asks the peers, which happens only before the store serves.
-  bool verify_moves(const PartitionMap& disk_map, const PartitionMap* control_map) {
-    if (control_map != nullptr)
-      verified_version_ = std::max(verified_version_, control_map->version);
-    if (disk_map.version <= verified_version_ || previous_server_map_) return true;
-    if (!control_map_ && net::read_monotonic_time() < control_deadline_) return false;
-    std::vector<StoreNode> peers = disk_map.nodes;
-    if (control_map != nullptr) std::ranges::copy(control_map->nodes, std::back_inserter(peers));
-    std::erase_if(peers, [&](const StoreNode& store) { return store.name == config_.node.name; });
-    if (has_unknown_move(disk_map, fetch_store_maps(node_.get_tls_context(), peers))) {
-      node_.stop(make_error(
-          "data_directory belongs to another cluster: partition map {} in {} has a move that the "
-          "other replicas never saw",
-          disk_map.version, config_.disk.data_directory));
-      return false;
-    }
-    verified_version_ = disk_map.version;
-    return true;
+    if (!verifier_ || is_disk_verified_) return true;
+    const Result<bool> is_verified = verifier_->verify_map(control_map_);
+    if (!is_verified) node_.stop(is_verified.error());
+    is_disk_verified_ = is_verified && *is_verified;
+    open_error_ = Error{
+        "waiting for etcd's partition map, or a store that has this disk's, to verify "
+        "data_directory"};
+    return is_disk_verified_;
   }
 
   DatabaseResult<> open_server() try {
@@ -111,9 +86,11 @@ class StoreProcess {
     if (!database) return database.error();
     DatabaseResult<StoredState> state = (*database)->load_state();
     if (!state) return state.error();
-    disk_map_ = state->map;
+    if (!is_disk_verified_ && state->map)
+      verifier_.emplace(node_.get_loop(), config_, node_.get_tls_context(), state->map);
     if (!verify_disk()) return {};
-    if (disk_map_) control_.set_record_sources(disk_map_->nodes);
+    is_disk_verified_ = true;
+    if (state->map) control_.set_record_sources(state->map->nodes);
     server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
     server_->set_map(previous_server_map_);
     return {};
@@ -160,9 +137,8 @@ class StoreProcess {
   service::Node& node_;
   bool is_disk_labelled_;
   bool has_store_label_;
-  std::shared_ptr<const PartitionMap> disk_map_;  // As of the latest open_server().
-  std::uint64_t verified_version_ = 1;  // A map up to this version cannot replace the cluster's.
-  MonotonicTime control_deadline_ = net::read_monotonic_time() + kControlMapTimeout;
+  bool is_disk_verified_ = is_disk_labelled_;
+  std::optional<DiskVerifier> verifier_;
   StoreMetrics metrics_;
   control::ControlClient control_;
   std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.

@@ -39,6 +39,7 @@ class StoreServer final : private ReplicaOutput {
   void send_reply(ConnectionId connection_id, Bytes message) override;
   void propose_map(const PartitionMap& map) override;
   bool is_map_approved(const PartitionMap& map) override;
+  [[nodiscard]] bool knows_exclusions() const override { return control_.knows_exclusions(); }
 
   // These two are thread-safe.
   void forward_requests(std::vector<ReceivedRequest> requests, std::size_t size);

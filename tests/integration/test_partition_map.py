@@ -226,40 +226,116 @@ def test_store_refuses_a_foreign_disk_with_equal_addresses(cluster_with_foreign_
     assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only running peers reveal such a foreign disk"
-)
-def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(cluster_with_foreign_disk):
+@pytest.mark.parametrize("is_etcd_running", [True, False])
+def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(
+    cluster_with_foreign_disk, is_etcd_running
+):
     cluster = cluster_with_foreign_disk
     store, *peers = cluster.stores
-    for peer in peers:
-        peer.kill()
+    for node in peers if is_etcd_running else peers + cluster.get_nodes("control"):
+        node.kill()
     store.restart(wait=False)
 
     def has_opened_disk():
         with contextlib.suppress(OSError):
             return store.get_metric("sigedge_store_map_version") > 1
 
-    wait_until(has_opened_disk, f"{store} has opened the disk")
-    start_servers(cluster)
+    with pytest.raises(TimeoutError):
+        wait_until(has_opened_disk, f"{store} has opened the disk", timeout_s=4)
     for peer in peers:
-        peer.wait_until_ready()
+        peer.restart(wait=False)
+    store.wait_for_exit()
+    assert "data_directory belongs to another cluster" in store.read_log()
     assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing that runs knows of the added store"
-)
-def test_stale_plan_whose_stores_are_all_empty_publishes_no_map(start_cluster):
+def test_unlabelled_stores_verify_each_other_without_etcd(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.run_admin_command("add", "store:3")
+    cluster.load_nodes()
+    for node in cluster.get_nodes("control") + cluster.stores:
+        node.kill()
+    for store in cluster.stores:
+        (store.data_directory / "cluster-id").unlink()
+        store.restart(wait=False)
+    for store in cluster.stores:
+        store.wait_until_ready()
+
+
+@pytest.fixture
+def cluster_with_stale_plan(start_cluster):
+    """The plan lacks the stopped store:3, and etcd and the other stores run on empty disks."""
     cluster = start_cluster(proxies=1)
     plan_path = cluster.directory / "plan.json"
     stale_plan = plan_path.read_text()
     cluster.run_admin_command("add", "store:3")
+    cluster.load_nodes()
     cluster.supervisor.stop()
     kill_servers(cluster)
     plan_path.write_text(stale_plan)
     delete_store_lists(cluster)
-    for node in cluster.get_nodes("control") + cluster.stores:
+    for node in cluster.get_nodes("control") + cluster.stores[:3]:
         replace_disk(node)
-    start_servers(cluster)
-    cluster.run_admin_command("cluster", "init", expected_status=1)
+    for node in list_servers(cluster):
+        if node.name != "store:3":
+            node.restart(wait=node.role == "control")
+    return cluster
+
+
+def test_stale_plan_whose_stores_are_all_empty_publishes_no_map(
+    cluster_with_stale_plan, open_phones
+):
+    cluster = cluster_with_stale_plan
+    result = cluster.run_admin_command("cluster", "init", expected_status=1)
+    assert "cluster init --lost" in result.stderr
+
+    # Even after a wrong statement, the earlier map does not return.
+    cluster.run_admin_command("cluster", "init", "--lost")
+    cluster.wait_until_healthy()
+    phones = open_phones(cluster)
+    phones.add_phones(4)
+    store = cluster.nodes["store:3"]
+    store.restart(wait=False)
+    expected_version = cluster.stores[0].get_metric("sigedge_store_map_version")
+    wait_until(
+        lambda: f'adopted" version={expected_version:.0f}' in store.read_log(),
+        f"{store} has adopted the new map",
+    )
+    phones.check_flows_load_from_stores()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every input equals that of the first start"
+)
+def test_plan_from_before_the_first_start_publishes_no_map(cluster_with_stale_plan):
+    (cluster_with_stale_plan.directory / "initialized").unlink()
+    cluster_with_stale_plan.run_admin_command("cluster", "init", expected_status=1)
+
+
+def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
+    plan, export = tmp_path / "edge", tmp_path / "a"
+    run_sigedge(
+        "cluster", "plan", "--dir", plan, "--core", ports.allocate_address(),
+        "--hosts", "a=127.0.0.1", "--etcd-members", 1, "--proxies", 1, "--gateways", 1,
+        "--proxy-workers", 1, "--store-workers", 1, "--gateway-workers", 1,
+        "--base-port", ports.allocate_base_port(),
+    )
+
+    @contextlib.contextmanager
+    def run_host_on_empty_disk():
+        run_sigedge("cluster", "export", "--dir", plan, "--host", "a", "--out", export)
+        with contextlib.closing(Cluster(export, ports, host="a")) as host:
+            yield host
+        shutil.rmtree(export / "data")
+
+    def count_store_messages(text):
+        return sum(path.read_text().count(text) for path in export.glob("logs/store-*.log"))
+
+    with run_host_on_empty_disk() as host:
+        host.wait_until_started()
+    with run_host_on_empty_disk() as host:
+        wait_until(lambda: count_store_messages("message=started") == 6, "the stores run again")
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: count_store_messages("map adopted") > 3, "a map exists", timeout_s=3)
+        run_sigedge("cluster", "init", "--lost", "--dir", plan)
+        host.wait_until_started()

@@ -34,7 +34,6 @@ def test_node_behind_a_rejecting_firewall_does_not_count_as_stopped(start_cluste
     assert "Not running" in cluster.run_admin_command("flow", "revoke", "a").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="a firewall's reset equals that of a closed port")
 def test_node_behind_a_resetting_firewall_does_not_count_as_stopped(start_cluster):
     cluster = start_cluster(proxies=1)
     cluster.nodes["control:0"].kill()
@@ -42,12 +41,12 @@ def test_node_behind_a_resetting_firewall_does_not_count_as_stopped(start_cluste
     chain = f"chain input {{ type filter hook input priority 0; {rule}; }}"
     run_command("nft", f"table inet firewall {{ {chain}; }}")  # In the module's own namespace.
     try:
-        cluster.run_admin_command("flow", "revoke", "a", expected_status=1)
+        result = cluster.run_admin_command("flow", "revoke", "a", expected_status=1)
+        assert "proxy:0" in result.stderr.partition("not confirmed by")[2]
     finally:
         run_command("nft", "delete table inet firewall")
 
 
-@pytest.mark.xfail(strict=True, reason="a host learns of a drain only from an export")
 def test_host_does_not_restart_a_drained_node(cluster, tmp_path, ports):
     run_sigedge("drain", "proxy:2", "--dir", back_up_plan(cluster, tmp_path / "administrator"))
     cluster.supervisor.stop()
@@ -119,9 +118,6 @@ def test_restored_plan_does_not_readdress_a_store_that_it_lacks(start_cluster, t
     cluster.wait_until_healthy()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a registration does not prove its age"
-)
 def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
     def count_known_proxies():
         return cluster.proxies[0].get_metric("sigedge_known_proxies")
@@ -133,3 +129,4 @@ def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
     run_etcdctl(cluster, "put", key, value, credential_name="store-0")
     with pytest.raises(TimeoutError):
         wait_until(lambda: count_known_proxies() == 3, "proxy:2 is in the view", 30)
+    cluster.run_admin_command("flow", "revoke", "a")

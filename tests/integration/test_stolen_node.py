@@ -81,7 +81,15 @@ def test_node_key_redirects_no_phone(shared_cluster, module_ports):
         credential_name="gateway-0",
     )
     wait_for_log(cluster.proxies[0], "signature does not match the certificate of proxy:1")
-    wait_for_repair(cluster, key, value)
+
+    def is_repaired():
+        # Each write of a registration has its own signature.
+        omitted = dict.fromkeys(("sequence", "key_version", "signature"))
+        record = json.loads(read_etcd_entry(cluster, key).value)
+        return record | omitted == json.loads(value) | omitted
+
+    wait_until(is_repaired, f"{key} is repaired")
+    cluster.wait_until_healthy()
     assert cluster.proxies[0].get_metric("sigedge_known_proxies") == 2
     run_etcdctl(cluster, "del", "/sigedge/proxy/proxy:9")
 

@@ -1,0 +1,17 @@
+# A node that restarted accepted a key ring from a backup
+
+Left open by journal 0616, whose tester (a model) restored a plan. A reload compared the ring with the one in memory, and a start had nothing to compare with.
+
+**Fix.** A proxy or gateway saves its keys' IDs and hashes in `state_directory`, and applies the reload's rule at each start and in `--check`.
+
+Reading that rule showed a second gap. A backup from between `key add` and `key remove` passed it, and so brought back a key that may have been removed because it was
+stolen. IDs only increase, so a ring may no longer gain a key below the node's highest.
+
+**Rejected.** Saving the ring itself and running on it. The directory is documented to hold no secret.
+
+**Limit.** A node with an empty state directory accepts any ring. A backup that only lacks the newest, inactive key equals the result of `key remove`, and passes.
+
+**Cost.** A node exits where it used to start with the wrong keys. If the later ring is really lost, the operator deletes the file that the error names.
+A reload that changes the ring syncs one file.
+
+**Test.** `test_node_does_not_start_with_a_key_ring_from_a_backup`.

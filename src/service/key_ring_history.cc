@@ -1,0 +1,88 @@
+#include "service/key_ring_history.h"
+
+#include <filesystem>
+
+#include "net/file.h"
+#include "service/log.h"
+
+namespace sigedge::service {
+namespace {
+
+std::string get_history_path(const NodeConfig& config) {
+  return std::filesystem::path(config.state_directory) / "key-fingerprints.toml";
+}
+
+std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
+  const std::string path = get_history_path(config);
+  if (std::error_code error;
+      config.state_directory.empty() || !std::filesystem::exists(path, error))
+    return std::nullopt;
+  constexpr KeyId kMaxKeyId = std::numeric_limits<KeyId>::max();
+  KeyRingSummary summary;
+  const Result<> result = read_config_file(path, [&](const ConfigValue& root) {
+    summary.active_key_id = root["active_key_id"].read_integer<KeyId>(0, kMaxKeyId);
+    for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount))
+      summary.fingerprints[key["id"].read_integer<KeyId>(0, kMaxKeyId)] =
+          key["fingerprint"].read_string();
+  });
+  if (result) return summary;
+  log_warning("saved key fingerprints ignored", {{"error", result.error()}});
+  return std::nullopt;
+}
+
+}  // namespace
+
+KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring) {
+  const KeyPurpose purpose =
+      config.role == net::NodeRole::kGateway ? KeyPurpose::kSipToken : KeyPurpose::kFlowRecord;
+  KeyRingSummary summary{.active_key_id = ring.get_active_key_id()};
+  for (const KeyId key_id : ring.get_key_ids()) {
+    summary.fingerprints[key_id] = encode_hex(compute_sha256(
+        {to_byte_view("sigedge key fingerprint"), ring.find_key(key_id, purpose)->get_bytes()}));
+  }
+  return summary;
+}
+
+Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRingSummary& previous,
+                                    const KeyRing& candidate) {
+  const KeyRingSummary summary = summarize_key_ring(config, candidate);
+  if (summary.fingerprints.rbegin()->first < previous.active_key_id) {
+    return make_error(
+        "cannot load {}: all keys are older than the active key {}, expected a later ring",
+        config.key_ring_path, previous.active_key_id);
+  }
+  for (const auto& [key_id, fingerprint] : summary.fingerprints) {
+    const auto known = previous.fingerprints.lower_bound(key_id);
+    if (known == previous.fingerprints.end()) break;
+    if (known->first != key_id) {
+      return make_error("cannot load {}: key {} has been retired or removed, expected a later ring",
+                        config.key_ring_path, key_id);
+    }
+    if (known->second != fingerprint) {
+      return make_error("cannot load {}: key {} differs from the loaded one, expected a later ring",
+                        config.key_ring_path, key_id);
+    }
+  }
+  return {};
+}
+
+Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
+  const std::optional<KeyRingSummary> saved = read_saved_summary(config);
+  const Result<> checked = saved ? check_replacement_key_ring(config, *saved, ring) : Result<>();
+  if (checked) return {};
+  return make_error("{}; if that ring is lost, delete {}", checked.error().message,
+                    get_history_path(config));
+}
+
+void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
+  const KeyRingSummary summary = summarize_key_ring(config, ring);
+  if (config.state_directory.empty() || read_saved_summary(config) == summary) return;
+  std::string text = fmt::format("active_key_id = {}\n", summary.active_key_id);
+  for (const auto& [key_id, fingerprint] : summary.fingerprints)
+    text += fmt::format("\n[[key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
+  const Result<> written =
+      net::write_file_atomically(get_history_path(config), text, 0600, net::IfExists::kReplace);
+  if (!written) log_error("cannot save key fingerprints", {{"error", written.error()}});
+}
+
+}  // namespace sigedge::service

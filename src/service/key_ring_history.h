@@ -1,0 +1,29 @@
+// Keeps a node from returning to an earlier key ring, such as one from a backup.
+#pragma once
+
+#include <map>
+
+#include "crypto/key_ring.h"
+#include "service/node_config.h"
+
+namespace sigedge::service {
+
+// Identifies a key ring without revealing its keys.
+struct KeyRingSummary {
+  KeyId active_key_id = 0;
+  std::map<KeyId, std::string> fingerprints;
+
+  friend bool operator==(const KeyRingSummary&, const KeyRingSummary&) = default;
+};
+
+KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring);
+// Rejects a ring that no rotation derives from `previous`.
+Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRingSummary& previous,
+                                    const KeyRing& candidate);
+
+// As check_replacement_key_ring(), for the summary in `state_directory`, if there is one.
+Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring);
+// Saves the summary of `ring` if it has changed. A failure is only logged.
+void save_key_ring_history(const NodeConfig& config, const KeyRing& ring);
+
+}  // namespace sigedge::service

@@ -1,0 +1,128 @@
+"""What a node or host must remember, or learn again, when it restarts."""
+
+import contextlib
+import json
+import re
+import shutil
+import signal
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.processes import run_sigedge
+from harness.waiting import wait_until
+from test_stale_control_state import back_up_plan
+
+
+def test_node_does_not_start_with_a_key_ring_from_a_backup(start_cluster):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / "cluster-keys.toml"
+    nodes = cluster.proxies + cluster.gateways
+    backups = []
+    for command in (["add"], ["activate", 2], ["remove", 1]):
+        backups.append(path.read_text())
+        run_sigedge("key", *command, "--file", path)
+    for node in nodes:
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: node.get_metric("sigedge_active_key_id") == 2, f"{node} has reloaded")
+        node.kill()
+
+    for backup, command, expected_error in [
+        (backups[0], ["activate", 1], "all keys are older than the active key 2"),
+        (backups[2], ["activate", 2], "key 1 has been retired or removed"),
+    ]:
+        path.write_text(backup)
+        run_sigedge("key", *command, "--file", path)
+        for node in nodes:
+            flags = ("--config", node.config_path)
+            result = run_sigedge(node.role, *flags, expected_status=1, timeout_s=30)
+            assert expected_error in result.stderr
+
+    for history_path in cluster.directory.glob("data/state/*/key-fingerprints.toml"):
+        history_path.unlink()
+    for node in nodes:
+        node.restart(wait=False)
+    cluster.wait_until_healthy()
+
+
+def test_store_without_its_state_serves_no_excluded_proxy(start_cluster):
+    cluster = start_cluster(proxies=2)
+    proxy, etcd, stores = cluster.proxies[1], cluster.nodes["control:0"], cluster.stores
+    config_path = cluster.directory / "excluded-proxy.toml"
+    config = cluster.agent_config_path.read_text()
+    config_path.write_text(re.sub(r"(?m)^proxies = .*$", f'proxies = ["{proxy.address}"]', config))
+    proxy.pause()
+    cluster.run_admin_command("exclude", proxy)
+    for node in (etcd, cluster.proxies[0], *stores):
+        node.kill()
+    for index in range(2):
+        shutil.rmtree(cluster.directory / f"data/state/store-{index}")
+
+    def has_cluster_time(store):
+        with contextlib.suppress(OSError):
+            return store.get_metric("sigedge_store_time_confirmed") == 1
+
+    # At their second start, the stores have saved each other's records.
+    for _ in range(2):
+        for store in stores[:2]:
+            store.restart(wait=False)
+        proxy.resume()
+        wait_until(lambda: all(map(has_cluster_time, stores[:2])), "the stores run", 120)
+        flags = ("--config", config_path, "--timeout-s", 4)
+        run_sigedge("probe", *flags, expected_status=1)
+        for store in stores[:2]:
+            assert store.get_metric("sigedge_store_records") == 0
+            assert "waiting for exclusions" in store.fetch_page("/ready")[1]
+    stores[2].restart()
+    for store in stores:
+        store.wait_until_ready()
+
+
+def test_host_starts_a_drained_node_only_after_add(tmp_path, ports):
+    plan = tmp_path / "edge"
+    run_sigedge(
+        "cluster", "plan", "--dir", plan, "--core", ports.allocate_address(),
+        "--hosts", "a=127.0.0.1/control+store+gateway+proxy:0,b=127.0.0.2/proxy:1+proxy:2",
+        "--etcd-members", 1, "--gateways", 1, "--base-port", ports.allocate_base_port(),
+        "--proxy-workers", 1, "--store-workers", 1, "--gateway-workers", 1,
+    )
+    for name in "ab":
+        run_sigedge("cluster", "export", "--dir", plan, "--host", name, "--out", tmp_path / name)
+
+    @contextlib.contextmanager
+    def run_host(name):
+        with contextlib.closing(Cluster(tmp_path / name, ports, host=name)) as host:
+            host.wait_until_started()
+            yield host
+
+    with run_host("a"):
+        with run_host("b"):
+            run_sigedge("drain", "proxy:2", "--dir", plan)
+        with run_host("b") as host:
+            assert list(host.nodes) == ["proxy:1"]
+            host.run_admin_command("add", "proxy:2")
+        with run_host("b") as host:
+            assert list(host.nodes) == ["proxy:1", "proxy:2"]
+    shutil.rmtree(tmp_path / "a/data")
+
+
+def test_host_restarts_after_its_etcd_member_was_drained(start_cluster, tmp_path, ports):
+    cluster = start_cluster(proxies=1, etcd_members=3)
+    run_sigedge("drain", "control:2", "--dir", back_up_plan(cluster, tmp_path / "administrator"))
+    cluster.nodes["control:2"].wait_for_exit()
+    cluster.supervisor.stop()
+    assert not json.loads((cluster.directory / "plan.json").read_text())["nodes"][2]["is_spare"]
+    with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
+        restarted.supervisor.wait_for_log("is ready. Press", timeout_s=150)
+        restarted.start_agent()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped node gets no request")
+def test_host_does_not_start_a_node_that_was_drained_while_stopped(cluster, tmp_path, ports):
+    cluster.proxies[2].kill()
+    administrator = back_up_plan(cluster, tmp_path / "administrator")
+    run_sigedge("drain", "proxy:2", "--lost", "--dir", administrator)
+    cluster.supervisor.stop()
+    with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
+        restarted.wait_until_started()
+        assert "proxy:2" not in restarted.nodes
