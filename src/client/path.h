@@ -40,8 +40,9 @@ struct Path {
   // What the proxy has said.
   bool is_unavailable = false;
   std::uint8_t unavailable_count = 0;  // Of consecutive keepalive replies, up to 2.
-  bool has_policy = false;             // It answers MTU probes.
-  bool lacks_extension = false;        // It ignores gateway names.
+  bool is_starting = false;      // It has a new epoch, and has not been available in this round.
+  bool has_policy = false;       // It answers MTU probes.
+  bool lacks_extension = false;  // It ignores gateway names.
   std::optional<GatewayOfferFrame> offer;
 
   // What the phone has sent, or is about to send.

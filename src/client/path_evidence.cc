@@ -103,6 +103,7 @@ void PathModel::record_resync(MonotonicTime now, Route& route, Carrier carrier, 
   route.path.is_unavailable = false;
   route.path.validation = Path::Validation::kPending;
   route.path.is_awaited |= is_new_epoch;
+  route.path.is_starting |= is_new_epoch;
   route.path.request_keepalive(Priority::kAnswer);
 }
 
@@ -313,6 +314,7 @@ void PathModel::record_answer(MonotonicTime now, Path& path) {
   path.request = Priority::kNone;
   if (path.is_unavailable) return;
   path.unavailable_count = 0;
+  path.is_starting = false;
   path.has_answered = true;
   path.probe_count = 0;
   path.retry_at = now + compute_probe_timeout(path);

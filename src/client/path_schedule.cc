@@ -97,6 +97,7 @@ void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
       ranking.in_use, [&](std::uint8_t index) { return routes_[index].path.is_answering(); });
   for (const std::uint8_t index : ranking.ranked) {
     Path& path = routes_[index].path;
+    path.is_starting = false;
     if (absl::c_linear_search(ranking.in_use, index)) {
       path.is_round_due = true;
       if (!path.is_failing() && !path.is_probing) path.probe_count = 0;
@@ -164,6 +165,8 @@ Priority PathModel::get_retry_priority(const Path& path, bool is_best) const {
   if (path.is_unavailable && path.is_responsive()) {
     if (!is_best) return Priority::kNone;
     if (!has_connected_) return Priority::kRepair;
+    // A proxy that starts accepts connections before its trunks are open.
+    if (path.is_starting) return Priority::kSuspicion;
     return path_count_ == 1 && path.unavailable_count < 2 ? Priority::kRoutine : Priority::kNone;
   }
   if (path.validation != Path::Validation::kComplete) return Priority::kRepair;

@@ -101,7 +101,8 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
   // A repair that the silence has interrupted continues, because no further alert may come.
   RouteIndexes unvalidated_ranks;
   for (const std::uint8_t index : pass.ranking.active) {
-    if (is_idle && routes_[index].path.validation != Path::Validation::kComplete) {
+    const Path& path = routes_[index].path;
+    if (is_idle && (!path.has_answered || path.is_starting || path.challenge_token)) {
       unvalidated_ranks.push_back(std::ranges::find(ranked, index) - ranked.begin());
     }
   }

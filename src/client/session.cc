@@ -95,12 +95,14 @@ void Session::handle_stream_close(MonotonicTime now, StreamId stream_id, std::st
   if (const DatagramStream& closed = stream.mapped(); closed.has_received) {
     // Its proxy cannot reach the phone any more. After a longer outage, the next round is soon
     // enough (P2).
-    reconnect_deadline_ = now + keepalive_interval_ / 2;
+    stream_lost_at_ = now;
     client_->handle_stream_loss(now);
-  } else if (now < reconnect_deadline_ && now - closed.opened_at > kStreamStallTimeout / 2) {
-    send_datagram(closed.destination, Transport::kTcp, closed.unanswered_datagram);
-  } else if (now < reconnect_deadline_) {
-    // A proxy that refuses may be restarting, and cannot prompt the phone without a connection.
+  } else if (now - closed.opened_at > kStreamStallTimeout / 2) {
+    if (now < stream_lost_at_ + keepalive_interval_ / 2)
+      send_datagram(closed.destination, Transport::kTcp, closed.unanswered_datagram);
+  } else if (now < stream_lost_at_ + timing::compute_idle_timeout(keepalive_interval_)) {
+    // A proxy that refuses may be restarting, and cannot prompt the phone without a connection. It
+    // would prompt a phone on UDP for this long.
     reconnections_.push_back(
         {now + kReconnectDelay, closed.destination, closed.unanswered_datagram});
   }

@@ -160,7 +160,8 @@ class Session final : private ClientOutput {
   StreamId last_stream_id_ = 0;
   std::optional<RunningHandshake> handshake_;
   std::map<StreamId, DatagramStream> streams_;
-  MonotonicTime reconnect_deadline_;  // Until then, a connection attempt that fails is repeated.
+  // For some time after it, a connection attempt that fails is repeated.
+  MonotonicTime stream_lost_at_ = MonotonicTime::min();
   std::deque<Reconnection> reconnections_;           // By deadline.
   MonotonicTime new_prefix_deadline_ = kNoDeadline;  // When to act on a new NAT64 prefix.
   Duration keepalive_interval_{};

@@ -46,6 +46,13 @@ PathValidator::Challenges PathValidator::challenge_path(MonotonicTime now, Flow&
 // No datagram comes from the empty path, and its token is never sent.
 void PathValidator::await_path(MonotonicTime now, Flow& flow) { challenge_path(now, flow, {}); }
 
+bool PathValidator::expects_response(const Flow& flow, const PhonePath& source,
+                                     std::uint64_t token) const {
+  if (!flow.is_validating) return false;
+  const Validation& validation = validations_.at(flow.id);
+  return source == validation.candidate || token == validation.previous_token;
+}
+
 std::vector<Bytes> PathValidator::handle_response(Flow& flow, const PhonePath& source,
                                                   std::uint64_t token) {
   if (!flow.is_validating) return {};

@@ -29,6 +29,10 @@ class PathValidator {
   // Lets hold_frame() keep frames for a flow that has no path and has yet to be challenged.
   void await_path(MonotonicTime now, Flow& flow);
 
+  // Returns whether a response with `token` from `source` belongs to a running validation.
+  [[nodiscard]] bool expects_response(const Flow& flow, const PhonePath& source,
+                                      std::uint64_t token) const;
+
   // May change flow.path. Returns the held frames that the caller must now send to it.
   std::vector<Bytes> handle_response(Flow& flow, const PhonePath& source, std::uint64_t token);
 

@@ -13,6 +13,9 @@ namespace {
 // therefore counts only if its own trunk outlives it by this long.
 constexpr Duration kLossConfirmationDelay = 250ms;
 constexpr Duration kTrunkProbationTime = 8s;
+// Applies instead to a trunk that replaces an unreliable one, while none of its heartbeats is late.
+// It leaves phones 1 s of P2's bound for a proxy that crashes meanwhile.
+constexpr Duration kTimelyProbationTime = timing::kMaxTakeoverDelay - 1s;
 // A proxy that fails this often, each time within the settling time of the last, is flapping. It
 // stays unlisted and causes no more alerts.
 constexpr int kFlappingLossCount = 3;
@@ -35,7 +38,7 @@ void PeerMonitor::set_membership(std::shared_ptr<const RoutePlanner> membership)
 
 void PeerMonitor::handle_report(MonotonicTime now, TrunkId trunk_id, bool is_live,
                                 std::span<const ProxyId> proxy_ids) {
-  const MonotonicTime reliable_at = is_link_unreliable_ ? now + kTrunkProbationTime : now;
+  const MonotonicTime reliable_at = is_link_unreliable_ ? now + kTimelyProbationTime : now;
   const Reporter new_reporter{now + timing::kJoinPropagationTime, reliable_at};
   Reporter& reporter = reporters_.try_emplace(trunk_id, new_reporter).first->second;
   for (const ProxyId proxy_id : proxy_ids) {
@@ -58,6 +61,7 @@ void PeerMonitor::handle_heartbeat(MonotonicTime now, TrunkId trunk_id, GatewayI
   const MonotonicTime deadline =
       std::exchange(reporter.heartbeat_deadline, now + timing::kMaxHeartbeatGap);
   if (deadline >= now) return;
+  if (deadline < reporter.reliable_at) reporter.reliable_at = now + kTrunkProbationTime;
   // A pause of either process makes each trunk late once, and all of them together.
   const auto [lateness, is_first] = late_gateways_.try_emplace(gateway_id);
   if (!is_first && lateness->second.arrived_at < deadline) {

@@ -145,6 +145,7 @@ void Worker::handle_tick(MonotonicTime now) {
   identity_limits_.remove_full_limiters(now);
   identity_limits_.release_expired_floors(cluster_time_);
   evict_idle_flows();
+  finish_liveness_checks();
   hints_.expire_restored_hints(cluster_time_, options_.idle_timeout);
   update_peers();
   send_notices(now);
@@ -290,8 +291,7 @@ void Worker::close_flow(Flow& flow) {
   // flow.
   Flow* superseded = flows_.find_superseded_flow(flow.endpoint);
   if (flow.is_endpoint_flow && superseded != nullptr && can_contact_phone(*superseded)) {
-    send_frames(*superseded, superseded->path, superseded->window.get_highest(),
-                {PathChallengeFrame{superseded->confirmed_cause}});
+    send_liveness_challenge(*superseded);
   }
   if (replay_floors_.get_floor(flow.id, flow.expires_at) == 0 &&
       identity_limits_.admit_early_eviction(now_, flow)) {

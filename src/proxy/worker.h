@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/cluster_clock.h"
@@ -86,6 +87,10 @@ class Worker {
     CauseNumber cause = 0;
     MonotonicTime detected_at;
   };
+  struct LivenessCheck {
+    MonotonicTime started_at;
+    FlowId candidate_id;  // Gets its endpoint unless the endpoint's flow answers.
+  };
   // Leaves room for two more frames.
   static constexpr std::size_t kMaxAlertCount = kMaxFrameCount - 2;
   using FailedProxies = absl::InlinedVector<ProxyId, kMaxAlertCount>;
@@ -132,6 +137,11 @@ class Worker {
   void update_peers();
   [[nodiscard]] ProxyStatus make_status() const;
 
+  // worker_liveness.cc: whether the client of an endpoint's other flow still runs.
+  void send_liveness_challenge(const Flow& flow);
+  void start_liveness_check(const Flow& candidate);
+  void finish_liveness_checks();
+
   // worker_notices.cc: unprompted datagrams.
   bool needs_notice(Flow& flow) const;
   [[nodiscard]] bool needs_invitation(const Flow& flow) const;
@@ -163,6 +173,7 @@ class Worker {
   ReplayFloorTable replay_floors_;
   LoadQueue load_queue_;
   PathValidator path_validator_;
+  std::deque<LivenessCheck> liveness_checks_;  // Oldest first.
   GatewayTrunks trunks_;
   OverloadMonitor overload_;
   PeerMonitor peers_;

@@ -176,7 +176,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   const auto* response = find_frame<PathResponseFrame>(frames);
   PathValidator::Challenges challenges;
   if (is_newest && !flow.is_validated_path(source) &&
-      (response == nullptr || !flow.is_validating)) {
+      (response == nullptr || !path_validator_.expects_response(flow, source, response->token))) {
     challenges = path_validator_.challenge_path(now_, flow, source);
   }
   if (challenges.for_current_path) {
@@ -187,6 +187,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
     reply.emplace_back(*challenges.for_candidate);
   }
   if (!flow.is_endpoint_flow) offer_endpoint_flow(flow);
+  if (!flow.is_endpoint_flow && flow.has_path && !had_path) start_liveness_check(flow);
 
   if (keepalive != nullptr) answer_keepalive(flow, source, frames, sequence_number, reply);
   // The scan skips a flow without a path, and only a reported route gets alerts in later replies.
@@ -199,8 +200,7 @@ void Worker::handle_frames(Flow& flow, const PhonePath& source, const FrameList&
   }
   if (!reply.empty()) send_frames(flow, source, flow.window.get_highest(), reply);
 
-  // A proxy whose clock is behind dates a restarted phone's flow before its previous one. A flow
-  // that has missed a keepalive therefore loses the endpoint to any flow that still sends them.
+  // A flow that has missed a keepalive loses the endpoint to any flow that still sends them.
   if (flow.is_endpoint_flow || keepalive == nullptr || !flow.is_validated_path(source)) return;
   Flow& endpoint_flow = *flows_.find_endpoint_flow(flow.endpoint);
   const Duration max_keepalive_gap =

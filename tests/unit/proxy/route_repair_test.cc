@@ -50,6 +50,34 @@ TEST(PeerMonitorTest, DefersALossOnlyWhileItsOwnTrunkIsRepeatedlyLate) {
   EXPECT_EQ(measure_loss_delay(2), 8s);
 }
 
+// Returns how long proxy 0 needs to accept the loss of proxy 1 directly after its own isolation.
+Duration measure_loss_delay_after_isolation(Duration first_heartbeat_gap) {
+  const std::array peer_ids{get_proxy_id(1)};
+  PeerMonitor monitor(get_proxy_id(0), 60s);
+  monitor.set_membership(make_membership(2));
+  MonotonicTime now(1h);
+  monitor.handle_report(now, kTestTrunkId, /*is_live=*/true, peer_ids);
+  monitor.update_peers(now += 1min, /*has_flows=*/true);
+  monitor.handle_heartbeat(now, kTestTrunkId, GatewayId{1});
+  monitor.update_peers(now += 2s, /*has_flows=*/true);
+  monitor.remove_trunks_if([](TrunkId) { return true; });
+
+  monitor.handle_report(now += 20s, kTestTrunkId + 1, /*is_live=*/true, peer_ids);
+  monitor.handle_report(now, kTestTrunkId + 1, /*is_live=*/false, peer_ids);
+  monitor.handle_heartbeat(now, kTestTrunkId + 1, GatewayId{1});
+  Duration delay = first_heartbeat_gap;
+  for (; !monitor.is_lost(peer_ids[0]) && delay < 1min; delay += 250ms) {
+    monitor.handle_heartbeat(now + delay, kTestTrunkId + 1, GatewayId{1});
+    monitor.update_peers(now + delay, /*has_flows=*/true);
+  }
+  return delay;
+}
+
+TEST(PeerMonitorTest, AcceptsALossWithin5SecondsAfterItsOwnIsolationUnlessAHeartbeatIsLate) {
+  EXPECT_LT(measure_loss_delay_after_isolation(250ms), 5s);
+  EXPECT_GT(measure_loss_delay_after_isolation(1s), 8s);
+}
+
 TEST(PeerMonitorTest, OnePunctualTrunkDoesNotHideThatTheOthersAreLateInTurn) {
   PeerMonitor monitor(get_proxy_id(0), 60s);
   monitor.set_membership(make_membership(3));

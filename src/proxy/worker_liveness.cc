@@ -1,0 +1,47 @@
+// The part of Worker that checks whether the client of an endpoint's newest flow still runs. A
+// proxy whose clock is behind dates a restarted phone's flow before its previous one.
+
+#include "proxy/worker.h"
+
+namespace sigedge::proxy {
+namespace {
+
+// Leaves time for a retransmission within the bound of P2.
+constexpr Duration kLivenessTimeout = 3s;
+
+}  // namespace
+
+void Worker::send_liveness_challenge(const Flow& flow) {
+  send_frames(flow, flow.path, flow.window.get_highest(),
+              {PathChallengeFrame{flow.confirmed_cause}});
+}
+
+void Worker::start_liveness_check(const Flow& candidate) {
+  const Flow* const endpoint_flow = find_valid_flow(candidate.endpoint);
+  if (endpoint_flow == nullptr) return;
+  send_liveness_challenge(*endpoint_flow);
+  liveness_checks_.push_back({now_, candidate.id});
+}
+
+// The silent flow stays resident, so its next datagram, if any, returns the endpoint to it.
+void Worker::finish_liveness_checks() {
+  for (; !liveness_checks_.empty(); liveness_checks_.pop_front()) {
+    const LivenessCheck& check = liveness_checks_.front();
+    if (now_ < check.started_at + kLivenessTimeout) return;
+    Flow* const candidate = flows_.find_flow(check.candidate_id);
+    if (candidate == nullptr || candidate->is_endpoint_flow || !candidate->has_path ||
+        check_validity(*candidate)) {
+      continue;
+    }
+    Flow* const endpoint_flow = flows_.find_endpoint_flow(candidate->endpoint);
+    if (endpoint_flow == nullptr ||
+        endpoint_flow->datagram_limiter.get_refill_time() > check.started_at) {
+      continue;
+    }
+    flows_.withdraw_endpoint_flow(*endpoint_flow);
+    hints_.update_hint(*endpoint_flow);
+    offer_endpoint_flow(*candidate);
+  }
+}
+
+}  // namespace sigedge::proxy

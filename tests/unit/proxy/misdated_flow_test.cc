@@ -1,0 +1,53 @@
+// A proxy whose clock is behind dates a restarted phone's flow before its previous one.
+
+#include "unit/proxy/worker_fixture.h"
+
+namespace sigedge::proxy {
+namespace {
+
+class MisdatedFlowTest : public WorkerTest {
+ protected:
+  MisdatedFlowTest() {
+    validate_first_path();
+    advance_time(1s);
+    record_.created_at -= 10s;
+    record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+    send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
+    answer_challenge(replies_.at(0));
+  }
+
+  PhonePath find_downlink_path() {
+    send_downlink_ack();
+    return replies_.back().path;
+  }
+
+  void send_keepalive_on_first_flow() {
+    record_ = first_record_;
+    send_from_phone(seal_frame(KeepaliveFrame{}), kFirstPath);
+  }
+
+  const FlowRecord first_record_ = record_;
+};
+
+TEST_F(MisdatedFlowTest, RestartedPhoneGetsDownlinkAlthoughItsFlowIsDatedEarlier) {
+  advance_time(5s);
+  EXPECT_EQ(find_downlink_path(), kSecondPath);
+}
+
+TEST_F(MisdatedFlowTest, NewestFlowKeepsTheEndpointIfItAnswers) {
+  EXPECT_EQ(replies_.back().path, kFirstPath);
+  EXPECT_TRUE(replies_.back().get_frame<PathChallengeFrame>());
+  advance_time(1s);
+  send_keepalive_on_first_flow();
+  advance_time(5s);
+  EXPECT_EQ(find_downlink_path(), kFirstPath);
+}
+
+TEST_F(MisdatedFlowTest, NewestFlowRegainsTheEndpointWithItsNextDatagram) {
+  advance_time(5s);
+  send_keepalive_on_first_flow();
+  EXPECT_EQ(find_downlink_path(), kFirstPath);
+}
+
+}  // namespace
+}  // namespace sigedge::proxy
