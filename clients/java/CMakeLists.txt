@@ -3,7 +3,7 @@ find_package(Java REQUIRED COMPONENTS Development)
 file(REAL_PATH ${Java_JAVAC_EXECUTABLE} javac_path)
 cmake_path(SET JAVA_HOME NORMALIZE ${javac_path}/../..)
 find_package(JNI REQUIRED OPTIONAL_COMPONENTS JVM)
-add_library(sigedge_jni SHARED sigedge_jni.c)
+add_library(sigedge_jni SHARED segment_size.c sigedge_jni.c)
 target_link_libraries(sigedge_jni PRIVATE sigedge_session JNI::JNI)
 
 include(UseJava)

@@ -160,12 +160,12 @@ SESSION_METHOD(jobject, takeEvent)(JNIEnv* env, jclass type, jlong handle) {
   const sigedge_event* event = sigedge_session_take_event(to_session(handle));
   if (event == NULL) return NULL;
   const sigedge_address* address = &event->destination;
-  return construct_object(env, "org/sigedge/Event", "(I[BJ[BJJ[BII)V", (jint)event->type,
-                          copy_to_array(env, event->message, event->message_size),
-                          (jlong)event->message_id, copy_text(env, event->error),
-                          (jlong)event->expiry_time, (jlong)event->stream_id,
-                          copy_to_array(env, address->ip, address->is_ipv6 ? 16 : 4),
-                          (jint)address->port, (jint)event->stall_timeout_ms);
+  return construct_object(
+      env, "org/sigedge/Event", "(I[BJ[BJJ[BIII)V", (jint)event->type,
+      copy_to_array(env, event->message, event->message_size), (jlong)event->message_id,
+      copy_text(env, event->error), (jlong)event->expiry_time, (jlong)event->stream_id,
+      copy_to_array(env, address->ip, address->is_ipv6 ? 16 : 4), (jint)address->port,
+      (jint)event->stall_timeout_ms, (jint)event->max_segment_size);
 }
 
 SESSION_METHOD(jobject, getStatus)(JNIEnv* env, jclass type, jlong handle) {

@@ -1,5 +1,6 @@
 """The session API on each platform, keys in a keystore, and certificate replacement."""
 
+import contextlib
 import ctypes
 import re
 import time
@@ -9,7 +10,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, utils
 
 from harness.library_phone import LibraryPhone, SignFunction, make_phone_config, open_tcp_core
-from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.platforms import PLATFORMS, get_bridge_command
 from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket, complete_transaction, register_phone
@@ -32,6 +33,18 @@ def core(cluster):
         yield core
 
 
+@contextlib.contextmanager
+def open_bridge(cluster, ports, bridge_command):
+    bridge_address, phone_address = ports.allocate_address(), ports.allocate_address()
+    arguments = [*make_phone_config(cluster).values(), bridge_address.port, phone_address.port]
+    with (
+        open_tcp_core(cluster) as core,
+        SipSocket(phone_address, Peer(bridge_address)) as phone,
+        ChildProcess([*bridge_command, *arguments], cluster.directory / "bridge.log") as bridge,
+    ):
+        yield core, phone, bridge
+
+
 def find_serving_proxy(cluster, bridge, transport):
     """Return the running proxy that the bridge uses, if it has a standby and its first flow."""
     bridge.check_running()
@@ -52,19 +65,11 @@ def make_dialog_request(invite, method, sequence_number):
 
 @pytest.mark.parametrize("transport", ["UDP", "TCP"])
 @run_in_network_namespace
-def test_call_survives_the_loss_of_both_its_proxies(
-    start_cluster, ports, tmp_path, bridge_command, transport
-):
+def test_call_survives_the_loss_of_both_its_proxies(start_cluster, ports, bridge_command, transport):
     cluster = start_cluster(core_transport="tcp")
     if transport == "TCP":
         drop_packets(*(f"udp dport {proxy.address.port}" for proxy in cluster.proxies))
-    bridge_address, phone_address = ports.allocate_address(), ports.allocate_address()
-    arguments = [*make_phone_config(cluster).values(), bridge_address.port, phone_address.port]
-    with (
-        open_tcp_core(cluster) as core,
-        SipSocket(phone_address, Peer(bridge_address)) as phone,
-        ChildProcess([*bridge_command, *arguments], tmp_path / "bridge.log") as bridge,
-    ):
+    with open_bridge(cluster, ports, bridge_command) as (core, phone, bridge):
         def wait_for_routes():
             return wait_until(
                 lambda: find_serving_proxy(cluster, bridge, transport), "two routes answer", 180
@@ -87,6 +92,22 @@ def test_call_survives_the_loss_of_both_its_proxies(
             assert elapsed_s < 5
         assert set(re.findall(r"handshakes=(\d+)", bridge.read_log())) == {"1"}
         assert "WARNING" not in bridge.read_log()  # From -Xcheck:jni.
+
+
+@run_in_network_namespace
+def test_large_request_crosses_a_path_that_drops_large_packets(
+    start_cluster, ports, bridge_command
+):
+    cluster = start_cluster(core_transport="tcp")
+    configure_network("ip link set lo gso_max_segs 1")
+    drop_packets(*(
+        rule.format(proxy.address.port)
+        for proxy in cluster.proxies
+        for rule in ("udp dport {}", "tcp dport {} meta length > 1100")
+    ))
+    with open_bridge(cluster, ports, bridge_command) as (core, phone, bridge):
+        wait_until(lambda: find_serving_proxy(cluster, bridge, "TCP"), "two routes answer")
+        complete_transaction(phone, core, phone.make_request().pad_to_size(3000))
 
 
 def test_session_refuses_a_host_name(cluster):

@@ -21,9 +21,10 @@ public final class Event {
   final long streamId;
   final InetSocketAddress destination;
   final int stallTimeoutMs;
+  final int maxSegmentSize;
 
   Event(int type, byte[] message, long messageId, byte[] error, long expiryTime, long streamId,
-      byte[] ip, int port, int stallTimeoutMs) throws UnknownHostException {
+      byte[] ip, int port, int stallTimeoutMs, int maxSegmentSize) throws UnknownHostException {
     this.type = Type.values()[type];
     this.message = message;
     this.messageId = messageId;
@@ -32,5 +33,6 @@ public final class Event {
     this.streamId = streamId;
     this.destination = new InetSocketAddress(InetAddress.getByAddress(ip), port);
     this.stallTimeoutMs = stallTimeoutMs;
+    this.maxSegmentSize = maxSegmentSize;
   }
 }

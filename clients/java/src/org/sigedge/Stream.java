@@ -1,6 +1,7 @@
 package org.sigedge;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -26,6 +27,10 @@ final class Stream {
     stallTimeoutUs = event.stallTimeoutMs * 1000L;
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+      if (event.maxSegmentSize > 0) {
+        InetSocketAddress address = (InetSocketAddress) channel.bind(null).getLocalAddress();
+        setMaxSegmentSize(address.getPort(), event.maxSegmentSize);
+      }
       channel.connect(event.destination);
       key = channel.register(selector, SelectionKey.OP_CONNECT, this);
     } catch (IOException | RuntimeException error) {
@@ -63,4 +68,6 @@ final class Stream {
     if (size > 0) unansweredWriteCount = 0;
     return size;
   }
+
+  private static native void setMaxSegmentSize(int localPort, int size);
 }
