@@ -8,8 +8,9 @@ endfunction()
 
 foreach(role proxy store gateway)
   add_systemd_unit(${role} ${role} "${role} --config /etc/sigedge/config/${role}-%i.toml"
-    "ExecReload=/usr/bin/sigedge ${role} --config /etc/sigedge/config/${role}-%i.toml --check
-ExecReload=/bin/kill -HUP $MAINPID
+    "ExecReload=/bin/kill -HUP $MAINPID
+# This reports files with which the node would not start. The node itself judges the reload.
+ExecReload=/usr/bin/sigedge ${role} --config /etc/sigedge/config/${role}-%i.toml --check
 WatchdogSec=60")
 endforeach()
 add_systemd_unit(control "etcd member"

@@ -9,4 +9,4 @@ Reading the private field `fdVal` was rejected, because Android restricts such a
 
 **Cost.** One `getsockname` for each lower descriptor, for each connection. Java on Windows is unchanged.
 
-**Test.** `test_large_request_crosses_a_path_that_drops_large_packets[java]`, which `scripts/test-platforms java` runs, failed without the fix.
+**Test.** `test_large_request_crosses_a_path_that_drops_large_packets[java]`, which `scripts/test-platforms java` runs, failed without the fix. The tester's Java clients now get every response.

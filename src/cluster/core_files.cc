@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/quote.h"
+#include "cluster/core_settings.h"
 #include "crypto/hash.h"
 #include "crypto/system_random.h"
 #include "kamailio_scripts.h"
@@ -109,10 +110,11 @@ Result<std::string> read_or_generate_key_script(const Plan& plan) {
   return generate_key_script();
 }
 
-// Saves other contents of `path` under the first backup name that is unused.
-Result<> replace_with_backup(const std::string& path, std::string_view text) {
+// Keeps the settings of `path`, and saves its other contents under the first unused backup name.
+Result<> replace_with_backup(const std::string& path, std::string text) {
   if (std::filesystem::exists(path)) {
     const Result<std::string> previous_text = net::read_text_file(path);
+    if (previous_text) text = copy_core_settings(*previous_text, text);
     if (previous_text && *previous_text == text) return {};
     std::string backup_path = path + ".old";
     for (int number = 2; std::filesystem::exists(backup_path); ++number)

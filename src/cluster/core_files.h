@@ -11,8 +11,8 @@ inline constexpr std::string_view kCoreDirectoryName = "kamailio";
 std::filesystem::path get_core_directory(const Plan& plan, std::size_t core_index);
 
 // Writes the configuration of each entry of the core pool that is not current. It keeps the pool's
-// key and an existing dispatcher.list, and copies any other file that it changes to NAME.old, or to
-// NAME.old.2 and so on if that exists.
+// key, the sigedge.* settings and dispatcher.list, and copies any other file that it changes to
+// NAME.old, or to NAME.old.2 and so on if that exists.
 Result<> write_core_files(const Plan& plan);
 // Returns false if a file is missing, or if the scripts are those of another release.
 bool has_current_core_files(const Plan& plan);

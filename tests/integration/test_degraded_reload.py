@@ -1,19 +1,33 @@
 """SIGHUP loads valid files on a host whose DNS or wall clock fails."""
 
-import signal
+import re
 
 from harness.network_namespace import run_in_network_namespace
 from harness.preload import build_clock_prefix
-from harness.processes import run_sigedge
+from harness.processes import BINARY_DIRECTORY, SIGEDGE, run_command, run_sigedge
 from harness.waiting import wait_until
 from test_name_resolution import replace_setting, replace_system_file
+
+
+def run_reload_commands(node):
+    """Like systemd, run the unit's unprivileged ExecReload commands until one fails."""
+    unit_text = (BINARY_DIRECTORY.parent / f"deploy/sigedge-{node.role}@.service").read_text()
+    replacements = {
+        "/usr/bin/sigedge": SIGEDGE,
+        f"/etc/sigedge/config/{node.role}-%i.toml": node.config_path,
+        "$MAINPID": node.pid,
+    }
+    for line in re.findall(r"^ExecReload=(/.*)", unit_text, re.M):
+        command = [replacements.get(word, word) for word in line.split()]
+        if run_command(*command, expected_status=None).returncode != 0:
+            break
 
 
 def assert_reload_activates_key(cluster, node, key_id=2):
     key_ring_path = cluster.credential_directory / "cluster-keys.toml"
     for arguments in (["add"], ["activate", key_id]):
         run_sigedge("key", *arguments, "--file", key_ring_path)
-    node.send_signal(signal.SIGHUP)
+    run_reload_commands(node)
     wait_until(lambda: node.get_metric("sigedge_reloads_total"), "the reload has ended")
     assert node.get_metric("sigedge_last_reload_successful") == 1
     assert node.get_metric("sigedge_active_key_id") == key_id

@@ -108,6 +108,17 @@ def test_upgrade_replaces_the_scripts_of_another_release_once(plan_path, digest)
         assert path.read_text() == expected_text
 
 
+@pytest.mark.parametrize("line_ending", ["\n", "\r\n"])
+def test_upgrade_keeps_the_emergency_numbers(plan_path, line_ending):
+    path = plan_path / "kamailio/core-1/kamailio.cfg"
+    expected_text = path.read_text().replace('numbers="112,911,999,000"', 'numbers = "110,112"')
+    assert "110,112" in expected_text
+    path.write_text(expected_text + "# An earlier release.\n", newline=line_ending)
+    path.with_name("script-digest").unlink()
+    run_sigedge("cluster", "upgrade", "--dir", plan_path)
+    assert path.read_bytes().decode() == expected_text
+
+
 @pytest.mark.parametrize("missing_name", ["key.cfg", "servers.cfg"])
 def test_upgrade_keeps_the_core_key_and_every_edited_version(plan_path, missing_name):
     directory = plan_path / "kamailio/core-1"

@@ -65,7 +65,9 @@ def make_dialog_request(invite, method, sequence_number):
 
 @pytest.mark.parametrize("transport", ["UDP", "TCP"])
 @run_in_network_namespace
-def test_call_survives_the_loss_of_both_its_proxies(start_cluster, ports, bridge_command, transport):
+def test_call_survives_the_loss_of_both_its_proxies(
+    start_cluster, ports, bridge_command, transport
+):
     cluster = start_cluster(core_transport="tcp")
     if transport == "TCP":
         drop_packets(*(f"udp dport {proxy.address.port}" for proxy in cluster.proxies))
