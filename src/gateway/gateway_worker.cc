@@ -239,6 +239,7 @@ void GatewayWorker::handle_tick() {
   }
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
+  overload_.set_trunk_count(statistics.trunk_count);
   metrics_.publish_statistics(statistics);
   metrics_.overloaded_worker_count.set_value(overload_.get_state().is_overloaded);
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);

@@ -124,7 +124,9 @@ class GatewayWorker final : private RelayOutput,
   void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
-  void report_queue_delay(Duration delay) override { overload_.record_queue_delay(delay); }
+  Duration report_queue_delay(TrunkId trunk_id, Duration delay) override {
+    return overload_.record_trunk_delay(trunk_id, delay);
+  }
   void report_response(const sip::FirstResponse& response) override;
   void send_ready_requests();
 

@@ -49,7 +49,8 @@ void GatewayWorker::admit_core_request(const sip::Peer& source, const sip::Frame
 }
 
 void GatewayWorker::serve_queued_requests() {
-  while (auto expired = core_requests_.pop_expired(now_, overload_.get_state().queue_timeout)) {
+  while (auto expired = core_requests_.pop_expired(now_, overload_.get_refusal_timeout())) {
+    overload_.count_refusal();
     // A core knows that its request was not sent only when every copy has been refused (P5).
     for (; expired->copy_count > 0; --expired->copy_count) {
       refuse_core_request(expired->source, sip::parse_message(expired->text));

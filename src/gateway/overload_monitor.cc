@@ -1,6 +1,7 @@
 #include "gateway/overload_monitor.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace sigedge::gateway {
 namespace {
@@ -8,21 +9,14 @@ namespace {
 constexpr Duration kTargetInputDelay = 20ms;
 // Enough to amortize the system calls of a batch.
 constexpr std::size_t kMinCoreRequestsPerBatch = 64;
+// Beyond one for each arrival. They take less time than the batch's forwarding.
+constexpr std::size_t kBacklogRefusalsPerBatch = 2 * kMinCoreRequestsPerBatch;
 // A proxy's refusal costs the worker nothing, and unlike one of the core's requests, a phone's has
 // not caused any work yet.
 constexpr std::size_t kCoreRequestsPerUplinkMessage = 8;
 // Phones can thus be called during an uplink burst through proxies of 0.2.0, which have no window.
 constexpr std::size_t kUplinkMessagesPerDelayedCoreRequest = 16;
-// Proxies report their delays only periodically, and admission keeps ending the input's.
-constexpr Duration kMaxDelayGap = 200ms;
 constexpr Duration kMinOverloadDuration = 250ms;
-// Shorter delays also occur below a worker's capacity.
-constexpr Duration kLongQueueDelay = 500ms;
-// A sudden fall would stall the worker and its proxies with the refusals of a whole backlog.
-constexpr int kTimeoutFallRate = 2;
-// A call causes most of its work seconds after its admission, so an overload with calls has gaps.
-constexpr Duration kRecoveryTime = 10s;
-constexpr Duration kTimeoutAfterOverload = 2 * kLongQueueDelay;
 
 }  // namespace
 
@@ -38,8 +32,16 @@ void OverloadMonitor::record_trunk_message(MonotonicTime now, TrunkId trunk_id, 
 void OverloadMonitor::record_core_message(MonotonicTime now, const sip::Peer& source,
                                           std::size_t size) {
   start_batch(now);
+  ++core_message_count_;
   // All datagrams arrive on one socket.
   core_reads_.record_read(source.transport == Transport::kTcp ? source : sip::Peer{}, size);
+}
+
+Duration OverloadMonitor::record_trunk_delay(TrunkId trunk_id, Duration delay) {
+  if (delay >= timing::kMinBacklogDelay) trunk_timeouts_[trunk_id].record_delay(delay);
+  const auto entry = trunk_timeouts_.find(trunk_id);
+  if (entry == trunk_timeouts_.end()) return state_.queue_timeout;
+  return std::min(entry->second.get_timeout(), state_.queue_timeout);
 }
 
 bool OverloadMonitor::try_admit_core_request() {
@@ -52,41 +54,46 @@ bool OverloadMonitor::try_admit_core_request() {
   return true;
 }
 
+Duration OverloadMonitor::get_refusal_timeout() const {
+  return refusal_count_ < core_message_count_ + kBacklogRefusalsPerBatch ? state_.queue_timeout
+                                                                         : timing::kMaxQueueTimeout;
+}
+
 void OverloadMonitor::finish_batch(MonotonicTime now) {
   const Duration input_delay = now - reading_since_.value_or(now);
-  if (backlog_ && now - input_delay - backlog_->last_seen_at > kMaxDelayGap) {
-    backlog_.reset();
-    state_.is_overloaded = false;
-    state_.queue_timeout = std::max(state_.queue_timeout, kTimeoutAfterOverload);
-  }
-  if (now - long_delay_seen_at_ > kRecoveryTime) state_.queue_timeout = timing::kMaxQueueTimeout;
   // One long batch has other causes than load, such as a table's growth.
   state_.is_input_delayed =
       std::min(input_delay, std::exchange(previous_input_delay_, input_delay)) > kTargetInputDelay;
-  if (state_.is_input_delayed || queue_delay_ >= timing::kMinBacklogDelay) extend_backlog(now);
+  update_timeouts(now, input_delay);
 
   if (!trunk_reads_.has_backlog && !core_reads_.has_backlog) reading_since_.reset();
   trunk_reads_ = {};
   core_reads_ = {};
   uplink_message_count_ = 0;
+  core_message_count_ = 0;
   core_request_count_ = 0;
-  queue_delay_ = {};
+  refusal_count_ = 0;
 }
 
-void OverloadMonitor::extend_backlog(MonotonicTime now) {
-  Backlog& backlog = backlog_ ? *backlog_ : backlog_.emplace(Backlog{now, now});
-  const Duration elapsed = now - std::exchange(backlog.last_seen_at, now);
-  state_.is_overloaded = now - backlog.started_at >= kMinOverloadDuration;
+void OverloadMonitor::update_timeouts(MonotonicTime now, Duration input_delay) {
+  core_timeout_.finish_batch(now, input_delay, state_.is_input_delayed);
+  Duration backlog_duration = core_timeout_.get_backlog_duration();
+  std::vector<Duration> timeouts;
+  for (auto& [trunk_id, timeout] : trunk_timeouts_) {
+    timeout.finish_batch(now, input_delay, state_.is_input_delayed);
+    backlog_duration = std::max(backlog_duration, timeout.get_backlog_duration());
+    timeouts.push_back(timeout.get_timeout());
+  }
+  std::erase_if(trunk_timeouts_, [](const auto& entry) { return entry.second.is_idle(); });
+  state_.is_overloaded = backlog_duration >= kMinOverloadDuration;
 
-  Duration& timeout = state_.queue_timeout;
-  // A short timeout prevents long delays, so it stands for them until the backlog ends.
-  if (queue_delay_ > kLongQueueDelay || timeout < kTimeoutAfterOverload) long_delay_seen_at_ = now;
-  if (now - long_delay_seen_at_ >= kMaxDelayGap) return;
-  backlog.long_delay_duration += elapsed;
-  const bool may_be_burst = timeout == timing::kMaxQueueTimeout &&
-                            kLongQueueDelay + backlog.long_delay_duration <= timeout;
-  if (!may_be_burst)
-    timeout = std::max(timeout - kTimeoutFallRate * elapsed, timing::kMinQueueTimeout);
+  // If most trunks have a backlog, the worker is its cause, and a queue that fills later has no
+  // burst.
+  state_.queue_timeout = core_timeout_.get_timeout();
+  if (timeouts.size() <= trunk_count_ / 2) return;
+  const auto median = timeouts.begin() + static_cast<std::ptrdiff_t>(trunk_count_ / 2);
+  std::ranges::nth_element(timeouts, median);
+  state_.queue_timeout = std::min(state_.queue_timeout, *median);
 }
 
 }  // namespace sigedge::gateway

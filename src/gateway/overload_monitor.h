@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
+#include "gateway/queue_timeout.h"
 #include "protocol/trunk_messages.h"
 #include "sip/peer.h"
 
@@ -14,8 +16,7 @@ struct OverloadState {
   bool is_input_delayed = false;
   // A backlog has lasted for so long that the worker should make no second copies.
   bool is_overloaded = false;
-  // For its own AdmissionQueue and its proxies'. It is long at first, so that a burst loses
-  // nothing, and falls while long delays last, so that an overload is refused promptly.
+  // Of its own AdmissionQueue, and the maximum for its proxies'.
   Duration queue_timeout = timing::kMaxQueueTimeout;
 };
 
@@ -28,10 +29,17 @@ class OverloadMonitor {
   void record_trunk_message(MonotonicTime now, TrunkId trunk_id, std::size_t size);
   void record_core_message(MonotonicTime now, const sip::Peer& source, std::size_t size);
   void count_uplink_message() { ++uplink_message_count_; }
-  // Of an AdmissionQueue, in the worker or in a proxy.
-  void record_queue_delay(Duration delay) { queue_delay_ = std::max(queue_delay_, delay); }
+  // Of the worker's own AdmissionQueue.
+  void record_queue_delay(Duration delay) { core_timeout_.record_delay(delay); }
+  // Of a proxy's AdmissionQueue. Returns that queue's timeout.
+  Duration record_trunk_delay(TrunkId trunk_id, Duration delay);
+  void set_trunk_count(std::size_t count) { trunk_count_ = count; }
   // Returns whether this batch may forward another new request of the core.
   [[nodiscard]] bool try_admit_core_request();
+  // Returns the age beyond which this batch refuses a queued request. A fall of the timeout can
+  // expire a whole backlog, whose refusals must not stop all forwarding.
+  [[nodiscard]] Duration get_refusal_timeout() const;
+  void count_refusal() { ++refusal_count_; }
   void finish_batch(MonotonicTime now);
 
   // It changes only in finish_batch().
@@ -55,27 +63,22 @@ class OverloadMonitor {
     bool has_backlog = false;
   };
 
-  // A series of batches with delayed input or a delay in an admission queue.
-  struct Backlog {
-    MonotonicTime started_at;
-    MonotonicTime last_seen_at;
-    Duration long_delay_duration{};
-  };
-
-  void extend_backlog(MonotonicTime now);
+  void update_timeouts(MonotonicTime now, Duration input_delay);
 
   // The start of the first batch since the worker last emptied its sockets.
   std::optional<MonotonicTime> reading_since_;
-  // These five describe the current batch.
+  // These six describe the current batch.
   ReadMeter<TrunkId> trunk_reads_;
   ReadMeter<sip::Peer> core_reads_;
   std::size_t uplink_message_count_ = 0;
+  std::size_t core_message_count_ = 0;
   std::size_t core_request_count_ = 0;
-  Duration queue_delay_{};
+  std::size_t refusal_count_ = 0;
 
   Duration previous_input_delay_{};
-  std::optional<Backlog> backlog_;
-  MonotonicTime long_delay_seen_at_;
+  QueueTimeout core_timeout_;
+  std::map<TrunkId, QueueTimeout> trunk_timeouts_;  // Only those that are not idle.
+  std::size_t trunk_count_ = 0;
   OverloadState state_;
 };
 

@@ -272,10 +272,10 @@ GatewayStatus Relay::make_status() const {
 }
 
 void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
-  output_.report_queue_delay(probe.queue_delay);
+  const Duration timeout = output_.report_queue_delay(trunk_id, probe.queue_delay);
   trunks_.send_reply(trunk_id, DelayProbe{.fragment_count = probe.fragment_count,
                                           .is_input_delayed = overload_.is_input_delayed,
-                                          .queue_timeout = overload_.queue_timeout});
+                                          .queue_timeout = timeout});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

@@ -45,8 +45,10 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
-  // Fragments for this worker have waited that long in a proxy.
-  virtual void report_queue_delay(Duration /*delay*/) {}
+  // Fragments for this worker have waited that long in a proxy. Returns their timeout.
+  virtual Duration report_queue_delay(TrunkId /*trunk_id*/, Duration /*delay*/) {
+    return timing::kMaxQueueTimeout;
+  }
 };
 
 struct RelayStatistics {

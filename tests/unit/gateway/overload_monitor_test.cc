@@ -91,6 +91,19 @@ TEST_F(GatewayOverloadMonitorTest, BacklogSoonAfterOverloadIsNoBurst) {
   EXPECT_EQ(report_queue_delay(600ms, 4s), 50ms);
 }
 
+TEST_F(GatewayOverloadMonitorTest, SpreadsTheRefusalsOfABacklogOverBatches) {
+  report_queue_delay(10s, 4s);
+  for (const int arrival_count : {0, 1000}) {
+    for (int count = 0; count < arrival_count; ++count) monitor_.record_core_message(now_, {}, 1);
+    for (int count = 0; count < arrival_count + 128; ++count) {
+      ASSERT_EQ(monitor_.get_refusal_timeout(), 50ms);
+      monitor_.count_refusal();
+    }
+    EXPECT_EQ(monitor_.get_refusal_timeout(), 4750ms);
+    monitor_.finish_batch(now_);
+  }
+}
+
 TEST_F(GatewayOverloadMonitorTest, GivesCoreLargerShareUnlessInputIsDelayed) {
   EXPECT_EQ(count_admitted_requests(0), 64);
   run_batches(5ms, 5ms);
