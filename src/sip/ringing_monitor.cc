@@ -15,6 +15,13 @@ std::string make_query_call_id(const Message& message) {
   return std::string(kQueryCallIdPrefix) + encode_hex(make_request_key(message, "INVITE"));
 }
 
+// The first Via is the gateway's.
+std::string_view get_core_branch(const Message& invite) {
+  const auto vias = invite.get_elements(HeaderType::kVia);
+  const std::optional<Via> via = vias.size() < 2 ? std::nullopt : parse_via(vias[1]);
+  return via && is_token(via->branch) ? via->branch : "query";
+}
+
 // The route set and the To tag lead it to the call's node, or to a substitute if that has failed.
 // Max-Forwards ends it there, and its own Call-ID keeps it out of the call's dialog.
 Bytes make_query(const Message& invite, std::string_view call_id, std::uint32_t ringing_seconds) {
@@ -26,10 +33,10 @@ Bytes make_query(const Message& invite, std::string_view call_id, std::uint32_t 
   for (const std::string_view route : invite.get_elements(HeaderType::kRecordRoute)) {
     append_parts(text, {"Route: ", route, kCrlf});
   }
-  append_parts(
-      text, {"Max-Forwards: 1\r\n", "From: <sip:anonymous@anonymous.invalid>;tag=query\r\n",
-             "To: <sip:ringing.invalid>;tag=query\r\n", "Call-ID: ", call_id, "\r\nCSeq: ", number,
-             " OPTIONS\r\nContent-Length: 0\r\n\r\n"});
+  append_parts(text,
+               {"Max-Forwards: 1\r\n", "From: <sip:anonymous@anonymous.invalid>;tag=query\r\n",
+                "To: <sip:ringing.invalid>;tag=", get_core_branch(invite), "\r\nCall-ID: ", call_id,
+                "\r\nCSeq: ", number, " OPTIONS\r\nContent-Length: 0\r\n\r\n"});
   return copy_bytes(to_byte_view(text));
 }
 
@@ -54,7 +61,10 @@ bool RingingMonitor::receive_message(MonotonicTime now, const Message& message) 
   Call& call = entry->second;
   call.pending_cseq_number = 0;
   const Header* reason = message.find_header("Sigedge-Reason");
-  if (reason == nullptr || reason->value != "call-lost") {
+  if (reason != nullptr && reason->value == "call-cancelled") {
+    call.loss_report_count = kRequiredLossReportCount;
+    schedule_request(entry, now);
+  } else if (reason == nullptr || reason->value != "call-lost") {
     call.loss_report_count = 0;
   } else {
     const bool is_confirmed = ++call.loss_report_count >= kRequiredLossReportCount;

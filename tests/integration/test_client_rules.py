@@ -130,3 +130,19 @@ def test_callee_stops_ringing_when_its_core_node_has_lost_the_call(core, open_ph
         pass
     assert cancel.start_line == invite.start_line.replace("INVITE", "CANCEL")
     assert cancel.get_values("Via") == invite.get_values("Via")
+
+
+@pytest.mark.slow
+@ALL_CLIENTS
+def test_callee_stops_ringing_when_its_core_node_has_cancelled_the_branch(core, open_phone, kind):
+    phone, binding = open_phone(kind)
+    invite = forward_message(core, phone, sent_invite := binding.make_request(core, "INVITE"))
+    forward_message(phone, core, invite.make_response(180))
+    while not (query := core.receive_message()).start_line.startswith("OPTIONS sip:ringing"):
+        pass
+    assert ";branch=" + query.get_value("To").split(";tag=")[1] in sent_invite.get_value("Via")
+    response = query.make_response(483, ["Sigedge-Reason: call-cancelled"])
+    core.send_message(response, core.last_source)
+    while (cancel := phone.receive_message(like=invite)) == invite:
+        pass
+    assert cancel.start_line == invite.start_line.replace("INVITE", "CANCEL")

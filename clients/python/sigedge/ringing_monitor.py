@@ -1,10 +1,11 @@
 """Cancels an incoming call whose core node has failed; docs/core.md has the rules."""
 
+import re
 from dataclasses import dataclass
 
 from sigedge.clock import SECOND
 from sigedge.request_filter import RINGING_TIMEOUT, make_request_key
-from sigedge.sip_message import SipMessage, join_lines
+from sigedge.sip_message import SipMessage, find_parameter, join_lines
 
 CALL_ID_PREFIX = "sigedge-ringing-"
 QUERY_INTERVAL = 10 * SECOND
@@ -12,6 +13,7 @@ QUERY_INTERVAL = 10 * SECOND
 REQUIRED_LOSS_REPORT_COUNT = 2
 LOSS_CONFIRMATION_DELAY = 5 * SECOND
 MAX_MONITORED_BYTES = 16 << 20
+TOKEN = re.compile(r"[\w.!%*+`'~-]+", re.ASCII)
 CANCEL_HEADERS = ("via", "route", "max-forwards", "from", "to", "call-id", "privacy")
 
 
@@ -51,12 +53,13 @@ class RingingMonitor:
         if not (call and is_final and response.cseq_number == call.pending_cseq_number):
             return None
         call.pending_cseq_number = 0
-        if response.get_value("sigedge-reason") != "call-lost":
+        reason = response.get_value("sigedge-reason")
+        if reason not in ("call-lost", "call-cancelled"):
             call.loss_report_count = 0
             return None
         call.loss_report_count += 1
         call.query_time = now + LOSS_CONFIRMATION_DELAY
-        if call.loss_report_count < REQUIRED_LOSS_REPORT_COUNT:
+        if reason == "call-lost" and call.loss_report_count < REQUIRED_LOSS_REPORT_COUNT:
             return None
         self._remove_call(call_id)
         return _make_cancel(call.invite)
@@ -85,6 +88,13 @@ def _make_query_call_id(message: SipMessage) -> str:
     return CALL_ID_PREFIX + make_request_key(message).hex()
 
 
+def _get_core_branch(invite: SipMessage) -> str:
+    """The first Via is the gateway's."""
+    vias = invite.get_elements("via")
+    branch = find_parameter(vias[1], "branch") if len(vias) > 1 else ""
+    return branch if TOKEN.fullmatch(branch) else "query"
+
+
 def _make_query(invite: SipMessage, call_id: str, ringing_time_s: int) -> bytes:
     """The route set and the To tag lead it to the call's node, and Max-Forwards ends it there."""
     return join_lines([
@@ -93,7 +103,7 @@ def _make_query(invite: SipMessage, call_id: str, ringing_time_s: int) -> bytes:
         *(f"Route: {route}" for route in invite.get_elements("record-route")),
         "Max-Forwards: 1",
         "From: <sip:anonymous@anonymous.invalid>;tag=query",
-        "To: <sip:ringing.invalid>;tag=query",
+        f"To: <sip:ringing.invalid>;tag={_get_core_branch(invite)}",
         f"Call-ID: {call_id}",
         f"CSeq: {ringing_time_s} OPTIONS",
         "Content-Length: 0",

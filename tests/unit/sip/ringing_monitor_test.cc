@@ -32,6 +32,15 @@ TEST_F(RingingMonitorTest, CancelsCallAfterTwoConsecutiveLossReports) {
   EXPECT_EQ(monitor.get_next_deadline(), kNoDeadline);
 }
 
+TEST_F(RingingMonitorTest, CancelsCallAfterOneReportOfALostCancel) {
+  const std::string query = take_request(Side::kFlow);
+  const Bytes response = make_response(parse_message(query), {483, "Too Many Hops"}, "core",
+                                       make_reason_header("call-cancelled"));
+  EXPECT_FALSE(monitor.receive_message(now, parse_message(to_string_view(response))));
+  EXPECT_EQ(monitor.get_next_deadline(), now);
+  EXPECT_EQ(take_request(Side::kPeer), copy_text(make_cancel(parse_message(invite))));
+}
+
 TEST_F(RingingMonitorTest, KeepsCallWhoseNodeResumes) {
   for (const bool is_call_lost : {true, false, true, false}) {
     const std::string query = take_request(Side::kFlow);
