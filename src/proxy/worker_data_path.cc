@@ -341,15 +341,24 @@ void Worker::relay_downlink_frame(TrunkId trunk_id, const RelayedFrame& relayed)
   // The phone may not know this epoch yet. The frame then only prompts it to resync.
   if (flow->epoch_number != epoch_number_)
     trunks_.send_message(trunk_id, make_presence_report(*flow));
+  const std::uint8_t frame_type = ByteReader(relayed.frame).read_u8();
+  // Without acknowledgements, an older client of the endpoint would move to a proxy that lacks the
+  // newer flow, and receive the endpoint's requests there.
+  Flow* superseded =
+      frame_type == AckFrame::kType ? flows_.find_superseded_flow(relayed.endpoint) : nullptr;
+  if (superseded != nullptr && superseded->has_path &&
+      superseded->path.address != flow->path.address &&
+      now_ - superseded->datagram_limiter.get_refill_time() < timing::kSendTimeout &&
+      !check_validity(*superseded)) {
+    send_encoded_frame(*superseded, relayed.frame);
+  }
   const bool is_held = path_validator_.hold_frame(*flow, relayed.frame);
   if (flow->has_path) {
     send_encoded_frame(*flow, relayed.frame);
   } else if (!is_held) {
     return count_drop(DropReason::kUnvalidatedPath);
   }
-  if (ByteReader(relayed.frame).read_u8() == FragmentFrame::kType) {
-    ++statistics_.downlink_fragment_count;
-  }
+  if (frame_type == FragmentFrame::kType) ++statistics_.downlink_fragment_count;
 }
 
 void Worker::answer_query(TrunkId trunk_id, const PresenceQuery& query) {

@@ -32,7 +32,6 @@ class RecordingPhone(LibraryPhone):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, reason="the older client moves to a proxy without the newer flow")
 def test_older_client_gets_no_request_while_the_newer_runs(start_cluster):
     cluster = start_cluster(core_transport="tcp")
     with open_tcp_core(cluster) as core, RecordingPhone(cluster, instance="shared") as older:
