@@ -45,13 +45,15 @@ Client::Client(const ClientOptions& options, RandomSource& random, ClientOutput&
 Client::~Client() = default;
 
 Result<std::uint64_t, SendError> Client::send_message(MonotonicTime now, Bytes message,
-                                                      MessagePriority priority) {
+                                                      MessagePriority priority,
+                                                      std::optional<std::uint64_t> ordering_key) {
   // Whichever gateway gets a request's repetition must send it to the core node of the first copy.
   if (const Destination previous = get_destination(message); previous.core_node != CoreNodeId{}) {
     add_core_node_header(message, previous.core_node);
     if (get_destination(message).gateway_id == GatewayId{}) set_destination(message, previous);
   }
-  return sender_.send_message(now, kGatewayPeer, std::move(message), {.priority = priority});
+  return sender_.send_message(now, kGatewayPeer, std::move(message),
+                              {.priority = priority, .ordering_key = ordering_key});
 }
 
 std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView datagram,

@@ -28,7 +28,8 @@ class Client final : private SenderLink {
 
   // Returns the number that complete_send() will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message,
-                                                MessagePriority priority = {});
+                                                MessagePriority priority = {},
+                                                std::optional<std::uint64_t> ordering_key = {});
   std::uint64_t reserve_message_number() { return sender_.reserve_message_number(); }
 
   // Returns why the datagram was dropped, or nothing if it was accepted.

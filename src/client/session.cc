@@ -24,6 +24,13 @@ auto get_reported_fields(const ClientStatus& status) {
                   status.answering_route_count);
 }
 
+// A callee refuses a request with a lower CSeq than its predecessor (RFC 3261 section 12.2.2).
+std::optional<std::uint64_t> make_ordering_key(const sip::Message& message) {
+  if (!message.is_valid() || !message.is_request() || sip::get_to_tag(message).empty())
+    return std::nullopt;
+  return std::hash<std::string_view>()(message.get_value(sip::HeaderType::kCallId));
+}
+
 }  // namespace
 
 Session::Session(ClientOptions options, HandshakeOptions handshake_options, RandomSource& random)
@@ -49,8 +56,8 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
     return message_number;
   }
   call_isolator_.record_sent_message(parsed);
-  const auto message_number =
-      client_->send_message(now, call_isolator_.restore_message(message), *priority);
+  const auto message_number = client_->send_message(now, call_isolator_.restore_message(message),
+                                                    *priority, make_ordering_key(parsed));
   if (message_number && priority != MessagePriority::kNormal) {
     refusable_requests_.record_sent_request(now, *message_number, parsed);
   }

@@ -75,7 +75,18 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
   message.fails_fast = options.fails_fast;
   message.awaits_flow = options.awaits_flow;
   message.missing_fragments = make_fragment_bitmap(count_fragments(message.content));
-  transmit_message(now, message, link_.get_routes(now, peer));
+  message.ordering_key = options.ordering_key;
+  if (options.ordering_key) {
+    auto& ordered_messages = peers_.at(peer).ordered_messages;
+    const auto entry = ordered_messages.emplace(*options.ordering_key, number).first;
+    message.awaits_predecessor =
+        entry != ordered_messages.begin() && std::prev(entry)->first == entry->first;
+  }
+  if (message.awaits_predecessor) {
+    set_timer(message, now + kMaxOrderingDelay);
+  } else {
+    transmit_message(now, message, link_.get_routes(now, peer));
+  }
   return number;
 }
 
@@ -226,6 +237,8 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
                                        : SendOutcome::kTimedOut);
   }
 
+  message.awaits_predecessor = false;
+
   if (message.repair_state == RepairState::kScheduled &&
       absl::c_linear_search(message.current_proxies, message.repair_proxy)) {
     message.repair_state = RepairState::kSent;
@@ -299,6 +312,7 @@ void MessageSender::transmit_message(MonotonicTime now, PendingMessage& message,
 
 bool MessageSender::try_next_routes(MonotonicTime now, PendingMessage& message,
                                     const PeerRoutes& routes) {
+  if (message.awaits_predecessor) return true;
   const bool is_first = !message.first_sent_at;
   ProxyIdList tried_proxies = message.tried_proxies;
   std::optional<ProxyId> first_proxy;
@@ -385,10 +399,22 @@ void MessageSender::set_timer(PendingMessage& message, MonotonicTime time) {
   timers_.insert({{message.timeout_at, message.number}, &message});
 }
 
+void MessageSender::release_successor(const PendingMessage& message) {
+  if (!message.ordering_key) return;
+  PeerMessages& peer = peers_.at(message.peer);
+  peer.ordered_messages.erase({*message.ordering_key, message.number});
+  const auto first = peer.ordered_messages.lower_bound({*message.ordering_key, 0});
+  if (first == peer.ordered_messages.end() || first->first != *message.ordering_key) return;
+  PendingMessage& successor = peer.messages.at(first->second);
+  // The time of its submission has passed, so the next handle_timeout() transmits it.
+  if (successor.awaits_predecessor) set_timer(successor, successor.timeout_at - kMaxOrderingDelay);
+}
+
 void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome) {
   const std::uint64_t number = message.number;
   available_bytes_ += message.content.size() + kPendingMessageOverhead;
   timers_.erase({message.timeout_at, number});
+  release_successor(message);
   link_.complete_send(message.peer, number, outcome, std::move(message.content));
 
   const auto peer = peers_.find(message.peer);

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/result.h"
 #include "messaging/message_types.h"
@@ -87,6 +88,8 @@ class MessageSender {
  public:
   // The approximate memory of a pending message besides its content.
   static constexpr std::size_t kPendingMessageOverhead = 384;
+  // Allows one retransmission, and leaves the waiting message enough of the bound of P2.
+  static constexpr Duration kMaxOrderingDelay = 2 * timing::kMaxRetransmissionTimeout;
 
   // `instance` must be random. `link` must outlive the sender.
   MessageSender(std::uint64_t instance, std::size_t max_pending_bytes, SenderLink& link)
@@ -149,6 +152,7 @@ class MessageSender {
     MonotonicTime expires_at;
     MonotonicTime timeout_at;
     std::uint64_t missing_fragments = 0;
+    std::optional<std::uint64_t> ordering_key;
 
     // Set by the first transmission.
     std::optional<MonotonicTime> first_sent_at;
@@ -164,6 +168,7 @@ class MessageSender {
     RepairState repair_state = RepairState::kNone;  // Of the current transmission.
     MessagePriority priority{};
     bool awaits_flow = false;
+    bool awaits_predecessor = false;
     bool fails_fast = false;
     bool has_rtt_estimate = false;
     bool has_timed_out = false;
@@ -176,6 +181,7 @@ class MessageSender {
     // Each message's number under each of its `current_proxies`. Only skip_route() needs this
     // index, and builds it.
     std::optional<absl::btree_set<std::pair<ProxyId, std::uint64_t>>> copies;
+    std::set<std::pair<std::uint64_t, std::uint64_t>> ordered_messages;  // Ordering key and number.
     std::size_t timed_out_count = 0;
     std::uint64_t probe_number = 0;  // Of the message whose retransmissions need no credit.
     // Earned by acknowledgements. The initial value covers one call's messages.
@@ -199,6 +205,7 @@ class MessageSender {
   bool remove_current_proxy(PendingMessage& message, ProxyId proxy_id);
   void remove_current_proxies(PendingMessage& message);
   void set_timer(PendingMessage& message, MonotonicTime time);
+  void release_successor(const PendingMessage& message);
   void finish_message(PendingMessage& message, SendOutcome outcome);
 
   SenderLink& link_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "protocol/identifiers.h"
@@ -31,6 +32,9 @@ struct SendOptions {
   MessagePriority priority{};
   // The message outlasts a report that the peer has no flow, because it may be getting a new one.
   bool awaits_flow = false;
+  // The first transmission waits until the peer's previous message with this key has ended, for at
+  // most MessageSender::kMaxOrderingDelay.
+  std::optional<std::uint64_t> ordering_key;
 };
 
 // Why a message was refused when it was submitted.

@@ -1,12 +1,13 @@
 """Fragmentation, retransmission, reassembly and deduplication. This state outlives flows."""
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 import re
 import secrets
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -22,6 +23,7 @@ from sigedge.frames import (
 )
 from sigedge.route import INITIAL_MESSAGE_TIMEOUT_S, MAX_MESSAGE_TIMEOUT_S, Route
 from sigedge.route_table import RouteTable
+from sigedge.sip_message import parse_message
 
 MAX_MESSAGE_SIZE = 65536
 MESSAGE_LIFETIME_S = 10
@@ -29,6 +31,7 @@ MESSAGE_REPETITION_PERIOD_S = 32
 MAX_OFFERED_GATEWAYS = 3
 MIN_REPEATED_TIMEOUT_S = 0.7
 BACKOFF_AGE_S = 4
+MAX_ORDERING_DELAY_S = 2
 MAX_DEADLINE_DISTANCE_S = 30
 MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
 MAX_INCOMPLETE_MESSAGES = 64
@@ -119,6 +122,7 @@ class MessageSender:
         self._messages: dict[MessageId, _OutgoingMessage] = {}
         self._gateway_ids_by_hash: dict[int, int | None] = {}
         self._core_node_ids_by_hash: dict[int, int] = {}
+        self._completions_by_call_id: dict[str, asyncio.Event] = {}
         self._semaphore = asyncio.Semaphore(MAX_OUTGOING_MESSAGES)
         self._is_closed = False
 
@@ -139,7 +143,9 @@ class MessageSender:
         message_id = self._instance, next(self._message_numbers)
         deadline = self._clock.get_time() + MESSAGE_LIFETIME_S * SECOND
         try:
-            async with asyncio.timeout(MESSAGE_LIFETIME_S), self._semaphore:
+            async with (
+                asyncio.timeout(MESSAGE_LIFETIME_S), self._keep_call_order(content), self._semaphore
+            ):
                 frames = _split_message(message_id, deadline, content)
                 self._messages[message_id] = _OutgoingMessage(frames, priority, content_hash)
                 await self._transmit_message(self._messages[message_id])
@@ -176,6 +182,25 @@ class MessageSender:
             if message.timeout_count:
                 message.tried_routes.clear()
                 message.wakeup.set()
+
+    @contextlib.asynccontextmanager
+    async def _keep_call_order(self, content: bytes) -> AsyncIterator[None]:
+        """For a request in a dialog, first wait until the send of its predecessor has ended."""
+        completions, completion = self._completions_by_call_id, asyncio.Event()
+        call_id = _get_dialog_call_id(content)
+        predecessor = completions.get(call_id)
+        if call_id:
+            completions[call_id] = completion
+        try:
+            if predecessor:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(MAX_ORDERING_DELAY_S):
+                        await predecessor.wait()
+            yield
+        finally:
+            completion.set()
+            if completions.get(call_id) is completion:
+                del completions[call_id]
 
     async def _transmit_message(self, message: _OutgoingMessage) -> None:
         age_s = 0.0
@@ -237,6 +262,15 @@ class MessageSender:
             message.missing_bitmap = -1  # Another gateway has no fragment yet.
         message.may_repair = True
         message.resend_fragments(flow, route)
+
+
+def _get_dialog_call_id(content: bytes) -> str:
+    """Return an empty string unless `content` is a request in a dialog."""
+    try:
+        message = parse_message(content)
+    except ValueError:
+        return ""
+    return message.get_value("call-id") if message.to_tag and not message.status_code else ""
 
 
 def _add_core_node_header(request: bytes, core_node_id: int) -> bytes:

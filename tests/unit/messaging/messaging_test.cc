@@ -94,6 +94,22 @@ TEST_F(MessageSenderTest, ResendsOnlyMissingAndLastFragmentsOncePerTimeout) {
   EXPECT_THAT(outcomes_, ElementsAre());
 }
 
+TEST_F(MessageSenderTest, MessageWaitsUpTo2SecondsForPredecessorWithItsOrderingKey) {
+  for (const std::uint64_t key : {1, 1, 1, 2}) {
+    ASSERT_TRUE(sender_.send_message(now_, kPeer, Bytes(1), {.ordering_key = key}));
+  }
+  using testing::Key;
+  advance_time(1s);
+  sender_.resend_overdue_messages(now_, kPeer);
+  EXPECT_THAT(deadlines_, ElementsAre(Key(1), Key(4)));
+  sender_.handle_ack(now_, kPeer, kPrimary, {{kInstance, 1}});
+  sender_.handle_timeout(now_);
+  advance_time(999ms);
+  EXPECT_THAT(deadlines_, ElementsAre(Key(1), Key(2), Key(4)));
+  advance_time(1ms);
+  EXPECT_THAT(deadlines_, ElementsAre(Key(1), Key(2), Key(3), Key(4)));
+}
+
 TEST_F(MessageSenderTest, DoesNotResendReorderedFragment) {
   const MessageId id = send_message(kFragmentSize + 1);
   sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b01});

@@ -1,0 +1,36 @@
+"""The loss of a datagram does not reorder a phone's requests in a dialog."""
+
+import asyncio
+import time
+
+import pytest
+
+from harness.client_phones import PhoneFactory
+from harness.library_phone import open_tcp_core
+from harness.network_namespace import drop_packets, run_in_network_namespace
+
+MAX_ORDERING_DELAY_S = 2
+
+
+@pytest.mark.parametrize("kind", ["agent", "library", "python"])
+@run_in_network_namespace
+def test_request_waits_for_its_lost_predecessor(start_cluster, ports, tmp_path, kind):
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
+        phone, _ = factory.open_phone(kind, core)
+        request = phone.make_request("INFO")
+        to_line = f"To: {request.get_value('To')}"
+        request = request.replace_text(to_line, f"{to_line};tag=callee")
+        drop_packets("udp length > 1100")
+        start_time = time.monotonic()
+        for message in (request.pad_to_size(2000), request.replace_text("1 INFO", "2 INFO")):
+            if kind == "python":
+                coroutine = phone.client.send_message(message.data)
+                asyncio.run_coroutine_threadsafe(coroutine, phone.loop)
+            else:
+                phone.send_message(message)
+        # The first request can pass only on TCP, which the client may try meanwhile.
+        if core.receive_message(like=request).get_value("CSeq") == "2 INFO":
+            assert time.monotonic() - start_time >= MAX_ORDERING_DELAY_S
+        else:
+            assert core.receive_message(like=request).get_value("CSeq") == "2 INFO"
