@@ -56,3 +56,6 @@ tells it from the revoked device. Only a REGISTER at every client's start could 
 
 **Tests.** `test_agent_that_restarts_with_a_new_certificate_keeps_its_binding` was an expected failure. `test_revoked_paths.py` uses the shipped core.
 `RefusesOnlyTheBindingsOfRevokedDevices` had required 430 from the routing rules alone, and now checks the response to each outcome of the send.
+
+A tester (a model) then found that the revoked binding got *refresh* pushes: the core's OPTIONS was now answered by the valid flow, without the reason. The gateway adds
+it to that response too. `test_revoked_path_gets_no_refresh_push` covers it.

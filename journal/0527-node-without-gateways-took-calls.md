@@ -15,7 +15,21 @@ their number of live gateways, and the rule applies only if a peer has more, or 
 **Tests.** `test_node_without_gateways_sends_a_carrier_to_another` failed before; it now pauses the peer too. The two tests after it cover the peers' counts.
 `partitions/zone` passes: 0 of 4,825 calls away from the fault failed, and 12 of 215 that were placed during the recovery.
 
-## Open: a call in the first second of a node's pause
+## A call in the first seconds of a node's pause
 
-A tester (a model) saw such a call, also to 911, get 504 after 30 s. A gateway keeps an INVITE on the node that may have read it, because a second node could
-execute it twice. No fix was attempted. `test_call_in_the_first_second_of_a_nodes_pause_reaches_the_carrier` is an expected failure.
+A tester (a model) saw such a call, also to 911, get 504 after 30 s. A gateway keeps an INVITE on the node that may have read it: a node that was paused just before it read the
+INVITE and one that has just relayed it look alike, so any failover can place a call twice.
+
+For an emergency call, that is the lesser harm. If it has no response after 3 s and its node answers no probe, the phone's next copy goes to another node. The shipped core discards emergency
+calls for 2 s after such a pause, as it does BYEs. That would have lost a call which had not moved, so the gateway now forwards every copy of an unanswered one. With another core, the
+carrier may get both and refuse the second with 482. The gateway hides that response, which would have ended the first call.
+
+`test_call_in_the_first_second_of_a_nodes_pause_reaches_the_carrier` now passes for an emergency call. It stays an expected failure for any other.
+
+## Open: a minority node rings a phone whose responses it cannot get
+
+A tester (a model) cut one zone off while phones reached both sides. Its node delivered carriers' calls, but the phones' responses went to the larger side. The carrier got 503, and 5 to 9
+of 36 retries on another node got 482, because the phone still had the first INVITE.
+
+No fix was built. Refusing at once would make the last living zone refuse every call: the node sees the same in both cases until a phone responds. Remembering one unanswered call would let a
+dead phone do the same. The phone would have to send its responses to the gateway that delivered the request. `test_kamailio_minority.py` is an expected failure.

@@ -37,3 +37,11 @@ the renewal's node may lack the request.
 **Cost.** A header of about 45 bytes in each 200 to a REGISTER. A renewal no longer protects a device from eviction by an eleventh.
 
 **Tests.** The cases of `test_kamailio_registrar.py` with `renewal` in their names, and both renewers' unit tests.
+
+## The query lost bindings
+
+A tester (a model) found two revocations that the C++ client did not take for a loss of its flow, so that the query made it forget the deleted binding: the application installed a new
+certificate, or the flow expired, before the silence timeout. A client now always sends a conditional renewal, whatever the query lists, because the registrar knows better. For other
+registrars, a handshake that fails on its credentials counts as a loss, as in Python. With those, a certificate that is installed before any such handshake still loses a deleted binding.
+
+The price: if all core nodes lose their logs after a removal, the next renewal restores that binding.

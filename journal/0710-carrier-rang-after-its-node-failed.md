@@ -10,6 +10,9 @@
 can compute the lost transaction's branch. For 6 s, it sends each carrier a CANCEL in the name of every peer that does not answer probes, and in its own during its first 185 s.
 No script variable has that branch, so the node starts a stateless forward, reads the branch in `onsend_route`, and drops the message.
 
+A gateway also copies the CANCEL to the other nodes if its INVITE's node is silent. The first version sent CANCELs in a node's own name after its very first start too, which failed
+`test_cancel_at_another_node_is_repeated`. A node whose peers have logged nothing now knows that it had no calls.
+
 Replicating each outbound INVITE to the peers was not built: it would cost every call a message for each node.
 
 **Cost.** A carrier gets such a CANCEL each second, with two branches for each of those nodes, because the number of earlier attempts is unknown. An identity may cause that for 200 calls in a usage period.

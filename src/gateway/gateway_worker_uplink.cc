@@ -4,6 +4,7 @@
 
 #include "gateway/gateway_worker.h"
 #include "protocol/core_node_header.h"
+#include "sip/request_priority.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -242,6 +243,14 @@ bool GatewayWorker::should_leave_to_majority(const UplinkMessage& message,
 
 std::optional<SocketAddress> GatewayWorker::find_transaction_node(const EndpointId& endpoint,
                                                                   const sip::Message& request) {
+  // A second emergency call is better than none.
+  if (sip::is_emergency_call(request)) {
+    const auto copy = transactions_.find_earlier_copy(endpoint, request);
+    if (copy && !copy->has_response && now_ - copy->requested_at >= kMinByeFailoverDelay &&
+        !pool_.is_node_answering(copy->node)) {
+      return std::nullopt;
+    }
+  }
   if (const auto peer = transactions_.find_transaction_peer(endpoint, request))
     return peer->address;
   const std::optional<CoreNodeId> node_id = find_acknowledged_node(request);

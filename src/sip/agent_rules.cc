@@ -41,6 +41,10 @@ std::vector<HostPort> get_contact_hosts(const Message& message) {
   return hosts;
 }
 
+std::string_view get_push_id(const Uri& uri) {
+  return get_parameter_value(uri.parameters, "pn-prid");
+}
+
 // Returns whether the phone chose the host name and port of the target, and removes its label.
 bool consume_target_proof(const SecretKey& device_key, ProxiedMessage& request) {
   std::string text(request.get_routes().get_target());
@@ -153,6 +157,12 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
       }
     }
   }
+  if (message.method == "REGISTER") {
+    for (const std::string_view contact : message.get_elements(HeaderType::kContact)) {
+      const Uri uri = parse_uri(parse_name_address(contact).uri).value_or(Uri{});
+      if (!get_push_id(uri).empty()) phone_sockets_.front().push_id = get_push_id(uri);
+    }
+  }
   const std::string_view dialog_contact = find_dialog_contact(message);
   const auto dialog_uri = parse_uri(parse_name_address(dialog_contact).uri);
   if (dialog_uri && has_host_name(dialog_uri->host_port)) {
@@ -255,6 +265,8 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
   }
 
   const auto socket = std::ranges::find_if(phone_sockets_, [&](const PhoneSocket& candidate) {
+    // An app can wake on a new port, and nothing shows that its previous UDP socket has closed.
+    if (!candidate.push_id.empty() && candidate.push_id == get_push_id(target)) return true;
     return HostPort{candidate.contact_host, candidate.contact_port} == target.host_port;
   });
   const auto phone =

@@ -50,6 +50,7 @@ class AgentRules {
     Peer peer;
     std::string contact_host;  // Of the latest Contact from `peer`; empty if it has sent none.
     std::uint16_t contact_port = 0;
+    std::string push_id;  // The latest pn-prid that it has registered (RFC 8599).
   };
 
   Decision route_uplink_request(const Peer& phone, ProxiedMessage& request);

@@ -317,6 +317,12 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
 
   MessageEditor& editor = response.get_editor();
   replace_misleading_status(editor);
+  // The core sends OPTIONS to learn whether a binding may get a push.
+  if (message.cseq_method == "OPTIONS" &&
+      find_parameter(message.top_via.parameters, kRevokedPathParameter)) {
+    editor.insert_after(message.find_header(HeaderType::kCSeq)->line,
+                        {make_reason_header("revoked")});
+  }
   const bool is_private = is_private_response(message);
   SenderEditor sender(*key_ring_, token_version_, endpoint, editor, is_private);
   sender.edit_headers();

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "sip/request_priority.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -58,7 +60,8 @@ std::optional<ForwardedRequest> GatewayTransactions::find_earlier_copy(const End
                                                                        const Message& request) {
   const Record* record = find_request(endpoint, request, request.method);
   if (record == nullptr) return std::nullopt;
-  return ForwardedRequest{record->next_hop.peer.address, record->requested_at};
+  return ForwardedRequest{record->next_hop.peer.address, record->requested_at,
+                          record->status_code != 0};
 }
 
 bool GatewayTransactions::has_unanswered_request(MonotonicTime now) const {
@@ -87,6 +90,12 @@ GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId&
 
 bool GatewayTransactions::absorb_surplus_response(const EndpointId& endpoint,
                                                   const Message& response) {
+  // A callee that got an INVITE through two nodes refuses only the second (RFC 3261
+  // section 8.2.2.2).
+  if (response.cseq_method == "INVITE" && response.status_code == 482) {
+    const Record* invite = find_request(endpoint, response, "INVITE");
+    return invite != nullptr && invite->has_changed_node;
+  }
   if (response.cseq_method != "CANCEL" || response.status_code < 200) return false;
   Record* record = find_request(endpoint, response, "CANCEL");
   if (record == nullptr || record->surplus_response_count == 0 ||
@@ -129,7 +138,7 @@ Reception GatewayTransactions::select_reception(MonotonicTime now, const Endpoin
       record->rejection = &kCancelled;
     }
     return record->rejection != nullptr ? reject_request(now, key, request, *record->rejection)
-                                        : receive_copy(now, request.method, next_hop, *record);
+                                        : receive_copy(now, request, next_hop, *record);
   }
 
   if (cancel != nullptr) rejection = &kCancelled;
@@ -145,15 +154,18 @@ Reception GatewayTransactions::select_reception(MonotonicTime now, const Endpoin
 
 // A core on UDP remembers a transaction after its response, and absorbs a copy itself. One on TCP
 // need not (timer J is zero), so it gets a copy only if the request or its response may be lost.
-Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view method,
+Reception GatewayTransactions::receive_copy(MonotonicTime now, const Message& request,
                                             const NextHop& next_hop, Record& record) {
   if (record.progress == RequestProgress::kQueued) return Reception::kDefer;
 
   // TCP's acknowledgement does not show that the core has read a request. Only a response does.
   const bool is_connection_lost =
       record.progress != RequestProgress::kDelivered || next_hop != record.next_hop;
-  const bool may_have_lost_request = is_connection_lost && record.status_code == 0;
+  // A node that resumes discards an emergency call, which may have moved to another.
+  const bool may_have_lost_request =
+      (is_connection_lost || is_emergency_call(request)) && record.status_code == 0;
 
+  const std::string_view method = request.method;
   const bool is_overdue = method != "INVITE" && now >= record.requested_at + kLostResponseTimeout;
   const bool may_have_lost_response =
       (is_connection_lost || is_overdue) && record.status_code < 200;
@@ -163,6 +175,7 @@ Reception GatewayTransactions::receive_copy(MonotonicTime now, std::string_view 
 
   if (next_hop.peer.transport == Transport::kUdp || may_have_lost_request ||
       (may_have_lost_response && is_repeatable)) {
+    record.has_changed_node |= next_hop.peer.address != record.next_hop.peer.address;
     record.next_hop = next_hop;
     record.progress = RequestProgress::kQueued;
     return Reception::kForward;

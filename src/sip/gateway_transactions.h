@@ -45,6 +45,7 @@ struct FirstResponse {
 struct ForwardedRequest {
   SocketAddress node;          // Of the latest copy.
   MonotonicTime requested_at;  // Of the first copy.
+  bool has_response = false;
 };
 
 // Executing one of these twice, even on two nodes, has the effect of executing it once.
@@ -112,7 +113,8 @@ class GatewayTransactions {
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
     bool may_have_arrived = false;                        // Of any copy.
-    std::uint16_t surplus_response_count = 0;             // That the copies of a CANCEL will get.
+    bool has_changed_node = false;
+    std::uint16_t surplus_response_count = 0;  // That the copies of a CANCEL will get.
     const LocalResponse* rejection = nullptr;
   };
   using Record = TransactionTable<PhoneRequest>::Record;
@@ -123,7 +125,7 @@ class GatewayTransactions {
   Reception select_reception(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                              const NextHop& next_hop, IdentityHash identity,
                              const LocalResponse* rejection);
-  static Reception receive_copy(MonotonicTime now, std::string_view method, const NextHop& next_hop,
+  static Reception receive_copy(MonotonicTime now, const Message& request, const NextHop& next_hop,
                                 Record& record);
   Reception reject_request(MonotonicTime now, const TransactionKey& key, const Message& request,
                            const LocalResponse& rejection);

@@ -288,6 +288,8 @@ void RegistrationRenewer::apply_query_result(MonotonicTime now, Registration& re
                                              const Message& response) const {
   const auto contacts = response.get_elements(HeaderType::kContact);
   std::erase_if(registration.bindings, [&](const Binding& binding) {
+    // The registrar decides on a conditional renewal. It may have deleted a revoked Path.
+    if (!binding.entity_tag.empty()) return false;
     if (lost_flow_number_ && binding.flow_number <= *lost_flow_number_) return false;
     // An equal Contact with a longer lifetime is from another device's REGISTER.
     const Duration max_lifetime =

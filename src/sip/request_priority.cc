@@ -20,6 +20,10 @@ bool is_emergency_request(const Message& request) {
 
 }  // namespace
 
+bool is_emergency_call(const Message& message) {
+  return is_initial_invite(message) && is_emergency_request(message);
+}
+
 MessagePriority get_message_priority(const Message& message) {
   if (!message.is_valid() || !message.is_request() || message.method == "ACK" ||
       message.method == "CANCEL" || is_in_dialog(message) || is_emergency_request(message)) {

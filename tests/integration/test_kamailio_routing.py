@@ -166,14 +166,20 @@ def test_restarted_node_relays_only_answers_to_its_own_invites(network, start_ph
         end_call(caller, voicemail, response)
 
 
-@pytest.mark.xfail(
+PINNED_INVITE = pytest.mark.xfail(
     raises=TimeoutError, strict=True, reason="A gateway keeps an INVITE on the node that has it."
 )
-def test_call_in_the_first_second_of_a_nodes_pause_reaches_the_carrier(network, start_phone):
+
+
+@pytest.mark.parametrize(
+    "uri",
+    ["urn:service:sos", pytest.param("tel:+15550100", marks=[PINNED_INVITE, pytest.mark.slow])],
+)
+def test_call_in_the_first_second_of_a_nodes_pause_reaches_the_carrier(network, start_phone, uri):
     phones = [start_phone() for _ in range(4)]
     for paused_core in network.cores:
         with pause_processes(paused_core):
-            invites = [phone.send_request("INVITE", "urn:service:sos") for phone in phones * 4]
+            invites = [phone.send_request("INVITE", uri) for phone in phones * 4]
             call_ids = {invite.get_value("Call-ID") for invite in invites}
             while call_ids:
                 request = network.carrier.receive_message(timeout_s=10)

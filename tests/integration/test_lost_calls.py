@@ -10,9 +10,6 @@ pytestmark = pytest.mark.slow
 
 # Two queries, 10 and 15 s after the INVITE.
 MAX_RINGING_S = 17
-DEAD_NODE = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="The gateway sends only to the dead node.")
-)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["dead", "restarted"])
@@ -43,7 +40,7 @@ def test_only_calls_of_the_failed_node_are_cancelled(network, start_phone, is_re
             network.cores[core_index] = network.start_core(core_index)
 
 
-@pytest.mark.parametrize("is_restarted", [DEAD_NODE, True], ids=["dead", "restarted"])
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["dead", "restarted"])
 @pytest.mark.parametrize("uri", ["urn:service:sos", "tel:+1-555-0123"])
 def test_carrier_gets_the_cancel_of_a_failed_nodes_call(network, start_phone, uri, is_restarted):
     phone, carrier = start_phone(), network.carrier

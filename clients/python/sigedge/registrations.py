@@ -198,7 +198,8 @@ class _Registration:
         self.bindings = [
             binding
             for binding in self.bindings
-            if binding.flow_number <= self.lost_flow_number
+            if binding.entity_tag  # The registrar decides on a conditional renewal.
+            or binding.flow_number <= self.lost_flow_number
             or any(is_match(binding, contact) for contact in response.get_elements("contact"))
         ]
         self.has_query_result = True

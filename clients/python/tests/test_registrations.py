@@ -176,6 +176,7 @@ def test_overlapping_registers_are_confirmed_in_either_order(phone, order):
 def test_forgets_a_binding_whose_conditional_renewal_fails(phone):
     phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first")
     phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second")
+    phone.query_result = "Server: test"
     phone.replace_flow()
     phone.take_renewed_contacts()
     assert phone.renewal.get_value("sip-if-match") == "second"

@@ -53,6 +53,19 @@ TEST_F(RequestNodeTest, RepetitionAfterEndOfCutGoesToSubstituteNode) {
   }
 }
 
+TEST_F(RequestNodeTest, UnansweredEmergencyCallLeavesItsFailedNode) {
+  std::string request = make_test_request("INVITE");
+  const std::size_t uri_offset = request.find(' ') + 1;
+  request.replace(uri_offset, request.find(" SIP/") - uri_offset, "tel:112");
+  set_cut_nodes({get_node_address(1)});
+  EXPECT_TRUE(send_from_phone(request));
+  set_cut_nodes({get_node_address(0)});
+  advance_time(1s);
+  EXPECT_TRUE(send_from_phone(request));
+  EXPECT_THAT(core_input_,
+              ElementsAre("INVITE from gateway 0 at node 0", "INVITE from gateway 0 at node 1"));
+}
+
 TEST_F(RequestNodeTest, OlderClientsByeStaysOnSubstituteNode) {
   set_cut_nodes({get_node_address(0)});
   EXPECT_TRUE(send_request("BYE"));

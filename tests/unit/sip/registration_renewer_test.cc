@@ -200,6 +200,7 @@ TEST_F(RegistrationRenewerTest, RestoresAnUnlistedBindingOnlyAfterTheLossOfItsFl
 TEST_F(RegistrationRenewerTest, ForgetsABindingWhoseConditionalRenewalFails) {
   register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first");
   register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second");
+  query_result_ = "Server: test";
   replace_flow();
   take_renewed_contacts();
   EXPECT_THAT(renewal_, testing::HasSubstr("\r\nSIP-If-Match: second\r\n"));
