@@ -17,6 +17,31 @@ The third row failed about 1 in 20,000 simulator seeds: a phone whose record was
 1 to 7 and so on failed as often. So checks must be frequent, and each must be cheap. A short timeout does that, because the cost was TCP's own
 retransmitted SYNs. Every fourth check waits the full 3 s, in case the round trip has grown.
 
-**Open.** After 150 s, the link needs about 50 s. By then an idle phone's search makes mostly discoveries and third routes, and each costs a store read
-over the same link. A reply of "unknown flow", authenticated with the renewal key as in QUIC's stateless reset, would let phones search and check far less
-often. It needs a new datagram format, and is not built.
+After 150 s, the link still needed about 50 s. By then an idle phone's search made mostly discoveries and third routes, and each costs a store read over the same link.
+
+## The loop after 150 s
+
+**Cause.** After two and a half silent rounds, a search attempt replaced the standby's keepalive. So one lost keepalive cost about ten packets instead of one, which
+caused the next losses. We had planned a new datagram, "unknown flow", but it would not have touched this loop.
+
+**Fix,** in C++ and Python. An idle phone keeps both keepalives, and spends what is left on a third to the same route. An admission check then finds other proxies (0556).
+
+Cells are the messages lost from 15 s after the outage, and the new handshakes, in each run on a busy machine.
+
+| Variant | 75 s | 150 s |
+|---|---|---|
+| Before | 0, 0; 6, 3 | 253, 164, 185; 47, 48, 41 |
+| Both keepalives; the first check covers every address; an admitted phone may empty its budget | 238, 144; 82, 57 | 4, 6; 4, 2 |
+| And the search leaves a budget of 4 | 264, 282, 262; 110, 145, 161 | 0, 0, 0; 6, 10, 15 |
+| Only a refusal leads to the next address; the check directly follows the two timeouts | 32, 36, 24; 22, 16, 23 | 26, 0, 13; 50, 25, 26 |
+| A third keepalive precedes the check, and an admitted phone tries its standby first | 0, 0; 7, 2 | 3; 32 |
+| **The third keepalive, and an admitted phone keeps its previous order and minimum** | 0, 0, 0, 0; 3, 0, 1, 0 | 0, 2, 0, 6, 0; 6, 2, 3, 4, 3 |
+
+**Wrong guess.** We expected an earlier check to help, because fewer would be pending at the outage's end. But a check then followed two losses instead of three,
+and that mattered more. Had we run only 150 s, we would have kept the third row.
+
+**Cost.** An idle phone whose routes are all dead finds another proxy only by its one discovery in the second round, or by admission checks.
+
+**Tests,** seen to fail first: `ProxySearchTest.OneLostKeepaliveAfterALongOutageContactsNoOtherProxy` and `test_end_of_a_long_outage_contacts_only_the_routes_in_use`.
+
+**Open.** `network-long-outage` still fails. In three of five runs, messages were still slow after 15 s. A few phones handshake, and admission checks time out more than 5 s after the outage.

@@ -12,4 +12,10 @@ search starts with the third route, at the priority of a repair. In the tester's
 
 **Test.** `test_idle_tcp_phone_is_reachable_after_both_proxies_crash`; both cases fail on 0.3.0.
 
-**Open.** After a longer outage, a phone reconnects with its next keepalive: `test_idle_tcp_phones_reconnect_within_5_s_of_a_late_restart`.
+## After a longer outage
+
+A phone then still waited for its next keepalive. It now repeats a refused attempt for as long as a restarted proxy would prompt a phone on UDP: 100 s by default, or up to 50 connections per proxy.
+
+`test_idle_tcp_phones_reconnect_within_5_s_of_a_late_restart` still failed in 2 of 7 runs. We guessed that the proxy had answered UNAVAILABLE before its trunks were open, and
+made phones retry that after a new epoch. That stays, but 1 of 12 runs failed again. With 60 phones, the proxy's counters showed no datagram at all of the 5 late phones in 6 runs:
+it accepted connections before its worker had started, and discarded their data. It now closes them, and the phone tries again.

@@ -356,7 +356,8 @@ HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
 }
 
 // The configured proxies may have left the cluster, so the attempts after a failure alternate
-// between them and the flow's routes. No address is listed twice.
+// between them and the flow's routes. A silent flow's routes get no more attempts than other
+// addresses.
 std::vector<SocketAddress> Client::list_handshake_addresses() const {
   const std::vector<SocketAddress>& configured = options_.proxy_addresses;
   Flow* const flow = get_newest_flow();
@@ -364,12 +365,15 @@ std::vector<SocketAddress> Client::list_handshake_addresses() const {
       flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
   std::vector<SocketAddress> addresses;
   const auto add_address = [&](const SocketAddress& address) {
-    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+    if (handshake_reason_ == HandshakeReason::kRenewal ||
+        std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+    }
   };
   for (std::size_t index = 0; index < std::max(configured.size(), ranked.size()); ++index) {
     add_address(configured[(handshake_address_number_ + index) % configured.size()]);
-    if (index >= ranked.size()) continue;
-    add_address(flow->get_address(flow->get_route_table()[ranked[index]],
+    if (ranked.empty()) continue;
+    add_address(flow->get_address(flow->get_route_table()[ranked[index % ranked.size()]],
                                   flow->get_paths().get_carrier().ip_version));
   }
   return addresses;
@@ -379,8 +383,9 @@ std::vector<SocketAddress> Client::list_handshake_addresses() const {
 void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
   handshake_allowed_at_ = now + kMinHandshakeDelay;
   Flow* const flow = get_newest_flow();
-  if (flow == nullptr || !has_verdict) return;
-  flow->record_verdict(now, handshake_address_);
+  if (flow == nullptr) return;
+  if (has_verdict || now >= verdict_deadline_) flow->get_paths().record_unrefused_scan_step(now);
+  if (has_verdict) flow->record_verdict(now, handshake_address_);
   send_due_datagrams(now);
 }
 

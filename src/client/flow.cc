@@ -137,8 +137,13 @@ void Flow::record_verdict(MonotonicTime now, const SocketAddress& address) {
 std::optional<SocketAddress> Flow::take_scan_address(MonotonicTime now) {
   std::vector<SocketAddress> addresses = options_.proxy_addresses;
   std::erase_if(addresses, std::bind_front(&Flow::is_route_address, this));
-  const std::optional<std::size_t> step_index = paths_.take_scan_step(now, addresses.size());
+  const std::optional<std::size_t> step_index =
+      paths_.take_scan_step(now, addresses.empty() ? 0 : addresses.size() + 1);
   if (!step_index) return std::nullopt;
+  if (*step_index == 0) {
+    return get_address(routes_[paths_.get_ranking().ranked.front()],
+                       paths_.get_carrier().ip_version);
+  }
   // The flow ID's last byte is random, so that all phones do not contact the same address at once.
   return addresses[(id_.bytes.back() + *step_index) % addresses.size()];
 }
@@ -232,9 +237,11 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
   const Duration rtt =
       reply != nullptr ? std::chrono::milliseconds(make_timestamp(now) - reply->timestamp) : 0ms;
-  // A carrier that has needed TCP's retransmissions is no better than the current one.
-  if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected())
+  // A carrier that has needed TCP's retransmissions is no better than one that still gets replies.
+  if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected() &&
+      !paths_.get_ranking().is_silent) {
     return;
+  }
   // The first keepalive on a stream has waited for the connection.
   const bool is_sample = reply != nullptr && carrier == paths_.get_carrier() &&
                          (carrier.transport == Transport::kUdp || reply->is_path_validated);

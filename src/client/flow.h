@@ -37,7 +37,8 @@ class Flow final : private PathOutput {
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages);
   // The proxy at `address` has sent a verdict, so it is running.
   void record_verdict(MonotonicTime now, const SocketAddress& address);
-  // Returns the next configured address that is not a route's, or nothing at the end of a scan.
+  // Returns the best route's address, then each configured one that is not a route's, and then
+  // nothing.
   std::optional<SocketAddress> take_scan_address(MonotonicTime now);
   void request_renewal() { renew_at_ = {}; }
   void close_routes();

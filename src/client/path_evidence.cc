@@ -305,7 +305,7 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
   deferred_challenge_ = {route.entry.proxy_id, challenge->token, carrier};
   route.path.is_probing = false;
   route.path.reply_deadline = kNoDeadline;
-  route.path.request_keepalive(Priority::kRepair);
+  route.path.request_keepalive(Priority::kAnswer);
 }
 
 // The proxy has confirmed the phone's address.

@@ -90,10 +90,12 @@ class PathModel {
   [[nodiscard]] MonotonicTime get_silence_deadline() const;
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
 
-  // Returns when to check the next unlisted address on TCP, because a message waits for a route.
+  // Returns when to check the next address on TCP, because a message waits for a route.
   [[nodiscard]] MonotonicTime get_scan_deadline() const { return scan_.deadline; }
   // Returns the index of that check, or nothing after `address_count`, which starts a pause.
   std::optional<std::size_t> take_scan_step(MonotonicTime now, std::size_t address_count);
+  // The latest step ended with a verdict or a timeout.
+  void record_unrefused_scan_step(MonotonicTime now);
 
  private:
   static constexpr std::uint16_t kAttemptsBeforeAdmissionCheck = 9;

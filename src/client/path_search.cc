@@ -10,6 +10,8 @@
 namespace sigedge::client {
 namespace {
 
+// On a new network, so many more attempts precede the first pause: four carriers on two routes.
+constexpr int kNewNetworkAttemptCount = 3;
 // With the search's pauses, they span about 10 s.
 constexpr std::size_t kRepairAttemptCount = 3;
 // By then, the search has tried the routes and the other transport.
@@ -41,7 +43,9 @@ void PathModel::search_for_path(const Pass& pass, bool has_pending_messages) {
     } else if (!step.is_skippable) {
       return;
     }
-    search_at_ = pass.now + compute_retry_pause(search_count_++) +
+    const int attempt_count =
+        search_count_++ - (is_carrier_confirmed_ ? 0 : kNewNetworkAttemptCount);
+    search_at_ = pass.now + compute_retry_pause(std::max(attempt_count, 0)) +
                  compute_probe_timeout(step.route != nullptr ? step.route->path : Path{});
   }
   next_deadline_ = std::min(next_deadline_, search_at_);
@@ -69,10 +73,13 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
   const Carrier other_version{carrier_.transport, carrier_.ip_version == IpVersion::kIpv4
                                                       ? IpVersion::kIpv6
                                                       : IpVersion::kIpv4};
+  const Carrier other_transport_and_version{other_transport.transport, other_version.ip_version};
 
   Priority priority = is_idle ? Priority::kRoutine : Priority::kSearch;
   if (is_suspicious) priority = is_admitted_ ? Priority::kRepair : Priority::kSuspicion;
   if (!is_carrier_confirmed_) add_step(0, other_version, priority);
+  // With four carriers to try within the bound of P2, retransmissions cover the current one.
+  const bool is_retried_by_message = has_pending_messages && !steps.empty();
   if (is_udp_too_small_ && has_pending_messages && !is_on_tcp) {
     add_step(0, other_transport, Priority::kAnswer);
   }
@@ -89,12 +96,13 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
                pass.output.has_both_ip_versions(routes_[ranked[1]])) {
       // The new network may lack this IP version while the first proxy is dead.
       add_step(1, other_version, priority);
-    } else {
+    } else if (rank != 0 || !is_retried_by_message) {
       add_step(rank, carrier_, priority);
     }
     if (rank == 0 && (is_suspicious || is_on_tcp)) add_step(0, other_transport, priority);
     // The new network may block this transport while the first proxy is dead.
     if (rank == 1 && !is_carrier_confirmed_) add_step(1, other_transport, priority);
+    if (rank <= 1 && !is_carrier_confirmed_) add_step(rank, other_transport_and_version, priority);
     if (rank == 0 && is_admitted_) steps.push_back({.priority = priority});
   }
 
@@ -115,7 +123,7 @@ std::vector<PathModel::SearchStep> PathModel::list_search_steps(const Pass& pass
   for (const std::size_t rank : {0, 1}) {
     add_step(rank, other_version, priority);
     add_step(rank, other_transport, priority);
-    add_step(rank, {other_transport.transport, other_version.ip_version}, priority);
+    add_step(rank, other_transport_and_version, priority);
     steps.push_back({.priority = priority});
     for (std::size_t other = path_count_ + 1; other < ranked.size(); ++other)
       add_step(other, carrier_, priority);
@@ -154,8 +162,14 @@ std::optional<std::size_t> PathModel::take_scan_step(MonotonicTime now, std::siz
   return std::nullopt;
 }
 
+// Only a refusal by the best route rules out an outage and congestion, to which a scan would add.
+void PathModel::record_unrefused_scan_step(MonotonicTime now) {
+  if (scan_.step_count == 1) scan_ = {.deadline = now + timing::kSendTimeout};
+}
+
 void PathModel::record_unlisted_proxy(MonotonicTime now) {
-  scan_.is_discovery_due = true;
+  // A discovery costs a store read, and after an outage a plain keepalive suffices.
+  scan_.is_discovery_due = scan_.deadline != kNoDeadline || refused_connection_count_ != 0;
   scan_.deadline = std::max(scan_.deadline, now + kDiscoveryTimeout);
 }
 

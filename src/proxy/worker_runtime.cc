@@ -64,7 +64,8 @@ void WorkerRuntime::set_view(const ClusterView& view) {
 }
 
 void WorkerRuntime::adopt_stream(net::FileDescriptor socket, const SocketAddress& peer) {
-  streams_.adopt_stream(std::move(socket), peer);
+  // A phone repeats a connection that is closed, but not a datagram that TCP has delivered.
+  if (lifecycle_.get_worker() != nullptr) streams_.adopt_stream(std::move(socket), peer);
 }
 
 void WorkerRuntime::start_drain() { lifecycle_.start_drain(net::read_monotonic_time()); }

@@ -10,9 +10,7 @@ from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
 
 SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
-    "faults/short-nat-timeout": "rarely, a phone's few retries after a rebinding are all lost",
-    "faults/crashes-in-radio-gaps": "rarely, a phone repairs its routes only in its next round",
-    "congestion/network-long-outage": "the link needs about 50 s to recover, and loses messages",
+    "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
     "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
     "congestion/gateway-outage": "a short fall of throughput restarts refusals after the overload",
@@ -36,7 +34,14 @@ def expect_miss(reason):
 
 @pytest.mark.parametrize(
     "name",
-    [pytest.param(name, marks=expect_miss(reason)) for name, reason in REASONS_BY_SCENARIO.items()],
+    [
+        "faults/short-nat-timeout",
+        "faults/crashes-in-radio-gaps",
+        *(
+            pytest.param(name, marks=expect_miss(reason))
+            for name, reason in REASONS_BY_SCENARIO.items()
+        ),
+    ],
 )
 def test_scenario_meets_its_bounds(tmp_path, name):
     report_path = tmp_path / "report.json"

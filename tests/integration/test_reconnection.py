@@ -93,7 +93,6 @@ def test_idle_tcp_phone_is_reachable_after_both_proxies_crash(start_cluster, res
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="reconnection ends after half a keepalive interval", strict=False)
 def test_idle_tcp_phones_reconnect_within_5_s_of_a_late_restart(start_cluster):
     cluster = start_cluster(proxies=1)
     with contextlib.ExitStack() as cleanup:

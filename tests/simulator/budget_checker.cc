@@ -37,7 +37,8 @@ void BudgetChecker::record_downlink(const Host& proxy, const Datagram& datagram)
   }
   compare_value(route.epoch, datagram.header.epoch, Change::kNewEpoch);
   if (const auto* list = find_frame<RoutesFrame>(frames)) {
-    compare_value(route.entries, list->routes.entries, Change::kNewRoutes);
+    if (std::exchange(route.entries, list->routes.entries) != list->routes.entries)
+      ++route.undelivered_list_count;
   }
   if (const auto* offer = find_frame<GatewayOfferFrame>(frames)) {
     compare_value(route.is_minority, offer->is_minority, Change::kNewRoutes);
@@ -46,6 +47,14 @@ void BudgetChecker::record_downlink(const Host& proxy, const Datagram& datagram)
     compare_value(route.open_token, challenge->token, Change::kNewChallenge);
   } else if (find_frame<KeepaliveReplyFrame>(frames) != nullptr) {
     route.open_token.reset();
+  }
+}
+
+void BudgetChecker::record_arrival(const Host& proxy, const Datagram& datagram) {
+  if (find_frame<RoutesFrame>(datagram.frames) == nullptr) return;
+  RouteHistory& route = routes_[{&proxy, datagram.header.flow_id}];
+  for (; route.undelivered_list_count != 0; --route.undelivered_list_count) {
+    record_change(*datagram.phone, Change::kNewRoutes);
   }
 }
 

@@ -29,6 +29,8 @@ class BudgetChecker {
   void record_new_address(const Host& phone) { ++phones_[phone.index].address_change_count; }
   // Call for every datagram that a proxy sends.
   void record_downlink(const Host& proxy, const Datagram& datagram);
+  // Call for every datagram that reaches a phone. A new route list counts from its arrival.
+  void record_arrival(const Host& proxy, const Datagram& datagram);
   // Call for every datagram that a phone sends.
   void check_uplink(const Datagram& datagram);
   // Call for every datagram that a proxy sends without any input.
@@ -50,6 +52,7 @@ class BudgetChecker {
   struct RouteHistory {
     std::optional<Epoch> epoch;
     decltype(RouteList::entries) entries;
+    std::size_t undelivered_list_count = 0;
     bool is_minority = false;
     std::optional<std::uint64_t> open_token;  // Of a challenge, until a keepalive reply.
     std::size_t unprompted_count = 0;

@@ -35,6 +35,7 @@ std::size_t PhoneProcess::send_message(std::size_t size) {
 
 void PhoneProcess::receive_packet(const Packet& packet) {
   world_.trace_packet("received", packet);
+  world_.budget_checker.record_arrival(*packet.proxy, *packet.datagram);
   const std::optional<DropReason> drop_reason =
       client_.handle_datagram(host_.read_clock(), packet.datagram->bytes, {packet.path.transport});
   if (drop_reason) {

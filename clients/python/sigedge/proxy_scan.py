@@ -1,7 +1,6 @@
 """Finds a running proxy on TCP, without spending the budget on discoveries to dead addresses."""
 
 import asyncio
-import contextlib
 
 from sigedge.flow import Flow
 from sigedge.handshake import RetryAfterError, check_admission
@@ -15,22 +14,27 @@ VERDICT_MARGIN_S = 0.5
 
 async def scan_unlisted_addresses(flow: Flow) -> None:
     """Check each configured address that is not a route's, while `flow` needs a scan."""
-    for address in flow.schedule.list_unlisted_addresses():
-        if not flow.needs_scan():
-            return
-        timeout_s = 2 * flow.table.rank_routes()[0].message_timeout_s + VERDICT_MARGIN_S
-        if await _is_proxy_running(address, timeout_s):
-            flow.handle_verdict(address)
-            await asyncio.sleep(DISCOVERY_TIMEOUT_S)
+    addresses = flow.schedule.list_unlisted_addresses()
+    if not addresses:
+        return
+    best_route = flow.table.rank_routes()[0]
+    timeout_s = 2 * best_route.message_timeout_s + VERDICT_MARGIN_S
+    error = await _request_verdict(flow.get_address(best_route), timeout_s)
+    # Only a refusal rules out an outage and congestion, to which a scan would add.
+    if error is not None and not isinstance(error, TimeoutError):
+        for address in addresses:
+            if flow.needs_scan() and await _request_verdict(address, timeout_s) is None:
+                flow.handle_verdict(address)
+                await asyncio.sleep(DISCOVERY_TIMEOUT_S)
     if flow.needs_scan():
         await asyncio.sleep(SCAN_PAUSE_S)
 
 
-async def _is_proxy_running(address: Address, timeout_s: float) -> bool:
+async def _request_verdict(address: Address, timeout_s: float) -> OSError | None:
+    """Return None if the proxy at `address` sends any verdict, and otherwise the error."""
     try:
-        with contextlib.suppress(RetryAfterError):
-            async with asyncio.timeout(timeout_s):
-                await check_admission(address)
-    except OSError:
-        return False
-    return True
+        async with asyncio.timeout(timeout_s):
+            await check_admission(address)
+    except OSError as error:
+        return None if isinstance(error, RetryAfterError) else error
+    return None

@@ -91,13 +91,17 @@ void FakeCluster::send_datagram(const SocketAddress& destination, Transport tran
   if (datagram.size() == kMaxDatagramSize) ++mtu_probe_count;
   if (transport == Transport::kTcp ? !has_tcp : datagram.size() > max_uplink_size) return;
   const SourcePath source{mapping_number, transport, get_ip_version(destination)};
-  scheduler_.schedule_task(kRtt / 2, [=, this, bytes = copy_bytes(datagram)] {
+  const Duration delay = kRtt / 2 + (transport == Transport::kTcp ? added_tcp_delay : 0s);
+  scheduler_.schedule_task(delay, [=, this, bytes = copy_bytes(datagram)] {
     if (Proxy* proxy = find_reachable_proxy(destination)) answer_datagram(*proxy, source, bytes);
   });
 }
 
 void FakeCluster::start_handshake(const HandshakeRequest& request) {
-  scheduler_.schedule_task(2 * kRtt, [this, request] {
+  ++connection_count;
+  const bool times_out =
+      !refuses_connections && find_reachable_proxy(request.proxy_address) == nullptr;
+  scheduler_.schedule_task(times_out ? request.verdict_timeout : 2 * kRtt, [this, request] {
     if (find_reachable_proxy(request.proxy_address) == nullptr) {
       client_.handle_handshake_failure(get_time(), {});
     } else if (request.stops_at_verdict()) {

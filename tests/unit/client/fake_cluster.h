@@ -77,6 +77,8 @@ class FakeCluster : private ClientOutput {
   bool has_ipv4 = true;
   bool has_ipv6 = true;
   bool has_tcp = true;
+  bool refuses_connections = true;   // Otherwise a handshake with a dead address times out.
+  Duration added_tcp_delay{};        // Of each uplink datagram.
   bool is_udp_port_blocked = false;  // Until the phone replaces its sockets.
   bool loses_path_responses = false;
   int loss_percent = 0;                            // Each way.
@@ -86,6 +88,7 @@ class FakeCluster : private ClientOutput {
   int mapping_number = 0;  // Counts the changes of the phone's public address.
 
   int handshake_count = 0;
+  int connection_count = 0;  // Of handshakes and checks, including failed ones.
   int datagram_count = 0;
   Bytes latest_downlink_datagram;
   int mtu_probe_count = 0;

@@ -38,6 +38,26 @@ TEST_F(ClientKnownMissTest, IdlePhoneIsReachableWithin15SecondsOfALongOutage) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 15s), "max_delay");
 }
 
+// Expected to fail: hosts that drop packets look like an outage, in which a phone makes no scan.
+TEST(ClientDiscoveryTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveLostPower) {
+  int lost_count = 0;
+  for (std::size_t survivor_index = 3; survivor_index < 12; ++survivor_index) {
+    FakeCluster cluster;
+    std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+    for (std::uint8_t number = 5; number <= 12; ++number) {
+      addresses.push_back({IpAddress::from_ipv4({192, 0, 2, number}), 7400});
+    }
+    std::swap(addresses[3], addresses[survivor_index]);
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    ASSERT_EQ(cluster.send_message(), FakeCluster::kRtt);
+    cluster.refuses_connections = false;
+    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+    if (cluster.send_message() == kSendTimeout) ++lost_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
 // Expected to fail: the phone's address stays the same, so nothing shortens its interval.
 TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   constexpr Duration kFilterTimeout = 20s;

@@ -36,6 +36,36 @@ TEST(ProxySearchTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveCrashe
   }
 }
 
+TEST(ProxySearchTest, MessageInAnOutageCostsOneConnectionAttempt) {
+  FakeCluster cluster;
+  connect_with_dead_addresses(cluster, 3);
+  cluster.has_ipv4 = cluster.refuses_connections = false;
+  const int initial_count = cluster.connection_count;
+  cluster.send_message();
+  EXPECT_EQ(cluster.connection_count, initial_count + 1);
+}
+
+TEST(ProxySearchTest, BoundsTheConnectionsOfAPhoneThatAlwaysHasAMessage) {
+  FakeCluster cluster;
+  connect_with_dead_addresses(cluster, 3);
+  const auto count_connections_in_10_minutes = [&] {
+    const int initial_count = cluster.connection_count;
+    for (Duration elapsed{}; elapsed < 10min;) elapsed += cluster.send_message();
+    return cluster.connection_count - initial_count;
+  };
+  EXPECT_EQ(count_connections_in_10_minutes(), 0);
+  cluster.is_gateway_acknowledging = false;
+  EXPECT_EQ(count_connections_in_10_minutes(), 0);
+
+  // A scan pauses for 10 s. Admission checks reach their backoff of 20 s after 24 failures.
+  constexpr int kMaxScanCount = 60;
+  constexpr int kMaxAdmissionCheckCount = 24 + 30;
+  cluster.has_ipv4 = cluster.refuses_connections = false;
+  EXPECT_LE(count_connections_in_10_minutes(), kMaxScanCount + kMaxAdmissionCheckCount);
+  cluster.refuses_connections = true;
+  EXPECT_LE(count_connections_in_10_minutes(), 10 * kMaxScanCount + kMaxAdmissionCheckCount);
+}
+
 TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostProxiesAreDead) {
   for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
     FakeCluster cluster;
@@ -45,6 +75,22 @@ TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostPro
     run_until_next_datagram(cluster);
     EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 90s)
         << "survivor_index=" << survivor_index;
+  }
+}
+
+TEST(ProxySearchTest, RenewalTriesARouteSecondAlthoughTheConfiguredAddressesHaveChanged) {
+  for (std::size_t route_index = 0; route_index < kAddressCount; ++route_index) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+    addresses.clear();
+    for (std::uint8_t number = 0; number < kAddressCount; ++number) {
+      addresses.push_back({IpAddress::from_ipv4({198, 51, 100, number}), 7400});
+    }
+    cluster.renew_flow();
+    addresses[route_index] = cluster.proxies[0].ipv4_address;
+    EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 1s)
+        << "route_index=" << route_index;
   }
 }
 

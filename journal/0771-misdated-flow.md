@@ -1,0 +1,11 @@
+# A misdated flow got no requests for two intervals
+
+**Found by** simulator seed 33871, whose fix left this limit (0092).
+
+**Cause.** A proxy whose clock is behind dates a restarted phone's flow before its previous one. The dead flow kept the endpoint until it had missed a keepalive, and the new one had sent another.
+
+**Fix.** When a flow validates its first address and loses to a newer one, the proxy challenges the newer one. After 3 s without a datagram, the endpoint moves. The silent flow's next datagram moves it back.
+
+**Cost.** One datagram. If two clients of one endpoint run and that challenge is lost, this proxy serves the older one until the newer one's next datagram.
+
+**Test.** `MisdatedFlowTest`, whose first case was an expected failure.

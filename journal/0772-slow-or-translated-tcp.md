@@ -1,0 +1,14 @@
+# Two networks on which a connected phone did not reach TCP
+
+**Found by** a tester (a model), with phones that moved to a network that blocks UDP.
+
+| Network | Effect | Cause | Fix |
+|---|---|---|---|
+| A round trip over 750 ms | Requests failed for 85 to 100 s | The first reply on TCP takes two round trips. Over 1.5 s, the phone took it for a sign of congestion and ignored it. | That rule applies only while the current carrier gets replies. |
+| IPv6 only, with NAT64 | Requests failed for 35 to 65 s | TCP in the other IP version was about the ninth attempt, and the pauses double after the fourth. | On a new network it follows TCP in the current version, and the pauses start three attempts later. |
+
+The added attempt delayed the standby's, and `TriesTheStandbyThroughNat64IfThePrimaryIsDead` then took 6 s. So a pending message's retransmissions now replace one keepalive.
+
+**Cost.** A silent phone on a congested link can now move to a slow TCP connection. The Python client has no TCP fallback.
+
+**Tests,** seen to fail first: `CarrierChangeTest`.

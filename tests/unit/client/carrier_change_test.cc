@@ -1,0 +1,50 @@
+// A connected phone moves to a network that blocks UDP.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+TEST(CarrierChangeTest, FallsBackToTcpThatNeedsTwoSecondsForAReply) {
+  for (const bool is_notified : {false, true}) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    cluster.max_uplink_size = 0;
+    cluster.added_tcp_delay = 1800ms;
+    if (is_notified) cluster.notify_network_change();
+    EXPECT_LT(cluster.send_message(), kSendTimeout) << "is_notified=" << is_notified;
+    EXPECT_EQ(cluster.get_status().transport, Transport::kTcp);
+  }
+}
+
+TEST(CarrierChangeTest, ChangesTransportAndIpVersionTogetherOnANewNetwork) {
+  for (const bool is_primary_running : {true, false}) {
+    FakeCluster cluster;
+    cluster.is_dual_stack = true;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    cluster.max_uplink_size = 0;
+    cluster.has_ipv4 = false;
+    cluster.proxies[0].is_running = is_primary_running;
+    cluster.notify_network_change();
+    EXPECT_LT(cluster.send_message(), is_primary_running ? 5s : kSendTimeout)
+        << "is_primary_running=" << is_primary_running;
+  }
+}
+
+TEST(CarrierChangeTest, IdlePhoneMovesToTcpDirectlyAfterItsAdmissionCheck) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.max_uplink_size = 0;
+  const int initial_count = cluster.datagram_count;
+  cluster.run_until([&] { return cluster.datagram_count > initial_count; });
+  EXPECT_LT(cluster.run_until([&] { return cluster.get_status().transport == Transport::kTcp; }),
+            70s);
+}
+
+}  // namespace
+}  // namespace sigedge::client
