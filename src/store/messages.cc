@@ -51,9 +51,24 @@ auto tie_fields(T& value) {
   }
 }
 
+constexpr std::uint8_t kTimeOriginExtension = 1;
+
+// Returns null unless `message` is a status request or reply.
+template <typename Message>
+auto* find_status(Message& message) {
+  constexpr bool kIsRequest = std::same_as<std::remove_const_t<Message>, Request>;
+  return std::get_if<std::conditional_t<kIsRequest, StatusRequest, StatusReply>>(&message.body);
+}
+
 class MessageEncoder {
  public:
   explicit MessageEncoder(Bytes& output) : writer_(output) {}
+
+  void write_time_origin(ClusterTime origin) {
+    writer_.write_u8(kTimeOriginExtension);
+    writer_.write_u32(sizeof(std::uint64_t));
+    writer_.write_time(origin);
+  }
 
   void write_value(bool value) { writer_.write_u8(value ? 1 : 0); }
   void write_value(std::uint64_t value) { writer_.write_u64(value); }
@@ -119,12 +134,17 @@ class MessageDecoder {
   explicit MessageDecoder(ByteView input) : reader_(input) {}
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
-  // This version defines none.
-  void skip_extensions() {
+  // Returns the time origin, and skips the others.
+  std::optional<ClusterTime> read_extensions() {
+    std::optional<ClusterTime> time_origin;
     while (reader_.is_valid() && reader_.has_remaining()) {
-      reader_.read_u8();
-      reader_.read_bytes(reader_.read_u32());
+      const std::uint8_t type = reader_.read_u8();
+      ByteReader value(reader_.read_bytes(reader_.read_u32()));
+      if (type != kTimeOriginExtension) continue;
+      time_origin = value.read_time();
+      if (!value.is_complete()) reader_.set_failed();
     }
+    return time_origin;
   }
 
   void read_value(bool& value) { value = read_at_most(1) != 0; }
@@ -209,7 +229,10 @@ template <typename Message>
 Bytes encode_message(const Message& message) {
   Bytes encoded;
   encoded.reserve(512);
-  MessageEncoder(encoded).write_value(message);
+  MessageEncoder encoder(encoded);
+  encoder.write_value(message);
+  if (const auto* status = find_status(message); status != nullptr && status->time_origin)
+    encoder.write_time_origin(*status->time_origin);
   return encoded;
 }
 
@@ -218,7 +241,8 @@ std::optional<Message> decode_message(ByteView encoded) {
   MessageDecoder decoder(encoded);
   Message message;
   decoder.read_value(message);
-  decoder.skip_extensions();
+  const std::optional<ClusterTime> time_origin = decoder.read_extensions();
+  if (auto* status = find_status(message)) status->time_origin = time_origin;
   if (!decoder.is_complete()) return std::nullopt;
   return message;
 }

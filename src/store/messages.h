@@ -26,12 +26,17 @@ inline constexpr std::size_t kMaxBatchSize = 1024;
 // Chosen by the requester and echoed in the reply.
 using RequestId = std::uint64_t;
 
+inline constexpr ClusterTime kUnknownTimeOrigin{};
+
 struct StatusRequest {
   static constexpr std::uint8_t kTag = 0;
 
   std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
   std::string client_name;                  // Not encoded: the store takes it from the certificate.
   bool is_from_store = false;               // The same.
+  // An extension: see TimeOrigin. It is kUnknownTimeOrigin if the requester only asks for the
+  // store's.
+  std::optional<ClusterTime> time_origin;
 };
 
 struct WriteRequest {
@@ -104,6 +109,7 @@ struct StatusReply {
   ReplicaStatus status;
   ClusterTime time;
   std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
+  std::optional<ClusterTime> time_origin;   // Only if the request had one.
 };
 
 enum class Outcome : std::uint8_t {

@@ -69,17 +69,19 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
       fetch != nullptr && snapshot.knows_exclusions) {
     if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
   }
-  if (std::holds_alternative<StatusRequest>(request.body) && !snapshot.needs_client_time) {
-    return make_reply(make_status_reply(now, snapshot, request.map_version));
+  if (const auto* status = std::get_if<StatusRequest>(&request.body);
+      status != nullptr && !snapshot.needs_client_time) {
+    return make_reply(make_status_reply(now, snapshot, *status, request.map_version));
   }
   return std::nullopt;
 }
 
 StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
-                              std::uint64_t requester_map_version) {
+                              const StatusRequest& request, std::uint64_t requester_map_version) {
   return {.status = snapshot.status,
           .time = ClusterTime(now.time_since_epoch() + snapshot.clock_offset),
-          .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr};
+          .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr,
+          .time_origin = request.time_origin ? snapshot.time_origin : std::nullopt};
 }
 
 }  // namespace sigedge::store

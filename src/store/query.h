@@ -11,6 +11,7 @@ struct ReplicaSnapshot {
   ReplicaStatus status;
   PartitionSet complete;  // Only for these may it answer kAbsent (I11).
   Duration clock_offset{};
+  std::optional<ClusterTime> time_origin;
   bool is_time_confirmed = false;  // By a majority of the stores.
   bool needs_client_time = true;
   PartitionSet readable;         // Only for these may it answer a read.
@@ -38,6 +39,6 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
                                   const Storage& storage, const Request& request);
 
 StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot,
-                              std::uint64_t requester_map_version);
+                              const StatusRequest& request, std::uint64_t requester_map_version);
 
 }  // namespace sigedge::store

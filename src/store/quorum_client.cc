@@ -10,6 +10,10 @@ constexpr Duration kMaxHealthyDelay = 1s;
 // A clock sample is wrong by up to half of its round trip.
 constexpr Duration kMaxClockSampleRoundTrip = 2s;
 
+Duration get_clock_offset(MonotonicTime now, ClusterTime time) {
+  return time.time_since_epoch() - now.time_since_epoch();
+}
+
 constexpr Duration kMinRetryScanInterval = 5ms;
 // Keeps the scans below about 5% of the thread's time, however many operations wait.
 constexpr Duration kScanIntervalPerOperation = 2us;
@@ -104,7 +108,11 @@ void QuorumClient::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& r
     const Duration round_trip_time = now - reply.request_sent_at;
     if (!status.status.has_cluster_time || round_trip_time > kMaxClockSampleRoundTrip) return;
     const std::uint64_t source_id = std::hash<std::string>()(links_.get_map()->nodes[node].name);
-    clock_.add_sample(now, source_id, status.time + round_trip_time / 2);
+    const ClusterTime time = status.time + round_trip_time / 2;
+    clock_.add_sample(now, source_id, time);
+    if (!status.time_origin) return;
+    time_origin_.add_sample(get_clock_offset(now, clock_.get_time(now)),
+                            get_clock_offset(now, time), *status.time_origin);
   };
   std::visit(Overloaded{handle_status, [&](WriteReply& body) { handle_results(body.results); },
                         [&](ReadReply& body) { handle_results(body.results); }, [](auto&) {}},
@@ -121,6 +129,11 @@ void QuorumClient::handle_link_failure(MonotonicTime now, NodeIndex node) {
 
 std::optional<ClusterTime> QuorumClient::get_cluster_time(MonotonicTime now) const {
   return clock_.is_set() ? std::optional(clock_.get_time(now)) : std::nullopt;
+}
+
+std::optional<ClusterTime> QuorumClient::find_time_origin(MonotonicTime now) const {
+  if (!clock_.is_set()) return std::nullopt;
+  return time_origin_.find_origin(get_clock_offset(now, clock_.get_time(now)));
 }
 
 void QuorumClient::start_operation(MonotonicTime now, Operation operation) {

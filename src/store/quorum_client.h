@@ -6,6 +6,7 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/store_list.h"
 #include "store/store_links.h"
+#include "store/time_origin.h"
 
 namespace sigedge::store {
 
@@ -84,6 +85,7 @@ class QuorumClient final : private LinkObserver {
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
+  [[nodiscard]] std::optional<ClusterTime> find_time_origin(MonotonicTime now) const override;
 
   [[nodiscard]] bool is_partition_writable(MonotonicTime now, std::size_t index) const;
   void start_operation(MonotonicTime now, Operation operation);
@@ -100,6 +102,7 @@ class QuorumClient final : private LinkObserver {
   StoreLinks links_;
   std::shared_ptr<const StoreList> store_list_;
   ClusterClock clock_;
+  TimeOrigin time_origin_;
   std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
   std::vector<Batch> batches_;  // By NodeIndex.
   bool has_unsent_batch_ = false;

@@ -72,7 +72,8 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
     clock_.add_client_sample(now, *status);
     snapshot_.clock_offset = clock_.get_offset();
-    send_reply(make_status_reply(now, snapshot_, request.map_version));
+    snapshot_.time_origin = clock_.find_origin();
+    send_reply(make_status_reply(now, snapshot_, *status, request.map_version));
   }
 }
 
@@ -235,6 +236,7 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.map = links_.get_map();
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
+  snapshot_.time_origin = clock_.find_origin();
   snapshot_.needs_client_time = clock_.needs_client_samples(now);
   snapshot_.is_time_confirmed = clock_.is_confirmed();
   if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;

@@ -75,6 +75,9 @@ class Replica final : private LinkObserver {
  private:
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
+  [[nodiscard]] std::optional<ClusterTime> find_time_origin(MonotonicTime /*now*/) const override {
+    return clock_.find_origin();
+  }
 
   void adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
   void handle_write(ConnectionId connection_id, const Request& request, WriteRequest& write);

@@ -45,4 +45,9 @@ void StoreChannels::send_request(const StoreNode& store, ByteView message) {
   if (!channels_.at(store.name).send_message(message)) ++drop_count_;
 }
 
+bool StoreChannels::accepts_extensions(const StoreNode& store) const {
+  const auto channel = channels_.find(store.name);
+  return channel != channels_.end() && channel->second.get_alpn() == kStoreAlpn;
+}
+
 }  // namespace sigedge::store

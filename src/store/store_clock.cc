@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kPeerSampleLifetime = 5s;
 // Every running client sends its time within this period.
 constexpr Duration kClientSampleLifetime = kClientStatusInterval + 2s;
-// Clocks that differ by more than this disagree, and a slower sample is too inexact to use.
-constexpr Duration kClockTolerance = 2s;
 // Running clients reconnect within this time.
 constexpr Duration kMinStartDelay = 600ms;
 // How long wall clocks that are in doubt wait for further stores.
@@ -20,7 +18,7 @@ constexpr Duration kMaxClientDeviation = 90min;
 // A sole proxy that is behind the wall clocks by at most this is taken to have been frozen. A step
 // of this size is within the expiry margin, so it deletes no unexpired record.
 constexpr Duration kMaxClientFreeze = 60s;
-// How long a new time is provisional after every store has answered, and at most.
+// How long a new time is provisional after every store has answered, and up to which age.
 constexpr Duration kMinProvisionalTime = 60s;
 constexpr Duration kMaxProvisionalTime = 1h;
 
@@ -46,6 +44,7 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime pas
       unconfirmed_since_(now),
       offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
       min_offset_(past_time.time_since_epoch() - now.time_since_epoch()),
+      max_client_offset_(std::max(offset_, min_offset_) + kMaxClientDeviation),
       had_records_(past_time != ClusterTime()) {}
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
@@ -55,18 +54,20 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
   samples_.insert_or_assign(peer_name, Sample{.received_at = now,
                                               .min_offset = peer_time - now.time_since_epoch(),
                                               .max_offset = peer_time - sent_at.time_since_epoch(),
-                                              .is_cluster_time = reply.status.has_cluster_time});
+                                              .is_cluster_time = reply.status.has_cluster_time,
+                                              .origin = reply.time_origin});
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
   if (!request.cluster_time) return;
   const Duration offset = request.cluster_time->time_since_epoch() - now.time_since_epoch();
+  const Sample sample{
+      now, offset, offset, true,
+      request.time_origin != kUnknownTimeOrigin ? request.time_origin : std::nullopt};
   // A store has one vote, in its replies.
-  if (!request.is_from_store) {
-    client_samples_.insert_or_assign(request.client_name, Sample{now, offset, offset, true});
-  }
+  if (!request.is_from_store) client_samples_.insert_or_assign(request.client_name, sample);
   // The requester would follow a wrong time in the reply at once.
-  try_override(now, offset, /*is_client=*/!request.is_from_store);
+  try_override(now, sample, /*is_client=*/!request.is_from_store);
 }
 
 void StoreClock::update_time(MonotonicTime now) {
@@ -92,14 +93,20 @@ void StoreClock::update_time(MonotonicTime now) {
       try_start(now);
     }
     if (!has_cluster_time_) return;
-    provisional_until_ = now + kMaxProvisionalTime;
+    const bool is_from_running_node =
+        has_running_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
+          return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
+        });
+    is_final_ = !update_origin(now) && is_from_running_node;
+    provisional_until_ = now + kMaxProvisionalTime - (get_time(now) - *find_origin());
   }
   if (list_store_offsets().size() == count_stores()) {
     provisional_until_ = std::min(provisional_until_, now + kMinProvisionalTime);
   }
   follow_majority(now);
-  for (const Duration offset : list_offsets(samples_, true)) try_override(now, offset, false);
-  for (const auto& [name, sample] : client_samples_) try_override(now, sample.min_offset, true);
+  update_origin(now);
+  for (const auto& [name, sample] : samples_) try_override(now, sample, /*is_client=*/false);
+  for (const auto& [name, sample] : client_samples_) try_override(now, sample, /*is_client=*/true);
   update_confirmation(now);
 }
 
@@ -109,18 +116,33 @@ bool StoreClock::may_expire_records(MonotonicTime now) const {
   return is_confirmed() && (now >= provisional_until_ || !may_have_jumped);
 }
 
-void StoreClock::try_override(MonotonicTime now, Duration offset, bool is_client) {
-  const Duration min_offset = min_offset_ - kClockTolerance;
-  if (!is_overridable(now) || offset < min_offset ||
-      std::chrono::abs(offset - offset_) <= kMaxClientFreeze) {
+void StoreClock::try_override(MonotonicTime now, const Sample& sample, bool is_client) {
+  const Duration offset = sample.min_offset;
+  if (!is_overridable(now) || !sample.is_cluster_time || !sample.origin ||
+      offset < min_offset_ - kClockTolerance || (is_client && offset > max_client_offset_)) {
     return;
   }
-  // Nodes that started with this store have its time too, so their number proves nothing. The
-  // earliest time that the records allow expires none of them too soon.
-  if (offset < offset_ ||
-      (offset_ < min_offset && (!is_client || offset <= min_offset + kMaxClientDeviation))) {
-    offset_ = offset;
+  // Nodes that started with this store have its time too, so their number proves nothing.
+  const Duration age_difference = (offset - offset_) - (*sample.origin - *find_origin());
+  if (age_difference <= 0s || std::chrono::abs(offset - offset_) <= kClockTolerance) return;
+  offset_ = offset;
+  origin_ = {};
+  origin_.add_sample(offset_, offset_, *sample.origin);
+  // The other peers yield at this store's next request. Their last replies must not outvote it.
+  for (auto& [name, peer] : samples_) {
+    if (std::chrono::abs(peer.min_offset - offset_) > kClockTolerance) peer.is_cluster_time = false;
   }
+}
+
+bool StoreClock::update_origin(MonotonicTime now) {
+  for (const Samples* samples : {&samples_, &client_samples_}) {
+    for (const auto& [name, sample] : *samples) {
+      if (sample.origin) origin_.add_sample(offset_, sample.min_offset, *sample.origin);
+    }
+  }
+  const std::optional<ClusterTime> origin = find_origin();
+  origin_.add_sample(offset_, offset_, origin.value_or(get_time(now)));
+  return origin.has_value();
 }
 
 void StoreClock::adopt_peer_time(const std::vector<Duration>& peer_offsets) {
@@ -129,7 +151,6 @@ void StoreClock::adopt_peer_time(const std::vector<Duration>& peer_offsets) {
   // the later time only by agreeing with it.
   const bool agrees_with_upper = std::chrono::abs(upper - offset_) <= kMaxClientFreeze;
   offset_ = agrees_with_upper && upper - offset_ <= offset_ - lower ? upper : lower;
-  is_from_majority_ = peer_offsets.size() > count_stores() / 2;
   has_cluster_time_ = true;
 }
 
@@ -150,6 +171,13 @@ void StoreClock::try_start(MonotonicTime now) {
   if (now - started_at_ < kMinStartDelay || now - *startable_since_ < delay) return;
   offset_ = *offset;
   has_cluster_time_ = true;
+  // A proxy that is taken to have been frozen must not override this time, unless a silent store
+  // may have its time too.
+  if (client_samples_.size() != 1 || samples_.size() + 1 != count_stores()) return;
+  const Sample& client = client_samples_.begin()->second;
+  if (client.origin && client.min_offset < offset_ &&
+      offset_ - client.min_offset <= kMaxClientFreeze)
+    origin_.add_sample(offset_, offset_, *client.origin);
 }
 
 void StoreClock::follow_majority(MonotonicTime now) {

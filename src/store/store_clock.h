@@ -4,12 +4,18 @@
 #include <map>
 
 #include "store/store_links.h"
+#include "store/time_origin.h"
 
 namespace sigedge::store {
 
 // A store's cluster time: its monotonic clock plus an offset. It comes from a running store, or
 // else from running proxies, or else from the wall clocks of a majority of the map's stores. The
 // wall clock is read once, at the start. Stores that are lost count nowhere.
+//
+// - A time changes only towards a majority, or while it is provisional, to one of a greater age.
+// - A sample's age is a lower bound, so a late message or a frozen node replaces no time that it
+// shared.
+// - A provisional time yields before the reply to the older one's request, so it gains no follower.
 class StoreClock {
  public:
   // Cluster time is known to have reached `past_time`, which is 0 without records. `links` must
@@ -33,6 +39,9 @@ class StoreClock {
   [[nodiscard]] bool needs_client_samples(MonotonicTime now) const {
     return !is_confirmed() || is_overridable(now);
   }
+  [[nodiscard]] std::optional<ClusterTime> find_origin() const {
+    return origin_.find_origin(offset_);
+  }
   // Says why there is no cluster time yet.
   [[nodiscard]] Error describe_wait() const;
   // From the monotonic clock. Before has_cluster_time(), it leads to the wall clock's time.
@@ -47,17 +56,20 @@ class StoreClock {
     Duration min_offset;
     Duration max_offset;
     bool is_cluster_time;
+    std::optional<ClusterTime> origin;  // Releases up to 0.3.0 send none.
   };
   using Samples = std::map<std::string, Sample>;  // By node name.
 
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);
-  // Replaces a provisional time if the running node with `offset` shows that it is wrong.
-  void try_override(MonotonicTime now, Duration offset, bool is_client);
+  // Replaces a provisional time with that of `sample`, if its age is greater.
+  void try_override(MonotonicTime now, const Sample& sample, bool is_client);
+  // Returns false if no origin is known for the time, which then starts one.
+  bool update_origin(MonotonicTime now);
   void update_confirmation(MonotonicTime now);
   [[nodiscard]] bool is_overridable(MonotonicTime now) const {
-    return now < provisional_until_ && !is_from_majority_;
+    return now < provisional_until_ && !is_final_;
   }
   // Whether this store and the peers with an accepted sample are a quorum of every partition.
   [[nodiscard]] bool has_every_quorum(
@@ -84,11 +96,13 @@ class StoreClock {
   std::optional<MonotonicTime> unconfirmed_since_;
   Duration offset_;
   Duration min_offset_;
+  Duration max_client_offset_;
   bool had_records_;
   bool has_cluster_time_ = false;
   // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
   MonotonicTime provisional_until_;
-  bool is_from_majority_ = false;  // A majority had it before this store.
+  bool is_final_ = false;  // It came from an earlier release, whose time has no known age.
+  TimeOrigin origin_;
   Samples samples_;
   Samples client_samples_;
 };

@@ -18,6 +18,8 @@ class LinkOutput {
   virtual void close_connection(const StoreNode& store) = 0;
   // May drop `message`.
   virtual void send_request(const StoreNode& store, ByteView message) = 0;
+  // Whether the open connection to `store` carries messages with extensions.
+  [[nodiscard]] virtual bool accepts_extensions(const StoreNode& /*store*/) const { return true; }
 };
 
 // The owner of a StoreLinks.
@@ -30,6 +32,9 @@ class LinkObserver {
   // No earlier request to `node` will be answered.
   virtual void handle_link_failure(MonotonicTime now, NodeIndex node) = 0;
   [[nodiscard]] virtual std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const = 0;
+  [[nodiscard]] virtual std::optional<ClusterTime> find_time_origin(MonotonicTime /*now*/) const {
+    return std::nullopt;
+  }
 };
 
 enum class LinkState : std::uint8_t { kUnknown, kUp, kDown };
