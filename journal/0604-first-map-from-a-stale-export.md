@@ -24,7 +24,8 @@ when forgotten stores return. A local cluster needs no flag if `data/` has only 
 **Rejected.** Letting the new map start, and making stores refuse the old one later. The added stores and a proxy with a saved map are a second working cluster, which
 needs no consent from the first.
 
-**Cost.** After the loss of every store and etcd disk, the administrator must run `cluster init --lost`.
+**Cost.** After the loss of every store and etcd disk, the administrator must run `cluster init --lost`. `cluster up` first said so only
+at its timeout, when it had stopped the stores that the command needs; a tester (a model) noticed.
 
 ## What cannot be fixed
 

@@ -16,8 +16,13 @@ answer into saved knowledge.
 
 **Rejected.** The same wait for every starting store. Running proxies could then load no flow from the last surviving one.
 
+**Regression.** A tester (a model) replaced the stores of two destroyed zones in the third. They waited for ever, because a store asked only other zones. It now asks its own zone
+too. An up-to-date peer there suffices, since a running store confirms every record. Other answers from that zone count only once all other zones are lost
+(`test_stores_of_two_lost_zones_are_replaced_in_the_third`).
+
 **Limit.** A store that was stopped during an exclusion, or has a directory from a backup, accepts the node until a peer or etcd tells it.
 
 **Cost.** A store with a new state directory is unready while etcd and one zone are down, unless its running peer is up to date.
 
-**Tests.** `test_store_without_a_state_directory_fetches_exclusions_from_its_peers` and `test_store_without_its_state_serves_no_excluded_proxy`.
+**Tests.** `test_store_without_a_state_directory_fetches_exclusions_from_its_peers`, `test_store_without_its_state_waits_for_exclusions`
+and `StoreWithoutExclusionsNeitherReturnsNorStoresRecords`.

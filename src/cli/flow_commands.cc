@@ -28,7 +28,8 @@ Result<IdentityState> read_identity_state(const cluster::Plan& plan, const std::
 // Stores cannot read identities and so have no index of them: this decrypts every record.
 Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan,
                                                        cluster::AdminConnection& admin,
-                                                       const std::set<std::string>& aliases) {
+                                                       const std::set<std::string>& aliases,
+                                                       ClusterTime min_creation_time = {}) {
   const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
   if (!key_ring) return key_ring.error();
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
@@ -47,7 +48,8 @@ Result<std::map<FlowId, FlowRecord>> find_flow_records(const cluster::Plan& plan
       records.emplace(record->flow_id, *record);
     }
   };
-  const Result<> listed = store::list_cluster_records(**map, admin.tls_context, visit_record);
+  const Result<> listed =
+      store::list_cluster_records(**map, admin.tls_context, visit_record, min_creation_time);
   if (!listed) return listed.error();
   return records;
 }
@@ -74,6 +76,23 @@ Result<> list_flow_records(const cluster::Plan& plan, const std::string& identit
   }
   if (!records->empty()) print_table(table);
   return {};
+}
+
+Result<> check_flows_precede(const cluster::Plan& plan, cluster::AdminConnection& admin,
+                             const std::set<std::string>& aliases, ClusterTime now) {
+  const auto records = find_flow_records(plan, admin, aliases, now);
+  if (!records) return records.error();
+  const Revocations revocations = admin.control.get_records().make_revocations();
+  ClusterTime latest_time;
+  for (const auto& [flow_id, record] : *records) {
+    if (revocations.is_revoked(record.identity, record.created_at))
+      latest_time = std::max(latest_time, record.created_at);
+  }
+  if (latest_time < now) return {};
+  return make_error(
+      "a revoked flow is dated {}, expected a time before the cluster time {}; repeat the command "
+      "after that date, or after `sigedge key retire`",
+      format_time(latest_time), format_time(now));
 }
 
 }  // namespace sigedge::cli

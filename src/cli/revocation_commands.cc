@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cli/flow_commands.h"
 #include "cli/identity_aliases.h"
 #include "cluster/exclusion.h"
 #include "store/rebalance.h"
@@ -110,6 +111,9 @@ Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arg
     return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
                       confirmation ? "every running node admits it" : confirmation.error().message);
   }
+  // Nodes know an earlier flow only by its date.
+  if (Result<> checked = check_flows_precede(plan, *admin, *aliases, *now); !checked)
+    return checked;
   Result<> confirmed = update_revocations(plan, {.identities = *aliases, .revoked_until = *now},
                                           arguments.confirmation);
   if (confirmed)

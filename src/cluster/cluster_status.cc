@@ -9,6 +9,7 @@
 
 #include "cluster/address_check.h"
 #include "cluster/admin_connection.h"
+#include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "service/admin_client.h"
@@ -274,6 +275,10 @@ ClusterStatus query_cluster(const Plan& plan) {
   ClusterStatus status;
   for (const Node& node : plan.nodes) {
     if (!node.is_spare) status.nodes.push_back({.node = &node});
+  }
+  for (const std::string& name : list_unsigned_exclusions(plan)) {
+    status.problems.push_back(
+        fmt::format("the exclusion of {0} is unfinished; repeat `sigedge exclude {0}`", name));
   }
   query_nodes(status.nodes, query_node);
   const Result<> control_result = query_control_plane(plan, status);

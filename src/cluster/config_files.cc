@@ -198,7 +198,9 @@ Settings make_node_settings(const Plan& plan, const Node& node) {
 }
 
 Result<> write_node_config(const Plan& plan, const Node& node) {
-  return write_toml_file(plan.get_config_path(node), make_node_settings(plan, node));
+  return net::write_file_atomically(plan.get_config_path(node),
+                                    format_toml(make_node_settings(plan, node)), 0644,
+                                    net::IfExists::kReplace);
 }
 
 SocketAddress get_public_address(const Plan& plan, const Node& proxy) {

@@ -46,6 +46,12 @@ class ConfirmationPoller {
     }
     change_result_ = admin_.control.check_written_change();
     if (!change_result_) return change_result_;
+    if (written_values_ != admin_.control.get_written_values()) {
+      // A corrected summary must reach the stores too, or no other command could learn of it.
+      written_values_ = admin_.control.get_written_values();
+      expected_digests_.clear();
+      for (auto& [name, node] : nodes_) node.result = Error{};
+    }
     expected_digests_.insert(admin_.control.get_records().get_digest());
     const bool may_push = !confirmation_.etcd_result || net::read_monotonic_time() >= push_time_;
     std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
@@ -149,7 +155,9 @@ class ConfirmationPoller {
   const ConfirmationOptions& options_;
   std::vector<StoreNode> stores_;
   std::map<std::string, NodeState> nodes_;
-  // Each is of a set of records that has the change. Other commands can add records meanwhile.
+  control::NamedValues written_values_;
+  // Each is of a set of records that has `written_values_`. Other commands can add records
+  // meanwhile.
   std::set<std::uint64_t> expected_digests_;
   Result<> change_result_;
   MonotonicTime push_time_ = net::read_monotonic_time() + kWatchDeliveryTimeout;

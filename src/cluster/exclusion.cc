@@ -103,6 +103,17 @@ Result<std::set<std::string>> read_excluded_names(const Plan& plan) {
   return names;
 }
 
+std::vector<std::string> list_unsigned_exclusions(const Plan& plan) {
+  const auto records = control::read_value_file(plan.get_credential_path(kAdminRecordFileName));
+  std::vector<std::string> names;
+  for (const Node& node : plan.nodes) {
+    const bool is_signed = records && *records &&
+                           (*records)->contains(std::string(control::kExclusionPrefix) + node.name);
+    if (node.is_excluded && !is_signed) names.push_back(node.name);
+  }
+  return names;
+}
+
 Result<> remove_excluded_stores(const Plan& plan, control::ControlAdmin& control) {
   const Result<std::optional<PartitionMap>> stored_map = control.read_partition_map();
   if (!stored_map) return stored_map.error();

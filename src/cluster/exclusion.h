@@ -16,6 +16,8 @@ Result<> exclude_planned_node(Plan& plan, const std::string& name);
 // Returns the nodes that the plan or its copy of the administrator's records excludes. After the
 // restoration of a backup, `sigedge cluster init` updates only the latter.
 Result<std::set<std::string>> read_excluded_names(const Plan& plan);
+// Returns the nodes that the plan excludes, but its copy of the records does not.
+std::vector<std::string> list_unsigned_exclusions(const Plan& plan);
 
 // Declares each excluded store of the partition map lost, as long as 3 active stores remain. Moves
 // would otherwise wait for it for ever.

@@ -94,10 +94,7 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is
     return result;
   const bool has_had_map = is_plan_initialized(plan) || !store_list.stores.empty();
   if (has_had_map && !is_map_lost && !lists_all_local_stores(plan)) {
-    return Error{
-        "the cluster has had a partition map, but etcd and the plan's stores have none; start any "
-        "store that this plan lacks, or run `sigedge cluster init --lost` with the current plan if "
-        "every store has lost its disk"};
+    return Error{kLostMapMessage};
   }
   Result<PartitionMap> map = make_initial_partition_map(stores);
   if (!map) return map.error();

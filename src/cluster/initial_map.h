@@ -5,6 +5,12 @@
 
 namespace sigedge::cluster {
 
+// The error that only the administrator can end.
+inline constexpr const char* kLostMapMessage =
+    "the cluster has had a partition map, but etcd and the plan's stores have none; start any "
+    "store that this plan lacks, or if every store has lost its disk, run `sigedge cluster init "
+    "--lost` with the current plan while etcd and the stores are running";
+
 // Makes one attempt to give etcd the cluster's partition map. It computes a map only if the stores
 // show that they have none, and the plan has never seen one or is known to list every store.
 // `credential_name` is a store's, or the administrator's, which also restores the records that etcd

@@ -85,6 +85,15 @@ Result<std::uint16_t> allocate_ports(Plan& plan, const Host& host, const HostUsa
   return static_cast<std::uint16_t>(first_port);
 }
 
+// Returns whether the host has nodes, all of them in its own zone.
+bool is_host_in_one_zone(const Plan& plan, const std::string& host_name) {
+  const std::size_t zone_index = get_host_zone(plan, host_name);
+  return std::ranges::count(plan.nodes, host_name, &Node::host_name) != 0 &&
+         std::ranges::all_of(plan.nodes, [&](const Node& node) {
+           return node.host_name != host_name || node.zone_index == zone_index;
+         });
+}
+
 }  // namespace
 
 std::size_t get_host_zone(const Plan& plan, std::string_view host_name) {
@@ -115,6 +124,8 @@ Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_
       allocate_ports(plan, *host, usage_by_host[host->name], count_ports(plan.options, role));
   if (!port) return port.error();
   node.host_name = host->name;
+  if (required_host != nullptr && is_host_in_one_zone(plan, host->name))
+    node.zone_index = get_host_zone(plan, host->name);
   node.zone_index = host->zone_index.value_or(node.zone_index);
   node.address = {host->ip, *port};
   node.admin_address = {host->ip, static_cast<std::uint16_t>(*port + 1)};

@@ -77,8 +77,16 @@ CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
 }
 
 Result<> write_node_files(const Plan& plan, const Node& node, const Authority& authority) {
-  const Result<> issued = authority.issue_files(make_planned_profile(plan, node),
-                                                plan.get_credential_path(node.get_file_stem()));
+  // An interrupted `add` leaves files of a node that the plan lacks.
+  Result<> issued;
+  if (const fs::path path = plan.get_credential_path(node.get_file_stem() + ".crt");
+      fs::exists(path))
+    issued = record_issued_certificates(plan.get_credential_path("node-ca"), {path});
+  if (issued) {
+    issued = authority.issue_files(make_planned_profile(plan, node),
+                                   plan.get_credential_path(node.get_file_stem()),
+                                   net::IfExists::kReplace);
+  }
   return issued && node.role != Role::kControl ? write_node_config(plan, node) : issued;
 }
 
@@ -133,6 +141,23 @@ Result<> merge_host(Plan& plan, const Host& host) {
   return validate_hosts(plan.options);
 }
 
+Result<> check_supplied_credential(const Plan& plan, const Node& node) {
+  const std::string prefix = plan.get_credential_path(node.get_file_stem());
+  const auto context =
+      net::TlsContext::load({.certificate = prefix + ".crt",
+                             .key = prefix + ".key",
+                             .authority = plan.get_credential_path("node-ca.crt")});
+  if (!context) {
+    return make_error(
+        "the plan has no node-ca.key, so {} needs a certificate and key from your authority: {}",
+        node.name, context.error().message);
+  }
+  const net::CertificateInfo certificate = (*context)->get_certificate_info();
+  if (certificate.role == node.role && certificate.identity == node.name) return {};
+  return make_error("{}.crt is for {}, expected the URI SAN {}", prefix, certificate.identity,
+                    net::make_node_uri(node.role, node.name));
+}
+
 Result<> append_new_node(Plan& plan, Role role, std::string_view target,
                          const std::optional<Host>& host) {
   const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
@@ -147,11 +172,16 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
     if (const auto parsed = read_config_string(plan, peer, "name", ""); !parsed)
       return parsed.error();
   }
-  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
-  if (!authority) return authority.error();
   Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
-  return result ? write_node_files(plan, plan.nodes.back(), *authority) : result;
+  if (!result) return result;
+  const Node& node = plan.nodes.back();
+  if (!fs::exists(plan.get_credential_path("node-ca.key"))) {
+    result = check_supplied_credential(plan, node);
+    return result && role != Role::kControl ? write_node_config(plan, node) : result;
+  }
+  const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
+  return authority ? write_node_files(plan, node, *authority) : authority.error();
 }
 
 Result<> check_export_directory(const Plan& plan, std::string_view host_name,

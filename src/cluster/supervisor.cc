@@ -145,7 +145,7 @@ Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signe
   const auto stores = start_roles({Role::kStore});
   if (!stores) return stores.error();
   if (map_signer) {
-    result = poll_while_running([&] { return publish_initial_partition_map(plan_, *map_signer); });
+    result = poll_while_running([&] { return publish_map(*map_signer); });
   }
   for (const Node* store : *stores) {
     if (result) result = wait_until_ready(*store);
@@ -171,8 +171,7 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   Result<> result = poll_while_running([&]() -> Result<> {
     if (!etcd_result) {
       etcd_result = check_nodes(/*selects_etcd=*/true);
-      if (etcd_result && map_signer)
-        etcd_result = publish_initial_partition_map(plan_, *map_signer);
+      if (etcd_result && map_signer) etcd_result = publish_map(*map_signer);
     }
     Result<> ready = check_nodes(/*selects_etcd=*/false);
     if (etcd_result || (ready && net::read_monotonic_time() >= etcd_deadline)) return ready;
@@ -181,6 +180,15 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   });
   if (result && !etcd_result)
     options_.report_warning("the nodes run on their saved state: " + etcd_result.error().message);
+  return result;
+}
+
+Result<> Supervisor::publish_map(const std::string& map_signer) {
+  Result<> result = publish_initial_partition_map(plan_, map_signer);
+  if (!result && result.error().message == kLostMapMessage &&
+      !std::exchange(has_reported_lost_map_, true)) {
+    options_.report_warning(kLostMapMessage);
+  }
   return result;
 }
 

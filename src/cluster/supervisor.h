@@ -79,6 +79,7 @@ class Supervisor {
 
   Result<> start_in_stages(const std::optional<std::string>& map_signer);
   Result<> restart_nodes(const std::optional<std::string>& map_signer);
+  Result<> publish_map(const std::string& map_signer);
   // Starts the host's nodes of `roles` that were never started, and returns them.
   Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
   Result<> start_roles_and_wait(std::initializer_list<Role> roles);
@@ -93,6 +94,7 @@ class Supervisor {
 
   Plan plan_;
   SupervisorOptions options_;
+  bool has_reported_lost_map_ = false;
   bool is_restart_ = false;                // The host's nodes have run before.
   std::map<std::string, Child> children_;  // By node name.
 };

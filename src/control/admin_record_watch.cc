@@ -13,17 +13,24 @@ constexpr const char* kRecordFileName = "admin-records";
 // In a store's file until its records have first been current. Earlier releases skip the name.
 constexpr const char* kIncompleteMarkerName = "incomplete";
 
-std::vector<StoreNode> select_record_sources(const std::vector<StoreNode>& stores,
-                                             const service::NodeConfig& config) {
+bool is_in_own_domain(const StoreNode& store, const std::vector<StoreNode>& stores,
+                      const service::NodeConfig& config) {
   const StoreNode self{config.name, config.zone};
+  return config.role == net::NodeRole::kStore &&
+         get_failure_domain(store, stores) == get_failure_domain(self, stores);
+}
+
+std::vector<StoreNode> select_record_sources(const std::vector<StoreNode>& stores,
+                                             const service::NodeConfig& config,
+                                             bool selects_own_domain) {
   std::vector<StoreNode> sources;
   const std::size_t first_index = get_system_random().generate_u64() % stores.size();
   for (std::size_t offset = 0; offset < stores.size() && sources.size() < kReplicaCount; ++offset) {
     const StoreNode& store = stores[(first_index + offset) % stores.size()];
-    const bool is_in_own_domain =
-        config.role == net::NodeRole::kStore &&
-        get_failure_domain(store, stores) == get_failure_domain(self, stores);
-    if (!is_in_own_domain && store.state != StoreState::kLost) sources.push_back(store);
+    if (store.state != StoreState::kLost && store.name != config.name &&
+        is_in_own_domain(store, stores, config) == selects_own_domain) {
+      sources.push_back(store);
+    }
   }
   return sources;
 }
@@ -72,13 +79,20 @@ void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
   if (config_.role == net::NodeRole::kStore && fetcher_ && !has_fetched_)
     count_peer_answers(stores);
   if (has_fetched_ && client_.is_connected() && mirror_.is_watching()) return fetcher_.reset();
-  const bool needs_other_domain = !has_fetched_ && !answered_domains_.empty();
+  const bool needs_other_domain =
+      !has_fetched_ && fetcher_ && (!answered_domains_.empty() || !fetcher_->get_answers().empty());
   if (fetcher_ && !fetcher_->has_timed_out() &&
       (!needs_other_domain || fetcher_->get_age() < RecordFetcher::kTimeout)) {
     return fetcher_->request_records();
   }
-  fetcher_.emplace(client_.get_loop(), tls_context_, select_record_sources(stores, config_),
-                   records_.get_digest(), [this](const NamedValues& values, bool is_last) {
+  std::vector<StoreNode> sources =
+      select_record_sources(stores, config_, /*selects_own_domain=*/false);
+  if (!has_fetched_) {
+    std::ranges::copy(select_record_sources(stores, config_, /*selects_own_domain=*/true),
+                      std::back_inserter(sources));
+  }
+  fetcher_.emplace(client_.get_loop(), tls_context_, sources, records_.get_digest(),
+                   [this](const NamedValues& values, bool is_last) {
                      // Invalid values are ignored, as they are in etcd, unless they may be all that
                      // the node gets.
                      if (!merge_values(values) && !has_read_etcd_) return false;
@@ -96,14 +110,18 @@ void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
 // Of three failure domains, one may have been stopped at a confirmation, and one may have lost a
 // disk since. The third then has the record, and so has etcd unless it was down too.
 void AdminRecordWatch::count_peer_answers(const std::vector<StoreNode>& stores) {
+  const bool is_only_domain =
+      select_record_sources(stores, config_, /*selects_own_domain=*/false).empty();
   for (const StoreNode& store : stores) {
     const auto answer = fetcher_->get_answers().find(store.name);
     if (answer == fetcher_->get_answers().end()) continue;
-    answered_domains_.emplace(get_failure_domain(store, stores));
+    if (is_only_domain || !is_in_own_domain(store, stores, config_))
+      answered_domains_.emplace(get_failure_domain(store, stores));
     has_fetched_ |= answer->second;
   }
   has_fetched_ |= answered_domains_.size() + (has_read_etcd_ ? 1 : 0) >= kReplicaCount - 1;
   if (!has_fetched_) return;
+  fetcher_.reset();
   mark_current();
   publish_changes();
 }

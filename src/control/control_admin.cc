@@ -119,21 +119,25 @@ struct ControlAdmin::State {
     return {};
   }
 
-  // Returns whether a store has supplied all of its records.
+  // Returns whether a store has supplied all of its records. One that is not up to date suffices
+  // only if the others are silent.
   bool fetch_records() {
-    bool is_complete = false;
+    constexpr Duration kOtherStoreTimeout = 2s;
     RecordFetcher fetcher(loop, verifier.tls_context, stores, records.get_digest(),
-                          [&](const NamedValues& values, bool is_last) {
+                          [&](const NamedValues& values, bool /*is_last*/) {
                             for (const auto& [name, value] : values)
                               std::ignore = records.merge_value(name, value);
-                            is_complete |= is_last;
                             return true;
                           });
-    while (!stores.empty() && !fetcher.has_timed_out() &&
-           !loop.run_until([&] { return is_complete; }, 500ms)) {
+    const std::map<std::string, bool>& answers = fetcher.get_answers();
+    const auto is_complete = [&] {
+      return answers.size() == stores.size() ||
+             std::ranges::any_of(answers, [](const auto& answer) { return answer.second; }) ||
+             (!answers.empty() && fetcher.get_age() >= kOtherStoreTimeout);
+    };
+    while (!fetcher.has_timed_out() && !loop.run_until(is_complete, 500ms))
       fetcher.request_records();
-    }
-    return is_complete;
+    return !answers.empty();
   }
 
   Result<> read_store_list() {

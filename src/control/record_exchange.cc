@@ -40,7 +40,9 @@ Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) co
   const std::uint64_t known_digest = reader.read_u64();
   const std::string_view last_name = to_string_view(reader.read_remaining());
   const std::lock_guard lock(mutex_);
-  if (!digest_ || (!is_current_ && requester != net::NodeRole::kStore)) return {};
+  const bool needs_current =
+      requester != net::NodeRole::kStore && requester != net::NodeRole::kAdmin;
+  if (!digest_ || (needs_current && !is_current_)) return {};
 
   auto entry = known_digest == digest_ ? values_.end() : values_.upper_bound(last_name);
   NamedValues page = take_record_page(entry, values_.end());

@@ -33,7 +33,8 @@ std::string_view get_failure_domain(const StoreNode& store, const std::vector<St
 // Thread-safe.
 class RecordServer {
  public:
-  // Until `is_current`, the records may lack a confirmed one, and only other stores receive them.
+  // Until `is_current`, the records may lack a confirmed one, and only stores and commands receive
+  // them.
   void set_records(const AdminRecords& records, bool is_current);
   [[nodiscard]] Bytes answer_request(ByteView request, net::NodeRole requester) const;
 

@@ -80,15 +80,18 @@ void StateFiles::write_values(const std::string& file_name, NamedValues values,
 
 bool StateFiles::is_writable() const {
   const std::lock_guard lock(mutex_);
-  return failing_file_names_.empty();
+  return failing_file_names_.empty() && net::read_monotonic_time() < write_deadline_;
 }
 
 void StateFiles::finish_write(const std::string& file_name) {
+  constexpr Duration kWriteTimeout = 10s;
   std::unique_lock lock(mutex_);
+  write_deadline_ = net::read_monotonic_time() + kWriteTimeout;
   PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
   lock.unlock();
   const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
   lock.lock();
+  write_deadline_ = kNoDeadline;
   failing_file_names_.erase(file_name);
   if (!result) failing_file_names_.insert(file_name);
   lock.unlock();

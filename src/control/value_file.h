@@ -32,7 +32,7 @@ class StateFiles {
   // `on_finished` runs on any thread once the file is synced, unless a later write supersedes it.
   void write_values(
       const std::string& file_name, NamedValues values, net::Task on_finished = [] {});
-  // Returns whether the latest attempt to write each file has succeeded.
+  // Returns whether the latest attempt to write each file has succeeded, and none has stalled.
   [[nodiscard]] bool is_writable() const;
 
  private:
@@ -46,6 +46,7 @@ class StateFiles {
   std::string directory_;
   mutable std::mutex mutex_;
   std::set<std::string> failing_file_names_;
+  MonotonicTime write_deadline_ = kNoDeadline;  // Of the write in progress.
   std::map<std::string, PendingWrite> pending_writes_;
   std::optional<net::LoopThread> thread_;
 };

@@ -70,8 +70,8 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   const std::optional<KeyRingSummary> saved = read_saved_summary(config);
   const Result<> checked = saved ? check_replacement_key_ring(config, *saved, ring) : Result<>();
   if (checked) return {};
-  return make_error("{}; if that ring is lost, delete {}", checked.error().message,
-                    get_history_path(config));
+  return make_error("{}; if that ring is lost, or this one is the current ring, delete {}",
+                    checked.error().message, get_history_path(config));
 }
 
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {

@@ -4,7 +4,6 @@
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
-#include <filesystem>
 
 #include "net/loop_thread.h"
 #include "net/signal_watcher.h"
@@ -14,6 +13,7 @@
 #include "service/key_ring_history.h"
 #include "service/node_credentials.h"
 #include "service/process_metrics.h"
+#include "service/state_directory.h"
 #include "service/version.h"
 #include "service/worker_monitor.h"
 
@@ -25,16 +25,6 @@ void raise_open_file_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-// A node can serve without the directory.
-void create_state_directory(const std::string& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
-  }
-  if (error)
-    log_error("cannot create state_directory", {{"path", path}, {"error", error.message()}});
 }
 
 }  // namespace
@@ -174,7 +164,7 @@ Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
   if (!credentials) return credentials.error();
   Result<net::FileDescriptor> socket = net::listen_tcp_socket(config.admin_address);
   if (!socket) return make_error("admin_address: {}", socket.error().message);
-  if (!config.state_directory.empty()) create_state_directory(config.state_directory);
+  create_state_directory(config);
   if (credentials->key_ring) save_key_ring_history(config, *credentials->key_ring);
   return std::unique_ptr<Node>(
       new Node(std::make_unique<State>(config, *std::move(credentials), *std::move(socket))));

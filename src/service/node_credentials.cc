@@ -5,6 +5,7 @@
 #include "service/key_ring_file.h"
 #include "service/key_ring_history.h"
 #include "service/secret_file.h"
+#include "service/state_directory.h"
 
 namespace sigedge::service {
 
@@ -46,6 +47,7 @@ Result<NodeCredentials> load_node_credentials(const NodeConfig& config) {
   if (!tls_context) return tls_context.error();
   const Result<> result = check_node_certificate(config, (*tls_context)->get_certificate_info());
   if (!result) return result.error();
+  if (const Result<> checked = check_state_directory(config); !checked) return checked.error();
   if (config.key_ring_path.empty()) return NodeCredentials{*tls_context};
 
   const auto key_ring = load_key_ring(config.key_ring_path, config.role);

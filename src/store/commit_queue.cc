@@ -63,8 +63,10 @@ void CommitQueue::probe_disk() {
 
 void CommitQueue::detect_stall(MonotonicTime now) {
   if (!running_) return;
-  if (!running_->running_since) running_->running_since = now;
-  running_->is_late = now - *running_->running_since >= kOperationTimeout;
+  // A write waits for the running commit, and then for its own.
+  if (open_.has_changes() && !open_.waiting_since) open_.waiting_since = now;
+  if (!running_->waiting_since) running_->waiting_since = now;
+  running_->is_late = now - *running_->waiting_since >= kOperationTimeout;
   is_stalled_ |= running_->is_late;
 }
 

@@ -56,7 +56,7 @@ class CommitQueue {
     absl::flat_hash_map<FlowId, std::size_t> indexes;  // Into commit->records.
     std::vector<Callback> callbacks;
     bool is_probe = false;
-    std::optional<MonotonicTime> running_since;  // As of detect_stall().
+    std::optional<MonotonicTime> waiting_since;  // As of detect_stall().
     bool is_late = false;
 
     [[nodiscard]] bool has_changes() const { return !indexes.empty() || commit->map || is_probe; }

@@ -41,9 +41,17 @@ bool is_descriptor_exhaustion(const rocksdb::Status& status) {
   return status.ToString().find(std::generic_category().message(EMFILE)) != std::string::npos;
 }
 
+// A failed system call proves no damage, unless it shows that a file is missing.
+bool has_wrapped_io_error(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  return status.IsCorruption() && text.find("IO error: ") != std::string::npos &&
+         text.find(std::generic_category().message(ENOENT)) == std::string::npos;
+}
+
 DatabaseError::Kind classify_status(const rocksdb::Status& status) {
   using enum DatabaseError::Kind;
   if (is_descriptor_exhaustion(status)) return kNoDescriptors;
+  if (has_wrapped_io_error(status)) return kOther;
   if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound()) return kCorrupt;
   return status.IsNoSpace() ? kDiskFull : kOther;
 }

@@ -22,12 +22,13 @@ class ClusterLister final : private Storage, private LinkObserver {
   }
 
   // Returns whether every record of `node` has been visited.
-  bool list_store(NodeIndex node) {
+  bool list_store(NodeIndex node, ClusterTime min_creation_time) {
     const StoreLink& link = links_.get_link(node);
     while (link.state == LinkState::kUnknown) run_loop_once();
     if (!link.status.is_ready) return false;
     session_ = std::make_shared<SyncSession>(
-        net::read_monotonic_time(), SyncPlan{.partitions = link.status.serving},
+        net::read_monotonic_time(),
+        SyncPlan{.partitions = link.status.serving, .min_creation_time = min_creation_time},
         static_cast<Storage&>(*this), queue_, next_request_id_);
     while (session_->get_state() == SyncSession::State::kRunning) {
       const MonotonicTime now = net::read_monotonic_time();
@@ -94,11 +95,11 @@ Result<> list_records(const std::string& data_directory, const RecordVisitor& vi
 
 Result<> list_cluster_records(const PartitionMap& map,
                               std::shared_ptr<const net::TlsContext> tls_context,
-                              const RecordVisitor& visit_record) {
+                              const RecordVisitor& visit_record, ClusterTime min_creation_time) {
   ClusterLister lister(map, std::move(tls_context), visit_record);
   NodeSet listed;
   for (std::size_t node = 0; node < map.nodes.size(); ++node) {
-    listed[node] = lister.list_store(static_cast<NodeIndex>(node));
+    listed[node] = lister.list_store(static_cast<NodeIndex>(node), min_creation_time);
   }
   for (const Partition& partition : map.partitions) {
     if (partition.is_quorum(listed)) continue;

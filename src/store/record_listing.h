@@ -19,9 +19,10 @@ Result<> list_records(const std::string& data_directory, const RecordVisitor& vi
 
 // Streams the records of the whole cluster from its running stores, some of them more than once and
 // some expired. Fails unless 2 replicas of each partition answer. The certificate of `tls_context`
-// must have the role of an administrator.
+// must have the role of an administrator. Creation slots before `min_creation_time` are not read.
 Result<> list_cluster_records(const PartitionMap& map,
                               std::shared_ptr<const net::TlsContext> tls_context,
-                              const RecordVisitor& visit_record);
+                              const RecordVisitor& visit_record,
+                              ClusterTime min_creation_time = {});
 
 }  // namespace sigedge::store

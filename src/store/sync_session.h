@@ -11,6 +11,7 @@ struct SyncPlan {
   // If set, the slots around this time are skipped, because writes in flight make them differ.
   std::optional<ClusterTime> skipped_time;
   std::optional<std::int64_t> max_records_per_s;
+  ClusterTime min_creation_time;  // Earlier slots are skipped.
 };
 
 // Copies the records that one peer has and this replica lacks. It descends the prefix tree where

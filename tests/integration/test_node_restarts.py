@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import shutil
 import signal
 
@@ -45,18 +44,25 @@ def test_node_does_not_start_with_a_key_ring_from_a_backup(start_cluster):
     cluster.wait_until_healthy()
 
 
-def test_store_without_its_state_serves_no_excluded_proxy(start_cluster):
-    cluster = start_cluster(proxies=2)
-    proxy, etcd, stores = cluster.proxies[1], cluster.nodes["control:0"], cluster.stores
-    config_path = cluster.directory / "excluded-proxy.toml"
-    config = cluster.agent_config_path.read_text()
-    config_path.write_text(re.sub(r"(?m)^proxies = .*$", f'proxies = ["{proxy.address}"]', config))
-    proxy.pause()
-    cluster.run_admin_command("exclude", proxy)
-    for node in (etcd, cluster.proxies[0], *stores):
+def test_node_refuses_the_state_directory_of_another_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    cluster.supervisor.stop()
+    flags = ("--core", cluster.core_address, "--hosts", "a=127.0.0.1", "--base-port", 0)
+    run_sigedge("cluster", "plan", "--dir", tmp_path, *flags)
+    shutil.copytree(cluster.directory / "data/state", tmp_path / "data/state")
+    for role in ("proxy", "gateway", "store"):
+        flags = ("--config", tmp_path / f"config/{role}-0.toml")
+        result = run_sigedge(role, *flags, expected_status=1, timeout_s=30)
+        assert "state_directory belongs to another cluster" in result.stderr
+
+
+def test_store_without_its_state_waits_for_exclusions(start_cluster):
+    cluster = start_cluster(proxies=1)
+    stores = cluster.stores
+    for node in (cluster.nodes["control:0"], *stores):
         node.kill()
-    for index in range(2):
-        shutil.rmtree(cluster.directory / f"data/state/store-{index}")
+    for stem in ("store-0", "store-1"):
+        shutil.rmtree(cluster.directory / "data/state" / stem)
 
     def has_cluster_time(store):
         with contextlib.suppress(OSError):
@@ -66,16 +72,27 @@ def test_store_without_its_state_serves_no_excluded_proxy(start_cluster):
     for _ in range(2):
         for store in stores[:2]:
             store.restart(wait=False)
-        proxy.resume()
         wait_until(lambda: all(map(has_cluster_time, stores[:2])), "the stores run", 120)
-        flags = ("--config", config_path, "--timeout-s", 4)
-        run_sigedge("probe", *flags, expected_status=1)
         for store in stores[:2]:
-            assert store.get_metric("sigedge_store_records") == 0
             assert "waiting for exclusions" in store.fetch_page("/ready")[1]
     stores[2].restart()
     for store in stores:
         store.wait_until_ready()
+
+
+def test_stores_of_two_lost_zones_are_replaced_in_the_third(start_cluster):
+    cluster = start_cluster(proxies=1, spare_stores=4)
+    for store in cluster.stores[1:]:
+        store.kill()
+    # No move finishes until both stores are declared lost.
+    for command in (["add", "store:3"], ["add", "store:6"], ["drain", "store:1", "--lost"]):
+        arguments = (*command, "--timeout-s", 1)
+        wait_until(
+            lambda: "moves" in cluster.run_admin_command(*arguments, expected_status=None).stdout,
+            f"{command} has changed the map",
+        )
+    cluster.run_admin_command("drain", "store:2", "--lost", "--timeout-s", 40)
+    cluster.start_agent()
 
 
 def test_host_starts_a_drained_node_only_after_add(tmp_path, ports):

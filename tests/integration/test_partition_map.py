@@ -282,6 +282,7 @@ def cluster_with_stale_plan(start_cluster):
     return cluster
 
 
+@pytest.mark.slow
 def test_stale_plan_whose_stores_are_all_empty_publishes_no_map(
     cluster_with_stale_plan, open_phones
 ):
@@ -337,5 +338,6 @@ def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
         wait_until(lambda: count_store_messages("message=started") == 6, "the stores run again")
         with pytest.raises(TimeoutError):
             wait_until(lambda: count_store_messages("map adopted") > 3, "a map exists", timeout_s=3)
+        host.supervisor.wait_for_log("Warning: the cluster has had a partition map")
         run_sigedge("cluster", "init", "--lost", "--dir", plan)
         host.wait_until_started()

@@ -22,6 +22,33 @@ def list_active_names(directory, role):
     return [node["name"] for node in nodes if node["role"] == role and not node["is_spare"]]
 
 
+def test_add_that_was_interrupted_before_it_saved_the_plan_can_be_repeated(plan_path):
+    original_plan = (plan_path / "plan.json").read_text()
+    for _ in range(2):
+        (plan_path / "plan.json").write_text(original_plan)
+        run_sigedge("add", "store", "--no-wait", "--dir", plan_path)
+    assert list_active_names(plan_path, "store")[3:] == ["store:3"]
+
+
+def test_add_uses_a_supplied_certificate_if_the_plan_has_no_authority_key(plan_path, tmp_path):
+    credentials = plan_path / "credentials"
+    (credentials / "node-ca.key").rename(tmp_path / "ca.key")
+    (tmp_path / "ca.crt").write_text((credentials / "node-ca.crt").read_text())
+    command = ("add", "store", "--no-wait", "--dir", plan_path)
+    assert "store-3." in run_sigedge(*command, expected_status=1).stderr
+    flags = ("--authority", tmp_path / "ca", "--out", credentials / "store-3")
+    run_sigedge("cert", "node", "store:3", *flags)
+    run_sigedge(*command)
+    run_sigedge("store", "--config", plan_path / "config/store-3.toml", "--check")
+
+
+def test_node_that_is_added_to_a_planned_host_is_in_its_zone(tmp_path):
+    hosts = "a=127.0.0.2,b=127.0.0.3,c=127.0.0.4"
+    run_sigedge("cluster", "plan", "--dir", tmp_path, "--core", "127.0.0.8:5060", "--hosts", hosts)
+    run_sigedge("add", "store", "--host", "b", "--no-wait", "--dir", tmp_path)
+    assert json.loads((tmp_path / "plan.json").read_text())["nodes"][-1]["zone_index"] == 1
+
+
 def test_added_spare_gateway_is_in_each_dispatcher_list_once(plan_path):
     paths = sorted(plan_path.glob("kamailio/*/dispatcher.list"))
     expected_texts = [path.read_text() for path in paths]

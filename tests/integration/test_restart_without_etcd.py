@@ -2,6 +2,10 @@
 
 import pytest
 
+from harness.processes import run_sigedge
+from harness.waiting import wait_until
+from test_redundant_delivery import restart_together
+
 
 def restart_without_etcd_and_first_zone(cluster):
     for node in (cluster.nodes["control:0"], *cluster.proxies, *cluster.stores):
@@ -25,6 +29,26 @@ def test_proxy_starts_from_two_restarted_zones(start_cluster):
     except TimeoutError:
         assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
         pytest.fail("proxy:0 is waiting for revocations after 20 s")
+
+
+@pytest.mark.slow
+def test_revocation_needs_no_store_that_is_up_to_date(start_cluster):
+    cluster = start_cluster(proxies=2)
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    for node in (cluster.nodes["control:0"], *cluster.stores):
+        node.kill()
+    cluster.run_admin_command("exclude", "proxy:1", expected_status=1)
+    problem = "the exclusion of proxy:1 is unfinished; repeat `sigedge exclude proxy:1`"
+    problems = cluster.list_problems()
+    restart_together(cluster.stores[1:])
+    cluster.run_admin_command("flow", "revoke", "alice")
+    probe = ("probe", "--config", config_path)
+    cluster.run_admin_command("exclude", "proxy:1")
+    # A proxy gives only retry hints until the stores are writable.
+    cluster.nodes.pop("proxy:1").close()
+    cluster.stores[0].restart()
+    wait_until(lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr, "a denial")
+    assert problem in problems and problem not in cluster.list_problems()
 
 
 @pytest.mark.parametrize("source_name", ["control:0", "store:0"])

@@ -100,6 +100,7 @@ def test_starting_proxy_does_not_rely_on_an_etcd_that_missed_a_revocation(start_
     # With another public key, the gateway does not write the revocation back either.
     (gateway,) = cluster.gateways
     replace_setting(gateway, "admin_public_key", "58" + "66" * 31)
+    shutil.rmtree(cluster.directory / "data/state/gateway-0")
     gateway.restart(wait=False)
     wait_until(lambda: has_reached_etcd(gateway), "the gateway has reached etcd")
     # A saved partition map would let the proxy ask the stores before etcd.

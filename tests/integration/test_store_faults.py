@@ -38,6 +38,31 @@ def test_stalled_disk_fails_status_and_readiness(start_cluster, tmp_path):
     cluster.wait_until_healthy()
 
 
+@pytest.mark.slow
+def test_stalled_state_directory_fails_status(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    (proxy,) = cluster.proxies
+    restart_with_faults([proxy], tmp_path)
+    (tmp_path / "sync").touch()
+    wait_until(lambda: proxy.get_metric("sigedge_state_writable") == 0, "the write has timed out")
+    wait_for_problem(cluster, "proxy:0 cannot save")
+    (tmp_path / "sync").unlink()
+    cluster.wait_until_healthy()
+
+
+def test_io_error_at_the_start_quarantines_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    store = cluster.stores[0]
+    restart_with_faults([store], tmp_path)  # The restart writes a table file.
+    store.kill()
+    (tmp_path / "stat").touch()
+    store.restart(wait=False)
+    wait_until(lambda: store.is_ready() or not store.is_running(), f"{store} has opened its disk")
+    assert not (tmp_path / "stat").exists()
+    assert not (store.data_directory / "quarantine").exists()
+    store.restart()
+
+
 @run_in_network_namespace
 def test_status_reports_a_proxy_that_reaches_only_some_quorums(start_cluster):
     cluster = start_cluster(proxies=1, stores=5)

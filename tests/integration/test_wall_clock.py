@@ -1,6 +1,7 @@
 """Nodes with wrong wall clocks."""
 
 from harness.preload import build_clock_prefix
+from harness.processes import run_sigedge
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
@@ -15,6 +16,24 @@ def test_nodes_whose_wall_clock_is_a_year_behind_join_and_serve(start_cluster, t
     cluster.wait_until_healthy()
     with RegisteredPhone(cluster, cluster.start_agent()) as phone:
         phone.exchange_messages()
+
+
+def test_restore_readmits_no_flow_from_a_time_that_was_ahead(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    nodes = cluster.stores + cluster.proxies
+    restart_together(nodes, build_clock_prefix(tmp_path, offset_s=7200))
+    for verb in ("revoke", "restore"):
+        cluster.run_admin_command("flow", verb, "bob")
+    for identity in ("alice", "bob"):
+        cluster.start_agent(identity).close()
+    restart_together(nodes)
+    cluster.run_admin_command("flow", "revoke", "alice")
+    cluster.run_admin_command("flow", "restore", "bob")
+    result = cluster.run_admin_command("flow", "restore", "alice", expected_status=1)
+    assert "a revoked flow is dated" in result.stderr
+    for command in (["add"], ["activate", 2], ["retire", 1]):
+        run_sigedge("key", *command, "--file", cluster.credential_directory / "cluster-keys.toml")
+    cluster.run_admin_command("flow", "restore", "alice")
 
 
 def test_proxy_takes_a_new_epoch_after_a_gateways_time_has_stepped_back(start_cluster, tmp_path):

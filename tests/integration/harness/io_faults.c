@@ -1,10 +1,12 @@
 // An LD_PRELOAD library that injects a fault while a file exists in FAULT_DIRECTORY:
 //   sync          blocks fsync() and fdatasync()
 //   read          fails pread() with EIO
+//   stat          fails one stat() of a table file with EIO, and is then deleted
 //   thread-NAME   blocks the threads with that name
 // pread() of a file with the sticky bit always fails with EIO, as that of a bad sector does.
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdbool.h>
 #include <string.h>
 #include <sys/prctl.h>
@@ -31,6 +33,14 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   const bool is_damaged = fstat(descriptor, &status) == 0 && (status.st_mode & S_ISVTX) != 0;
   if (!is_damaged && access(FAULT_DIRECTORY "/read", F_OK) != 0) {
     return syscall(SYS_pread64, descriptor, buffer, size, offset);
+  }
+  errno = EIO;
+  return -1;
+}
+
+int stat(const char* path, struct stat* status) {
+  if (strstr(path, ".sst") == NULL || unlink(FAULT_DIRECTORY "/stat") != 0) {
+    return fstatat(AT_FDCWD, path, status, 0);
   }
   errno = EIO;
   return -1;

@@ -85,13 +85,14 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   }
 }
 
-TEST_F(AdminRecordsTest, RestartedStoreAnswersOnlyStoresUntilItIsCurrent) {
+TEST_F(AdminRecordsTest, RestartedStoreAnswersOnlyStoresAndCommandsUntilItIsCurrent) {
   using enum net::NodeRole;
   const Bytes request(8);
   RecordServer server;
   server.set_records(records_, /*is_current=*/false);
   EXPECT_FALSE(server.answer_request(request, kStore).empty());
-  for (const net::NodeRole role : {kProxy, kGateway, kAdmin})
+  EXPECT_FALSE(server.answer_request(request, kAdmin).empty());
+  for (const net::NodeRole role : {kProxy, kGateway})
     EXPECT_TRUE(server.answer_request(request, role).empty());
   server.set_records(records_, /*is_current=*/true);
   EXPECT_FALSE(server.answer_request(request, kProxy).empty());

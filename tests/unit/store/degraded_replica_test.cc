@@ -76,6 +76,34 @@ TEST_F(DegradedReplicaTest, MoveDeniesNoRecordThatOnlyADeadReplicaHas) {
   EXPECT_TRUE(run_until([&] { return count_copies(record) == 3; }));
 }
 
+TEST_F(DegradedReplicaTest, StoreWithoutExclusionsNeitherReturnsNorStoresRecords) {
+  const SealedRecord stored_record = write_records(1).at(0);
+  for (Store& store : stores) store.has_exclusions = false;
+  start_stores({0, 1, 2});
+  run_for(10s);
+  EXPECT_FALSE(read_record(stored_record.flow_id));
+  const SealedRecord new_record = make_record();
+  EXPECT_FALSE(write_record(new_record));
+  EXPECT_EQ(count_copies(new_record), 0);
+
+  for (Store& store : stores) store.has_exclusions = true;
+  ASSERT_TRUE(wait_until_ready());
+  EXPECT_TRUE(read_record(stored_record.flow_id));
+}
+
+TEST_F(DegradedReplicaTest, WriteThatWaitsForTwoSlowCommitsMakesTheStoreUnready) {
+  stores[0].is_disk_stalled = true;
+  ASSERT_TRUE(write_record(make_record()));
+  ASSERT_TRUE(write_record(make_record()));
+  run_for(1700ms);
+  stores[0].is_disk_stalled = false;
+  run_for(kStep);
+  stores[0].is_disk_stalled = true;
+  EXPECT_TRUE(stores[0].replica->check_readiness());
+  run_for(1700ms);
+  EXPECT_FALSE(stores[0].replica->check_readiness());
+}
+
 TEST_F(DegradedReplicaTest, IdleStoreWithStalledDiskIsNeitherReadyNorWritable) {
   stores[0].is_disk_stalled = stores[1].is_disk_stalled = true;
   run_for(20s);

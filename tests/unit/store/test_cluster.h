@@ -36,6 +36,7 @@ class TestCluster {
     bool is_disk_full = false;
     bool is_disk_nearly_full = false;  // It accepts only maintenance.
     bool is_disk_stalled = false;
+    bool has_exclusions = true;
     Duration wall_clock_error{};
 
     std::optional<MemoryStorage> storage;
@@ -46,6 +47,7 @@ class TestCluster {
 
     void send_reply(ConnectionId connection_id, Bytes message) override;
     void propose_map(const PartitionMap& proposed) override { proposal = proposed; }
+    [[nodiscard]] bool knows_exclusions() const override { return has_exclusions; }
   };
 
   // The map has the first `store_count` stores. None is running.
