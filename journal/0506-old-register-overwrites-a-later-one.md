@@ -42,7 +42,7 @@ Reading that rule also showed that it cannot help if the logout has another Call
 not transitive, so it never overrides a version: the node logs the higher CSeq again, with a version above both. The 60 s for which CSeq decides are now measured
 between the submissions, on which all nodes agree, and not from a node's own log entry.
 
-**Cost.** If the response to a superseded REGISTER is lost, its sender gets a timeout.
+**Cost.** If the response to a superseded REGISTER is lost, its sender gets a timeout. The first version also took a Contact with another `reg-id` for the same binding; a tester (a model) found that.
 
 **Limits.** A released client's repeated refresh still wins against a logout with another Call-ID.
 

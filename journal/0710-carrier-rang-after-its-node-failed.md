@@ -6,18 +6,16 @@
 
 **Cause.** Only that node had the transaction. A ringing phone asks whether its call still exists (0431), but a carrier does not.
 
-**Fix.** Kamailio derives a branch from the received request alone, and gateways give a CANCEL its INVITE's Via. So the node that gets an unmatched CANCEL for a carrier's number
-can compute the lost transaction's branch. For 6 s, it sends each carrier a CANCEL in the name of every peer that does not answer probes, and in its own during its first 185 s.
-No script variable has that branch, so the node starts a stateless forward, reads the branch in `onsend_route`, and drops the message.
+**Failed attempt.** Kamailio derives a branch from the received request, so another node computed it, and sent every carrier CANCELs in the name of each node that might have failed.
+It had to guess the node, the carrier and the number of earlier attempts. Carriers got four CANCELs for calls that had already ended, which failed the network audit and
+`test_cancel_at_another_node_is_repeated`. A tester (a model) also showed that the guess missed 6 of 10 calls after a carrier's recovery, and all on port 5060, which a Via omits.
 
-A gateway also copies the CANCEL to the other nodes if its INVITE's node is silent. The first version sent CANCELs in a node's own name after its very first start too, which failed
-`test_cancel_at_another_node_is_repeated`. A node whose peers have logged nothing now knows that it had no calls.
+**Fix.** A node that sends an INVITE to a carrier gives its peers that INVITE's CANCEL. A peer sends it if the phone has cancelled and the node answers no probe, or if the node itself
+passes the phone's CANCEL on, which shows that it has lost the call.
 
-Replicating each outbound INVITE to the peers was not built: it would cost every call a message for each node.
-
-**Cost.** A carrier gets such a CANCEL each second, with two branches for each of those nodes, because the number of earlier attempts is unknown. An identity may cause that for 200 calls in a usage period.
+**Cost.** One datagram for each peer and outside call, which the peer keeps for 185 s.
 
 **What remains.** The carrier's 487 goes to the failed node, so the caller gets no final response until its timeout. A carrier that matches a CANCEL by its source address ignores this one.
-A caller who does not cancel leaves the carrier ringing, and its answer is lost, unless the node has restarted.
+A core of one node has no peer. A caller who does not cancel leaves the carrier ringing, and its answer is lost, unless the node has restarted.
 
 **Test.** `test_carrier_gets_the_cancel_of_a_failed_nodes_call`.

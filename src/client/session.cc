@@ -390,6 +390,8 @@ void Session::finish_handshake(const HandshakeResult& result) {
   }
   const HandshakeFailure failure = add_proxy_address(result.error(), request.proxy_address);
   ++(failure.retry_after ? counters_.refused_handshakes : counters_.failed_handshakes);
+  // A revoked flow can expire before its silence shows that it is lost.
+  if (failure.is_credential_error) registration_renewer_.record_flow_loss();
   last_handshake_failure_ = failure;
   application_events_.emplace_back(failure);
   if (!failure.retry_after) driver_events_.emplace_back(ResolveNames{});

@@ -50,6 +50,11 @@ bool has_identical_uri(std::string_view contact, std::string_view other_contact)
   return parse_name_address(contact).uri == parse_name_address(other_contact).uri;
 }
 
+// Contacts that differ only in it are separate bindings (RFC 5626 section 6).
+std::string_view get_reg_id(std::string_view contact) {
+  return get_parameter_value(parse_name_address(contact).parameters, "reg-id");
+}
+
 // A registrar may list a URI in another notation, and with more or fewer parameters.
 bool has_equivalent_uri(std::string_view contact, std::string_view other_contact) {
   const auto uri = parse_uri(parse_name_address(contact).uri);
@@ -106,7 +111,10 @@ void RegistrationRenewer::record_sent_message(MonotonicTime now, const Message& 
       return contact == "*" || has_identical_uri(other_contact, contact);
     };
     for (Transaction& earlier : pending) {
-      std::erase_if(earlier.latest_contacts, is_named);
+      std::erase_if(earlier.latest_contacts, [&](std::string_view other_contact) {
+        return is_named(other_contact) &&
+               (contact == "*" || get_reg_id(contact) == get_reg_id(other_contact));
+      });
       if (find_contact_lifetime(message, contact) != 0s) std::erase(earlier.latest_contacts, "*");
     }
     // A removal counts without a response, which may be lost.
@@ -289,7 +297,9 @@ void RegistrationRenewer::apply_query_result(MonotonicTime now, Registration& re
   const auto contacts = response.get_elements(HeaderType::kContact);
   std::erase_if(registration.bindings, [&](const Binding& binding) {
     // The registrar decides on a conditional renewal. It may have deleted a revoked Path.
-    if (!binding.entity_tag.empty()) return false;
+    if (!binding.entity_tag.empty() && response.find_header("Sigedge-Renewal") != nullptr) {
+      return false;
+    }
     if (lost_flow_number_ && binding.flow_number <= *lost_flow_number_) return false;
     // An equal Contact with a longer lifetime is from another device's REGISTER.
     const Duration max_lifetime =

@@ -150,3 +150,20 @@ def test_pushed_call_waits_for_an_app_that_has_closed_its_sockets(cluster, core,
         app.get_connection(agent.address)
         app.send_message(app.receive_message(like=invite).make_response())
         assert core.receive_final_message(invite).status_code == 200
+
+
+def test_pushed_call_reaches_a_udp_app_that_wakes_on_another_port(cluster, core, ports):
+    def register_app(app):
+        contact = f"Contact: <sip:app@{app.address};pn-prid=1>"
+        return complete_transaction(app, core, app.make_request("REGISTER", headers=[contact]))
+
+    peer = Peer(cluster.start_agent().address)
+    with SipSocket(ports.allocate_address(), peer) as app:
+        register = register_app(app)
+    binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+    invite = binding.make_request(core, "INVITE")
+    core.send_message(invite)
+    with SipSocket(ports.allocate_address(), peer) as app:
+        register_app(app)
+        app.send_message(app.receive_message(like=invite).make_response())
+        assert core.receive_final_message(invite).status_code == 200

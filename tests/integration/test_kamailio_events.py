@@ -53,3 +53,14 @@ def test_event_of_a_phone_in_a_call(
     if expected_status == 200:
         server.send_response(server.receive_request(request), 200)
     assert get_status_code(phone, request) == expected_status
+
+
+def test_notify_in_a_call_gives_no_access_to_the_mailbox(network, start_phone):
+    phone, voicemail = start_phone(), network.voicemail
+    _, answer = call_server(phone, voicemail, "other")
+    notify = phone.send_in_dialog("NOTIFY", answer, "Event: refer;id=message-summary")
+    voicemail.send_response(voicemail.receive_request(notify), 200)
+    contacts = (item.get_value("Contact") for item in (answer, phone.receive_response(notify)))
+    answer = answer.replace_text(*contacts)
+    request = phone.send_in_dialog("SUBSCRIBE", answer, "Event: message-summary")
+    assert phone.receive_response(request).status_code == 403

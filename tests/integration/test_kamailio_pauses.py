@@ -58,3 +58,20 @@ def test_node_relays_no_request_that_waited_for_a_transaction_timeout(network, s
     message = carrier.send_request("MESSAGE", phone.uri)
     phone.send_response(phone.receive_request(message), 200)
     assert get_status_code(carrier, message) == 200
+
+
+@pytest.mark.slow  # The requests must precede the timeout of a probe.
+def test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out(network, start_phone):
+    phones, carrier = [start_phone() for _ in range(16)], network.carrier
+    messages = []
+    time.sleep(8)  # A node that an earlier test has paused gets its phones back after 7 s.
+    with pause_processes(network.cores[1]):
+        for phone in phones:
+            phone.send_request("REGISTER", phone.uri, ["Expires: 0"])
+        time.sleep(0.2)
+        for phone in phones:
+            if "Path:" not in network.cores[0].run_rpc("ul.lookup", "location", phone.uri[4:]):
+                messages.append(carrier.send_request("MESSAGE", phone.uri))
+        time.sleep(5)
+    assert messages
+    assert [carrier.receive_message().status_code for _ in messages] == [404] * len(messages)

@@ -357,3 +357,13 @@ def test_other_certificate_with_the_same_instance_spares_the_binding(user):
     user.register_contacts(0, "<sip:a@owner>")
     user.register_contacts(0, "<sip:a@owner>;expires=0", certificate="b1")
     user.check_hosts("owner")
+
+
+@pytest.mark.parametrize("prefix", ["urn:uuid:", "Call-ID: ", "User-Agent: ", "sip:a"])
+def test_register_with_a_long_value_does_not_block_replication(pool, user, prefix):
+    request = user.make_register(f"<sip:a@host>{INSTANCE}")
+    request = request.replace_text("Expires:", "User-Agent: test\r\nExpires:")
+    pool.run_transaction(0, request.replace_text(prefix, prefix + "1" * 64_000))
+    response = user.register_contacts(0, "<sip:b@other>", device="other")
+    assert len(response.data) < 8192
+    pool.wait_for_replication()

@@ -48,7 +48,7 @@ def test_carrier_gets_the_cancel_of_a_failed_nodes_call(network, start_phone, ur
     received_invite = carrier.receive_request(invite)
     carrier.send_response(received_invite, 180)
     phone.receive_response(invite, 180)
-    sent_by, branch = received_invite.get_values("Via")[0].split(";")[:2]
+    sent_by = received_invite.get_values("Via")[0].split(";")[0]
     core_index = [str(core.address) for core in network.cores].index(sent_by.split()[1])
     network.cores[core_index].stop()
     if is_restarted:
@@ -57,8 +57,8 @@ def test_carrier_gets_the_cancel_of_a_failed_nodes_call(network, start_phone, ur
         cancel = invite.replace_text("INVITE", "CANCEL")
         phone.send_message(cancel)
         received_cancel = carrier.receive_request(cancel)
-        while received_cancel.get_values("Via")[0].split(";")[:2] != [sent_by, branch]:
-            received_cancel = carrier.receive_request(cancel)
+        assert received_cancel.get_values("Via") == received_invite.get_values("Via")[:1]
+        assert b"Sigedge-" not in received_cancel.data
         assert received_cancel.start_line.split()[1] == received_invite.start_line.split()[1]
         for name in ("From", "To"):
             assert received_cancel.get_value(name) == received_invite.get_value(name)

@@ -67,6 +67,18 @@ def test_device_with_a_revoked_certificate_loses_its_binding(network, phone):
     )
 
 
+@pytest.mark.slow  # The refresh is due after 15 s.
+def test_revoked_path_gets_no_refresh_push(network, phone):
+    phone.contact += ";expires=165"
+    phone.register_contact()
+    replace_certificate(network.cluster, phone)
+    request = phone.receive_message()
+    assert request.start_line.startswith("OPTIONS ")
+    phone.send_response(request, 200)
+    with pytest.raises(TimeoutError):
+        network.push_relay.receive_message(timeout_s=3)
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Its Path names the old certificate.")
 def test_device_that_restarted_with_a_new_certificate_gets_a_push(network, phone):

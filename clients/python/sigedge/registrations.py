@@ -54,7 +54,7 @@ class _Transaction:
             self.latest_contacts = [
                 contact
                 for contact in self.latest_contacts
-                if not (item == "*" or _has_identical_uri(contact, item))
+                if not (item == "*" or _names_same_binding(contact, item))
                 and not (is_added and contact == "*")
             ]
 
@@ -198,7 +198,8 @@ class _Registration:
         self.bindings = [
             binding
             for binding in self.bindings
-            if binding.entity_tag  # The registrar decides on a conditional renewal.
+            # The registrar decides on a conditional renewal.
+            if (binding.entity_tag and response.get_value("sigedge-renewal"))
             or binding.flow_number <= self.lost_flow_number
             or any(is_match(binding, contact) for contact in response.get_elements("contact"))
         ]
@@ -319,6 +320,12 @@ def _find_lifetime_s(message: SipMessage, contact: str) -> int | None:
 
 def _has_identical_uri(contact: str, other_contact: str) -> bool:
     return split_address(contact)[0] == split_address(other_contact)[0]
+
+
+def _names_same_binding(*contacts: str) -> bool:
+    """Contacts that differ only in reg-id are separate bindings (RFC 5626 section 6)."""
+    addresses = map(split_address, contacts)
+    return len({(uri, find_parameter(parameters, "reg-id")) for uri, parameters in addresses}) == 1
 
 
 def _parse_contact_uri(contact: str) -> tuple[tuple[str, ...], dict[str, str]]:

@@ -176,7 +176,7 @@ def test_overlapping_registers_are_confirmed_in_either_order(phone, order):
 def test_forgets_a_binding_whose_conditional_renewal_fails(phone):
     phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first")
     phone.register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second")
-    phone.query_result = "Server: test"
+    phone.query_result = "Sigedge-Renewal: conditional"
     phone.replace_flow()
     phone.take_renewed_contacts()
     assert phone.renewal.get_value("sip-if-match") == "second"
@@ -195,6 +195,7 @@ def test_register_is_superseded_once_later_ones_name_all_its_contacts(phone):
     refresh = phone.send_register("Contact: <sip:a@h>, <sip:b@h>")
     assert is_superseded(wildcard)
     logout = phone.send_register("Contact: <sip:a@h>;expires=0")
+    phone.send_register("Contact: <sip:b@h>;reg-id=2")
     assert not is_superseded(refresh)
     phone.send_register("Contact: <sip:b@h>")
     assert is_superseded(refresh) and not is_superseded(logout) and not is_superseded(query)

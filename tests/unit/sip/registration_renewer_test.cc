@@ -200,12 +200,19 @@ TEST_F(RegistrationRenewerTest, RestoresAnUnlistedBindingOnlyAfterTheLossOfItsFl
 TEST_F(RegistrationRenewerTest, ForgetsABindingWhoseConditionalRenewalFails) {
   register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first");
   register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: second");
-  query_result_ = "Server: test";
+  query_result_ = "Sigedge-Renewal: conditional";
   replace_flow();
   take_renewed_contacts();
   EXPECT_THAT(renewal_, testing::HasSubstr("\r\nSIP-If-Match: second\r\n"));
   answer_request(renewal_, 412);
   renewer_.record_flow_loss();
+  replace_flow();
+  EXPECT_THAT(take_renewed_contacts(), IsEmpty());
+}
+
+TEST_F(RegistrationRenewerTest, ForgetsAnUnlistedBindingIfTheRegistrarWouldIgnoreTheCondition) {
+  register_contacts("Contact: <sip:a@h>\r\nSIP-ETag: first");
+  query_result_ = "Server: test";
   replace_flow();
   EXPECT_THAT(take_renewed_contacts(), IsEmpty());
 }
@@ -221,6 +228,7 @@ TEST_F(RegistrationRenewerTest, RegisterIsSupersededOnceLaterOnesNameAllItsConta
   const std::string refresh = send_register("Contact: <sip:a@h>, <sip:b@h>");
   EXPECT_TRUE(is_superseded(wildcard));
   const std::string logout = send_register("Contact: <sip:a@h>;expires=0");
+  send_register("Contact: <sip:b@h>;reg-id=2");
   EXPECT_FALSE(is_superseded(refresh));
   send_register("Contact: <sip:b@h>");
   EXPECT_TRUE(is_superseded(refresh));

@@ -1,0 +1,23 @@
+"""A core node on the smaller side of a partition, which the phones' responses do not reach."""
+
+import pytest
+
+from harness.kamailio_network import get_status_code
+from test_kamailio_routing import pause_processes, wait_for_live_destinations
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="It may be the last node that runs.")
+def test_node_with_a_minority_of_the_gateways_rings_no_phone(network, start_phone, ports):
+    phone, core = start_phone(), network.cores[0]
+    with (core.directory / "dispatcher.list").open("a") as list_file:
+        for _ in range(3):  # The gateways of the larger side.
+            uri = f"sip:{ports.allocate_address()};transport=tcp"
+            list_file.write(f"1 {uri} 9\n2 {uri}\n")
+    core.run_rpc("dispatcher.reload")
+    with pause_processes(network.cores[1]):
+        wait_for_live_destinations(core, 2)
+        invite = network.carrier.send_request("INVITE", phone.uri)
+        with pytest.raises(TimeoutError):
+            phone.receive_message(invite, timeout_s=1)
+        assert get_status_code(network.carrier, invite) == 503
