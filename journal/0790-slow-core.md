@@ -12,8 +12,11 @@ remaining time. But a slow reader's TCP opens its window in bursts, seconds apar
 was about to expire, and only a reset withdraws that. The core went on reading each dead connection's receive buffer, beside its replacement, and the common connections got an
 ever smaller part of its time.
 
-**Fix.** Once a connection's backlog has lasted 1.5 s, it writes only messages with at least 5 s left. **Cost:** during such a backlog, a message waits at most 5 s instead of 10.
-A core that acknowledges nothing for 5 s still causes a reset.
+**Fix.** Once a message has expired in a connection's queue, those with less than 5 s left wait behind the others, until the backlog ends. **Cost:** a backlog that is already losing requests can also reorder them.
+The start of an overload can still cause a reset, and so does a core that acknowledges nothing for 5 s.
+
+**The first fix lost messages.** It failed those with less than 5 s left after any backlog of 1.5 s. A tester (a model) sent a burst that the core could read in 9.2 s: 14% were lost, while the core was idle for 2 s.
+`test_burst_that_the_core_reads_within_its_deadline_loses_nothing` covers that.
 
 **Wrong guess:** that the flood moved to a common connection while its own reconnected. Keeping it there changed nothing (34 missing), the counts by connection showed no such traffic,
 and we removed that change. Writing only within the peer's advertised window would be exact, but the C library's `tcp_info` lacks that field.

@@ -59,14 +59,14 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
 void StreamConnection::send_message(OutgoingMessage message) {
   const MonotonicTime now = net::read_monotonic_time();
   message.deadline = std::min(message.deadline, now + timing::kSendTimeout);
-  if (unsent_.is_empty() && try_write_message(now, message)) return;
-  const IdentityHash identity = message.identity;
-  const std::size_t size = message.content.size();
-  if (!unsent_.try_push(identity, size, std::move(message))) {
-    // NOLINTNEXTLINE(bugprone-use-after-move): try_push() moves only on success.
-    return complete_delivery(message, DeliveryOutcome::kQueueFull);
-  }
+  if (!has_unsent_messages() && try_write_message(now, message)) return;
+  queue_message(unsent_, std::move(message));
   if (!poll_timer_.is_armed()) poll_timer_.start_at(now + kMaxPollInterval);
+}
+
+void StreamConnection::fail_unsent_messages() {
+  fail_expired_messages(deferred_, kNoDeadline);
+  fail_expired_messages(unsent_, kNoDeadline);
 }
 
 void StreamConnection::reset_connection(const Error& reason) {
@@ -128,7 +128,8 @@ void StreamConnection::handle_data(ByteView data) {
 void StreamConnection::handle_close(const Error& reason) {
   const bool was_open = std::exchange(is_open_, false) || close_timer_.is_armed();
   confirm_acknowledged_messages(net::read_monotonic_time());
-  const bool is_expected = !options_.is_persistent && unsent_.is_empty() && unacknowledged_.empty();
+  const bool is_expected =
+      !options_.is_persistent && !has_unsent_messages() && unacknowledged_.empty();
   const bool is_repeated = std::exchange(has_failed_to_connect_, !was_open);
   (is_expected || is_repeated ? service::log_debug : service::log_warning)(
       "SIP connection closed", {{"peer", remote_address_}, {"error", reason}});
@@ -148,17 +149,12 @@ void StreamConnection::handle_close(const Error& reason) {
   callbacks_.on_close(was_open);
 }
 
-// Under a lasting backlog, the oldest message would always expire in the window, and reset the
-// connection. A slow reader's TCP acknowledges in bursts that are seconds apart, so the age of the
-// window says little then.
-Duration StreamConnection::estimate_window_delay(MonotonicTime now) const {
-  const Duration age = unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
-  const bool has_lasting_backlog = backlog_started_at_ <= now - timing::kCoreStallTimeout;
-  return has_lasting_backlog ? std::max(age, timing::kSendTimeout / 2) : age;
-}
-
 bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& message) {
-  if (message.deadline <= now + estimate_window_delay(now)) {
+  // Under a lasting backlog, the oldest message would otherwise always expire in the window.
+  const Duration window_delay =
+      unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
+  if (message.deadline <= now + window_delay) {
+    is_overloaded_ |= !message.is_probe && !unsent_.is_empty();
     complete_delivery(message, DeliveryOutcome::kUnreachable);
     return true;
   }
@@ -166,7 +162,6 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   const bool is_window_full =
       !unacknowledged_.empty() &&
       stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
-  if (is_window_full) backlog_started_at_ = std::min(backlog_started_at_, now);
   if (is_window_full || !write_bytes(message.content)) return false;
   if (unacknowledged_.empty()) {
     poll_timer_.start_at(now + kMinPollInterval);
@@ -177,9 +172,21 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   return true;
 }
 
+// A slow reader's TCP acknowledges in bursts that are seconds apart. In an overload, the oldest
+// messages would therefore keep expiring in the window, and each time reset the connection.
 void StreamConnection::write_unsent_messages(MonotonicTime now) {
-  while (!unsent_.is_empty() && try_write_message(now, unsent_.get_front())) unsent_.pop_front();
-  if (unsent_.is_empty()) backlog_started_at_ = kNoDeadline;
+  for (; !unsent_.is_empty(); unsent_.pop_front()) {
+    OutgoingMessage& message = unsent_.get_front();
+    if (is_overloaded_ && !message.is_probe && message.deadline <= now + timing::kSendTimeout / 2) {
+      queue_message(deferred_, std::move(message));
+    } else if (!try_write_message(now, message)) {
+      return fail_expired_messages(deferred_, now);
+    }
+  }
+  while (!deferred_.is_empty() && try_write_message(now, deferred_.get_front())) {
+    deferred_.pop_front();
+  }
+  is_overloaded_ = !deferred_.is_empty();
 }
 
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon
@@ -216,9 +223,18 @@ void StreamConnection::confirm_acknowledged_messages(MonotonicTime now) {
   if (unacknowledged_.empty()) stream_->reset_on_destruction(false);
 }
 
-void StreamConnection::fail_expired_messages(MonotonicTime now) {
-  while (!unsent_.is_empty() && unsent_.get_front().deadline <= now) {
-    complete_delivery(unsent_.pop_front(), DeliveryOutcome::kUnreachable);
+void StreamConnection::queue_message(MessageQueue& queue, OutgoingMessage message) const {
+  const IdentityHash identity = message.identity;
+  const std::size_t size = message.content.size();
+  if (!queue.try_push(identity, size, std::move(message))) {
+    // NOLINTNEXTLINE(bugprone-use-after-move): try_push() moves only on success.
+    complete_delivery(message, DeliveryOutcome::kQueueFull);
+  }
+}
+
+void StreamConnection::fail_expired_messages(MessageQueue& queue, MonotonicTime now) const {
+  while (!queue.is_empty() && queue.get_front().deadline <= now) {
+    complete_delivery(queue.pop_front(), DeliveryOutcome::kUnreachable);
   }
 }
 
@@ -227,7 +243,7 @@ void StreamConnection::poll_connection() {
   confirm_acknowledged_messages(now);
   write_unsent_messages(now);
   if (unacknowledged_.empty()) {
-    if (!unsent_.is_empty()) poll_timer_.start_at(now + kMaxPollInterval);
+    if (has_unsent_messages()) poll_timer_.start_at(now + kMaxPollInterval);
     return;
   }
   const Duration stall = get_stall_duration(now);

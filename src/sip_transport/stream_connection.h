@@ -59,7 +59,7 @@ class StreamConnection {
 
   void send_message(OutgoingMessage message);
   // Completes the messages of which no byte was sent, as kUnreachable.
-  void fail_unsent_messages() { fail_expired_messages(kNoDeadline); }
+  void fail_unsent_messages();
   // Discards unread input and unacknowledged output. Calls on_close if the connection was open.
   void reset_connection(const Error& reason);
   [[nodiscard]] bool is_open() const { return is_open_; }
@@ -70,6 +70,7 @@ class StreamConnection {
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
 
  private:
+  using MessageQueue = FairQueue<OutgoingMessage>;
   struct UnacknowledgedMessage {
     OutgoingMessage message;   // Without its content.
     std::uint64_t end_offset;  // In the stream.
@@ -82,8 +83,9 @@ class StreamConnection {
   void handle_data(ByteView data);
   void handle_close(const Error& reason);
 
-  // Returns how long a message that is written now may remain unacknowledged.
-  [[nodiscard]] Duration estimate_window_delay(MonotonicTime now) const;
+  [[nodiscard]] bool has_unsent_messages() const {
+    return !unsent_.is_empty() || !deferred_.is_empty();
+  }
   // Returns false if the connection can take no message now. Otherwise consumes `message`.
   bool try_write_message(MonotonicTime now, OutgoingMessage& message);
   void write_unsent_messages(MonotonicTime now);
@@ -91,7 +93,8 @@ class StreamConnection {
   void write_held_byte();
   void complete_delivery(const OutgoingMessage& message, DeliveryOutcome outcome) const;
   void confirm_acknowledged_messages(MonotonicTime now);
-  void fail_expired_messages(MonotonicTime now);
+  void queue_message(MessageQueue& queue, OutgoingMessage message) const;
+  void fail_expired_messages(MessageQueue& queue, MonotonicTime now) const;
   void poll_connection();
 
   net::EventLoop& loop_;
@@ -106,12 +109,13 @@ class StreamConnection {
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;
 
-  FairQueue<OutgoingMessage> unsent_{kQueuedByteLimits};
+  MessageQueue unsent_{kQueuedByteLimits};
+  // In an overload, messages with little time left wait here until `unsent_` is empty.
+  MessageQueue deferred_{kQueuedByteLimits};
+  bool is_overloaded_ = false;  // A message has expired since both queues were last empty.
   std::deque<UnacknowledgedMessage> unacknowledged_;
   std::uint64_t acknowledged_offset_ = 0;
   MonotonicTime last_acknowledged_at_;
-  // When the window was first full since `unsent_` was last empty.
-  MonotonicTime backlog_started_at_ = kNoDeadline;
 
   net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};

@@ -1,6 +1,7 @@
 """Many identities that together exceed a slow core do not delay an ordinary phone (P6)."""
 
 import contextlib
+import socket
 import time
 
 import pytest
@@ -60,3 +61,29 @@ def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, si
         print(f"missing_count={len(send_times)}, max_delay_s={max(delays_s):.2f}")
         assert not send_times
         assert max(delays_s) < 5
+
+
+@pytest.mark.slow
+def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_cluster):
+    request_count, read_duration_s = 600, 8
+    cluster = start_cluster(core_transport="tcp")
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp")) as core,
+        LibraryPhone(cluster) as phone,
+    ):
+        core.read_size = SlowCore.read_size
+        phone.find_serving_proxy()
+        with pytest.raises(TimeoutError):
+            core.receive_message(timeout_s=2)
+        # The backlog must wait in the gateway.
+        for connection in core._connections.values():
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        for _ in range(request_count):
+            phone.send_message(core.make_request(body=bytes(4000)))
+            time.sleep(0.001)
+        start_time = time.monotonic()
+        for index in range(request_count):
+            due_time = start_time + read_duration_s * index / request_count
+            time.sleep(max(due_time - time.monotonic(), 0))
+            request = core.receive_message(timeout_s=0.5)
+            core.send_message(request.make_response(), core.last_source)
