@@ -41,8 +41,10 @@ the BYE. Its receiver answers a second one with 481. REGISTER and OPTIONS are al
 ## Cost
 
 - An acknowledged request whose node and gateway die now times out, also if the node had not read it. That was already so if the gateway survived.
-- Each request's ACK has 7 more bytes. A request within 26 bytes of the flow's limit cannot be repeated after its acknowledgement.
+- Each request's ACK has 7 more bytes. An application that writes `Sigedge-Node` itself selects a node, or loses its request.
 - A drain can take 32 s longer. Clients of 0.3.0 and older skip the frame, and keep the old behaviour.
+
+A tester found that the header at first counted against two limits: 1,024 headers at the gateway, and 65,536 bytes in the Python client. It no longer does. The same tester saw another node's 481 for the copy of a CANCEL whose own node was cut off. A gateway now drops that.
 
 ## Tests
 

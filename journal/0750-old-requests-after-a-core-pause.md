@@ -7,7 +7,7 @@
 **Fix.**
 
 - `pauses.cfg` measures the gaps of a 100 ms timer. After a gap of 32 s, the node discards all requests but BYE and CANCEL for 6 s, which also covers tm's own retransmissions.
-- After a gap of 3 s, a node with peers discards the gateways' BYEs and probes for 2 s. A gateway moves a BYE to another node only after those 3 s (0519).
+- After a gap of 3 s, a node with peers discards the gateways' BYEs and probes for 2.5 s. A gateway moves a BYE to another node only after those 3 s (0519).
 - With any core, the clients keep the keys of their latest 1,024 expired requests. No finite table covers every pause, so a busy phone depends on the core.
 
 | Rejected | Why |
@@ -16,7 +16,13 @@
 | A deadline in each request | Needs the gateway's and the core's clocks to agree, and carriers send none |
 | Discarding every request after 3 s | The others go to no second node, so they would be lost |
 
-**Cost.** A resumed node returns 2 or 6 s later. A forward step of its clock counts as a pause. A library of 0.2.0 does not repeat a BYE, and loses one that waits in a paused node. A client has up to 16 KiB
+**A regression.** A tester's sole node lost all 36 new requests of those 6 s: the gateway absorbed their repetitions, since no connection was lost. We had accepted that as a longer outage, but the requests were
+acknowledged. A gateway now treats the end of a node's silence of 5 s like a lost connection, and forwards an unanswered request once more (`uncertain_delivery_test.cc`).
+
+**Another.** Apps that closed after their BYE's acknowledgement never repeated it, so the resumed node discarded the only copy: 9 of 9 calls stayed up at the carrier. The gateway now keeps each BYE for 3 s, and sends it
+to another node itself (`ByeFailover`; `ByeLeavesFailedNode`).
+
+**Cost.** A resumed node returns 2.5 or 6 s later. A forward step of its clock counts as a pause. A BYE that waits in a paused node is lost if its phone does not repeat it, and its gateway dies too or is of 0.3.0 or older. A client has up to 16 KiB
 more state (Python: about 60).
 
 **Tests.** `test_kamailio_pauses.py`, the BYE case of `test_downlink_deadlines.py`, and a case in each client's filter tests.

@@ -13,6 +13,8 @@ namespace sigedge::gateway {
 namespace {
 
 constexpr Duration kRemovedNodeRetentionTime = 1h;
+// The shipped core discards all requests for 6 s. A shorter silence is usually a backlog.
+constexpr Duration kMinLongSilence = 5s;
 // A gateway ceases to be a detour to a dead node before any other finds that node unreachable.
 constexpr Duration kMaxDetourSilence = 750ms;
 static_assert(kCoreProbeInterval + kMaxDetourSilence < timing::kCoreStallTimeout);
@@ -84,6 +86,7 @@ void CorePool::record_probe_response(const SocketAddress& address, std::uint32_t
   if (Node* node = find_node(address)) {
     node->probe_status_code = status_code;
     node->is_stopping = is_stopping;
+    if (node->unanswered_since <= last_tick_at_ - kMinLongSilence) ++node->long_silence_count;
     node->unanswered_since = kNoDeadline;
   }
 }
@@ -167,6 +170,11 @@ bool CorePool::is_node_answering(const SocketAddress& address) const {
 bool CorePool::may_node_be_running(const SocketAddress& address) const {
   const Node* node = find_node(address);
   return node != nullptr && !node->has_refused_connection;
+}
+
+std::uint32_t CorePool::count_long_silences(const SocketAddress& address) const {
+  const Node* node = find_node(address);
+  return node != nullptr ? node->long_silence_count : 0;
 }
 
 bool CorePool::has_node_ip(const IpAddress& ip) const {

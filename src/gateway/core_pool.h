@@ -97,6 +97,8 @@ class CorePool {
   [[nodiscard]] bool is_node_answering(const SocketAddress& address) const;
   // False if the node refuses connections, or has left the pool.
   [[nodiscard]] bool may_node_be_running(const SocketAddress& address) const;
+  // A node may have discarded its input, as after a pause, while it answered no probe.
+  [[nodiscard]] std::uint32_t count_long_silences(const SocketAddress& address) const;
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
   [[nodiscard]] std::size_t count_members(CoreNodeState state) const;
 
@@ -112,6 +114,7 @@ class CorePool {
     MonotonicTime unanswered_since = kNoDeadline;
     MonotonicTime unacknowledged_since = kNoDeadline;
     bool has_failed = false;  // It has stopped answering probes, and not answered since.
+    std::uint32_t long_silence_count = 0;
     MonotonicTime recovered_at;
     MonotonicTime removed_at = kNoDeadline;
 

@@ -106,8 +106,7 @@ void GatewayWorker::handle_connect_failure(const SocketAddress& node) {
   pool_.record_connect_failure(node);
 }
 
-void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome,
-                                      ByteView unsent_message) {
+void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome) {
   now_ = now;
   const auto entry = deliveries_.extract(id);
   SIGEDGE_CHECK(!entry.empty());
@@ -119,7 +118,7 @@ void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, Delivery
   if (!delivery.key) return;
   activity_.finish_uplink_message();
   uplink_bytes_.release(delivery.identity, delivery.size);
-  complete_uplink(delivery, outcome, unsent_message);
+  complete_uplink(delivery, outcome);
 }
 
 void GatewayWorker::handle_timeout(MonotonicTime now) {
@@ -226,7 +225,9 @@ void GatewayWorker::handle_tick() {
   relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
                         pool_.has_unreachable_node());
   release_stalled_deliveries();
+  resend_unanswered_byes();
   detours_.remove_expired(now_);
+  unconfirmed_messages_.remove_expired(now_);
   minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;
   transactions_.handle_timeout(now_);
   connection_selector_.handle_tick(now_);

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "gateway/bye_failover.h"
 #include "gateway/connection_selector.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
@@ -55,10 +56,8 @@ class GatewayWorker final : private RelayOutput,
   void handle_probe_response(const ProbeResponse& response);
   // An attempt to connect has failed, and `node` has no open connection.
   void handle_connect_failure(const SocketAddress& node);
-  // Call it once for each CoreMessage with an ID. `unsent_message` is its content if a request has
-  // the outcome kUnreachable.
-  void complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome,
-                         ByteView unsent_message = {});
+  // Call it once for each CoreMessage with an ID.
+  void complete_delivery(MonotonicTime now, DeliveryId id, DeliveryOutcome outcome);
 
   void handle_timeout(MonotonicTime now);
   // Sends the acknowledgements and downlink messages that the preceding calls have queued.
@@ -75,6 +74,9 @@ class GatewayWorker final : private RelayOutput,
   }
 
  private:
+  // Where a second copy of a message is harmless with every core.
+  enum class Repeatability : std::uint8_t { kNone, kSameNode, kAnyNode };
+
   // A phone's message or a probe, on its way to the core.
   struct Delivery {
     std::optional<MessageKey> key;  // Empty for a probe.
@@ -85,6 +87,8 @@ class GatewayWorker final : private RelayOutput,
     CoreNodeId node_id{};                            // For the AckFrame.
     std::optional<sip::TransactionKey> transaction;  // Set for a request.
     ProxyId proxy_id{};  // Through which it can take a detour; 0 if it has taken one.
+    Repeatability repeatability{};
+    bool is_abandoned = false;  // It has counted as kUnconfirmed before its outcome.
   };
 
   struct Confirmation {
@@ -112,22 +116,27 @@ class GatewayWorker final : private RelayOutput,
   void release_stalled_deliveries();
   void forward_request(const UplinkMessage& message, sip::UplinkDecision decision,
                        Delivery delivery);
-  void copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel);
+  void copy_cancel_to_other_nodes(const Delivery& delivery, const sip::Message& request,
+                                  CoreMessage cancel);
   // Returns the node that has the transaction of `request`, if no other may get it.
   std::optional<SocketAddress> find_transaction_node(const EndpointId& endpoint,
                                                      const sip::Message& request);
   [[nodiscard]] sip::NextHop select_next_hop(const UplinkMessage& message,
                                              const sip::Message& request,
                                              const sip::UplinkDecision& decision);
+  [[nodiscard]] sip::NextHop make_next_hop(const SocketAddress& node,
+                                           std::size_t message_size) const;
   // Returns nothing, and completes `delivery`, if its identity's share is exhausted.
   std::optional<CoreMessage> start_uplink(const Delivery& delivery, Bytes content);
-  void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome, ByteView unsent_message);
+  void complete_uplink(const Delivery& delivery, DeliveryOutcome outcome);
+  void await_retransmission(const Delivery& delivery);
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
   Duration report_queue_delay(TrunkId trunk_id, Duration delay) override {
     return overload_.record_trunk_delay(trunk_id, delay);
   }
   void report_response(const sip::FirstResponse& response) override;
+  void resend_unanswered_byes();
   void send_ready_requests();
 
   // gateway_worker_admission.cc
@@ -179,6 +188,7 @@ class GatewayWorker final : private RelayOutput,
   AdmissionQueue<QueuedRequest> core_requests_{
       {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   WorkerActivity activity_;
+  ByeFailover bye_failover_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
   DeliveryId last_delivery_id_ = 0;
@@ -190,6 +200,8 @@ class GatewayWorker final : private RelayOutput,
     bool has_stalled_copy = false;  // This worker's kernel may still deliver one.
   };
   ExpiringMap<PeerMessageId, MessageDetour> detours_{timing::kSendTimeout};
+  // Repeatable messages that may have reached the core, and when their senders time out.
+  ExpiringMap<PeerMessageId, MonotonicTime> unconfirmed_messages_{timing::kSendTimeout};
   // For the Relay, which its own output must not call.
   std::vector<QueuedMessage> queued_messages_;
   std::vector<Confirmation> queued_confirmations_;

@@ -12,8 +12,6 @@ namespace {
 // An identity with a larger backlog sends its responses on an overflow connection, because other
 // phones' responses share the request's connection.
 constexpr std::size_t kMaxResponseBacklogSize = std::size_t{256} << 10;
-// A node that another one replaces for a BYE has been paused for this long, which it can detect.
-constexpr Duration kMinByeFailoverDelay = 3s;
 
 sip::RequestProgress to_request_progress(DeliveryOutcome outcome) {
   if (outcome == DeliveryOutcome::kDelivered) return sip::RequestProgress::kDelivered;
@@ -29,6 +27,11 @@ sip::HostPort get_dialog_next_hop(const sip::Message& request,
                                   const sip::UplinkDecision& decision) {
   if (const auto route = sip::parse_host_port(decision.next_hop)) return *route;
   return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
+}
+
+// A phone of release 0.2.0 does not mark its second copy, which arrives before this time.
+MonotonicTime compute_first_timeout(MonotonicTime deadline) {
+  return deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
 }
 
 // Returns the node that the acknowledgement of an earlier copy has named to the phone.
@@ -49,6 +52,11 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
                                                message.certificate_tag)) {
     output_.report_phone_event(message.identity, endpoint, "message refused: revoked");
     return metrics_.revoked_message_count.increment();
+  }
+  // Only a retransmission after a timeout may reach the core twice (P5).
+  if (const auto* timed_out_at = unconfirmed_messages_.find_value({endpoint, message.key.id});
+      timed_out_at != nullptr && (message.is_first_transmission || now_ < *timed_out_at)) {
+    return queued_cancellations_.push_back(message.key);
   }
   const std::string_view text = to_string_view(message.content);
   // A new flow's first message precedes path validation, which its retransmission follows. A proxy
@@ -131,17 +139,21 @@ std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
 }
 
 // The kernel holds these messages for a node behind a cut link. Their retransmissions take a
-// detour.
+// detour. Without one, those of idempotent requests go to another node.
 void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
-  for (const auto& [id, delivery] : deliveries_) {
+  for (auto& [id, delivery] : deliveries_) {
     const std::optional<CoreNodeId> node = pool_.find_unreachable_node(delivery.node);
-    // A phone of release 0.2.0 does not mark its second copy, which arrives before its timeout.
-    const MonotonicTime timed_out_at =
-        delivery.deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
-    if (!node || !delivery.key || now_ < timed_out_at) continue;
+    if (!node || !delivery.key || delivery.is_abandoned ||
+        now_ < compute_first_timeout(delivery.deadline)) {
+      continue;
+    }
     const MessageKey& key = *delivery.key;
     const auto gateway_id = relay_.find_detour(delivery.proxy_id, key.peer, *node);
+    if (!gateway_id && delivery.repeatability == Repeatability::kAnyNode && pool_.is_reachable()) {
+      complete_uplink(delivery, DeliveryOutcome::kUnconfirmed);
+      delivery.is_abandoned = true;
+    }
     if (!gateway_id || detours_.find_value({key.peer, key.id}) != nullptr) continue;
     detours_.set_value({key.peer, key.id}, {{*gateway_id, *node}, /*has_stalled_copy=*/true});
     queued_cancellations_.push_back(key);
@@ -151,6 +163,7 @@ void GatewayWorker::release_stalled_deliveries() {
 void GatewayWorker::forward_response(sip::UplinkDecision decision, Delivery delivery) {
   const sip::ReturnPath& path = *decision.return_path;
   delivery.node = get_listening_address(path);
+  delivery.repeatability = Repeatability::kSameNode;
   auto response = start_uplink(delivery, std::move(decision.message));
   if (!response) return;
   const sip::Peer node{delivery.node, Transport::kTcp};
@@ -188,13 +201,22 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
   if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
 
   delivery.node = next_hop.peer.address;
+  if (sip::is_idempotent_method(request.method)) {
+    delivery.repeatability = Repeatability::kAnyNode;
+  } else if (request.method == "INVITE" || request.method == "CANCEL" || request.method == "ACK") {
+    delivery.repeatability = Repeatability::kSameNode;
+  }
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
   const bool needs_cancel_copies = request.method == "CANCEL" && !message.detour &&
                                    (!transactions_.find_transaction_peer(endpoint, request) ||
                                     !pool_.is_node_answering(delivery.node));
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
-    if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, *message);
+    if (request.method == "BYE") {
+      bye_failover_.keep_request(now_, *delivery.transaction, *message,
+                                 pool_.is_node_answering(delivery.node));
+    }
+    if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, request, *message);
     connection_selector_.submit_request(
         now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
                request.method == "ACK", next_hop.peer, *std::move(message)});
@@ -205,16 +227,28 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
 // The gateway that carried the INVITE may have selected any node, and another node may cancel the
 // calls of a failed one. The phone repeats the CANCEL until it has a response, so the copies need
 // no outcome.
-void GatewayWorker::copy_cancel_to_other_nodes(const Delivery& delivery, CoreMessage cancel) {
+void GatewayWorker::copy_cancel_to_other_nodes(const Delivery& delivery,
+                                               const sip::Message& request, CoreMessage cancel) {
   std::vector<SocketAddress> nodes = pool_.list_reachable_nodes();
   std::erase(nodes, delivery.node);
-  transactions_.record_cancel_copies(*delivery.transaction, nodes.size());
+  transactions_.record_cancel_copies(delivery.key->peer, request, nodes.size());
   cancel.id = 0;
   for (const SocketAddress& node : nodes) {
     output_.send_to_core({node, options_.sip.core_transport},
                          connection_selector_.select_overflow_connection(delivery.identity),
                          cancel);
   }
+}
+
+void GatewayWorker::resend_unanswered_byes() {
+  bye_failover_.resend_requests(
+      now_, pool_, transactions_,
+      [this](const sip::TransactionKey& key, const SocketAddress& node, const CoreMessage& bye) {
+        const sip::NextHop next_hop = make_next_hop(node, bye.content.size());
+        transactions_.record_resend(key, next_hop);
+        output_.send_to_core(next_hop.peer,
+                             connection_selector_.select_overflow_connection(bye.identity), bye);
+      });
 }
 
 void GatewayWorker::send_ready_requests() {
@@ -283,14 +317,19 @@ sip::NextHop GatewayWorker::select_next_hop(const UplinkMessage& message,
   } else {
     node = pool_.select_node(endpoint);
   }
-  return {{node, sip::select_transport(options_.sip.core_transport, decision.message.size())},
-          output_.count_lost_connections(node)};
+  return make_next_hop(node, decision.message.size());
+}
+
+sip::NextHop GatewayWorker::make_next_hop(const SocketAddress& node,
+                                          std::size_t message_size) const {
+  return {{node, sip::select_transport(options_.sip.core_transport, message_size)},
+          output_.count_lost_connections(node) + pool_.count_long_silences(node)};
 }
 
 std::optional<CoreMessage> GatewayWorker::start_uplink(const Delivery& delivery, Bytes content) {
   if (!uplink_bytes_.try_acquire(delivery.identity, delivery.size)) {
     output_.report_queue_overflow();
-    complete_uplink(delivery, DeliveryOutcome::kQueueFull, {});
+    complete_uplink(delivery, DeliveryOutcome::kQueueFull);
     return std::nullopt;
   }
   activity_.start_uplink_message();
@@ -301,28 +340,26 @@ std::optional<CoreMessage> GatewayWorker::start_uplink(const Delivery& delivery,
 // A message that may not have arrived stays unacknowledged, so that its send times out (P5). It
 // gets no response: a gateway of which neither etcd nor any reachable proxy knows may have
 // delivered it.
-void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome outcome,
-                                    ByteView unsent_message) {
+void GatewayWorker::complete_uplink(const Delivery& delivery, DeliveryOutcome outcome) {
+  if (delivery.is_abandoned) return;
   const MessageKey& key = *delivery.key;
   if (delivery.transaction) {
     transactions_.record_progress(*delivery.transaction, to_request_progress(outcome));
   }
-  if (outcome == DeliveryOutcome::kUnconfirmed) return;
+  if (outcome == DeliveryOutcome::kUnconfirmed) {
+    if (delivery.repeatability != Repeatability::kNone) await_retransmission(delivery);
+    return;
+  }
   if (outcome == DeliveryOutcome::kDelivered) {
     return queued_confirmations_.push_back({key, delivery.node_id});
   }
+  if (now_ < delivery.deadline) queued_cancellations_.push_back(key);
+}
 
-  if (delivery.transaction && options_.sip.core_transport == Transport::kUdp &&
-      unsent_message.size() > sip::kMaxUdpMessageSize) {
-    constexpr std::string_view kReason = "core-has-no-tcp";
-    output_.report_phone_event({}, key.peer,
-                               fmt::format("message not sent to the core: {}", kReason));
-    send_to_phone(key.peer, rules_.answer_undelivered_uplink(unsent_message, sip::kMessageTooLarge,
-                                                             sip::make_reason_header(kReason)));
-    queued_confirmations_.push_back({key});
-  } else if (now_ < delivery.deadline) {
-    queued_cancellations_.push_back(key);
-  }
+void GatewayWorker::await_retransmission(const Delivery& delivery) {
+  const MessageKey& key = *delivery.key;
+  unconfirmed_messages_.set_value({key.peer, key.id}, compute_first_timeout(delivery.deadline));
+  queued_cancellations_.push_back(key);
 }
 
 void GatewayWorker::report_response(const sip::FirstResponse& response) {

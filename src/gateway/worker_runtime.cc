@@ -210,8 +210,8 @@ sip_transport::TransportCallbacks WorkerRuntime::make_transport_callbacks() {
 OutgoingMessage WorkerRuntime::make_outgoing_message(CoreMessage message) {
   sip_transport::DeliveryCallback on_complete;
   if (message.id != 0) {
-    on_complete = [this, id = message.id](DeliveryOutcome outcome, ByteView unsent_message) {
-      worker_.complete_delivery(prepare_worker_call(), id, outcome, unsent_message);
+    on_complete = [this, id = message.id](DeliveryOutcome outcome, ByteView /*unsent_message*/) {
+      worker_.complete_delivery(prepare_worker_call(), id, outcome);
     };
   }
   return {std::move(message.content), std::move(on_complete), message.identity, message.deadline,

@@ -234,15 +234,6 @@ std::optional<UplinkDecision> GatewayRules::answer_undelivered_downlink(
                         decode_return_token(get_via_token(request))};
 }
 
-Bytes GatewayRules::answer_undelivered_uplink(ByteView forwarded_message, Status status,
-                                              std::string_view header_lines) const {
-  const Message request = parse_message(to_string_view(forwarded_message));
-  const Bytes text = answer_forwarded_request(request, status, header_lines);
-  if (text.empty()) return {};
-  ProxiedMessage response({FrameType::kMessage, to_string_view(text)});
-  return route_downlink_response(response).message;
-}
-
 // RFC 3261 section 16.3, step 5.
 std::optional<Decision> GatewayRules::check_proxy_require(const ProxiedMessage& request) const {
   const Message& message = request.get_message();

@@ -94,9 +94,6 @@ class GatewayRules {
   // Returns the response, if any, to a message that route_downlink() forwarded.
   static std::optional<UplinkDecision> answer_undelivered_downlink(
       ByteView forwarded_message, Status status = kUnavailable, std::string_view header_lines = {});
-  // The same for route_uplink(). Returns no bytes if there is no response.
-  [[nodiscard]] Bytes answer_undelivered_uplink(ByteView forwarded_message, Status status,
-                                                std::string_view header_lines) const;
 
  private:
   struct Recipient {

@@ -41,8 +41,11 @@ Reception GatewayTransactions::receive_request(MonotonicTime now, const Endpoint
   return reception;
 }
 
-void GatewayTransactions::record_cancel_copies(const TransactionKey& key, std::size_t count) {
-  if (Record* record = requests_.find_record(key)) {
+void GatewayTransactions::record_cancel_copies(const EndpointId& endpoint, const Message& cancel,
+                                               std::size_t count) {
+  if (Record* invite = find_request(endpoint, cancel, "INVITE"))
+    invite->has_cancel_copies |= count > 0;
+  if (Record* record = find_request(endpoint, cancel, "CANCEL")) {
     record->surplus_response_count = static_cast<std::uint16_t>(count);
   }
 }
@@ -62,6 +65,23 @@ std::optional<ForwardedRequest> GatewayTransactions::find_earlier_copy(const End
   if (record == nullptr) return std::nullopt;
   return ForwardedRequest{record->next_hop.peer.address, record->requested_at,
                           record->status_code != 0};
+}
+
+std::optional<SocketAddress> GatewayTransactions::find_node_of_unanswered_request(
+    const TransactionKey& key) {
+  const Record* record = requests_.find_record(key);
+  if (record == nullptr || record->progress != RequestProgress::kDelivered ||
+      record->status_code != 0) {
+    return std::nullopt;
+  }
+  return record->next_hop.peer.address;
+}
+
+void GatewayTransactions::record_resend(const TransactionKey& key, const NextHop& next_hop) {
+  if (Record* record = requests_.find_record(key)) {
+    record->next_hop = next_hop;
+    record->progress = RequestProgress::kUnconfirmed;
+  }
 }
 
 bool GatewayTransactions::has_unanswered_request(MonotonicTime now) const {
@@ -98,6 +118,11 @@ bool GatewayTransactions::absorb_surplus_response(const EndpointId& endpoint,
   }
   if (response.cseq_method != "CANCEL" || response.status_code < 200) return false;
   Record* record = find_request(endpoint, response, "CANCEL");
+  // Only other nodes have had the CANCEL of a call that still rings.
+  if (response.status_code == 481 && (record == nullptr || !record->may_have_arrived)) {
+    const Record* invite = find_request(endpoint, response, "INVITE");
+    if (invite != nullptr && invite->has_cancel_copies && invite->status_code < 200) return true;
+  }
   if (record == nullptr || record->surplus_response_count == 0 ||
       (response.status_code < 300 && record->status_code < 200)) {
     return false;

@@ -87,13 +87,17 @@ class GatewayTransactions {
   Reception receive_request(MonotonicTime now, const EndpointId& endpoint, const Message& request,
                             const NextHop& next_hop, IdentityHash identity,
                             const LocalResponse* rejection = nullptr);
-  // `count` further nodes got a copy of the forwarded CANCEL with `key`. The phone then gets 481
+  // `count` further nodes got a copy of the forwarded `cancel`. The phone then gets 481
   // only if all nodes answer so.
-  void record_cancel_copies(const TransactionKey& key, std::size_t count);
+  void record_cancel_copies(const EndpointId& endpoint, const Message& cancel, std::size_t count);
   // Returns the peer that has the transaction of `request`, if no other may get it.
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   std::optional<ForwardedRequest> find_earlier_copy(const EndpointId& endpoint,
                                                     const Message& request);
+  // Returns nothing unless the request's latest copy was delivered, and it has no response.
+  std::optional<SocketAddress> find_node_of_unanswered_request(const TransactionKey& key);
+  // The gateway itself has sent a copy, whose outcome it does not learn.
+  void record_resend(const TransactionKey& key, const NextHop& next_hop);
   // Returns whether a phone may still repeat a request for lack of a final response. Takes linear
   // time.
   [[nodiscard]] bool has_unanswered_request(MonotonicTime now) const;
@@ -114,6 +118,7 @@ class GatewayTransactions {
     RequestProgress progress = RequestProgress::kQueued;  // Of the latest copy.
     bool may_have_arrived = false;                        // Of any copy.
     bool has_changed_node = false;
+    bool has_cancel_copies = false;            // Of an INVITE.
     std::uint16_t surplus_response_count = 0;  // That the copies of a CANCEL will get.
     const LocalResponse* rejection = nullptr;
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/core_node_header.h"
+
 namespace sigedge::sip {
 namespace {
 
@@ -93,7 +95,11 @@ bool is_single_address(std::string_view value) {
 }
 
 std::string_view find_phone_syntax_error(const Message& message) {
-  if (message.headers.size() > kMaxHeaderCount) return "More Than 1024 Headers";
+  // A client adds this header to the repetition of an accepted request.
+  const bool names_node =
+      std::ranges::count(message.headers, kCoreNodeHeaderName, &Header::name) > 0;
+  if (message.headers.size() > kMaxHeaderCount + (names_node ? 1 : 0))
+    return "More Than 1024 Headers";
   if (has_unescaped_nul(message.text.substr(0, message.text.size() - message.body.size()))) {
     return "NUL In Header Section";
   }

@@ -43,7 +43,15 @@ Bytes make_size_error_response(const Message& response) {
     if (header.type != HeaderType::kPrivacy) continue;
     append_parts(privacy_lines, {"Privacy: ", unfold_lines(header.value), kCrlf});
   }
-  return make_response(response, {500, "Response Too Large"}, "0", privacy_lines);
+  Bytes text = make_response(response, {500, "Response Too Large"}, "0", privacy_lines);
+  const Message replacement = parse_message(to_string_view(text));
+  const std::string_view tag = get_to_tag(replacement);
+  if (response.cseq_method != "INVITE" || response.status_code >= 300 || tag.empty()) return text;
+  // With the callee's own tag, the ACK of this response would confirm its dialog.
+  constexpr std::string_view kTagPrefix = "too-large-";
+  text.insert(text.begin() + (tag.data() - to_string_view(text).data()), kTagPrefix.begin(),
+              kTagPrefix.end());
+  return text;
 }
 
 // The result may refer to `canonical_text`.
@@ -215,19 +223,13 @@ std::string_view get_transport_parameter(Transport transport) {
   return transport == Transport::kTcp ? ";transport=tcp" : "";
 }
 
-Bytes answer_forwarded_request(const Message& request, Status status,
-                               std::string_view header_lines) {
-  if (!is_answerable(request)) return {};
-  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()),
-                       header_lines);
-}
-
 Bytes answer_undelivered_request(const Message& forwarded_request, Status status,
                                  std::string_view header_lines) {
   if (!is_answerable(forwarded_request)) return {};
   Message request = forwarded_request;
   request.headers.erase(request.find_header(HeaderType::kVia));
-  return answer_forwarded_request(request, status, header_lines);
+  return make_response(request, status, request.top_via.branch.substr(kBranchPrefix.size()),
+                       header_lines);
 }
 
 }  // namespace sigedge::sip

@@ -112,8 +112,5 @@ std::string_view get_transport_parameter(Transport transport);
 // answer_message() would have. Returns no bytes for a response or an ACK.
 Bytes answer_undelivered_request(const Message& forwarded_request, Status status,
                                  std::string_view header_lines = {});
-// The same, but the response still has that Via.
-Bytes answer_forwarded_request(const Message& request, Status status,
-                               std::string_view header_lines);
 
 }  // namespace sigedge::sip

@@ -98,7 +98,8 @@ def test_uplink_avoids_gateway_that_cannot_reach_the_core(start_cluster, ports):
 
 
 def test_message_too_large_for_peer_without_tcp_gets_513(start_cluster, ports):
-    cluster = start_cluster(core_transport="udp")
+    overrides = {"gateway.core.max_message_size": 65507}
+    cluster = start_cluster(core_transport="udp", overrides=overrides)
     with (
         open_core(cluster, "tcp", accepts_tcp=False) as core,
         open_phone(cluster.start_agent(), ports, accepts_tcp=False) as phone,

@@ -12,15 +12,19 @@ from harness.network_namespace import drop_packets, run_in_network_namespace
 MAX_ORDERING_DELAY_S = 2
 
 
+def make_dialog_request(phone):
+    request = phone.make_request("INFO")
+    to_line = f"To: {request.get_value('To')}"
+    return request.replace_text(to_line, f"{to_line};tag=callee")
+
+
 @pytest.mark.parametrize("kind", ["agent", "library", "python"])
 @run_in_network_namespace
 def test_request_waits_for_its_lost_predecessor(start_cluster, ports, tmp_path, kind):
     cluster = start_cluster(core_transport="tcp")
     with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
         phone, _ = factory.open_phone(kind, core)
-        request = phone.make_request("INFO")
-        to_line = f"To: {request.get_value('To')}"
-        request = request.replace_text(to_line, f"{to_line};tag=callee")
+        request = make_dialog_request(phone)
         drop_packets("udp length > 1100")
         start_time = time.monotonic()
         for message in (request.pad_to_size(2000), request.replace_text("1 INFO", "2 INFO")):
@@ -34,3 +38,17 @@ def test_request_waits_for_its_lost_predecessor(start_cluster, ports, tmp_path, 
             assert time.monotonic() - start_time >= MAX_ORDERING_DELAY_S
         else:
             assert core.receive_message(like=request).get_value("CSeq") == "2 INFO"
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a request waits only 2 s for its predecessor")
+@run_in_network_namespace
+def test_request_does_not_overtake_a_predecessor_that_stays_lost(start_cluster, ports, tmp_path):
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
+        phone, _ = factory.open_phone("library", core)
+        request = make_dialog_request(phone)
+        drop_packets("udp length > 1100")
+        phone.send_message(request.pad_to_size(2000))
+        phone.send_message(request.replace_text("1 INFO", "2 INFO"))
+        assert core.receive_message(like=request).get_value("CSeq") == "1 INFO"

@@ -44,3 +44,20 @@ def test_older_client_gets_no_request_while_the_newer_runs(start_cluster):
                 time.sleep(1)
                 older.send_message(older.make_request())
             assert (older.request_count, newer.request_count) == (0, 36)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="a proxy without the newer flow serves the older one")
+def test_older_client_gets_no_request_after_it_alone_has_replaced_a_route(start_cluster):
+    cluster = start_cluster(core_transport="tcp")
+    with open_tcp_core(cluster) as core, RecordingPhone(cluster, instance="shared") as older:
+        older.find_serving_proxy()
+        binding = register_phone(older, core)
+        with RecordingPhone(cluster, instance="shared") as newer:
+            proxy = newer.find_serving_proxy()
+            with newer.suspend_processing():
+                proxy.kill()
+                time.sleep(8)
+                core.send_message(binding.make_request(core))
+                time.sleep(2)
+            assert older.request_count == 0

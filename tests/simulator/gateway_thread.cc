@@ -77,8 +77,7 @@ void GatewayThread::maintain_connections(const SocketAddress& node, std::size_t 
     if (outcome == kUnconfirmed && is_application_request(message.content)) {
       world_.delay_checker.record_reset(parse_request_index(message.content), host_);
     }
-    worker_.complete_delivery(prepare_worker_call(), message.id, outcome,
-                              outcome == kUnreachable ? ByteView(message.content) : ByteView());
+    worker_.complete_delivery(prepare_worker_call(), message.id, outcome);
   };
   callbacks.on_connect_failure = [this, node] { worker_.handle_connect_failure(node); };
   Host& node_host = world_.get_hosts(Role::kCore)[get_host_index(node)];

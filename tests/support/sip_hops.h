@@ -140,7 +140,6 @@ class SipHops {
     const auto identities = parse_message(output).get_elements(HeaderType::kAssertedIdentity);
     expect_true(identities.size() == 1 && identities[0] == fmt::format("<{}>", kIdentity),
                 "output asserts another identity", text, decision.message);
-    check_syntax(text, gateway_.answer_undelivered_uplink(decision.message, kUnavailable, {}));
     return output;
   }
 

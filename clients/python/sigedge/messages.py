@@ -135,11 +135,11 @@ class MessageSender:
         return bool(self._messages)
 
     async def send_message(self, content: bytes, priority: Priority = Priority.NORMAL) -> None:
+        if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
+            raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
         content_hash = hash(content)
         if core_node_id := self._core_node_ids_by_hash.get(content_hash):
             content = _add_core_node_header(content, core_node_id)
-        if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
-            raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
         message_id = self._instance, next(self._message_numbers)
         deadline = self._clock.get_time() + MESSAGE_LIFETIME_S * SECOND
         try:

@@ -106,8 +106,7 @@ class GatewayCluster : public TrunkOutput {
       for (Gateway& gateway : gateways_) {
         std::erase_if(gateway.stalled_messages, [&](const CoreMessage& message) {
           if (now_ < message.deadline) return false;
-          gateway.worker.complete_delivery(now_, message.id, DeliveryOutcome::kUnreachable,
-                                           message.content);
+          gateway.worker.complete_delivery(now_, message.id, DeliveryOutcome::kUnreachable);
           return true;
         });
         gateway.worker.handle_timeout(now_);
@@ -193,6 +192,8 @@ class GatewayCluster : public TrunkOutput {
       return gateway.worker.handle_core_frame(now_, node,
                                               {sip::FrameType::kMessage, to_string_view(response)});
     }
+    last_core_message_ = parsed.text;
+    last_core_input_at_ = now_;
     core_input_.push_back(fmt::format(
         "{} from gateway {} at node {}",
         parsed.is_request() ? std::string(parsed.method) : std::to_string(parsed.status_code),
@@ -214,6 +215,8 @@ class GatewayCluster : public TrunkOutput {
   std::size_t named_gateway_index_ = 0;
   std::string phone_input_;  // The latest fragment.
   std::vector<std::string> core_input_;
+  std::string last_core_message_;
+  MonotonicTime last_core_input_at_;
 };
 
 class GatewayWorkerTest : public testing::Test, public GatewayCluster {};

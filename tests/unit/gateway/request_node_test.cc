@@ -97,23 +97,35 @@ TEST_F(RequestNodeTest, OtherNodeGetsCancelOfFailedNodesCall) {
   set_cut_nodes({get_node_address(0)});
   send_request("CANCEL");
   EXPECT_THAT(core_input_, testing::Contains("CANCEL from gateway 0 at node 1"));
+  for (const sip::Status status : {sip::Status{481, "No Call"}, sip::Status{200, "OK"}}) {
+    const Bytes response = sip::make_response(sip::parse_message(last_core_message_), status, "2");
+    gateways_[0].worker.handle_core_frame(now_, {get_node_address(1), Transport::kTcp},
+                                          {sip::FrameType::kMessage, to_string_view(response)});
+    advance_time(100ms);
+    EXPECT_EQ(phone_input_.empty(), status.code == 481);
+  }
 }
 
 TEST_F(RequestNodeTest, ByeLeavesFailedNode) {
   EXPECT_TRUE(send_request("BYE"));
   set_cut_nodes({get_node_address(0)});
-  EXPECT_TRUE(repeat_request(1));
+  advance_time(10s);
   EXPECT_THAT(core_input_,
-              ElementsAre("BYE from gateway 0 at node 0", "BYE from gateway 1 at node 1"));
+              ElementsAre("BYE from gateway 0 at node 0", "BYE from gateway 0 at node 1"));
+  EXPECT_TRUE(repeat_request(1));
+  EXPECT_EQ(core_input_.back(), "BYE from gateway 1 at node 1");
 }
 
 TEST_F(RequestNodeTest, ByeStaysOnSilentNodeFor3Seconds) {
+  const MonotonicTime sent_at = now_;
   EXPECT_TRUE(send_request("BYE"));
   gateways_[0].cut_nodes = gateways_[1].cut_nodes = {get_node_address(0)};
   advance_time(1900ms);
   ASSERT_TRUE(gateways_[0].worker.get_core_pool().has_unreachable_node());
   EXPECT_TRUE(repeat_request(0));
-  EXPECT_THAT(core_input_, ElementsAre("BYE from gateway 0 at node 0"));
+  EXPECT_THAT(core_input_,
+              ElementsAre("BYE from gateway 0 at node 0", "BYE from gateway 0 at node 1"));
+  EXPECT_GE(last_core_input_at_ - sent_at, 3s);
 }
 
 // A congested link loses acknowledgements, so the phone retransmits, and then repeats the request.

@@ -207,15 +207,6 @@ TEST_F(CallAliasTest, RequestWithoutFromTagCanBeAnswered) {
   EXPECT_EQ(get_value(response, kFrom), "<sip:alice@example.net>");
 }
 
-TEST_F(CallAliasTest, LocalResponseReachesThePhoneAndItsAckIsAbsorbed) {
-  const Decision response{.message =
-                              rules_.answer_undelivered_uplink(invite_.message, kUnavailable, "")};
-  EXPECT_EQ(get_value(response, kCallId), "call-1");
-  EXPECT_THAT(get_elements(response, kVia), ElementsAre(kPhoneVia));
-  EXPECT_EQ(send_phone_request({.method = "ACK", .to = get_value(response, kTo)}).outcome,
-            Outcome::kLocal);
-}
-
 TEST_F(CallAliasTest, ForgedSuffixAddsNoHeader) {
   const std::string tag = "2.edge." + encode_base64url(to_byte_view("a\r\nDiversion: <tel:1>"));
   const auto request = send_phone_request({.method = "BYE", .to = "sip:b@h;tag=" + tag});

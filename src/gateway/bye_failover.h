@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "base/fair_pool.h"
+#include "gateway/worker_types.h"
+#include "sip/gateway_transactions.h"
+
+namespace sigedge::gateway {
+
+// A node that another one replaces for a BYE has been paused for this long, which it can detect.
+inline constexpr Duration kMinByeFailoverDelay = 3s;
+
+// Resends an acknowledged BYE whose node has failed before its response. The phone may not repeat
+// it, since an application often closes after a call.
+class ByeFailover {
+ public:
+  // Keeps nothing if the share of message.identity is exhausted.
+  void keep_request(MonotonicTime now, const sip::TransactionKey& key, const CoreMessage& message,
+                    bool is_node_answering) {
+    if (!bytes_.try_acquire(message.identity, message.content.size())) return;
+    entries_.push_back({now + kMinByeFailoverDelay, key, message, is_node_answering});
+    entries_.back().message.id = 0;
+  }
+
+  // Calls send_request(key, node, message) at most once for each request.
+  void resend_requests(MonotonicTime now, const CorePool& pool,
+                       sip::GatewayTransactions& transactions, auto send_request) {
+    for (; !entries_.empty() && entries_.front().due_at <= now; entries_.pop_front()) {
+      Entry& entry = entries_.front();
+      const std::optional<SocketAddress> node =
+          transactions.find_node_of_unanswered_request(entry.key);
+      if (node && (!entry.was_node_answering || !pool.is_node_answering(*node))) {
+        failed_entries_.push_back(std::move(entry));
+      } else {
+        release_bytes(entry);
+      }
+    }
+    std::erase_if(failed_entries_, [&](const Entry& entry) {
+      if (now < entry.message.deadline && transactions.find_node_of_unanswered_request(entry.key)) {
+        const SocketAddress node = pool.select_node(entry.key.endpoint);
+        if (!pool.is_node_answering(node)) return false;
+        send_request(entry.key, node, entry.message);
+      }
+      release_bytes(entry);
+      return true;
+    });
+  }
+
+ private:
+  struct Entry {
+    MonotonicTime due_at;
+    sip::TransactionKey key;
+    CoreMessage message;
+    bool was_node_answering = false;  // When the request was forwarded.
+  };
+
+  void release_bytes(const Entry& entry) {
+    bytes_.release(entry.message.identity, entry.message.content.size());
+  }
+
+  std::deque<Entry> entries_;         // By `due_at`.
+  std::deque<Entry> failed_entries_;  // They wait for a node that answers probes.
+  FairPool bytes_{{.capacity = std::size_t{64} << 20, .max_share = std::size_t{4} << 20}};
+};
+
+}  // namespace sigedge::gateway

@@ -1,0 +1,88 @@
+// A gateway's handling of messages that the core may or may not have.
+
+#include <gtest/gtest-spi.h>
+
+#include "unit/gateway/gateway_cluster.h"
+
+namespace sigedge::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class UncertainDeliveryTest : public GatewayWorkerTest {
+ protected:
+  void SetUp() override { start_gateways(1); }
+
+  // The next message of the phone for node 0 ends with `outcome`.
+  void fail_next_delivery(DeliveryOutcome outcome) {
+    Gateway& gateway = gateways_[0];
+    gateway.cut_nodes = {get_node_address(0)};
+    if (std::ranges::all_of(gateway.stalled_messages, &CoreMessage::is_probe)) {
+      tasks_.emplace_back([=, this] { fail_next_delivery(outcome); });
+      return;
+    }
+    gateway.cut_nodes.clear();
+    for (const CoreMessage& message : std::exchange(gateway.stalled_messages, {})) {
+      gateway.worker.complete_delivery(now_, message.id, outcome);
+    }
+  }
+};
+
+TEST_F(UncertainDeliveryTest, RetransmissionOfCallMessageIsForwardedAfterConnectionReset) {
+  send_from_node(0, "INVITE");
+  advance_time(50ms);
+  const Bytes response =
+      sip::make_response(sip::parse_message(phone_input_), {603, "Decline"}, "2");
+  for (const std::string& text :
+       {std::string(to_string_view(response)), make_test_request("INVITE", ";tag=2"),
+        make_test_request("CANCEL", ";tag=2"), make_test_request("ACK", ";tag=2"),
+        make_test_request("BYE", ";tag=2")}) {
+    fail_next_delivery(DeliveryOutcome::kUnconfirmed);
+    EXPECT_TRUE(send_from_phone(text)) << text;
+  }
+  EXPECT_THAT(core_input_, testing::IsSupersetOf(
+                               {"603 from gateway 0 at node 0", "INVITE from gateway 0 at node 0",
+                                "CANCEL from gateway 0 at node 0", "ACK from gateway 0 at node 0",
+                                "BYE from gateway 0 at node 0"}));
+}
+
+TEST_F(UncertainDeliveryTest, NeitherInfoNorFirstTransmissionIsForwardedAgainAfterConnectionReset) {
+  fail_next_delivery(DeliveryOutcome::kUnconfirmed);
+  EXPECT_FALSE(send_from_phone(make_test_request("INFO", ";tag=2")));
+  fail_next_delivery(DeliveryOutcome::kUnconfirmed);
+  EXPECT_FALSE(
+      send_from_phone(make_test_request("BYE", ";tag=2"), /*marks_retransmissions=*/false));
+  EXPECT_THAT(core_input_, IsEmpty());
+}
+
+TEST_F(UncertainDeliveryTest, ByeThatStallsTowardsDeadNodeReachesAnotherBeforeItsDeadline) {
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  EXPECT_TRUE(send_from_phone(make_test_request("BYE", ";tag=2")));
+  EXPECT_THAT(core_input_, ElementsAre("BYE from gateway 0 at node 1"));
+}
+
+// Expected to fail: the gateway cannot tell whether node 0 has executed the request.
+TEST_F(UncertainDeliveryTest, InfoThatStallsTowardsDeadNodeReachesAnother) {
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  send_from_phone(make_test_request("INFO", ";tag=2"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(core_input_, SizeIs(1)), "core_input_");
+}
+
+TEST_F(UncertainDeliveryTest, UnansweredRequestIsForwardedOnceMoreAfterLongSilenceOfItsNode) {
+  const std::string request = make_test_request("INFO", ";tag=2");
+  EXPECT_TRUE(send_from_phone(request));
+  for (const auto& [silence, expected_count] : {std::pair(3s, 1), std::pair(6s, 2)}) {
+    gateways_[0].cut_nodes = {get_node_address(0)};
+    advance_time(silence);
+    gateways_[0].cut_nodes.clear();
+    advance_time(1s);
+    EXPECT_TRUE(send_from_phone(request));
+    EXPECT_TRUE(send_from_phone(request));
+    EXPECT_THAT(core_input_, SizeIs(expected_count));
+  }
+}
+
+}  // namespace
+}  // namespace sigedge::gateway
