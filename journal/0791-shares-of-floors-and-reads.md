@@ -17,6 +17,8 @@ defaults it is 1,048,576, five times what a fleet with all 16,384 flows leaves. 
 
 **Cost.** An identity at its share gets no further flow on that worker until floors expire. A table that is half full leaves a fleet 65,536.
 
+A tester (a model) found that the first version kept the counts when a new epoch erased the floors, so the identity stayed refused: `NewEpochReleasesTheShareOfFloors`.
+
 ## Forged sources evaded the load queue's share
 
 Reads of records were shared by source address, which nothing has validated by then. The identity is in the record, so 0170 took this for unavoidable. But a forger needs valid flow IDs,

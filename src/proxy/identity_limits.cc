@@ -100,6 +100,11 @@ void IdentityLimits::release_expired_floors(ClusterTime now) {
   floor_counts_by_expiry_.erase(oldest);
 }
 
+void IdentityLimits::release_all_floors() {
+  floor_counts_ = {};
+  floor_counts_by_expiry_.clear();
+}
+
 FairPool& IdentityLimits::get_flow_pool(IdentityHash identity) {
   return flow_pools_[static_cast<std::uint64_t>(identity) % kFlowPoolCount];
 }

@@ -32,6 +32,7 @@ class IdentityLimits {
 
   void remove_full_limiters(MonotonicTime now);
   void release_expired_floors(ClusterTime now);
+  void release_all_floors();
 
  private:
   FairPool& get_flow_pool(IdentityHash identity);

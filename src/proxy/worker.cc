@@ -181,6 +181,7 @@ void Worker::adopt_epoch(const Epoch& epoch) {
   epoch_adopted_at_ = now_;
   ++epoch_number_;
   replay_floors_ = {};
+  identity_limits_.release_all_floors();
   notices_.add_cause();
 }
 

@@ -46,7 +46,6 @@ def test_goodput_survives_an_overload_of_the_downlink(tmp_path):
     check_violations(report, "min_delivered_per_s")
 
 
-@expect_miss("CANCELs can be lost while the core's requests saturate the worker")
 def test_call_overload_leaves_no_phone_ringing(tmp_path):
     replacements = {
         "cpu_percent = 10": "cpu_percent = 1",
@@ -56,7 +55,7 @@ def test_call_overload_leaves_no_phone_ringing(tmp_path):
     check_violations(run_variant(tmp_path, "gateway-call-overload", replacements), "left ringing")
 
 
-@expect_miss("the worker forwards almost nothing for some seconds")
+@expect_miss("reading the core's surge takes nearly all of the worker's time")
 def test_gateway_keeps_half_of_its_throughput_in_each_second_of_a_surge(tmp_path):
     forwarded_counts = [
         sum(

@@ -66,6 +66,19 @@ TEST_F(IdentityShareTest, RefusesOnlyTheIdentityWithItsShareOfFloorsAndOnlyUntil
   EXPECT_TRUE(try_load_flow("alice"));
 }
 
+TEST_F(IdentityShareTest, NewEpochReleasesTheShareOfFloors) {
+  start_worker(
+      {.idle_timeout = 100ms, .max_flows_per_identity = 4, .max_replay_floor_count = 1024});
+  for (int cycle = 0; cycle < 64; ++cycle) {
+    for (int index = 0; index < 4; ++index) try_load_flow("alice");
+    advance_time(1s);
+  }
+  ASSERT_FALSE(try_load_flow("alice"));
+  worker_->handle_tick(now_ += 10s);  // A pause.
+  ASSERT_EQ(worker_->get_statistics().replay_floor_count, 0);
+  EXPECT_TRUE(try_load_flow("alice"));
+}
+
 TEST_F(IdentityShareTest, ForgedSourcesDoNotDelayAnotherPhonesLoad) {
   start_worker({.max_concurrent_reads = 1});
   for (std::uint8_t number = 0; number <= 200; ++number) {
