@@ -10,6 +10,9 @@ from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 
 KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
+UNVERIFIED_PORT = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="nothing authenticates the port of an .invalid host"
+)
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +35,7 @@ def core(cluster):
         ("desk.example.test", "stun"),
         ("df7jal23ls0d.invalid", "options"),
         ("desk.example.test", None),
+        pytest.param("df7jal23ls0d.invalid", None, marks=[UNVERIFIED_PORT, pytest.mark.slow]),
     ],
 )
 def test_udp_phone_gets_requests_after_an_agent_restart(cluster, core, ports, host, keepalive):

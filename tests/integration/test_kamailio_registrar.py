@@ -367,3 +367,14 @@ def test_register_with_a_long_value_does_not_block_replication(pool, user, prefi
     response = user.register_contacts(0, "<sip:b@other>", device="other")
     assert len(response.data) < 8192
     pool.wait_for_replication()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks like a removal.")
+def test_renewal_restores_a_binding_that_an_older_release_renewed(pool, user):
+    response = user.register_contacts(0, "<sip:a@host>")
+    request = user.make_register("<sip:a@host>").replace_text("Sigedge-Submission", "Subject")
+    pool.run_transaction(0, request)
+    user.check_hosts("host")
+    pool.cores[0].run_rpc("ul.rm", "location", f"{user.name}@sigedge.test")
+    assert user.renew_contact(0, response) == 200

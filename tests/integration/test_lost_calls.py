@@ -65,3 +65,17 @@ def test_carrier_gets_the_cancel_of_a_failed_nodes_call(network, start_phone, ur
     finally:
         if not is_restarted:
             network.cores[core_index] = network.start_core(core_index)
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="Only the caller's CANCEL is relayed.")
+def test_carrier_stops_ringing_for_a_dead_nodes_call_that_is_not_cancelled(network, start_phone):
+    network.wait_for_probes()
+    invite = start_phone().send_request("INVITE", "urn:service:sos")
+    received_invite = network.carrier.receive_request(invite)
+    network.carrier.send_response(received_invite, 180)
+    core_index = network.addresses.index(network.carrier.last_source.address)
+    network.cores[core_index].stop()
+    try:
+        network.carrier.receive_request(invite.replace_text("INVITE", "CANCEL"))
+    finally:
+        network.cores[core_index] = network.start_core(core_index)
