@@ -26,7 +26,10 @@ the second fault.
 **Wrong first version.** A time from an earlier release has no known age, and is final. The first version also took a wall clock for such a time if it had won over a sole proxy. The randomized
 test failed for 6 of 300 seeds; 600 pass now.
 
-**Cost.** Status messages have a 13-byte extension, which 0.2.0 and 0.3.0 skip and 0.1.0 is not sent. Nodes of those releases override no provisional time; a proxy of 0.3.0 could under the previous rule.
+**Regression.** It also ignored nodes that send no origin. A second tester (a model) restarted two upgraded stores 10 h ahead beside such nodes, and 232 of 240 requests were lost.
+For those nodes the previous guess remains, unless the node has agreed with this time before. During an upgrade, an error under 60 s can therefore still move the time.
+
+**Cost.** Status messages have a 13-byte extension, which 0.2.0 and 0.3.0 skip and 0.1.0 is not sent.
 A node that was frozen while all others restarted has the older time, and can set them back as far as their newest record. While a time is provisional, a store's key can replace it, and a proxy's by up to 90 minutes.
 
 **Tests.** `TimeOriginTest`: one case for each fault, and one that restarts, pauses and cuts off random stores with random clock errors while one store and a client keep running.

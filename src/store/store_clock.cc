@@ -67,7 +67,7 @@ void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& reque
   // A store has one vote, in its replies.
   if (!request.is_from_store) client_samples_.insert_or_assign(request.client_name, sample);
   // The requester would follow a wrong time in the reply at once.
-  try_override(now, sample, /*is_client=*/!request.is_from_store);
+  try_override(now, request.client_name, sample, /*is_client=*/!request.is_from_store);
 }
 
 void StoreClock::update_time(MonotonicTime now) {
@@ -105,8 +105,9 @@ void StoreClock::update_time(MonotonicTime now) {
   }
   follow_majority(now);
   update_origin(now);
-  for (const auto& [name, sample] : samples_) try_override(now, sample, /*is_client=*/false);
-  for (const auto& [name, sample] : client_samples_) try_override(now, sample, /*is_client=*/true);
+  for (const auto& [name, sample] : samples_) try_override(now, name, sample, /*is_client=*/false);
+  for (const auto& [name, sample] : client_samples_)
+    try_override(now, name, sample, /*is_client=*/true);
   update_confirmation(now);
 }
 
@@ -116,22 +117,37 @@ bool StoreClock::may_expire_records(MonotonicTime now) const {
   return is_confirmed() && (now >= provisional_until_ || !may_have_jumped);
 }
 
-void StoreClock::try_override(MonotonicTime now, const Sample& sample, bool is_client) {
+void StoreClock::try_override(MonotonicTime now, const std::string& name, const Sample& sample,
+                              bool is_client) {
   const Duration offset = sample.min_offset;
-  if (!is_overridable(now) || !sample.is_cluster_time || !sample.origin ||
-      offset < min_offset_ - kClockTolerance || (is_client && offset > max_client_offset_)) {
+  if (!is_overridable(now) || !sample.is_cluster_time || offset < min_offset_ - kClockTolerance ||
+      (is_client && offset > max_client_offset_)) {
     return;
   }
+  if (std::chrono::abs(offset - offset_) <= kClockTolerance) {
+    if (!sample.origin) agreeing_names_.insert(name);
+    return;
+  }
+  const std::optional<ClusterTime> origin =
+      sample.origin ? sample.origin : assume_origin(now, name, offset);
   // Nodes that started with this store have its time too, so their number proves nothing.
-  const Duration age_difference = (offset - offset_) - (*sample.origin - *find_origin());
-  if (age_difference <= 0s || std::chrono::abs(offset - offset_) <= kClockTolerance) return;
+  if (!origin || (offset - offset_) - (*origin - *find_origin()) <= 0s) return;
   offset_ = offset;
   origin_ = {};
-  origin_.add_sample(offset_, offset_, *sample.origin);
+  origin_.add_sample(offset_, offset_, *origin);
   // The other peers yield at this store's next request. Their last replies must not outvote it.
   for (auto& [name, peer] : samples_) {
     if (std::chrono::abs(peer.min_offset - offset_) > kClockTolerance) peer.is_cluster_time = false;
   }
+}
+
+// The earliest time that the records allow expires none of them too soon.
+std::optional<ClusterTime> StoreClock::assume_origin(MonotonicTime now, const std::string& name,
+                                                     Duration offset) const {
+  const bool is_plausible =
+      offset < offset_ - kMaxClientFreeze || offset_ < min_offset_ - kClockTolerance;
+  if (!is_plausible || agreeing_names_.contains(name)) return std::nullopt;
+  return ClusterTime(now.time_since_epoch() + offset - kMaxProvisionalTime);
 }
 
 bool StoreClock::update_origin(MonotonicTime now) {

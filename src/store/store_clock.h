@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "store/store_links.h"
 #include "store/time_origin.h"
@@ -64,7 +65,11 @@ class StoreClock {
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);
   // Replaces a provisional time with that of `sample`, if its age is greater.
-  void try_override(MonotonicTime now, const Sample& sample, bool is_client);
+  void try_override(MonotonicTime now, const std::string& name, const Sample& sample,
+                    bool is_client);
+  // For a node that sends no origin. Returns nothing unless its time counts as the older one.
+  [[nodiscard]] std::optional<ClusterTime> assume_origin(MonotonicTime now, const std::string& name,
+                                                         Duration offset) const;
   // Returns false if no origin is known for the time, which then starts one.
   bool update_origin(MonotonicTime now);
   void update_confirmation(MonotonicTime now);
@@ -103,6 +108,7 @@ class StoreClock {
   MonotonicTime provisional_until_;
   bool is_final_ = false;  // It came from an earlier release, whose time has no known age.
   TimeOrigin origin_;
+  std::set<std::string> agreeing_names_;  // Of nodes without an origin that have had this time.
   Samples samples_;
   Samples client_samples_;
 };

@@ -75,6 +75,33 @@ TEST(TimeOriginTest, MajorityThatRestartsWithASmallClockErrorYields) {
   }
 }
 
+TEST(TimeOriginTest, EarlierReleaseOverridesOnlyATimeThatItNeverHad) {
+  TestCluster cluster;
+  cluster.client_connections.network_side = 1;
+  cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = 10h;
+  cluster.start_stores({0, 1});
+  cluster.run_for(5s);
+  // The last request has waited in a socket.
+  for (const Duration delay : {0s, 0s, 70s}) {
+    deliver_request(cluster, 0,
+                    {1, cluster.now, StatusRequest{cluster.get_true_time() - delay, "proxy:0"}});
+    cluster.run_for(5s);
+    for (const std::size_t index : {0, 1}) EXPECT_LT(get_time_error(cluster, index), 50ms);
+  }
+}
+
+TEST(TimeOriginTest, LateRequestOfAnEarlierReleaseDoesNotSetTheTimeBack) {
+  TestCluster cluster;
+  cluster.start_stores({0, 1});
+  ASSERT_TRUE(cluster.wait_until_ready());
+  for (const Duration delay : {0s, 70s}) {
+    deliver_request(cluster, 0,
+                    {1, cluster.now, StatusRequest{cluster.get_true_time() - delay, "proxy:0"}});
+    cluster.run_for(5s);
+    EXPECT_LT(get_time_error(cluster, 0), 50ms);
+  }
+}
+
 class RandomClockFaultTest : public testing::TestWithParam<unsigned> {};
 
 TEST_P(RandomClockFaultTest, RestartsPausesAndCutsMoveNoRunningNode) {
