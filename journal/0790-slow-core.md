@@ -45,5 +45,5 @@ flooding call on a connection without any response gets 20 requests/s.
 
 ## Tests
 
-The slow test passes at both sizes: in its first run nothing was missing, and the slowest requests took 2.3 and 1.0 s. `connection_selector_test.cc` has
+The slow test passes at both sizes: in two runs nothing was missing, and the slowest requests took 3.4 and 1.2 s. `connection_selector_test.cc` has
 `BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections` and `KeepsACallOnOneConnectionWhileTheCoreIsStalled`, which were expected failures before.

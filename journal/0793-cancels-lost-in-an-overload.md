@@ -11,7 +11,7 @@ The query's To tag is now the node's Via branch. The node remembers each branch 
 A key by call would have needed no change of the clients, but the CANCEL of one device's branch would have stopped the others.
 
 **That was half of it:** two runs still left 11 and 1 callees ringing. The one had rung, but its call went to voicemail, so no provisional response had reached the core. tm ends such a branch without a CANCEL. The node therefore also
-remembers each INVITE until a phone responds, and reports it as cancelled once the callee has rung for 30 s. The next two runs left none. **Cost:** a table entry for 200 s for each INVITE to which no phone responds.
+remembers each INVITE until a phone responds, and reports it as cancelled once the callee has rung for 30 s. The next five runs left none, although the generator lagged in four. **Cost:** a table entry for 200 s for each INVITE to which no phone responds.
 
 **What remains.** It needs a new client and the new Kamailio configuration. If the caller's CANCEL never reaches the core, the callee rings until the core's own timeout of 60 s.
 We have no script of the tester's (a model's) 8 lost uplink CANCELs, and did not reproduce them.
