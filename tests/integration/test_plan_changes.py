@@ -140,7 +140,9 @@ def test_upgrade_keeps_the_emergency_numbers(plan_path, line_ending):
     path = plan_path / "kamailio/core-1/kamailio.cfg"
     expected_text = path.read_text().replace('numbers="112,911,999,000"', 'numbers = "110,112"')
     assert "110,112" in expected_text
-    path.write_text(expected_text + "# An earlier release.\n", newline=line_ending)
+    comment = '/*\nsigedge.emergency_numbers="1"\n*/\n'
+    edited_text = expected_text.replace("\nloadmodule", f"\n{comment}loadmodule", 1)
+    path.write_text(f"# Includes /etc/*.cfg.\n{edited_text}", newline=line_ending)
     path.with_name("script-digest").unlink()
     run_sigedge("cluster", "upgrade", "--dir", plan_path)
     assert path.read_bytes().decode() == expected_text
