@@ -116,7 +116,8 @@ std::size_t TransportLayer::count_open_maintained_connections() const {
 
 std::uint32_t TransportLayer::count_lost_connections(const SocketAddress& remote_address) const {
   const auto peer = maintained_peers_.find(remote_address);
-  return peer == maintained_peers_.end() ? 0 : peer->second.lost_connection_count;
+  return peer == maintained_peers_.end() ? lost_on_demand_connection_count_
+                                         : peer->second.lost_connection_count;
 }
 
 void TransportLayer::fail_unsent_messages(const SocketAddress& remote_address) {
@@ -202,7 +203,8 @@ StreamCallbacks TransportLayer::make_stream_callbacks(const SocketAddress& remot
               },
           .on_outcome = [this](DeliveryOutcome outcome) { count_delivery(outcome); },
           .on_close =
-              [this, remote_address, direction](bool /*was_open*/) {
+              [this, remote_address, direction](bool was_open) {
+                if (was_open && direction == Direction::kOpened) ++lost_on_demand_connection_count_;
                 connections_.erase({remote_address, direction});
                 if (connections_.contains({remote_address, Direction::kAccepted}) ||
                     connections_.contains({remote_address, Direction::kOpened})) {

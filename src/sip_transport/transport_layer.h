@@ -42,7 +42,8 @@ class TransportLayer {
   // A connection that is not maintained counts only while it is usable.
   [[nodiscard]] bool is_connected(const SocketAddress& remote_address) const;
   [[nodiscard]] std::size_t count_open_maintained_connections() const;
-  // Returns how many maintained connections to `remote_address` have been lost.
+  // Returns how many maintained connections to `remote_address` have been lost. If it has none,
+  // counts those that were opened on demand, to any address.
   [[nodiscard]] std::uint32_t count_lost_connections(const SocketAddress& remote_address) const;
 
   // These two are as in StreamConnection, and must not be called from a callback. The first applies
@@ -93,6 +94,7 @@ class TransportLayer {
   net::DescriptorWatcher socket_watcher_;
   std::map<ConnectionKey, StreamConnection> connections_;  // Accepted, or opened on demand.
   std::map<SocketAddress, MaintainedPeer> maintained_peers_;
+  std::uint32_t lost_on_demand_connection_count_ = 0;
 };
 
 }  // namespace sigedge::sip_transport

@@ -7,13 +7,12 @@ import pytest
 
 from harness.kamailio_network import answer_call, get_status_code
 from harness.sip_socket import Peer
-from test_kamailio_routing import pause_processes, wait_for_live_destinations
+from test_kamailio_routing import pause_processes
 
 
 @pytest.fixture(autouse=True)
 def wait_for_probes(network):
-    for core in network.cores:
-        wait_for_live_destinations(core, 3)
+    network.wait_for_probes()
 
 
 def receive_until_silence(receiver):
@@ -54,7 +53,7 @@ def test_node_relays_no_request_that_waited_for_a_transaction_timeout(network, s
         time.sleep(35)
     time.sleep(8)
     assert not receive_until_silence(phone)
-    wait_for_live_destinations(core, 3)
+    network.wait_for_probes()
     message = carrier.send_request("MESSAGE", phone.uri)
     phone.send_response(phone.receive_request(message), 200)
     assert get_status_code(carrier, message) == 200

@@ -20,3 +20,16 @@ def test_failed_connection_does_not_reject_the_request(start_cluster, ports):
         )
         drop_packets()
         assert phone.receive_message(like=request).status_code == 200
+
+
+def test_unanswered_request_is_forwarded_again_after_its_connection_is_lost(start_cluster, ports):
+    cluster = start_cluster(core_transport="udp")
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address)) as core,
+        SipSocket(ports.allocate_address(), Peer(cluster.start_agent().address, "tcp")) as phone,
+    ):
+        phone.send_message(request := phone.make_request().pad_to_size(65_400))
+        first_copy = core.receive_message(like=request)
+        assert core.last_source.transport == "tcp"
+        core.close_connections()
+        assert core.receive_message(like=request) == first_copy
