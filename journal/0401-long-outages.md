@@ -40,6 +40,11 @@ Cells are the messages lost from 15 s after the outage, and the new handshakes, 
 **Wrong guess.** We expected an earlier check to help, because fewer would be pending at the outage's end. But a check then followed two losses instead of three,
 and that mattered more. Had we run only 150 s, we would have kept the third row.
 
+**A bug of the fix,** found by a tester (a model). With two zones and their stores dead, every admission check got a retry hint, so an idle phone that had lost one datagram never tried its third
+route again. A retry hint now calls for a keepalive or a discovery there: `IdlePhoneRetriesAThirdRouteThatGrantsNoFlow`.
+
+With six proxies and twice the phones, 150 s lost 1,156 and 1,387 messages before, and 76, 73 and 6 after.
+
 **Cost.** An idle phone whose routes are all dead finds another proxy only by its one discovery in the second round, or by admission checks.
 
 **Tests,** seen to fail first: `ProxySearchTest.OneLostKeepaliveAfterALongOutageContactsNoOtherProxy` and `test_end_of_a_long_outage_contacts_only_the_routes_in_use`.

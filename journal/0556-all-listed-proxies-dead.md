@@ -17,5 +17,5 @@ route came last, and the flow expired. Renewals alternate as before again: `Rene
 
 **Tests,** seen to fail first: the first two of `ProxySearchTest`, in which one of twelve addresses is alive. An integration test runs the C and Python clients.
 
-**Open.** Dead hosts that drop packets look like an outage, so the old delays remain for them: `ClientDiscoveryTest`. An idle phone's 60 to 90 s start only with its
+**Open.** Dead hosts that drop packets look like an outage, so the old delays remain for them, of over 100 s in a tester's run and 4 minutes in seed 53867: `ClientDiscoveryTest`. An idle phone's 60 to 90 s start only with its
 first unanswered keepalive: `ClientRecordLossTest` needs 110 s from the fault.

@@ -4,8 +4,8 @@
 
 **Cause.** A proxy whose clock is behind dates a restarted phone's flow before its previous one. The dead flow kept the endpoint until it had missed a keepalive, and the new one had sent another.
 
-**Fix.** When a flow validates its first address and loses to a newer one, the proxy challenges the newer one. After 3 s without a datagram, the endpoint moves. The silent flow's next datagram moves it back.
+**Fix.** When a flow validates its first address and loses to a newer one, the proxy challenges the newer one each second. After 4 s without a datagram, the endpoint moves. The silent flow's next datagram moves it back.
 
-**Cost.** One datagram. If two clients of one endpoint run and that challenge is lost, this proxy serves the older one until the newer one's next datagram.
+**Cost.** Up to four datagrams; a tester (a model) showed that one did not outlast a gap of 2 s. If two clients of one endpoint run and all four are lost, this proxy serves the older one until the newer one's next datagram.
 
 **Test.** `MisdatedFlowTest`, whose first case was an expected failure.

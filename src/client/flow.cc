@@ -126,6 +126,9 @@ void Flow::send_due_datagrams(MonotonicTime now, bool has_pending_messages) {
 }
 
 void Flow::record_verdict(MonotonicTime now, const SocketAddress& address) {
+  for (Route& route : routes_) {
+    if (get_address(route, get_ip_version(address)) == address) paths_.record_running_route(route);
+  }
   const std::vector<SocketAddress>& configured = options_.proxy_addresses;
   const auto entry = std::ranges::find(configured, address);
   if (entry == configured.end()) return;
@@ -237,9 +240,9 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   const auto* reply = find_frame<KeepaliveReplyFrame>(frames);
   const Duration rtt =
       reply != nullptr ? std::chrono::milliseconds(make_timestamp(now) - reply->timestamp) : 0ms;
-  // A carrier that has needed TCP's retransmissions is no better than one that still gets replies.
+  // A carrier that has needed TCP's retransmissions is no better than the current one.
   if (carrier != paths_.get_carrier() && rtt > kMaxRttOfNewCarrier && paths_.has_connected() &&
-      !paths_.get_ranking().is_silent) {
+      !paths_.accept_slow_reply(now)) {
     return;
   }
   // The first keepalive on a stream has waited for the connection.

@@ -217,6 +217,14 @@ void PathModel::record_refused_connection(RandomSource& random, std::size_t addr
     record_failed_connection(random);
 }
 
+// On a network that has worked, one slow reply suggests congestion, and two a longer round trip.
+bool PathModel::accept_slow_reply(MonotonicTime now) {
+  if (!get_ranking().is_silent) return false;
+  if (is_silence_suspicious() || std::exchange(has_slow_reply_, true)) return true;
+  search_at_ = std::min(search_at_, now);
+  return false;
+}
+
 void PathModel::record_stream_loss() {
   has_lost_stream_ |= search_count_ == 0;
   record_doubt();
@@ -261,7 +269,7 @@ bool PathModel::is_silence_long(MonotonicTime time) const {
 }
 
 void PathModel::record_reply(MonotonicTime now, Route& route) {
-  has_lost_stream_ = false;
+  has_lost_stream_ = has_slow_reply_ = false;
   if (unanswered_count_ != 0) {
     // A path that the search has just opened already counts as responsive.
     const bool was_silent = search_count_ != 0 || get_ranking().is_silent;
@@ -300,7 +308,8 @@ void PathModel::record_other_carrier(Route& route, Carrier carrier,
   if (is_better && (challenge != nullptr || is_udp_too_small_)) return change_carrier(carrier);
   if (count_answering_paths() != 0 || (route.path.is_unavailable && route.path.is_responsive()))
     return;
-  if (!is_carrier_confirmed_ || challenge == nullptr) return change_carrier(carrier);
+  if (!is_carrier_confirmed_ || has_slow_reply_ || challenge == nullptr)
+    return change_carrier(carrier);
   // An outage may just have ended, so a carrier that has worked gets one more attempt.
   deferred_challenge_ = {route.entry.proxy_id, challenge->token, carrier};
   route.path.is_probing = false;

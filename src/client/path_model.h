@@ -63,6 +63,8 @@ class PathModel {
   void record_network_change(MonotonicTime now, RandomSource& random);
   // A proxy at a configured address would admit a handshake, so the network works.
   void record_admission();
+  // The proxy of `route` has sent a verdict.
+  void record_running_route(Route& route);
   // A proxy that is not a route runs at the address of the next discovery.
   void record_unlisted_proxy(MonotonicTime now);
   // No proxy was reachable on TCP either.
@@ -73,6 +75,9 @@ class PathModel {
   void record_doubt();
   // A TCP connection that carried datagrams has closed.
   void record_stream_loss();
+
+  // Returns whether a reply on another carrier counts although it was slow.
+  bool accept_slow_reply(MonotonicTime now);
 
   void send_due_datagrams(MonotonicTime now, bool has_pending_messages, PathOutput& output);
   // Sends CLOSE to as many contacted routes as the budget pays for.
@@ -157,6 +162,7 @@ class PathModel {
   std::vector<SearchStep> list_search_steps(const Pass& pass, bool has_pending_messages);
   void send_discovery(const Pass& pass);
   void update_scan(const Pass& pass, bool has_pending_messages);
+  [[nodiscard]] bool should_contact_running_proxy() const;
   // Neither congestion nor an outage explains the silence of a new network, or of one that admits.
   [[nodiscard]] bool is_silence_suspicious() const {
     return !is_carrier_confirmed_ || is_admitted_;
@@ -179,6 +185,7 @@ class PathModel {
   // These describe the time since the latest reply on any path.
   bool is_admitted_ = false;
   bool has_lost_stream_ = false;  // Before the search began.
+  bool has_slow_reply_ = false;
   bool is_search_prepaid_ = false;
   std::uint8_t failed_connection_count_ = 0;
   std::uint16_t refused_connection_count_ = 0;

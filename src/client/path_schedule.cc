@@ -69,15 +69,15 @@ void PathModel::close_paths(PathOutput& output) {
 }
 
 // A challenge shows a real change, so its answer is free. One that follows a lost answer shows
-// none, unless its token is new. On UDP, a proxy without the extension also changes that by itself.
+// none, except on a new connection.
 // An answer that the budget cannot pay for accompanies the next keepalive.
 void PathModel::answer_challenge(const Pass& pass, const Challenge& challenge) {
   Route* route = routes_.find_route(challenge.proxy_id);
   if (route == nullptr) return;
   Path& path = route->path;
-  const bool is_free = !path.challenge_token || path.challenge_carrier != carrier_ ||
-                       ((carrier_.transport == Transport::kTcp || path.offer) &&
-                        path.challenge_token != challenge.token);
+  const bool is_free =
+      !path.challenge_token || path.challenge_carrier != carrier_ ||
+      (carrier_.transport == Transport::kTcp && path.challenge_token != challenge.token);
   path.challenge_token = challenge.token;
   path.challenge_carrier = carrier_;
   if (is_free || budget_.try_spend(Priority::kAnswer)) send_probe(pass, *route, carrier_);

@@ -167,9 +167,22 @@ void PathModel::record_unrefused_scan_step(MonotonicTime now) {
   if (scan_.step_count == 1) scan_ = {.deadline = now + timing::kSendTimeout};
 }
 
+// A new route costs a store read. After an outage a plain keepalive suffices, and an admitted phone
+// otherwise handshakes.
+bool PathModel::should_contact_running_proxy() const {
+  return get_ranking().is_silent &&
+         (!is_admitted_ || scan_.deadline != kNoDeadline || refused_connection_count_ != 0);
+}
+
+void PathModel::record_running_route(Route& route) {
+  const RouteIndexes in_use = get_ranking().in_use;
+  const bool is_in_use =
+      std::ranges::any_of(in_use, [&](std::uint8_t index) { return &routes_[index] == &route; });
+  if (!is_in_use && should_contact_running_proxy()) route.path.request_keepalive(Priority::kRepair);
+}
+
 void PathModel::record_unlisted_proxy(MonotonicTime now) {
-  // A discovery costs a store read, and after an outage a plain keepalive suffices.
-  scan_.is_discovery_due = scan_.deadline != kNoDeadline || refused_connection_count_ != 0;
+  scan_.is_discovery_due = should_contact_running_proxy();
   scan_.deadline = std::max(scan_.deadline, now + kDiscoveryTimeout);
 }
 

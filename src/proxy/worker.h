@@ -89,7 +89,8 @@ class Worker {
   };
   struct LivenessCheck {
     MonotonicTime started_at;
-    FlowId candidate_id;  // Gets its endpoint unless the endpoint's flow answers.
+    MonotonicTime deadline;  // Of the latest challenge.
+    FlowId candidate_id;     // Gets its endpoint unless the endpoint's flow answers.
   };
   // Leaves room for two more frames.
   static constexpr std::size_t kMaxAlertCount = kMaxFrameCount - 2;
@@ -173,7 +174,7 @@ class Worker {
   ReplayFloorTable replay_floors_;
   LoadQueue load_queue_;
   PathValidator path_validator_;
-  std::deque<LivenessCheck> liveness_checks_;  // Oldest first.
+  std::deque<LivenessCheck> liveness_checks_;  // By deadline.
   GatewayTrunks trunks_;
   OverloadMonitor overload_;
   PeerMonitor peers_;

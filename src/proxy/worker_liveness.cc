@@ -7,7 +7,8 @@ namespace sigedge::proxy {
 namespace {
 
 // Leaves time for a retransmission within the bound of P2.
-constexpr Duration kLivenessTimeout = 3s;
+constexpr Duration kLivenessTimeout = 4s;
+constexpr Duration kChallengeInterval = 1s;
 
 }  // namespace
 
@@ -20,22 +21,29 @@ void Worker::start_liveness_check(const Flow& candidate) {
   const Flow* const endpoint_flow = find_valid_flow(candidate.endpoint);
   if (endpoint_flow == nullptr) return;
   send_liveness_challenge(*endpoint_flow);
-  liveness_checks_.push_back({now_, candidate.id});
+  liveness_checks_.push_back({now_, now_ + kChallengeInterval, candidate.id});
 }
 
 // The silent flow stays resident, so its next datagram, if any, returns the endpoint to it.
 void Worker::finish_liveness_checks() {
   for (; !liveness_checks_.empty(); liveness_checks_.pop_front()) {
     const LivenessCheck& check = liveness_checks_.front();
-    if (now_ < check.started_at + kLivenessTimeout) return;
+    if (now_ < check.deadline) return;
     Flow* const candidate = flows_.find_flow(check.candidate_id);
-    if (candidate == nullptr || candidate->is_endpoint_flow || !candidate->has_path ||
+    // Only an endpoint's latest candidate counts, so that many flows do not multiply the
+    // challenges.
+    if (candidate == nullptr || flows_.find_superseded_flow(candidate->endpoint) != candidate ||
         check_validity(*candidate)) {
       continue;
     }
     Flow* const endpoint_flow = flows_.find_endpoint_flow(candidate->endpoint);
     if (endpoint_flow == nullptr ||
         endpoint_flow->datagram_limiter.get_refill_time() > check.started_at) {
+      continue;
+    }
+    if (now_ < check.started_at + kLivenessTimeout && !check_validity(*endpoint_flow)) {
+      send_liveness_challenge(*endpoint_flow);
+      liveness_checks_.push_back({check.started_at, now_ + kChallengeInterval, check.candidate_id});
       continue;
     }
     flows_.withdraw_endpoint_flow(*endpoint_flow);

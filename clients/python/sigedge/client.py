@@ -192,7 +192,11 @@ class Client:
 
     async def _recover_flow(self, flow: Flow, address: Address) -> bool:
         """Try a silent flow once `address` is reachable. After an outage, its record is intact."""
-        await check_admission(address)
+        try:
+            await check_admission(address)
+        except RetryAfterError:
+            flow.handle_verdict(address)
+            raise
         final_timeout_count = flow.count_timeouts() + RECOVERY_TIMEOUT_COUNT
         if flow in self._flows:
             flow.handle_admission(address)

@@ -103,7 +103,7 @@ class PathSchedule:
         for route in self._table.routes:
             # Without keepalives and alerts, its proxy can restart unnoticed.
             route.evidence.needs_validation |= route not in maintained_routes
-            if _has_new_challenge(route.evidence):
+            if route.evidence.challenge_token and not route.evidence.answered_token:
                 self._send_keepalive(now, route)  # It shows a real change, so the answer is free.
             min_token_count = self._get_required_budget(now, route, route in active_routes)
             if min_token_count and self._spend_on_retry(min_token_count):
@@ -320,12 +320,6 @@ class PathSchedule:
 
     def _send_frames(self, route: Route, frames: bytes) -> None:
         self._output.send_frames(route, route.get_address(self.is_ipv6), frames)
-
-
-def _has_new_challenge(evidence: Evidence) -> bool:
-    """A proxy without the extension changes its token even if the address has not changed."""
-    is_new_token = evidence.challenge_token not in (None, evidence.answered_token)
-    return is_new_token and (evidence.answered_token is None or evidence.offer is not None)
 
 
 def _accepts_keepalive(route: Route) -> bool:

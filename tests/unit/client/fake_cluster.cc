@@ -104,6 +104,8 @@ void FakeCluster::start_handshake(const HandshakeRequest& request) {
   scheduler_.schedule_task(times_out ? request.verdict_timeout : 2 * kRtt, [this, request] {
     if (find_reachable_proxy(request.proxy_address) == nullptr) {
       client_.handle_handshake_failure(get_time(), {});
+    } else if (!has_store_quorum) {
+      client_.handle_handshake_failure(get_time(), 1s);
     } else if (request.stops_at_verdict()) {
       client_.handle_admission(get_time());
     } else {

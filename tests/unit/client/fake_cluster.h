@@ -73,6 +73,7 @@ class FakeCluster : private ClientOutput {
   bool is_dual_stack = false;
   KeepalivePolicy keepalive_policy;
   bool is_gateway_acknowledging = true;
+  bool has_store_quorum = true;
 
   bool has_ipv4 = true;
   bool has_ipv6 = true;

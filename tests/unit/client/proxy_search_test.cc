@@ -94,6 +94,23 @@ TEST(ProxySearchTest, RenewalTriesARouteSecondAlthoughTheConfiguredAddressesHave
   }
 }
 
+TEST(ProxySearchTest, IdlePhoneRetriesAThirdRouteThatGrantsNoFlow) {
+  for (const bool refuses_connections : {true, false}) {
+    FakeCluster cluster;
+    cluster.options.proxy_addresses.pop_back();
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    cluster.refuses_connections = refuses_connections;
+    cluster.has_store_quorum = false;
+    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = false;
+    run_until_next_datagram(cluster);
+    cluster.run_for(35s);
+    cluster.proxies[2].is_running = true;
+    EXPECT_LT(cluster.run_until([&] { return cluster.can_reach_phone(cluster.proxies[2]); }),
+              refuses_connections ? 30s : 2min);
+  }
+}
+
 // Each other proxy would read the flow's record, over a link that is already losing keepalives.
 TEST(ProxySearchTest, OneLostKeepaliveAfterALongOutageContactsNoOtherProxy) {
   for (Duration outage = 90s; outage < 400s; outage += 29s) {

@@ -120,21 +120,5 @@ TEST_F(StaleEvidenceTest, DelayedReplyDoesNotCompleteALaterValidation) {
   EXPECT_LT(run_until([&] { return can_reach_phone(proxies[1]); }), 2s);
 }
 
-TEST_F(StaleEvidenceTest, AnswersTheChallengeOfEachNewAddressWithAnEmptyBudget) {
-  connect_phone();
-  run_for(5min);
-  ++mapping_number;
-  loses_path_responses = true;
-  run_for(5min);
-  loses_path_responses = false;
-  for (std::uint64_t token = 1000; token < 1010; ++token) {
-    const int initial_count = datagram_count;
-    has_ipv4 = false;
-    send_unprompted(proxies[0], {PathChallengeFrame{token}});
-    run_for(kRtt);
-    EXPECT_GT(datagram_count, initial_count) << "token=" << token;
-  }
-}
-
 }  // namespace
 }  // namespace sigedge::client

@@ -43,6 +43,15 @@ TEST_F(MisdatedFlowTest, NewestFlowKeepsTheEndpointIfItAnswers) {
   EXPECT_EQ(find_downlink_path(), kFirstPath);
 }
 
+TEST_F(MisdatedFlowTest, NewestFlowGetsAnotherChallengeAfterARadioGap) {
+  advance_time(2500ms);
+  replies_.clear();
+  advance_time(1s);
+  ASSERT_EQ(replies_.size(), 1);
+  EXPECT_EQ(replies_.back().path, kFirstPath);
+  EXPECT_EQ(find_downlink_path(), kFirstPath);
+}
+
 TEST_F(MisdatedFlowTest, NewestFlowRegainsTheEndpointWithItsNextDatagram) {
   advance_time(5s);
   send_keepalive_on_first_flow();
