@@ -1,11 +1,10 @@
-# The core reordered a call's requests
+# The core reorders a call's requests (open)
 
 **Found by** a tester (a model). With no fault, 35 of 300 pairs of INFO requests reached the other phone in reverse order, and a phone refuses the lower CSeq.
 
 **Cause.** Everything for phones passes the selector's UDP socket, which eight processes read. The route lock excludes them, but does not order them. The tests ran one process.
 
-**Fix.** One process reads that socket.
+**Failed attempt.** With `socket_workers=1` for that socket, the test and the tester's script passed. But at 400 calls/s on a busy 32-core machine, that process took 13.3 s of CPU time for
+15,765 calls. That would limit a node to about 1,200 calls/s, and `calls/two-zones-dead` needs 2,000. It was undone. A fix needs several selector sockets, chosen by Call-ID.
 
-**Cost.** That process now bounds a node's rate of messages to phones. The bound was not measured.
-
-**Test.** `test_kamailio_ordering.py` failed before.
+**Test.** `test_kamailio_ordering.py` is an expected failure.
