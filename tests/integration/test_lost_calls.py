@@ -5,6 +5,7 @@ import time
 import pytest
 
 from harness.kamailio_network import answer_call, start_call
+from test_kamailio_routing import pause_processes, wait_for_live_destinations
 
 pytestmark = pytest.mark.slow
 
@@ -79,3 +80,20 @@ def test_carrier_stops_ringing_for_a_dead_nodes_call_that_is_not_cancelled(netwo
         network.carrier.receive_request(invite.replace_text("INVITE", "CANCEL"))
     finally:
         network.cores[core_index] = network.start_core(core_index)
+
+
+def test_call_of_a_peer_that_has_just_resumed_is_not_reported_as_lost(network):
+    def query_reasons():
+        route = f"Route: <sip:{network.addresses[1]};lr>"
+        query = network.carrier.make_request("OPTIONS", "sip:ringing.invalid", [route])
+        query = query.replace_text("Call-ID: ", "Call-ID: sigedge-ringing-")
+        query = query.replace_text("Max-Forwards: 70", "Max-Forwards: 0")
+        network.carrier.send_message(query)
+        return network.carrier.receive_response(query).get_values("Sigedge-Reason")
+
+    network.wait_for_probes()
+    with pause_processes(network.cores[1]):
+        wait_for_live_destinations(network.cores[0], 2)
+        assert query_reasons() == ["call-lost"]
+    wait_for_live_destinations(network.cores[0], 3)
+    assert query_reasons() == []
