@@ -13,7 +13,7 @@ the return paths of all senders on its IP address. The network's start now waits
 It now uses the count of uplink messages, which grows before the message leaves, and passed 28 of 28.
 
 **A compiler beside a deadline.** `test_cpu_limit_holds_and_time_series_has_node_counters` was invalid once, because its generator lagged by 3 s while `test_portable_build.py` compiled on the same
-CPUs. That build now runs two jobs at the lowest priority.
+CPUs. That build now runs two jobs at the lowest priority. The test was invalid once more, beside another build. Its flood of 40,000 datagrams/s needs an idle core, so it is now marked `slow`, with unchanged limits.
 
 **A worker's thread.** The child of `test_child_process_reuses_no_sequence_number` failed without any output, and 3,000 further children passed. Later, all five tests that fork failed in one worker.
 That pointed at the worker: execnet 1.9 can run it outside the main thread. With a plugin that forces such a thread, the test failed at once, and by reading, in the exit hooks of `threading` that multiprocessing

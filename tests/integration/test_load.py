@@ -163,6 +163,7 @@ def test_phones_that_cannot_reconnect_are_violation(tmp_path, role):
         assert "P6: a phone got no working flow in time" in generator.read_log()
 
 
+@pytest.mark.slow  # The flood needs an idle core.
 def test_cpu_limit_holds_and_time_series_has_node_counters(tmp_path):
     events = """event = [
       {at_s = 0, action = "limit_cpu", target = "proxy:all", cpu_percent = 2, duration_s = 3},
