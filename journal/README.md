@@ -280,7 +280,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0516](0516-no-retry-without-a-trunk.md) Final responses and ACKs were dropped after 10 s without a trunk
 - [0517](0517-old-requests-after-a-pause.md) A resumed gateway delivered old requests again
 - [0518](0518-late-delivery-by-a-dead-gateways-kernel.md) A killed gateway's kernel delivered a request 26 s late
-- [0519](0519-requests-on-two-core-nodes.md) Requests execute on two core nodes (open)
+- [0519](0519-requests-on-two-core-nodes.md) Requests executed on two core nodes
 - [0520](0520-answered-cancel-not-forwarded.md) A CANCEL got 200 and was never forwarded
 - [0521](0521-cancel-at-another-node.md) A CANCEL went to another core node than its INVITE
 - [0522](0522-provisional-responses-to-a-paused-gateway.md) A paused gateway swallowed provisional responses
@@ -318,6 +318,10 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0549](0549-lost-challenge.md) One lost challenge hid a NAT's rebinding
 - [0550](0550-four-simulator-seeds.md) Four seeds that missed P2 or P8
 - [0551](0551-gateway-overload.md) A gateway's overload loses messages
+- [0553](0553-repair-interrupted-by-a-radio-gap.md) A radio gap stopped a repair until the next round
+- [0555](0555-p8-in-zone-kill.md) P8's violations in `zone-kill` and `worker-outage`
+- [0556](0556-all-listed-proxies-dead.md) Finding a proxy after all listed ones have died
+- [0557](0557-no-alerts-after-an-isolation.md) A proxy sent no loss alerts for 8 s after its own isolation
 - [0558](0558-loosened-tests.md) Tests that were loosened after they failed
 - [0560](0560-inherited-arp-setting.md) The network audit failed in set-up on some hosts
 - [0561](0561-false-replay-violation.md) The checker reported replays that had not happened
@@ -339,7 +343,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0615](0615-two-stale-stores.md) Two stores without a revocation declared each other up to date
 - [0616](0616-plan-from-a-backup.md) A plan from a backup undid later changes
 - [0617](0617-plan-file-checks.md) Three commands trusted a plan's files too much
-- [0618](0618-replayed-registration.md) A drained node's registration can be replayed (open)
+- [0618](0618-replayed-registration.md) A drained node's registration could be replayed
 - [0619](0619-records-in-the-plan.md) Three faults in how commands handle stored revocations
 - [0620](0620-store-without-state-directory.md) A store without its state directory never learned of exclusions
 - [0621](0621-two-unreadable-replicas.md) Two stores with bad sectors waited for each other
@@ -368,6 +372,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0664](0664-intermittent-connection-test.md) A test of a call's connection failed now and then
 - [0665](0665-python-flow-expired-while-revoked.md) A Python phone stayed unregistered after `flow restore`
 - [0666](0666-unprompted-datagrams-in-short-pauses.md) The network audit reports two unprompted datagrams
+- [0667](0667-two-intermittent-tests.md) Three tests that failed now and then
 - [0670](0670-nat64-without-a-flow.md) Behind NAT64, a client with IPv4 proxies could not handshake
 - [0671](0671-late-nat64-prefix.md) A move to NAT64 after a short gap took 10.6 s
 - [0672](0672-tcp-phones-after-a-restart.md) Idle phones on TCP were unreachable after their proxies had restarted
@@ -378,4 +383,45 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0677](0677-nat64-only-to-a-dead-primary.md) On a network with NAT64, a phone tried IPv6 only to its dead primary
 - [0680](0680-review-of-changed-tests.md) Review of the tests that changed after 0.3.0
 - [0681](0681-two-mutations-did-not-apply.md) Two mutations did not apply
-- [0667](0667-two-intermittent-tests.md) Two tests that fail now and then
+- [0700](0700-tests-on-busy-cpus.md) Tests that failed on busy CPUs
+- [0701](0701-java-segment-size.md) Java lost large messages on a path that drops large packets
+- [0702](0702-upgrade-reset-core-settings.md) `cluster upgrade` reset the emergency numbers
+- [0703](0703-unit-withheld-sighup.md) `systemctl reload` loaded nothing while the core's name did not resolve
+- [0710](0710-carrier-rang-after-its-node-failed.md) A carrier kept ringing after the call's core node had failed
+- [0711](0711-long-contact-stopped-replication.md) One long Contact stopped the replication of bindings
+- [0712](0712-script-outgrew-private-memory.md) The Kamailio script outgrew its private memory
+- [0713](0713-notify-gave-access-to-a-mailbox.md) A NOTIFY gave a caller access to another user's mailbox
+- [0714](0714-pushed-call-to-a-closed-port.md) A pushed call missed a UDP app that woke on a new port
+- [0715](0715-selector-reordered-requests.md) The core reorders a call's requests (open)
+- [0716](0716-resumed-peer-used-a-removed-binding.md) A resumed node relayed a request to a phone that had logged out
+- [0717](0717-short-pause-cancelled-ringing-calls.md) A core node's short pause cancelled its ringing calls
+- [0730](0730-host-restarted-drained-nodes.md) `cluster up --host` started drained nodes again
+- [0731](0731-restart-with-an-old-key-ring.md) A node that restarted accepted a key ring from a backup
+- [0732](0732-age-of-cluster-time.md) A pause, or a clock error under a minute, moved cluster time
+- [0733](0733-revocation-without-an-up-to-date-store.md) `flow revoke` stored nothing while no store was up to date
+- [0734](0734-restore-readmitted-future-flows.md) `flow restore` readmitted flows from a time that was ahead
+- [0735](0735-stat-error-quarantined-a-database.md) One failed `stat()` quarantined an intact database
+- [0736](0736-slow-disks-looked-healthy.md) Slow disks looked healthy
+- [0737](0737-state-directory-of-another-cluster.md) A proxy used the saved map of an earlier cluster
+- [0738](0738-three-faults-of-add.md) Three faults of `add`
+- [0739](0739-correction-missed-the-stores.md) Without etcd, a concurrent `flow revoke` could stay unconfirmed
+- [0750](0750-old-requests-after-a-core-pause.md) A core node relayed old requests after a pause
+- [0751](0751-forked-message-missed-a-device.md) A MESSAGE got 200 and missed one of a user's devices
+- [0752](0752-late-response-to-a-reinvite.md) A re-INVITE for a silent phone was answered after 10 s
+- [0753](0753-large-response-was-dropped.md) A response that was too large was dropped
+- [0754](0754-invite-after-its-cancel.md) A CANCEL got 200, and its INVITE executed afterwards
+- [0755](0755-two-clients-of-one-endpoint.md) Two running clients of one endpoint both got requests
+- [0756](0756-loss-reordered-a-calls-requests.md) A lost datagram reordered a call's requests
+- [0757](0757-unconfirmed-sends-to-the-core.md) A send to the core that was never confirmed lost a call's message
+- [0758](0758-delivered-request-got-513.md) A delivered request got 513
+- [0759](0759-large-request-lost-with-its-connection.md) A large request for a UDP core was lost with its connection
+- [0770](0770-delayed-reply-completed-a-validation.md) A delayed reply completed a later validation
+- [0771](0771-misdated-flow.md) A misdated flow got no requests for two intervals
+- [0772](0772-slow-or-translated-tcp.md) Two networks on which a connected phone did not reach TCP
+- [0773](0773-challenges-with-an-empty-budget.md) An empty budget left challenges unanswered
+- [0774](0774-retransmissions-missed-a-reconnection.md) A request timed out although its phone had reconnected
+- [0790](0790-slow-core.md) Many phones at a slow core
+- [0791](0791-shares-of-floors-and-reads.md) Two holes in a proxy's shares
+- [0792](0792-retry-hints-after-a-pause.md) Retry hints of 12 to 15 s after a pause
+- [0793](0793-cancels-lost-in-an-overload.md) CANCELs that an overload outlasts
+- [0794](0794-repair-is-bound-by-cpu-time.md) Late repair on overloaded survivors
