@@ -22,7 +22,7 @@ followed the selection even at the same gateway, for example when a dialog's own
 | Gateway and node fail, or a cut starts or ends, after the acknowledgement | A CORE_NODE frame follows the ACK. The clients add `Sigedge-Node` to an equal message, whoever repeats it. Every gateway sends that to the named node, on a detour if necessary, or nowhere |
 | A drain | The same. The acknowledgement may have been lost, so a drain also waits while a request under 32 s old lacks its final response |
 | A BYE, REGISTER or OPTIONS whose node is no longer the best | Stays there while it answers probes |
-| A BYE that waits in a paused node | The gateway sends it elsewhere only after 3 s, and the shipped core discards it after a pause that long (0750) |
+| A BYE that waits in a paused node | **Open.** The gateway sends it elsewhere after 3 s, and the resumed node relays it too. Discarding it there lost BYEs, and was undone (0750) |
 
 **Congestion.** One run of `network-surge-10x-messages` before the change had 264 second copies among 32,026 messages. The scenario's limit applies to the proxies' trunks too, and each proxy
 reset a silent trunk 6 or 7 times. To a proxy that is a gateway's failure, so it diverts the retransmission of a message whose acknowledgement was lost. We infer that from the logs, and
@@ -46,8 +46,11 @@ the BYE. Its receiver answers a second one with 481. REGISTER and OPTIONS are al
 
 A tester found that the header at first counted against two limits: 1,024 headers at the gateway, and 65,536 bytes in the Python client. It no longer does. The same tester saw another node's 481 for the copy of a CANCEL whose own node was cut off. A gateway now drops that.
 
+Another tester's idle gateway drained for 33 s. With a UDP core, one worker gets all responses, so the others' requests stayed unanswered in their records. It now tells the request's worker, at the cost of a
+second parse and a task for each such response (`test_idle_drain.py`).
+
 ## Tests
 
 `request_node_test.cc` has the end of a cut, a detour, a removed node, a drain, the copies of congestion, and the remaining case as an expected failure. `test_double_execution.py` runs agent, C library
 and Python client; its first two cases were expected failures before. Its BYE case required a scripted node that resumes not to read its socket, which no gateway can bring about. `test_kamailio_pauses.py`
-replaces it. Fix 33559ee (0402) has `DropsDetourThatReturnsToWorkerWithStalledCopy`.
+replaces it, as an expected failure. Fix 33559ee (0402) has `DropsDetourThatReturnsToWorkerWithStalledCopy`.

@@ -7,7 +7,7 @@
 **Fix.**
 
 - `pauses.cfg` measures the gaps of a 100 ms timer. After a gap of 32 s, the node discards all requests but BYE and CANCEL for 6 s, which also covers tm's own retransmissions.
-- After a gap of 3 s, a node with peers discards the gateways' BYEs and probes for 2.5 s. A gateway moves a BYE to another node only after those 3 s (0519).
+- After a gap of 3 s, a node with peers at first discarded the gateways' BYEs and probes for 2.5 s; see below. A gateway moves a BYE to another node only after those 3 s (0519).
 - With any core, the clients keep the keys of their latest 1,024 expired requests. No finite table covers every pause, so a busy phone depends on the core.
 
 | Rejected | Why |
@@ -22,7 +22,11 @@ acknowledged. A gateway now treats the end of a node's silence of 5 s like a los
 **Another.** Apps that closed after their BYE's acknowledgement never repeated it, so the resumed node discarded the only copy: 9 of 9 calls stayed up at the carrier. The gateway now keeps each BYE for 3 s, and sends it
 to another node itself (`ByeFailover`; `ByeLeavesFailedNode`).
 
-**Cost.** A resumed node returns 2.5 or 6 s later. A forward step of its clock counts as a pause. A BYE that waits in a paused node is lost if its phone does not repeat it, and its gateway dies too or is of 0.3.0 or older. A client has up to 16 KiB
+**Undone: the discarding of BYEs.** That repair still lost 14 of 14 when a sole gateway was paused with the node, and would whenever the gateway died too. The discarded probes also lengthened a pause for the ringing
+query, which cancelled 5 to 20 of 100 healthy calls after pauses of 4.5 to 6 s. A resumed node cannot know whether another has relayed a BYE, and a second BYE only gets 481. So it relays them again, and
+that test is an expected failure. A phone's filter absorbs the copy; a server gets it.
+
+**Cost.** After a long pause, a node returns 6 s later. A forward step of its clock counts as a pause. A client has up to 16 KiB
 more state (Python: about 60).
 
 **Tests.** `test_kamailio_pauses.py`, the BYE case of `test_downlink_deadlines.py`, and a case in each client's filter tests.

@@ -17,10 +17,9 @@ inline constexpr Duration kMinByeFailoverDelay = 3s;
 class ByeFailover {
  public:
   // Keeps nothing if the share of message.identity is exhausted.
-  void keep_request(MonotonicTime now, const sip::TransactionKey& key, const CoreMessage& message,
-                    bool is_node_answering) {
+  void keep_request(MonotonicTime now, const sip::TransactionKey& key, const CoreMessage& message) {
     if (!bytes_.try_acquire(message.identity, message.content.size())) return;
-    entries_.push_back({now + kMinByeFailoverDelay, key, message, is_node_answering});
+    entries_.push_back({now + kMinByeFailoverDelay, key, message});
     entries_.back().message.id = 0;
   }
 
@@ -31,15 +30,18 @@ class ByeFailover {
       Entry& entry = entries_.front();
       const std::optional<SocketAddress> node =
           transactions.find_node_of_unanswered_request(entry.key);
-      if (node && (!entry.was_node_answering || !pool.is_node_answering(*node))) {
+      if (node && !pool.is_node_answering(*node)) {
         failed_entries_.push_back(std::move(entry));
       } else {
         release_bytes(entry);
       }
     }
     std::erase_if(failed_entries_, [&](const Entry& entry) {
-      if (now < entry.message.deadline && transactions.find_node_of_unanswered_request(entry.key)) {
-        const SocketAddress node = pool.select_node(entry.key.endpoint);
+      const auto first_node = transactions.find_node_of_unanswered_request(entry.key);
+      if (now < entry.message.deadline && first_node) {
+        const SocketAddress node = pool.is_node_answering(*first_node)
+                                       ? *first_node
+                                       : pool.select_node(entry.key.endpoint);
         if (!pool.is_node_answering(node)) return false;
         send_request(entry.key, node, entry.message);
       }
@@ -53,7 +55,6 @@ class ByeFailover {
     MonotonicTime due_at;
     sip::TransactionKey key;
     CoreMessage message;
-    bool was_node_answering = false;  // When the request was forwarded.
   };
 
   void release_bytes(const Entry& entry) {

@@ -54,6 +54,9 @@ class GatewayWorker final : private RelayOutput,
   // Requires is_core(source).
   void handle_core_frame(MonotonicTime now, const sip::Peer& source, const sip::Frame& frame);
   void handle_probe_response(const ProbeResponse& response);
+  void handle_shared_response(const sip::TransactionKey& key, std::uint16_t status_code) {
+    transactions_.record_shared_response(key, status_code);
+  }
   // An attempt to connect has failed, and `node` has no open connection.
   void handle_connect_failure(const SocketAddress& node);
   // Call it once for each CoreMessage with an ID.
@@ -147,6 +150,7 @@ class GatewayWorker final : private RelayOutput,
 
   // gateway_worker_downlink.cc
   void route_core_frame(const sip::Peer& source, const sip::Frame& frame);
+  void share_response(const EndpointId& endpoint, ByteView content);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
   bool send_on_flow(sip::FlowMessage message) override;
   void submit_downlink(QueuedMessage message);

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "gateway/gateway_worker.h"
+#include "protocol/placement.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -34,6 +35,9 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
   output_.trace_downlink(endpoint, source, frame.text);
   if (decision.is_forwarded()) {
     activity_.record_downlink_message();
+    if (source.transport == Transport::kUdp && is_response(frame)) {
+      share_response(endpoint, decision.message);
+    }
     if (decision.status_code != 0) {
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
@@ -42,6 +46,20 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
     output_.send_to_core(decision.return_path.source, 0,
                          {.endpoint = endpoint, .content = std::move(decision.message)});
   }
+}
+
+// The kernel gives all of a node's datagrams to one worker, but the proxies select the worker for a
+// request by this hash.
+void GatewayWorker::share_response(const EndpointId& endpoint, ByteView content) {
+  const GatewayWorkerId& id = options_.id;
+  const std::size_t worker_index =
+      compute_rendezvous_weight(endpoint, id.process_id) % id.worker_count;
+  if (worker_index == id.worker_index) return;
+  const sip::Message response = sip::parse_message(to_string_view(content));
+  output_.share_response(
+      worker_index,
+      sip::make_transaction_key(endpoint, response, sip::Side::kFlow, response.cseq_method),
+      static_cast<std::uint16_t>(response.status_code));
 }
 
 void GatewayWorker::send_to_phone(const EndpointId& endpoint, Bytes message) {

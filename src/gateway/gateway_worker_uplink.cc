@@ -139,7 +139,7 @@ std::optional<Detour> GatewayWorker::select_detour(const UplinkMessage& message,
 }
 
 // The kernel holds these messages for a node behind a cut link. Their retransmissions take a
-// detour. Without one, those of idempotent requests go to another node.
+// detour. Without one, those with Repeatability::kAnyNode go to another node.
 void GatewayWorker::release_stalled_deliveries() {
   if (!pool_.has_unreachable_node()) return;
   for (auto& [id, delivery] : deliveries_) {
@@ -201,20 +201,21 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
   if (reception == sip::Reception::kDefer) return queued_cancellations_.push_back(*delivery.key);
 
   delivery.node = next_hop.peer.address;
-  if (sip::is_idempotent_method(request.method)) {
+  if (sip::is_idempotent_method(request.method) || sip::is_emergency_call(request) ||
+      request.method == "CANCEL") {
     delivery.repeatability = Repeatability::kAnyNode;
-  } else if (request.method == "INVITE" || request.method == "CANCEL" || request.method == "ACK") {
+  } else if (request.method == "INVITE" || request.method == "ACK") {
     delivery.repeatability = Repeatability::kSameNode;
   }
   delivery.transaction =
       sip::make_transaction_key(endpoint, request, sip::Side::kFlow, request.method);
   const bool needs_cancel_copies = request.method == "CANCEL" && !message.detour &&
                                    (!transactions_.find_transaction_peer(endpoint, request) ||
-                                    !pool_.is_node_answering(delivery.node));
+                                    !pool_.is_node_answering(delivery.node) ||
+                                    transactions_.has_invite_changed_node(endpoint, request));
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
     if (request.method == "BYE") {
-      bye_failover_.keep_request(now_, *delivery.transaction, *message,
-                                 pool_.is_node_answering(delivery.node));
+      bye_failover_.keep_request(now_, *delivery.transaction, *message);
     }
     if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, request, *message);
     connection_selector_.submit_request(

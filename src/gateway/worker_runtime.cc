@@ -150,6 +150,13 @@ void WorkerRuntime::share_probe_response(const ProbeResponse& response) {
   }
 }
 
+void WorkerRuntime::share_response(std::size_t worker_index, const sip::TransactionKey& key,
+                                   std::uint16_t status_code) {
+  WorkerRuntime& runtime = *context_.workers[worker_index];
+  runtime.post_task(
+      std::bind_front(&GatewayWorker::handle_shared_response, &runtime.worker_, key, status_code));
+}
+
 void WorkerRuntime::report_node_state(const SocketAddress& node, CoreNodeState state) {
   (state == CoreNodeState::kAvailable ? service::log_info : service::log_warning)(
       "core node changed its state",

@@ -70,6 +70,8 @@ class WorkerRuntime final : private GatewayWorkerOutput {
   void fail_unsent_messages(const SocketAddress& node) override;
   void reset_connections(Duration min_stall_duration, const Error& reason) override;
   void discard_datagrams() override { transport_.discard_datagrams(); }
+  void share_response(std::size_t worker_index, const sip::TransactionKey& key,
+                      std::uint16_t status_code) override;
   void share_probe_response(const ProbeResponse& response) override;
 
   void report_node_state(const SocketAddress& node, CoreNodeState state) override;

@@ -9,6 +9,7 @@
 #include "gateway/retransmission_budget.h"
 #include "protocol/trunk_messages.h"
 #include "sip/gateway_rules.h"
+#include "sip/transaction_messages.h"
 #include "sip_transport/stream_connection.h"
 
 namespace sigedge::gateway {
@@ -59,6 +60,9 @@ class GatewayWorkerOutput : public TrunkOutput {
   virtual void discard_datagrams() = 0;
   // Calls handle_probe_response() of the process's other workers. Only for a core on UDP.
   virtual void share_probe_response(const ProbeResponse& response) = 0;
+  // Calls handle_shared_response() of another worker. Only for a core on UDP.
+  virtual void share_response(std::size_t /*worker_index*/, const sip::TransactionKey& /*key*/,
+                              std::uint16_t /*status_code*/) {}
 
   // The rest is for logs, metrics and traces.
   virtual void report_node_state(const SocketAddress& /*node*/, CoreNodeState /*state*/) {}

@@ -92,6 +92,11 @@ Result<std::uint64_t, SendError> MessageSender::send_message(MonotonicTime now,
 
 std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const EndpointId& peer,
                                                   ProxyId proxy_id, const AckFrame& ack) {
+  // Number 0 confirms the route of a message that waits for its core node, which may be the probe.
+  if (ack.message_id.sender_instance == instance_ && ack.message_id.number == 0 &&
+      peers_.contains(peer)) {
+    add_retransmission_credit(peers_.at(peer));
+  }
   PendingMessage* message = find_message(peer, ack.message_id.number);
   if (ack.message_id.sender_instance != instance_ || message == nullptr ||
       !message->first_sent_at) {
@@ -123,12 +128,15 @@ std::optional<Duration> MessageSender::handle_ack(MonotonicTime now, const Endpo
       (!message->has_rtt_estimate && !link_.get_routes(now, peer).rtt.has_estimate())) {
     rtt = now - *message->first_sent_at;
   }
-  PeerMessages& pending = peers_.at(peer);
-  pending.retransmission_credit =
-      std::min(pending.retransmission_credit + kRetransmissionsPerAck, pending.messages.size());
+  add_retransmission_credit(peers_.at(peer));
   if (message->has_lost_both_copies) link_.handle_late_ack(now, peer);
   finish_message(*message, SendOutcome::kAcknowledged);
   return rtt;
+}
+
+void MessageSender::add_retransmission_credit(PeerMessages& peer) {
+  peer.retransmission_credit =
+      std::min(peer.retransmission_credit + kRetransmissionsPerAck, peer.messages.size());
 }
 
 template <typename Function>

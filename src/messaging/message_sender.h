@@ -192,6 +192,7 @@ class MessageSender {
   void visit_messages(const EndpointId& peer, Function function);
   PendingMessage* find_message(const EndpointId& peer, std::uint64_t number);
 
+  static void add_retransmission_credit(PeerMessages& peer);
   void handle_message_timeout(MonotonicTime now, PendingMessage& message);
   bool admit_retransmission(MonotonicTime now, const PendingMessage& message);
   void transmit_message(MonotonicTime now, PendingMessage& message, const PeerRoutes& routes);

@@ -84,6 +84,18 @@ void GatewayTransactions::record_resend(const TransactionKey& key, const NextHop
   }
 }
 
+bool GatewayTransactions::has_invite_changed_node(const EndpointId& endpoint,
+                                                  const Message& message) {
+  const Record* invite = find_request(endpoint, message, "INVITE");
+  return invite != nullptr && invite->has_changed_node;
+}
+
+void GatewayTransactions::record_shared_response(const TransactionKey& key,
+                                                 std::uint16_t status_code) {
+  Record* record = requests_.find_record(key);
+  if (record != nullptr && record->status_code < 200) record->status_code = status_code;
+}
+
 bool GatewayTransactions::has_unanswered_request(MonotonicTime now) const {
   return requests_.has_matching_record([&](const Record& record) {
     return record.may_have_arrived && record.status_code < 200 &&
@@ -111,10 +123,9 @@ GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId&
 bool GatewayTransactions::absorb_surplus_response(const EndpointId& endpoint,
                                                   const Message& response) {
   // A callee that got an INVITE through two nodes refuses only the second (RFC 3261
-  // section 8.2.2.2).
+  // section 8.2.2.2). Its response can pass a gateway without the record.
   if (response.cseq_method == "INVITE" && response.status_code == 482) {
-    const Record* invite = find_request(endpoint, response, "INVITE");
-    return invite != nullptr && invite->has_changed_node;
+    return has_emergency_recipient(response) || has_invite_changed_node(endpoint, response);
   }
   if (response.cseq_method != "CANCEL" || response.status_code < 200) return false;
   Record* record = find_request(endpoint, response, "CANCEL");

@@ -6,27 +6,31 @@ namespace sigedge::sip {
 namespace {
 
 // The numbers and their notations are those that the shipped core routes by default.
-bool is_emergency_request(const Message& request) {
+bool is_emergency_uri(std::string_view target) {
   constexpr std::string_view kServicePrefix = "urn:service:sos";
-  const std::string_view user = request.request_uri.substr(request.request_uri.find(':') + 1);
+  const std::string_view user = target.substr(target.find(':') + 1);
   std::string number = unescape_uri_text(user.substr(0, user.find_first_of("@;")));
   std::erase_if(number, [](char character) {
     return std::string_view("().-").find(character) != std::string_view::npos;
   });
   return is_any_ignoring_case(number, {"112", "911", "999", "000"}) ||
-         is_equal_ignoring_case(request.request_uri.substr(0, kServicePrefix.size()),
-                                kServicePrefix);
+         is_equal_ignoring_case(target.substr(0, kServicePrefix.size()), kServicePrefix);
 }
 
 }  // namespace
 
 bool is_emergency_call(const Message& message) {
-  return is_initial_invite(message) && is_emergency_request(message);
+  return is_initial_invite(message) && is_emergency_uri(message.request_uri);
+}
+
+bool has_emergency_recipient(const Message& message) {
+  return is_emergency_uri(parse_name_address(message.get_value(HeaderType::kTo)).uri);
 }
 
 MessagePriority get_message_priority(const Message& message) {
   if (!message.is_valid() || !message.is_request() || message.method == "ACK" ||
-      message.method == "CANCEL" || is_in_dialog(message) || is_emergency_request(message)) {
+      message.method == "CANCEL" || is_in_dialog(message) ||
+      is_emergency_uri(message.request_uri)) {
     return MessagePriority::kNormal;
   }
   return message.method == "INVITE" ? MessagePriority::kNewCall : MessagePriority::kNewRequest;

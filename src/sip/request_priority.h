@@ -11,6 +11,7 @@
 namespace sigedge::sip {
 
 bool is_emergency_call(const Message& message);
+bool has_emergency_recipient(const Message& message);
 // Only a request that starts something new, other than an emergency call, has a lower priority.
 MessagePriority get_message_priority(const Message& message);
 

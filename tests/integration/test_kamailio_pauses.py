@@ -24,6 +24,8 @@ def receive_until_silence(receiver):
     return messages
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resumed node relays its copy too")
 def test_carrier_gets_a_bye_from_one_node_if_the_dialogs_node_is_paused(network, start_phone):
     phone, carrier = start_phone(), network.carrier
     invite = phone.send_request("INVITE", "urn:service:sos")

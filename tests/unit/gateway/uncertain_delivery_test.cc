@@ -1,5 +1,6 @@
 // A gateway's handling of messages that the core may or may not have.
 
+#include <absl/strings/str_replace.h>
 #include <gtest/gtest-spi.h>
 
 #include "unit/gateway/gateway_cluster.h"
@@ -61,6 +62,40 @@ TEST_F(UncertainDeliveryTest, ByeThatStallsTowardsDeadNodeReachesAnotherBeforeIt
   gateways_[0].cut_nodes = {get_node_address(0)};
   EXPECT_TRUE(send_from_phone(make_test_request("BYE", ";tag=2")));
   EXPECT_THAT(core_input_, ElementsAre("BYE from gateway 0 at node 1"));
+}
+
+TEST_F(GatewayWorkerTest, EmergencyCallLeavesDeadNodeAndItsCancelReachesBoth) {
+  const auto make_request = [](std::string_view method) {
+    return absl::StrReplaceAll(make_test_request(method), {{"bob@", "911@"}});
+  };
+  start_gateways(2);
+  Gateway& gateway = gateways_[0];
+  const SocketAddress first_node = gateway.worker.get_core_pool().select_node(endpoint_);
+  gateway.cut_nodes = gateways_[1].cut_nodes = {first_node};
+  EXPECT_TRUE(send_from_phone(make_request("INVITE")));
+  ASSERT_THAT(core_input_, SizeIs(1));
+
+  // This gateway has no record of the INVITE.
+  const Bytes response =
+      sip::make_response(sip::parse_message(last_core_message_), {482, "Loop Detected"}, "2");
+  gateways_[1].worker.handle_core_frame(now_, {first_node, Transport::kTcp},
+                                        {sip::FrameType::kMessage, to_string_view(response)});
+  advance_time(100ms);
+  EXPECT_THAT(phone_input_, IsEmpty());
+
+  gateway.cut_nodes.clear();
+  advance_time(1s);
+  core_input_.clear();
+  EXPECT_TRUE(send_from_phone(make_request("CANCEL")));
+  EXPECT_THAT(core_input_, testing::UnorderedElementsAre("CANCEL from gateway 0 at node 0",
+                                                         "CANCEL from gateway 0 at node 1"));
+}
+
+TEST_F(UncertainDeliveryTest, CancelThatStallsTowardsDeadNodeIsCopiedToAnother) {
+  EXPECT_TRUE(send_from_phone(make_test_request("INVITE", ";tag=2")));
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  send_from_phone(make_test_request("CANCEL", ";tag=2"));
+  EXPECT_THAT(core_input_, testing::Contains("CANCEL from gateway 0 at node 1"));
 }
 
 // Expected to fail: the gateway cannot tell whether node 0 has executed the request.

@@ -110,6 +110,18 @@ TEST_F(MessageSenderTest, MessageWaitsUpTo2SecondsForPredecessorWithItsOrderingK
   EXPECT_THAT(deadlines_, ElementsAre(Key(1), Key(2), Key(3), Key(4)));
 }
 
+TEST_F(MessageSenderTest, RouteConfirmationLetsMessageBehindStalledProbeBeRetransmitted) {
+  send_message(1);
+  send_message(1);
+  advance_time(2s);
+  for (const std::size_t expected_count : {1, 2}) {
+    sent_.clear();
+    advance_time(1s);
+    EXPECT_EQ(sent_.size(), expected_count);
+    sender_.handle_ack(now_, kPeer, kPrimary, {{kInstance, 0}});
+  }
+}
+
 TEST_F(MessageSenderTest, DoesNotResendReorderedFragment) {
   const MessageId id = send_message(kFragmentSize + 1);
   sender_.handle_ack(now_, kPeer, kPrimary, {id, 0b01});
