@@ -49,4 +49,4 @@ With six proxies and twice the phones, 150 s lost 1,156 and 1,387 messages befor
 
 **Tests,** seen to fail first: `ProxySearchTest.OneLostKeepaliveAfterALongOutageContactsNoOtherProxy` and `test_end_of_a_long_outage_contacts_only_the_routes_in_use`.
 
-**Open.** `network-long-outage` still fails. In three of five runs, messages were still slow after 15 s. A few phones handshake, and admission checks time out more than 5 s after the outage.
+**Open.** `network-long-outage` still fails. In three of those five runs, messages were still slow after 15 s. Two runs of the final code, at a load average near 100, lost 70 and 0. A few phones handshake, and admission checks time out more than 5 s after the outage.

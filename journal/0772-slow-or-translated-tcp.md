@@ -9,7 +9,7 @@
 
 The added attempt delayed the standby's, and `TriesTheStandbyThroughNat64IfThePrimaryIsDead` then took 6 s. So a pending message's retransmissions now replace one keepalive.
 
-We first accepted every slow reply in silence. Of 600 congestion seeds, 9 then failed the strict settling check, and 5 without that change.
+We first accepted every slow reply in silence. Of 600 congestion seeds, 9 then failed the strict settling check, and 5 without that change. That may be noise: of 1,800 seeds, 15 fail it with the present rule, and 17 before all of this work.
 
 **Cost.** A silent phone on a congested link can now move to TCP after two slow replies. The Python client has no TCP fallback.
 
