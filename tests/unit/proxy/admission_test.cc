@@ -120,7 +120,7 @@ TEST_F(AdmissionTest, ListenQueueOfAPauseCausesNoLongRetryHint) {
   load_.is_worker_overloaded = true;
   Duration max_hint{};
   for (int index = 0; index < 17 * 83; ++index) {
-    now_ += index < 7 * 83 ? Duration(50us) : Duration(12ms);
+    now_ += index < 7 * 83 ? 50us : 12'000us;
     max_hint = std::max(max_hint, std::get<Refusal>(request_admission()).retry_after);
   }
   EXPECT_LT(max_hint / 1ms, 5500);
