@@ -51,11 +51,16 @@ void BudgetChecker::record_downlink(const Host& proxy, const Datagram& datagram)
 }
 
 void BudgetChecker::record_arrival(const Host& proxy, const Datagram& datagram) {
-  if (find_frame<RoutesFrame>(datagram.frames) == nullptr) return;
+  const auto* list = find_frame<RoutesFrame>(datagram.frames);
+  if (list == nullptr) return;
   RouteHistory& route = routes_[{&proxy, datagram.header.flow_id}];
-  for (; route.undelivered_list_count != 0; --route.undelivered_list_count) {
-    record_change(*datagram.phone, Change::kNewRoutes);
+  // A list that never arrives gives the phone no allowance.
+  if (std::exchange(route.delivered_entries, list->routes.entries) == list->routes.entries ||
+      route.undelivered_list_count == 0) {
+    return;
   }
+  --route.undelivered_list_count;
+  record_change(*datagram.phone, Change::kNewRoutes);
 }
 
 void BudgetChecker::check_uplink(const Datagram& datagram) {

@@ -52,6 +52,7 @@ class BudgetChecker {
   struct RouteHistory {
     std::optional<Epoch> epoch;
     decltype(RouteList::entries) entries;
+    decltype(RouteList::entries) delivered_entries;
     std::size_t undelivered_list_count = 0;
     bool is_minority = false;
     std::optional<std::uint64_t> open_token;  // Of a challenge, until a keepalive reply.
