@@ -19,4 +19,7 @@ CPUs. That build now runs two jobs at the lowest priority. The test was invalid 
 That pointed at the worker: execnet 1.9 can run it outside the main thread. With a plugin that forces such a thread, the test failed at once, and by reading, in the exit hooks of `threading` that multiprocessing
 runs in the child. The harness now uses `os.fork` and `os._exit`. `test_access_network.py` had the same assumption: `/proc/net` shows the main thread's network namespace.
 
+**An ambiguous prefix.** `test_register_with_a_long_value_does_not_block_replication` lengthened every `sip:a`. For one user name in 16, the Path token also starts with `a`, and the request had 128 kB, which no gateway sends.
+The name depends on how many tests the worker has run. The prefix now names the Contact.
+
 **Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500.

@@ -359,7 +359,7 @@ def test_other_certificate_with_the_same_instance_spares_the_binding(user):
     user.check_hosts("owner")
 
 
-@pytest.mark.parametrize("prefix", ["urn:uuid:", "Call-ID: ", "User-Agent: ", "sip:a"])
+@pytest.mark.parametrize("prefix", ["urn:uuid:", "Call-ID: ", "User-Agent: ", "Contact: <sip:a"])
 def test_register_with_a_long_value_does_not_block_replication(pool, user, prefix):
     request = user.make_register(f"<sip:a@host>{INSTANCE}")
     request = request.replace_text("Expires:", "User-Agent: test\r\nExpires:")
