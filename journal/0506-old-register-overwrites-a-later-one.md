@@ -44,7 +44,8 @@ between the submissions, on which all nodes agree, and not from a node's own log
 
 **Cost.** If the response to a superseded REGISTER is lost, its sender gets a timeout. The first version also took a Contact with another `reg-id` for the same binding; a tester (a model) found that.
 
-**Limits.** A released client's repeated refresh still wins against a logout with another Call-ID.
+**Limits.** A released client's repeated refresh still wins against a logout with another Call-ID
+(expected failure: `test_repeated_refresh_is_refused_after_a_logout_with_another_call_id`).
 
 **Tests.** `test_repeated_refresh_loses_although_its_node_lacks_the_logout` was an expected failure. `test_repeated_logout_loses_...` and
 `test_unanswered_refresh_is_not_repeated_after_a_logout` are new.

@@ -24,7 +24,8 @@ An exit marker is bound only to the create revision, because it gets one attempt
 
 **Cost.** One more etcd write at each start and after each lease expiry.
 
-**Limits.** Registrations that release 0.3.0 or earlier signed lack the pair. The holder of a node's key can renew a crashed node's lease, which replays nothing, or
+**Limits.** Registrations that release 0.3.0 or earlier signed lack the pair. The holder of a node's key can renew a crashed node's lease
+(expected failure: `test_node_key_does_not_keep_a_crashed_proxy_registered`), which replays nothing, or
 aim for an old pair during a rebuild of etcd. That holder can also make etcd unusable, and the remedy is the same: `exclude`.
 
 **Test.** `test_replayed_registration_of_a_drained_proxy_is_ignored`.

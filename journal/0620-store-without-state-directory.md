@@ -20,7 +20,8 @@ answer into saved knowledge.
 too. An up-to-date peer there suffices, since a running store confirms every record. Other answers from that zone count only once all other zones are lost
 (`test_stores_of_two_lost_zones_are_replaced_in_the_third`).
 
-**Limit.** A store that was stopped during an exclusion, or has a directory from a backup, accepts the node until a peer or etcd tells it.
+**Limit.** A store that was stopped during an exclusion, or has a directory from a backup, accepts the node until a peer or etcd tells it
+(expected failure: `test_store_with_outdated_state_refuses_an_excluded_proxy`).
 
 **Cost.** A store with a new state directory is unready while etcd and one zone are down, unless its running peer is up to date.
 

@@ -44,6 +44,7 @@ A tester (a model) found two revocations that the C++ client did not take for a 
 certificate, or the flow expired, before the silence timeout. A client now always sends a conditional renewal, whatever the query lists, because the registrar knows better. For other
 registrars, a handshake that fails on its credentials counts as a loss, as in Python. With those, a certificate that is installed before any such handshake still loses a deleted binding.
 
-The price: if all core nodes lose their logs after a removal, the next renewal restores that binding.
+The price: if all core nodes lose their logs after a removal, the next renewal restores that binding
+(expected failure: `test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart`).
 A review found that a node or gateway of 0.3.0 would do so at every renewal, so the query's response must now announce the support. A tester (a model) showed the reverse, which remains: after a renewal through such a node, an upgraded one
 takes the deletion of a revoked binding for a removal, and answers 412. That node's log does not tell the two apart.

@@ -6,6 +6,7 @@
 
 **Fix.** For 2 s after a pause of 3 s or more, a node discards its peers' lookups, which they repeat.
 
-**What remains.** After a shorter pause or a cut link, a lookup can still precede the removal, in the 2 s that bindings take to converge.
+**What remains.** After a shorter pause or a cut link, a lookup can still precede the removal, in the 2 s that bindings take to converge
+(expected failure: `test_peer_that_lacks_a_logout_relays_no_message_to_the_phone`).
 
 **Test.** `test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out`.

@@ -13,6 +13,7 @@ stolen. IDs only increase, so a ring may no longer gain a key below the node's h
 
 **Cost.** A node exits where it used to start with the wrong keys. If the later ring is really lost, the operator deletes the file that the error names.
 So does the operator of a node that was stopped while a rotation was undone, as a tester (a model) showed: that ring equals a backup, and
-released nodes would reject a ring with a further field. A reload that changes the ring syncs one file.
+released nodes would reject a ring with a further field
+(expected failure: `test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped`). A reload that changes the ring syncs one file.
 
 **Test.** `test_node_does_not_start_with_a_key_ring_from_a_backup`.

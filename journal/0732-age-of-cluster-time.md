@@ -27,7 +27,8 @@ the second fault.
 test failed for 6 of 300 seeds; 600 pass now.
 
 **Regression.** It also ignored nodes that send no origin. A second tester (a model) restarted two upgraded stores 10 h ahead beside such nodes, and 232 of 240 requests were lost.
-For those nodes the previous guess remains, unless the node has agreed with this time before. During an upgrade, an error under 60 s can therefore still move the time.
+For those nodes the previous guess remains, unless the node has agreed with this time before. During an upgrade, an error under 60 s, or a clock that is behind but precedes no record, can therefore still move the time
+(expected failure: `EarlierReleaseCorrectsAMajorityThatIsBehindOrUnderAMinuteAhead`).
 
 **Cost.** Status messages have a 13-byte extension, which 0.2.0 and 0.3.0 skip and 0.1.0 is not sent.
 A node that was frozen while all others restarted has the older time, and can set them back as far as their newest record. While a time is provisional, a store's key can replace it, and a proxy's by up to 90 minutes.

@@ -7,4 +7,5 @@ already confirmed, the record was on no store, and stores are the only place whe
 
 **Fix.** Each record that a command signs restarts its confirmation, for every node. The cost is another round of pushes in that case.
 
-**Limit.** A command that is killed between its pushes can leave the same state, until it is repeated or etcd returns. Revocations are applied meanwhile, but not confirmed.
+**Limit.** A command that is killed between its pushes can leave the same state, until it is repeated or etcd returns. Revocations are applied meanwhile, but not confirmed
+(expected failure: `test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes`).

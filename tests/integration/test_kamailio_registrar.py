@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.kamailio_pool import CorePool
+from harness.waiting import wait_until
 
 ISOLATE_FIRST_NODE = ((0, 1), (0, 2))
 INSTANCE = ';+sip.instance="<urn:uuid:1>"'
@@ -378,3 +379,49 @@ def test_renewal_restores_a_binding_that_an_older_release_renewed(pool, user):
     user.check_hosts("host")
     pool.cores[0].run_rpc("ul.rm", "location", f"{user.name}@sigedge.test")
     assert user.renew_contact(0, response) == 200
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No log has the removal.")
+def test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart(pool, user):
+    response = user.register_contacts(0, "<sip:a@host>")
+    user.register_contacts(0, "*", device="tablet")
+    user.check_hosts()
+    for core in pool.cores:
+        core.stop()
+    for index in range(len(pool.cores)):
+        pool.restart_core(index)
+    for core in pool.cores:
+        core.wait_until_ready()
+    assert user.renew_contact(0, response) == 412
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The copy has a later submission.")
+def test_repeated_refresh_is_refused_after_a_logout_with_another_call_id(pool, user):
+    user.register_contacts(0, "<sip:a@host>", cseq=1)
+    user.register_contacts(0, "<sip:a@host>;expires=0")
+    user.check_hosts()
+    # The first copy was lost before the logout. A client of 0.3.0 submits the retransmission.
+    assert pool.run_transaction(0, user.make_register("<sip:a@host>", cseq=2)).status_code == 500
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lookup precedes the removal.")
+def test_peer_that_lacks_a_logout_relays_no_message_to_the_phone(pool, user):
+    uri = f"sip:{user.name}@sigedge.test"
+    headers = ["P-Asserted-Identity: <sip:caller@sigedge.test>"]
+    request = pool.gateway.make_request("MESSAGE", uri, headers)
+    user.register_contacts(0, "<sip:a@host>")
+    user.check_hosts("host")
+    wait_until(
+        lambda: pool.cores[0].run_rpc("dispatcher.list").count("FLAGS: AP") == 2,
+        "both peers of core:0 answer its probes",
+    )
+    # After a cut, lookups over UDP pass while replication waits for TCP's retransmission.
+    with pool.cut_links((0, 1), (1, 2), protocol="tcp"):
+        user.register_contacts(0, "<sip:a@host>;expires=0")
+        pool.wait_for_hosts(user.name, [], core_indexes=[0])
+        pool.gateway.send_message(request)
+        message = pool.gateway.receive_message(request)
+    assert not message.data.startswith(b"MESSAGE sip:a@host ")

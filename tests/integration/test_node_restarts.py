@@ -143,3 +143,46 @@ def test_host_does_not_start_a_node_that_was_drained_while_stopped(cluster, tmp_
     with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
         restarted.wait_until_started()
         assert "proxy:2" not in restarted.nodes
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring equals a backup")
+def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_cluster):
+    cluster = start_cluster(proxies=2)
+    running_proxy, stopped_proxy = cluster.proxies
+
+    def change_key_ring(commands, nodes, active_key_id):
+        for command in commands:
+            run_sigedge("key", *command, "--file", path)
+        for node in nodes:
+            node.send_signal(signal.SIGHUP)
+            wait_until(
+                lambda: node.get_metric("sigedge_active_key_id") == active_key_id,
+                f"{node} has activated key {active_key_id}",
+            )
+
+    path = cluster.credential_directory / "cluster-keys.toml"
+    change_key_ring([["add"], ["activate", 2]], cluster.proxies, active_key_id=2)
+    stopped_proxy.kill()
+    change_key_ring([["activate", 1]], [running_proxy], active_key_id=1)
+    change_key_ring([["remove", 2]], [running_proxy], active_key_id=1)
+    stopped_proxy.restart()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="saved records count as complete")
+def test_store_with_outdated_state_refuses_an_excluded_proxy(start_cluster):
+    def is_accepted_by_a_store():
+        return cluster.proxies[1].get_metric("sigedge_unreachable_stores") < len(cluster.stores)
+
+    cluster = start_cluster(proxies=2)
+    store, *peers = cluster.stores
+    store.kill()
+    cluster.run_admin_command("exclude", "proxy:1", "--timeout-s", 60)
+    for node in (cluster.nodes["control:0"], *peers):
+        node.kill()
+    wait_until(lambda: not is_accepted_by_a_store(), "proxy:1 reaches no store")
+    store.restart(wait=False)
+    with contextlib.suppress(TimeoutError):
+        wait_until(is_accepted_by_a_store, f"proxy:1 reaches {store}", timeout_s=20)
+    assert not is_accepted_by_a_store()

@@ -196,8 +196,16 @@ def test_restored_plan_does_not_readdress_a_running_store(start_cluster):
 
 
 @pytest.fixture
-def cluster_with_foreign_disk(start_cluster, tmp_path):
-    """The stopped store:0 has the unlabelled disk of a cluster with equal names and addresses."""
+def foreign_disk_count():
+    return 1
+
+
+@pytest.fixture
+def cluster_with_foreign_disk(start_cluster, tmp_path, foreign_disk_count):
+    """The first `foreign_disk_count` stores are stopped.
+
+    They have the unlabelled disks of a cluster with equal names and addresses.
+    """
     cluster = start_cluster(proxies=1)
     plan_path = cluster.directory / "plan.json"
     first_plan = plan_path.read_text()
@@ -206,16 +214,18 @@ def cluster_with_foreign_disk(start_cluster, tmp_path):
     kill_servers(cluster)
     cluster.supervisor.stop()
     cluster.nodes.pop("store:3").close()
-    store = cluster.stores[0]
-    other_disk = shutil.move(store.data_directory, tmp_path / "disk")
-    (other_disk / "cluster-id").unlink()
+    other_disks = []
+    for index, store in enumerate(cluster.stores[:foreign_disk_count]):
+        (store.data_directory / "cluster-id").unlink()
+        other_disks.append(shutil.move(store.data_directory, tmp_path / f"disk-{index}"))
 
     plan_path.write_text(first_plan)
     remove_upgrade(cluster)
     start_servers(cluster)
     cluster.run_admin_command("cluster", "init")
     cluster.wait_until_healthy()
-    replace_disk(store, other_disk)
+    for store, other_disk in zip(cluster.stores, other_disks):
+        replace_disk(store, other_disk)
     return cluster
 
 
@@ -341,3 +351,15 @@ def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
         host.supervisor.wait_for_log("Warning: the cluster has had a partition map")
         run_sigedge("cluster", "init", "--lost", "--dir", plan)
         host.wait_until_started()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks confirm each other")
+@pytest.mark.parametrize("foreign_disk_count", [2])
+def test_store_refuses_the_map_of_two_foreign_disks(cluster_with_foreign_disk):
+    *foreign_stores, store = cluster_with_foreign_disk.stores
+    for foreign_store in foreign_stores:
+        foreign_store.restart(wait=False)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: store.get_metric("sigedge_store_map_version") > 1, "the map changes", 30)
+    assert store.get_metric("sigedge_store_map_version") == 1

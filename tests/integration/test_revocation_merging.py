@@ -1,14 +1,16 @@
 """A confirmed revocation holds, whatever other commands do and whatever etcd has missed."""
 
+import contextlib
 import re
 import shutil
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cryptography import x509
 
-from harness.processes import run_command, run_sigedge
+from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
 
 ADMINISTRATOR_COUNT = 3
@@ -131,3 +133,29 @@ def test_starting_store_does_not_rely_on_an_etcd_that_missed_a_revocation(start_
         node.resume()
     proxy.wait_until_ready()
     assert_denied(config_path)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store has the first record")
+def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
+    start_cluster, tmp_path, ports
+):
+    def get_proxy_digest():
+        return cluster.proxies[0].get_metric("sigedge_admin_records_digest")
+
+    cluster = start_cluster(proxies=1)
+    cluster.nodes["control:0"].kill()
+    initial_digest = get_proxy_digest()
+    # In this copy of the plan, the stores' admin ports never answer, which delays their pushes.
+    plan_path = copy_plan(cluster, tmp_path / "administrator") / "plan.json"
+    with contextlib.ExitStack() as resources:
+        for store in cluster.stores:
+            address = ports.allocate_address()
+            resources.enter_context(socket.create_server(address))
+            plan_text = plan_path.read_text().replace(f'"{store.admin_address}"', f'"{address}"')
+            plan_path.write_text(plan_text)
+        command = [SIGEDGE, "flow", "revoke", "a", "--dir", plan_path.parent]
+        with ChildProcess(command, tmp_path / "revoke.log") as process:
+            wait_until(lambda: get_proxy_digest() != initial_digest, "the proxy has the revocation")
+            process.kill()
+    cluster.run_admin_command("flow", "revoke", "b", "--timeout-s", 20)

@@ -1,6 +1,7 @@
 """Old copies of the plan and of nodes' state, and answers that do not come from a node."""
 
 import contextlib
+import json
 import shutil
 import signal
 import time
@@ -8,7 +9,7 @@ import time
 import pytest
 
 from harness.cluster import Cluster
-from harness.etcd import run_etcdctl
+from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.processes import run_command, run_sigedge
 from harness.waiting import wait_until
@@ -130,3 +131,22 @@ def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
     with pytest.raises(TimeoutError):
         wait_until(lambda: count_known_proxies() == 3, "proxy:2 is in the view", 30)
     cluster.run_admin_command("flow", "revoke", "a")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd lets any client renew a lease")
+def test_node_key_does_not_keep_a_crashed_proxy_registered(cluster):
+    def count_known_proxies():
+        return cluster.proxies[0].get_metric("sigedge_known_proxies")
+
+    lease = read_etcd_entry(cluster, "/sigedge/proxy/proxy:2").lease
+    output = run_etcdctl(cluster, "lease", "timetolive", f"{lease:x}", "--write-out=json").stdout
+    cluster.proxies[2].kill()
+    deadline = time.monotonic() + 3 * json.loads(output)["granted-ttl"] + 30
+    while count_known_proxies() == 3 and time.monotonic() < deadline:
+        run_etcdctl(
+            cluster, "lease", "keep-alive", "--once", f"{lease:x}",
+            credential_name="store-0", expected_status=None,
+        )
+        time.sleep(0.2)
+    assert count_known_proxies() == 2

@@ -65,13 +65,17 @@ class CorePool(contextlib.ExitStack):
         self.cores[index] = self.start_core(index)
 
     @contextlib.contextmanager
-    def cut_links(self, *index_pairs: tuple[int, int]) -> Iterator[None]:
-        """The module has its own network namespace."""
+    def cut_links(
+        self, *index_pairs: tuple[int, int], protocol: str | None = None
+    ) -> Iterator[None]:
+        """Drop all packets, or those of `protocol`. The module has its own network namespace."""
         rules = "".join(
             f"ip saddr {self.addresses[source].host} ip daddr {self.addresses[target].host} drop;"
             for pair in index_pairs
             for source, target in (pair, reversed(pair))
         )
+        if protocol:
+            rules = f"ip protocol != {protocol} accept; {rules}"
         chain = f"chain input {{ type filter hook input priority 0; {rules} }}"
         run_command("/usr/sbin/nft", f"table ip cut {{ {chain}; }}")
         try:

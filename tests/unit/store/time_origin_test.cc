@@ -1,4 +1,5 @@
 // A running store keeps its time, and the others return to it, whatever their wall clocks show.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -99,6 +100,26 @@ TEST(TimeOriginTest, LateRequestOfAnEarlierReleaseDoesNotSetTheTimeBack) {
                     {1, cluster.now, StatusRequest{cluster.get_true_time() - delay, "proxy:0"}});
     cluster.run_for(5s);
     EXPECT_LT(get_time_error(cluster, 0), 50ms);
+  }
+}
+
+// Expected to fail: a request without an origin overrides only a time that is over 60 s ahead of
+// it, or precedes a record.
+TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsBehindOrUnderAMinuteAhead) {
+  for (const Duration wall_clock_error : {-300s, -45s, 45s}) {
+    TestCluster cluster;
+    cluster.client_connections.network_side = 1;
+    cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = wall_clock_error;
+    cluster.start_stores({0, 1});
+    cluster.run_for(5s);
+    for (int round = 0; round < 30; ++round) {
+      for (const char* name : {"proxy:0", "proxy:1"}) {
+        const Request request{1, cluster.now, StatusRequest{cluster.get_true_time(), name}};
+        for (const std::size_t index : {0, 1}) deliver_request(cluster, index, request);
+      }
+      cluster.run_for(1s);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_time_error(cluster, 0), 2s), "get_time_error");
   }
 }
 
