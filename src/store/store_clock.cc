@@ -59,7 +59,11 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
-  if (!request.cluster_time) return;
+  if (!request.cluster_time) {
+    // A client without a time takes it from the replies, so it has no older time of its own.
+    if (is_overridable(now) && !request.is_from_store) agreeing_names_.insert(request.client_name);
+    return;
+  }
   const Duration offset = request.cluster_time->time_since_epoch() - now.time_since_epoch();
   const Sample sample{
       now, offset, offset, true,

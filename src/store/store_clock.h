@@ -108,7 +108,7 @@ class StoreClock {
   MonotonicTime provisional_until_;
   bool is_final_ = false;  // It came from an earlier release, whose time has no known age.
   TimeOrigin origin_;
-  std::set<std::string> agreeing_names_;  // Of nodes without an origin that have had this time.
+  std::set<std::string> agreeing_names_;  // Nodes that had this time get no assumed origin.
   Samples samples_;
   Samples client_samples_;
 };

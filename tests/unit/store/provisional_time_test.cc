@@ -1,0 +1,114 @@
+// Which nodes can replace a provisional time, also after an operator has corrected cluster time.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "unit/store/test_cluster.h"
+
+namespace sigedge::store {
+namespace {
+
+class ProvisionalTimeTest : public testing::Test, public TestCluster {
+ protected:
+  [[nodiscard]] std::int64_t get_time_error_s(std::size_t index) const {
+    const ClusterTime time = stores[index].replica->get_cluster_time(now).value();
+    return std::chrono::round<std::chrono::seconds>(time - get_true_time()).count();
+  }
+
+  // Delivers `request` to store 0, and lets a change of its time reach the other stores.
+  void deliver_status_request(const StatusRequest& request) {
+    stores[0].unsent_replies.try_emplace(0);
+    stores[0].replica->handle_request(now, 0, {1, now, request});
+    run_for(5s);
+  }
+
+  // Restarts stores 0 and 1, which reach store 2 only after they have started a time.
+  void restart_majority(Duration wall_clock_error) {
+    stores[0].wall_clock_error = stores[1].wall_clock_error = wall_clock_error;
+    stores[2].connections.network_side = 1;
+    start_stores({0, 1});
+    run_for(10s);
+    EXPECT_EQ(get_time_error_s(0), wall_clock_error / 1s);
+    stores[2].connections.network_side = 0;
+    run_for(20s);
+  }
+
+  // Restarts every store without a client, and runs until their time is no longer provisional.
+  void restart_all_stores(Duration wall_clock_error) {
+    client_connections.network_side = 2;
+    for (Store& store : stores) store.wall_clock_error = wall_clock_error;
+    start_stores({0, 1, 2});
+    run_for(70s);
+    EXPECT_EQ(get_time_error_s(2), wall_clock_error / 1s);
+  }
+
+  void write_record_with_clock_error(Duration wall_clock_error) {
+    for (Store& store : stores) store.wall_clock_error = wall_clock_error;
+    start_stores({0, 1, 2});
+    ASSERT_TRUE(wait_until_ready());
+    ASSERT_TRUE(write_record(make_test_record(1, get_true_time() + wall_clock_error, 12h)));
+    run_for(5s);
+  }
+};
+
+TEST_F(ProvisionalTimeTest, LateFirstTimeFromAnEarlierReleaseIsIgnored) {
+  start_stores({0, 1});
+  ASSERT_TRUE(wait_until_ready());
+  deliver_status_request({std::nullopt, "proxy:0"});
+  const StatusRequest late_request{get_true_time(), "proxy:0"};
+  stores[0].is_paused = true;
+  run_for(70s);
+  stores[0].is_paused = false;
+  deliver_status_request(late_request);
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+TEST_F(ProvisionalTimeTest, EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt) {
+  client_connections.network_side = 1;
+  stores[0].wall_clock_error = stores[1].wall_clock_error = 10h;
+  start_stores({0});
+  deliver_status_request({std::nullopt, "proxy:0"});
+  start_stores({1});
+  run_for(5s);
+  ASSERT_EQ(get_time_error_s(0), 10h / 1s);
+  deliver_status_request({get_true_time(), "proxy:0"});
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+TEST_F(ProvisionalTimeTest, StoreThatWasFrozenBeforeTheNewestRecordDoesNotUndoACorrection) {
+  const ClusterTime frozen_time = get_true_time() + 7h;
+  write_record_with_clock_error(10h);
+  kill_store(2);
+  client_connections.network_side = 2;
+  restart_majority(0s);
+  deliver_status_request({.cluster_time = frozen_time,
+                          .client_name = "store:2",
+                          .is_from_store = true,
+                          .time_origin = frozen_time - 1h});
+  EXPECT_EQ(get_time_error_s(0), 0);
+}
+
+// Expected to fail: the stores get the same inputs as when two restart with clocks 10 h behind.
+TEST_F(ProvisionalTimeTest, StoreThatWasUnreachableDoesNotUndoACorrection) {
+  restart_all_stores(10h);
+  restart_majority(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "36000");
+}
+
+// Expected to fail: the running store's time precedes the record, so it replaces no other time.
+TEST_F(ProvisionalTimeTest, CorrectedTimeSurvivesAMajorityThatRestartsAhead) {
+  write_record_with_clock_error(10h);
+  restart_all_stores(0s);
+  restart_majority(10h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(2), 0), "36000");
+}
+
+// Expected to fail for the same reason, although the restarted stores' time precedes it too.
+TEST_F(ProvisionalTimeTest, CorrectedTimeSurvivesAMajorityThatRestartsBehind) {
+  write_record_with_clock_error(2h);
+  restart_all_stores(0s);
+  restart_majority(-45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(2), 0), "-45");
+}
+
+}  // namespace
+}  // namespace sigedge::store
