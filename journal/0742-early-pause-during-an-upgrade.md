@@ -13,3 +13,18 @@ The tester proposed ignoring samples after a gap in the store's ticks, which nee
 
 **Tests.** `ProvisionalTimeTest.LateFirstTimeFromAnEarlierReleaseIsIgnored`, which was 70 s behind without the fix, and `EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt`.
 The tester's script lost 0 of 168 requests in both of two runs, and 600 seeds of the randomized test pass.
+
+## A new time from an earlier release was final
+
+The same tester restarted a store of 0.3.0 and an upgraded one 10 h ahead, and they reached the others 10 s late. All nodes followed them, and 162 of 168 requests were lost. 0732 caused this.
+
+**Cause.** The upgraded store adopted the other's time, which was under a second old. It had no origin, and so counted as final.
+
+**Fix.** A peer that this store has seen without a time makes no time final. The tester's script lost 0 of 168 requests in each of six runs, and the 600 seeds still pass.
+
+**Cost.** If that peer had its time from running nodes, a right time is provisional.
+
+**What remains.** A store that first hears from such a peer after it has started a wrong time cannot know that time's age, and keeps it.
+
+**Tests.** `NewTimeFromAnEarlierReleaseIsProvisional`, which was 10 h ahead without the fix, and `TimeFromARunningEarlierReleaseIsFinal`.
+`NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore` is expected to fail.

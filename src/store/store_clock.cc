@@ -49,6 +49,7 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime pas
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
+  if (!reply.status.has_cluster_time) restarted_peer_names_.insert(peer_name);
   if (now - sent_at > kClockTolerance) return;
   const Duration peer_time = reply.time.time_since_epoch();
   samples_.insert_or_assign(peer_name, Sample{.received_at = now,
@@ -87,9 +88,13 @@ void StoreClock::update_time(MonotonicTime now) {
 
   if (!has_cluster_time_) {
     bool has_running_peer = false;
+    bool has_established_peer = false;
     for (NodeIndex node = 0; node < links_.get_node_count(); ++node) {
       if (links_.get_link(node).state == LinkState::kUnknown) return;
-      has_running_peer |= links_.get_link(node).status.has_cluster_time;
+      if (!links_.get_link(node).status.has_cluster_time) continue;
+      has_running_peer = true;
+      // A peer that started with this store may have taken its time from the wall clocks.
+      has_established_peer |= !restarted_peer_names_.contains(map.nodes[node].name);
     }
     if (const auto peer_offsets = list_offsets(samples_, true); !peer_offsets.empty()) {
       adopt_peer_time(peer_offsets);
@@ -98,7 +103,7 @@ void StoreClock::update_time(MonotonicTime now) {
     }
     if (!has_cluster_time_) return;
     const bool is_from_running_node =
-        has_running_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
+        has_established_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
           return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
         });
     is_final_ = !update_origin(now) && is_from_running_node;

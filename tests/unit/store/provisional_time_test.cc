@@ -14,10 +14,10 @@ class ProvisionalTimeTest : public testing::Test, public TestCluster {
     return std::chrono::round<std::chrono::seconds>(time - get_true_time()).count();
   }
 
-  // Delivers `request` to store 0, and lets a change of its time reach the other stores.
-  void deliver_status_request(const StatusRequest& request) {
-    stores[0].unsent_replies.try_emplace(0);
-    stores[0].replica->handle_request(now, 0, {1, now, request});
+  // Delivers `request` to store `index`, and lets a change of its time reach the other stores.
+  void deliver_status_request(const StatusRequest& request, std::size_t index = 0) {
+    stores[index].unsent_replies.try_emplace(0);
+    stores[index].replica->handle_request(now, 0, {1, now, request});
     run_for(5s);
   }
 
@@ -74,6 +74,30 @@ TEST_F(ProvisionalTimeTest, EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt) 
   for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
+TEST_F(ProvisionalTimeTest, NewTimeFromAnEarlierReleaseIsProvisional) {
+  client_connections.network_side = 1;
+  for (Store& store : stores) {
+    store.wall_clock_error = 10h;
+    store.connections.has_extensions = false;
+  }
+  start_stores({0, 1});
+  run_for(10s);
+  ASSERT_EQ(get_time_error_s(1), 10h / 1s);
+  kill_store(0);
+  deliver_status_request({get_true_time(), "store:2", true, get_true_time() - 1min}, 1);
+  EXPECT_EQ(get_time_error_s(1), 0);
+}
+
+TEST_F(ProvisionalTimeTest, TimeFromARunningEarlierReleaseIsFinal) {
+  for (Store& store : stores) store.connections.has_extensions = false;
+  restart_all_stores(0s);
+  start_stores({0});
+  run_for(5s);
+  for (const std::size_t index : {1, 2}) kill_store(index);
+  deliver_status_request({get_true_time() + 45s, "store:2", true, get_true_time() - 1min});
+  EXPECT_EQ(get_time_error_s(0), 0);
+}
+
 TEST_F(ProvisionalTimeTest, StoreThatWasFrozenBeforeTheNewestRecordDoesNotUndoACorrection) {
   const ClusterTime frozen_time = get_true_time() + 7h;
   write_record_with_clock_error(10h);
@@ -85,6 +109,22 @@ TEST_F(ProvisionalTimeTest, StoreThatWasFrozenBeforeTheNewestRecordDoesNotUndoAC
                           .is_from_store = true,
                           .time_origin = frozen_time - 1h});
   EXPECT_EQ(get_time_error_s(0), 0);
+}
+
+// Expected to fail: a store that starts after the others cannot see that their time is new.
+TEST_F(ProvisionalTimeTest, NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore) {
+  client_connections.network_side = 1;
+  for (Store& store : stores) {
+    store.wall_clock_error = 10h;
+    store.connections.has_extensions = false;
+  }
+  start_stores({1, 2});
+  run_for(5s);
+  start_stores({0});
+  run_for(5s);
+  for (const std::size_t index : {1, 2}) kill_store(index);
+  deliver_status_request({get_true_time(), "proxy:0", false, get_true_time() - 1min});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "36000");
 }
 
 // Expected to fail: the stores get the same inputs as when two restart with clocks 10 h behind.
