@@ -11,6 +11,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
+using testing::StartsWith;
+
+std::string make_emergency_request(std::string_view method) {
+  return absl::StrReplaceAll(make_test_request(method), {{"bob@", "911@"}});
+}
 
 class UncertainDeliveryTest : public GatewayWorkerTest {
  protected:
@@ -65,14 +70,11 @@ TEST_F(UncertainDeliveryTest, ByeThatStallsTowardsDeadNodeReachesAnotherBeforeIt
 }
 
 TEST_F(GatewayWorkerTest, EmergencyCallLeavesDeadNodeAndItsCancelReachesBoth) {
-  const auto make_request = [](std::string_view method) {
-    return absl::StrReplaceAll(make_test_request(method), {{"bob@", "911@"}});
-  };
   start_gateways(2);
   Gateway& gateway = gateways_[0];
   const SocketAddress first_node = gateway.worker.get_core_pool().select_node(endpoint_);
   gateway.cut_nodes = gateways_[1].cut_nodes = {first_node};
-  EXPECT_TRUE(send_from_phone(make_request("INVITE")));
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
   ASSERT_THAT(core_input_, SizeIs(1));
 
   // This gateway has no record of the INVITE.
@@ -86,9 +88,45 @@ TEST_F(GatewayWorkerTest, EmergencyCallLeavesDeadNodeAndItsCancelReachesBoth) {
   gateway.cut_nodes.clear();
   advance_time(1s);
   core_input_.clear();
-  EXPECT_TRUE(send_from_phone(make_request("CANCEL")));
+  EXPECT_TRUE(send_from_phone(make_emergency_request("CANCEL")));
   EXPECT_THAT(core_input_, testing::UnorderedElementsAre("CANCEL from gateway 0 at node 0",
                                                          "CANCEL from gateway 0 at node 1"));
+}
+
+// Expected to fail: only reachable nodes get a copy of the CANCEL.
+TEST_F(UncertainDeliveryTest, CancelOfMovedEmergencyCallFollowsItsStalledInvite) {
+  Gateway& gateway = gateways_[0];
+  gateway.cut_nodes = {gateway.worker.get_core_pool().select_node(endpoint_)};
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_TRUE(send_from_phone(make_emergency_request("CANCEL")));
+  EXPECT_THAT(core_input_, ElementsAre(StartsWith("INVITE"), StartsWith("CANCEL")));
+
+  std::vector<std::string_view> stalled_methods;
+  for (const CoreMessage& message : gateway.stalled_messages) {
+    if (message.is_probe) continue;
+    stalled_methods.push_back(sip::parse_message(to_string_view(message.content)).method);
+  }
+  ASSERT_THAT(stalled_methods, testing::Contains("INVITE"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stalled_methods, ElementsAre("INVITE", "CANCEL")),
+                          "stalled_methods");
+}
+
+// Expected to fail: a gateway hides every 482 to an emergency call, even if the call has not moved.
+TEST_F(UncertainDeliveryTest, LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall) {
+  GatewayWorker& worker = gateways_[0].worker;
+  const sip::Peer node{worker.get_core_pool().select_node(endpoint_), Transport::kTcp};
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  const auto send_response = [&](const sip::Status& status) {
+    const Bytes response = sip::make_response(sip::parse_message(last_core_message_), status, "2");
+    worker.handle_core_frame(now_, node, {sip::FrameType::kMessage, to_string_view(response)});
+    advance_time(50ms);
+  };
+  send_response({482, "Loop Detected"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(phone_input_, StartsWith("SIP/2.0 482")), "phone_input_");
+
+  // Control: another status code reaches the phone.
+  send_response({486, "Busy Here"});
+  EXPECT_THAT(phone_input_, StartsWith("SIP/2.0 486"));
 }
 
 TEST_F(UncertainDeliveryTest, CancelThatStallsTowardsDeadNodeIsCopiedToAnother) {
