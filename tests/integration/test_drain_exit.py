@@ -1,6 +1,12 @@
 """How `sigedge drain` learns that a process has exited if no host refuses its connections."""
 
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.etcd import read_etcd_entry
 from harness.network_namespace import drop_packets, run_in_network_namespace
+from harness.waiting import wait_until
 
 
 @run_in_network_namespace
@@ -21,3 +27,25 @@ def test_drain_fails_if_the_lease_of_an_unresponsive_node_expires(start_cluster)
     proxy.kill()
     assert "Draining proxy:1" in result.stdout
     assert "proxy:1 may be running" in result.stderr
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the request has the crashed process's lease"
+)
+def test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request(start_cluster):
+    cluster = start_cluster(proxies=2, overrides={"proxy:1.control.lease_ttl_s": 30})
+    proxy = cluster.proxies[1]
+    proxy.kill()
+    with ThreadPoolExecutor(1) as pool:
+        drain_future = pool.submit(
+            cluster.run_admin_command, "drain", proxy, "--timeout-s", 45, expected_status=None
+        )
+        drain_key = f"/sigedge/shared/drain/proxy/{proxy}"
+        wait_until(lambda: read_etcd_entry(cluster, drain_key).value, f"etcd has {drain_key}")
+        proxy.restart(wait=False)
+    result = drain_future.result()
+    if result.returncode != 0:
+        assert "proxy:1 is still registered" in result.stderr and proxy.is_ready()
+        pytest.fail(f"proxy:1 is ready after drain: {result.stderr}")
+    proxy.wait_for_exit()

@@ -159,3 +159,31 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
             wait_until(lambda: get_proxy_digest() != initial_digest, "the proxy has the revocation")
             process.kill()
     cluster.run_admin_command("flow", "revoke", "b", "--timeout-s", 20)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an empty store counts as a source"
+)
+def test_revocation_holds_with_two_empty_stores_and_an_etcd_that_missed_it(start_cluster):
+    cluster = start_cluster(proxies=1)
+    (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    for node in (etcd, proxy):
+        node.kill()
+    cluster.run_admin_command("flow", "revoke", "alice")
+    for node in (*stores, *cluster.gateways):
+        node.kill()
+    for index, store in enumerate(stores[:2]):
+        shutil.rmtree(store.data_directory)
+        shutil.rmtree(cluster.directory / f"data/state/store-{index}")
+    etcd.restart()
+    for node in (*stores[:2], proxy):
+        node.restart(wait=False)
+    wait_until(lambda: has_reached_etcd(proxy), "the proxy has reached etcd")
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        run_sigedge("probe", "--config", config_path, expected_status=1)
+        if proxy.get_metric("sigedge_handshakes_total", result="established") > 0:
+            pytest.fail("proxy:0 granted a flow to the revoked identity")
+        time.sleep(1)

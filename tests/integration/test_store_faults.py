@@ -153,3 +153,32 @@ def test_quarantine_is_deleted_when_the_store_needs_its_space(start_cluster):
     cluster.start_agent()
     wait_for_records([store], 1)
     assert not quarantine_directory.exists()
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only a running store counts read errors"
+)
+def test_store_that_starts_with_a_permanent_read_error_rebuilds(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    store = cluster.stores[0]
+    cluster.start_agent()
+    wait_for_records(cluster.stores, 3)
+    restart_with_faults([store], tmp_path)  # This moves the record to a table file.
+    store.kill()
+    for path in store.data_directory.glob("records/*.sst"):
+        path.chmod(0o1600)
+    deadline = time.monotonic() + 90  # A running store quarantines after 60 s.
+    while not store.is_ready():
+        if time.monotonic() > deadline:
+            store.wait_for_log("Input/output error")
+            # The runbook's procedure must work.
+            store.kill()
+            shutil.rmtree(store.data_directory)
+            store.restart()
+            wait_for_records([store], 1)
+            pytest.fail("store:0 rebuilt only after data_directory was emptied")
+        if not store.is_running():
+            store.restart(wait=False)
+        time.sleep(2)
+    wait_for_records([store], 1)
