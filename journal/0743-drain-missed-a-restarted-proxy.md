@@ -9,3 +9,5 @@ its request only once.
 **Not fixed,** for lack of time. The command should claim the node and write the request again when the lease changes.
 
 Test, an expected failure: `test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request`.
+In 1 of its 14 runs, the error was instead "is running, but is not registered in etcd". The command probably read etcd between the two valid registrations; we did not
+trace it. The test accepts either error, if the proxy is then ready and the cluster healthy.

@@ -1,5 +1,6 @@
 """How `sigedge drain` learns that a process has exited if no host refuses its connections."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -46,6 +47,9 @@ def test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request(start_clus
         proxy.restart(wait=False)
     result = drain_future.result()
     if result.returncode != 0:
-        assert "proxy:1 is still registered" in result.stderr and proxy.is_ready()
+        # The command can also find no registration during the restart.
+        assert re.search("proxy:1 is (still|running, but is not) registered", result.stderr)
+        proxy.wait_until_ready()
+        cluster.wait_until_healthy()
         pytest.fail(f"proxy:1 is ready after drain: {result.stderr}")
     proxy.wait_for_exit()

@@ -1,12 +1,16 @@
 """Many identities that together exceed a slow core do not delay an ordinary phone (P6)."""
 
+import collections
 import contextlib
+import itertools
+import re
 import socket
 import time
 
 import pytest
 
 from harness.library_phone import LibraryPhone
+from harness.sip_message import SipMessage
 from harness.sip_socket import Peer, SipSocket
 
 FLOODING_PHONE_COUNT = 100
@@ -24,6 +28,14 @@ class SlowCore(SipSocket):
         previous_count = count_bytes()
         super()._read_stream(address)
         time.sleep(max(count_bytes() - previous_count, 0) / CORE_BYTES_PER_S)
+
+
+def limit_receive_buffers(core):
+    with pytest.raises(TimeoutError):
+        core.receive_message(timeout_s=2)
+    # The backlog must wait in the gateway.
+    for connection in core._connections.values():
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
 
 
 @pytest.mark.slow
@@ -73,11 +85,7 @@ def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_clust
     ):
         core.read_size = SlowCore.read_size
         phone.find_serving_proxy()
-        with pytest.raises(TimeoutError):
-            core.receive_message(timeout_s=2)
-        # The backlog must wait in the gateway.
-        for connection in core._connections.values():
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        limit_receive_buffers(core)
         for _ in range(request_count):
             phone.send_message(core.make_request(body=bytes(4000)))
             time.sleep(0.001)
@@ -87,3 +95,36 @@ def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_clust
             time.sleep(max(due_time - time.monotonic(), 0))
             request = core.receive_message(timeout_s=0.5)
             core.send_message(request.make_response(), core.last_source)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an overload defers requests older than 5 s"
+)
+def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster):
+    cluster = start_cluster(core_transport="tcp")
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp")) as core,
+        LibraryPhone(cluster) as phone,
+    ):
+        core.read_size = SlowCore.read_size
+        phone.find_serving_proxy()
+        limit_receive_buffers(core)
+        sequence_numbers = collections.defaultdict(list)
+        # The phone sends at twice the core's rate until requests expire. Then the backlog drains.
+        for sequence_number in range(1, 4201):
+            if sequence_number <= 3000:
+                request = core.make_request(body=bytes(4000))
+                data = request.data.replace(b"CSeq: 1 ", b"CSeq: %d " % sequence_number)
+                phone.send_message(SipMessage(re.sub(rb"Call-ID: \w+", b"Call-ID: backlog", data)))
+            time.sleep(0.008)
+            if sequence_number % 2 == 0:
+                with contextlib.suppress(TimeoutError, ConnectionError):
+                    request = core.receive_message(timeout_s=0.1)
+                    received_number = int(request.get_value("CSeq").split()[0])
+                    sequence_numbers[core.last_source].append(received_number)
+                    core.send_message(request.make_response(), core.last_source)
+    assert sequence_numbers
+    for source, numbers in sequence_numbers.items():
+        if reversed_pairs := [pair for pair in itertools.pairwise(numbers) if pair[0] > pair[1]]:
+            pytest.fail(f"reversed CSeq numbers from {source.address}: {reversed_pairs}")
