@@ -1,6 +1,6 @@
 # Review of the changed tests
 
-A reviewer (a model) read each change to an existing test, harness, mutation or checker from 5bdbbd0 to 2d7b84e, with the manual's changes.
+A reviewer (a model) read each change to an existing test, harness, mutation or checker from 5bdbbd0 to bf2df18, with the manual's changes.
 The rule is that a wrong test may be replaced only by one as strict.
 
 ## Runs
@@ -29,7 +29,7 @@ The rule is that a wrong test may be replaced only by one as strict.
 ## The manual and the code
 
 Three fixes had changed or outdated a promise in the manual without a known issue: the 90 s after the loss of all records, a call's order at a slow core, and an emergency call on two nodes.
-Each has one now. The order at a slow core still has no test.
+Each has one now.
 
 Reading the code found one regression. A client skipped its query's result for any binding with an entity tag, although a node or gateway of 0.3.0 ignores the condition.
 It now does so only if the query's response has `Sigedge-Renewal: conditional`.
