@@ -16,6 +16,21 @@ A second tester found four holes:
 | 90 of 90 libraries' CANCELs stalled likewise, so no other node ended the carrier's ringing | The same | The same |
 | An emergency call that two nodes relayed got 482, 14 of 14, and could not be cancelled | Only the worker with its record hid the 482, and the CANCEL went only to the second node | Every gateway hides it by the To header, and all nodes get the CANCEL |
 
-**What remains.** Any other request still times out. It, and an ordinary INVITE, also stay with a node that died just before it was sent: nobody can tell whether that node has executed them (0519).
+That tester then found two regressions of these fixes.
+
+**A cancelled emergency call rang again (fixed).** After a cut of 5.5 s, 29 of 30 calls that had moved and been cancelled reached the carrier through the first node too, and rang on. The released INVITE stays in the kernel,
+and only reachable nodes got the CANCEL. `DeferredCancels` now keeps an emergency call's CANCEL for every node that answers no probes, for up to 32 s, and sends it when the node answers again.
+
+- Resetting the connection would also fail the other requests that stall in it. It was not tried.
+- Sending the CANCEL at once was written and dropped without a run: the transport writes nothing to a connection in TCP's backoff, and the pool withdraws an unreachable node's unsent messages. The unit tests' fixture models neither.
+- Keeping it only for unreachable nodes, and only if this worker had moved the INVITE, left 2 of 31 calls ringing in two runs. Both conditions were widened at once, so it is unknown which mattered.
+
+In six runs of the tester's script, none of 91 calls rang on. 20 of them reached the carrier a second time before the CANCEL did. The kept CANCEL is lost if its gateway dies. A core that, unlike the shipped Kamailio configuration,
+forgets a CANCEL that precedes its INVITE can still ring on; neither case was run.
+
+**A carrier's own 482 to an emergency call is hidden (open).** 4 of 4 callers had no final response after 45 s. The response can pass a gateway without the INVITE's record, which cannot tell whether the call has moved.
+No fix was tried. `LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall` shows it.
+
+**What else remains.** Any other request still times out. It, and an ordinary INVITE, also stay with a node that died just before it was sent: nobody can tell whether that node has executed them (0519).
 
 **Test.** `uncertain_delivery_test.cc`.

@@ -127,6 +127,14 @@ std::vector<SocketAddress> CorePool::list_reachable_nodes() const {
   return addresses;
 }
 
+std::vector<SocketAddress> CorePool::list_failed_nodes() const {
+  std::vector<SocketAddress> addresses;
+  for (const Node& node : nodes_) {
+    if (!is_node_answering(node.member.address)) addresses.push_back(node.member.address);
+  }
+  return addresses;
+}
+
 CoreNodeId CorePool::get_node_id(const SocketAddress& address) const {
   const Node* node = find_node(address);
   return shorten_node_id(node != nullptr ? node->id : make_core_node_id(address));

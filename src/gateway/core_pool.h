@@ -84,6 +84,8 @@ class CorePool {
   // Returns the one node that `next_hop` names.
   [[nodiscard]] std::optional<SocketAddress> find_named_node(const sip::HostPort& next_hop) const;
   [[nodiscard]] std::vector<SocketAddress> list_reachable_nodes() const;
+  // Returns the nodes for which is_node_answering() is false.
+  [[nodiscard]] std::vector<SocketAddress> list_failed_nodes() const;
 
   // These four translate between addresses and the IDs by which gateways and phones name nodes.
   [[nodiscard]] CoreNodeId get_node_id(const SocketAddress& address) const;

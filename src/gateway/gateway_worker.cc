@@ -226,6 +226,7 @@ void GatewayWorker::handle_tick() {
                         pool_.has_unreachable_node());
   release_stalled_deliveries();
   resend_unanswered_byes();
+  send_deferred_cancels();
   detours_.remove_expired(now_);
   unconfirmed_messages_.remove_expired(now_);
   minority_since_ = relay_.is_minority() ? std::min(minority_since_, now_) : kNoDeadline;

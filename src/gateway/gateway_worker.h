@@ -9,6 +9,7 @@
 
 #include "gateway/bye_failover.h"
 #include "gateway/connection_selector.h"
+#include "gateway/deferred_cancels.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
 #include "gateway/overload_monitor.h"
@@ -140,6 +141,7 @@ class GatewayWorker final : private RelayOutput,
   }
   void report_response(const sip::FirstResponse& response) override;
   void resend_unanswered_byes();
+  void send_deferred_cancels();
   void send_ready_requests();
 
   // gateway_worker_admission.cc
@@ -193,6 +195,7 @@ class GatewayWorker final : private RelayOutput,
       {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
   WorkerActivity activity_;
   ByeFailover bye_failover_;
+  DeferredCancels deferred_cancels_;
 
   absl::flat_hash_map<DeliveryId, Delivery> deliveries_;
   DeliveryId last_delivery_id_ = 0;

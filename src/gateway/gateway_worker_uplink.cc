@@ -218,6 +218,13 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
       bye_failover_.keep_request(now_, *delivery.transaction, *message);
     }
     if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, request, *message);
+    // An emergency call may also have moved from another gateway, unknown to this one.
+    if (request.method == "CANCEL" && (sip::has_emergency_recipient(request) ||
+                                       transactions_.has_invite_changed_node(endpoint, request))) {
+      for (const SocketAddress& node : pool_.list_failed_nodes()) {
+        deferred_cancels_.keep_request(now_, node, *message);
+      }
+    }
     connection_selector_.submit_request(
         now_, {sip::make_call_key(endpoint, request), *delivery.transaction,
                request.method == "ACK", next_hop.peer, *std::move(message)});
@@ -239,6 +246,15 @@ void GatewayWorker::copy_cancel_to_other_nodes(const Delivery& delivery,
                          connection_selector_.select_overflow_connection(delivery.identity),
                          cancel);
   }
+}
+
+void GatewayWorker::send_deferred_cancels() {
+  deferred_cancels_.send_requests(
+      now_, pool_, [this](const SocketAddress& node, const CoreMessage& cancel) {
+        output_.send_to_core(make_next_hop(node, cancel.content.size()).peer,
+                             connection_selector_.select_overflow_connection(cancel.identity),
+                             cancel);
+      });
 }
 
 void GatewayWorker::resend_unanswered_byes() {

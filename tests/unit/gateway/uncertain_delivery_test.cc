@@ -93,22 +93,19 @@ TEST_F(GatewayWorkerTest, EmergencyCallLeavesDeadNodeAndItsCancelReachesBoth) {
                                                          "CANCEL from gateway 0 at node 1"));
 }
 
-// Expected to fail: only reachable nodes get a copy of the CANCEL.
-TEST_F(UncertainDeliveryTest, CancelOfMovedEmergencyCallFollowsItsStalledInvite) {
+TEST_F(UncertainDeliveryTest, CancelOfMovedEmergencyCallReachesFirstNodeAfterCut) {
   Gateway& gateway = gateways_[0];
-  gateway.cut_nodes = {gateway.worker.get_core_pool().select_node(endpoint_)};
+  const SocketAddress first_node = gateway.worker.get_core_pool().select_node(endpoint_);
+  gateway.cut_nodes = {first_node};
   EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
   EXPECT_TRUE(send_from_phone(make_emergency_request("CANCEL")));
   EXPECT_THAT(core_input_, ElementsAre(StartsWith("INVITE"), StartsWith("CANCEL")));
 
-  std::vector<std::string_view> stalled_methods;
-  for (const CoreMessage& message : gateway.stalled_messages) {
-    if (message.is_probe) continue;
-    stalled_methods.push_back(sip::parse_message(to_string_view(message.content)).method);
-  }
-  ASSERT_THAT(stalled_methods, testing::Contains("INVITE"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(stalled_methods, ElementsAre("INVITE", "CANCEL")),
-                          "stalled_methods");
+  core_input_.clear();
+  gateway.cut_nodes.clear();
+  advance_time(2s);
+  EXPECT_THAT(core_input_, ElementsAre(fmt::format("CANCEL from gateway 0 at node {}",
+                                                   first_node.ip.bytes.back())));
 }
 
 // Expected to fail: a gateway hides every 482 to an emergency call, even if the call has not moved.
