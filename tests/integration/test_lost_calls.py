@@ -92,6 +92,7 @@ def test_call_of_a_peer_that_has_just_resumed_is_not_reported_as_lost(network):
         return network.carrier.receive_response(query).get_values("Sigedge-Reason")
 
     network.wait_for_probes()
+    time.sleep(4)  # Until then, the node's start counts as a recovery too.
     with pause_processes(network.cores[1]):
         wait_for_live_destinations(network.cores[0], 2)
         assert query_reasons() == ["call-lost"]
