@@ -387,6 +387,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0701](0701-java-segment-size.md) Java lost large messages on a path that drops large packets
 - [0702](0702-upgrade-reset-core-settings.md) `cluster upgrade` reset the emergency numbers
 - [0703](0703-unit-withheld-sighup.md) `systemctl reload` loaded nothing while the core's name did not resolve
+- [0709](0709-review-of-changed-tests.md) Review of the changed tests
 - [0710](0710-carrier-rang-after-its-node-failed.md) A carrier kept ringing after the call's core node had failed
 - [0711](0711-long-contact-stopped-replication.md) One long Contact stopped the replication of bindings
 - [0712](0712-script-outgrew-private-memory.md) The Kamailio script outgrew its private memory
@@ -405,6 +406,13 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0737](0737-state-directory-of-another-cluster.md) A proxy used the saved map of an earlier cluster
 - [0738](0738-three-faults-of-add.md) Three faults of `add`
 - [0739](0739-correction-missed-the-stores.md) Without etcd, a concurrent `flow revoke` could stay unconfirmed
+- [0740](0740-unreachable-node-undoes-a-correction.md) An unreachable node undoes a correction of cluster time (open)
+- [0741](0741-future-record-disables-overrides.md) After a correction, restarted stores move the running nodes' time (open)
+- [0742](0742-early-pause-during-an-upgrade.md) During an upgrade, one store's pause set cluster time back
+- [0743](0743-drain-missed-a-restarted-proxy.md) `drain` misses a proxy that crashes and restarts (open)
+- [0744](0744-bad-sector-prevents-a-start.md) A store with a bad sector never starts (open)
+- [0745](0745-empty-stores-and-a-stale-etcd.md) Two empty stores and a stale etcd admit a revoked phone (open)
+- [0746](0746-backlog-reorders-a-call.md) A slow core's backlog reorders a call's requests (open)
 - [0750](0750-old-requests-after-a-core-pause.md) A core node relayed old requests after a pause
 - [0751](0751-forked-message-missed-a-device.md) A MESSAGE got 200 and missed one of a user's devices
 - [0752](0752-late-response-to-a-reinvite.md) A re-INVITE for a silent phone was answered after 10 s
