@@ -23,3 +23,6 @@ runs in the child. The harness now uses `os.fork` and `os._exit`. `test_access_n
 The name depends on how many tests the worker has run. The prefix now names the Contact.
 
 **Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500.
+
+**The slow tests** ran once with 10 workers on 8 CPUs, which was too many: five audits reported an invalid run. In another, a phone in radio gaps exceeded P8 by three datagrams. That is not traced, and
+did not recur on less loaded CPUs. `test_call_of_a_peer_that_has_just_resumed_is_not_reported_as_lost` failed in its precondition, by reading because the peer had started less than 4 s before. It now waits that long.

@@ -47,3 +47,8 @@ flooding call on a connection without any response gets 20 requests/s.
 
 The slow test passes at both sizes: in two runs nothing was missing, and the slowest requests took 3.4 and 1.2 s. `connection_selector_test.cc` has
 `BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections` and `KeepsACallOnOneConnectionWhileTheCoreIsStalled`, which were expected failures before.
+
+## Still open
+
+Later runs of `[3000-200]` failed in three of five: 52 requests were missing on overloaded CPUs, and 30 on lightly shared ones. The two others lost nothing, and both outcomes occurred with the same code.
+The fix therefore removed only one cause. The remaining one is not traced, and the case is an expected failure again.

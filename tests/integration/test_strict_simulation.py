@@ -6,6 +6,16 @@ from harness.processes import BINARY_DIRECTORY, run_command
 from test_known_misses import MissedBoundError, expect_miss
 
 
+def run_simulator(seed_count, *flags):
+    result = run_command(
+        BINARY_DIRECTORY / "sigedge-simulator", *flags, f"--count={seed_count}",
+        expected_status=None, timeout_s=3600,
+    )
+    assert f" of {seed_count} seeds failed" in result.stdout, result.stderr
+    if result.returncode != 0:
+        raise MissedBoundError([line for line in result.stdout.splitlines() if "violates" in line])
+
+
 def make_failing_case(check_name, profile, seed_count, reason):
     return pytest.param(check_name, profile, seed_count, marks=expect_miss(reason))
 
@@ -25,10 +35,11 @@ def make_failing_case(check_name, profile, seed_count, reason):
     ],
 )
 def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
-    result = run_command(
-        BINARY_DIRECTORY / "sigedge-simulator", f"--strict={check_name}", f"--profile={profile}",
-        f"--count={seed_count}", expected_status=None, timeout_s=3600,
-    )
-    assert f" of {seed_count} seeds failed" in result.stdout, result.stderr
-    if result.returncode != 0:
-        raise MissedBoundError([line for line in result.stdout.splitlines() if "violates" in line])
+    run_simulator(seed_count, f"--strict={check_name}", f"--profile={profile}")
+
+
+@pytest.mark.slow
+@expect_miss("a message or a repair misses P2")
+@pytest.mark.parametrize("seed", [31423, 60573])
+def test_seed_meets_its_deadlines(seed):
+    run_simulator(1, f"--seed={seed}")
