@@ -50,5 +50,5 @@ The slow test passes at both sizes: in two runs nothing was missing, and the slo
 
 ## Still open
 
-Later runs of `[3000-200]` failed in three of five: 52 requests were missing on overloaded CPUs, and 30 on lightly shared ones. The two others lost nothing, and both outcomes occurred with the same code.
+Later runs of `[3000-200]` failed in six of eight: 52 requests were missing on overloaded CPUs, and 30 to 38 on lightly shared ones. The two others lost nothing, and both outcomes occurred with the same code.
 The fix therefore removed only one cause. The remaining one is not traced, and the case is an expected failure again.
