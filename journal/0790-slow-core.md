@@ -51,4 +51,5 @@ The slow test passes at both sizes: in two runs nothing was missing, and the slo
 ## Still open
 
 Later runs of `[3000-200]` failed in six of eight: 52 requests were missing on overloaded CPUs, and 30 to 38 on lightly shared ones. The two others lost nothing, and both outcomes occurred with the same code.
-The fix therefore removed only one cause. The remaining one is not traced, and the case is an expected failure again.
+The fix therefore removed only one cause. In a failing run, the core acknowledged nothing on the four overflow connections for 5 s at a time, so the gateway still reset each every 5 s.
+Writing only within the advertised window is untried; `linux/tcp.h` has `tcpi_snd_wnd`. The case is an expected failure again.

@@ -387,6 +387,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0701](0701-java-segment-size.md) Java lost large messages on a path that drops large packets
 - [0702](0702-upgrade-reset-core-settings.md) `cluster upgrade` reset the emergency numbers
 - [0703](0703-unit-withheld-sighup.md) `systemctl reload` loaded nothing while the core's name did not resolve
+- [0704](0704-library-response-after-a-failed-send.md) A library's failure response is lost in a long cut
 - [0709](0709-review-of-changed-tests.md) Review of the changed tests
 - [0710](0710-carrier-rang-after-its-node-failed.md) A carrier kept ringing after the call's core node had failed
 - [0711](0711-long-contact-stopped-replication.md) One long Contact stopped the replication of bindings

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness.core_node import CoreNode
+from harness.library_phone import LibraryPhone, open_tcp_core
 from harness.sip_socket import Peer, SipSocket, register_phone
 from harness.waiting import wait_until
 
@@ -63,3 +64,20 @@ def test_bye_waits_for_the_phones_next_flow(start_cluster, ports):
         agent.restart()
         phone.send_message(phone.receive_message(like=bye).make_response())
         assert core.receive_message(like=bye).status_code == 200
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a library only reports the failure")
+def test_failure_response_of_a_library_outlasts_a_failed_send(start_cluster):
+    cluster = start_cluster(proxies=1, core_transport="tcp")
+    with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:
+        invite = register_phone(phone, core).make_request(core, "INVITE")
+        core.send_message(invite)
+        received_invite = phone.receive_message(like=invite)
+        phone.send_message(received_invite.make_response(180))
+        wait_until(lambda: core.receive_message(like=invite).status_code == 180, "the phone rings")
+        cluster.proxies[0].pause()
+        message_id = phone.send_message(received_invite.make_response(603))
+        wait_until(lambda: message_id in phone.send_results, "the send has failed")
+        cluster.proxies[0].resume()
+        assert core.receive_final_message(invite).status_code == 603
