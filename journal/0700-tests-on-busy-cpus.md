@@ -22,7 +22,10 @@ runs in the child. The harness now uses `os.fork` and `os._exit`. `test_access_n
 **An ambiguous prefix.** `test_register_with_a_long_value_does_not_block_replication` lengthened every `sip:a`. For one user name in 16, the Path token also starts with `a`, and the request had 128 kB, which no gateway sends.
 The name depends on how many tests the worker has run. The prefix now names the Contact.
 
-**Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500.
+**Not changed.** With 8 workers, `calls/small/unreachable-phones` once needed 543 ms to reach voicemail, against its limit of 500. With 6 workers, it once missed that limit and the one for ringing.
+
+**Not traced.** In `test_pushed_call_waits_for_an_app_that_has_closed_its_sockets[127.0.0.1]`, the app once got no INVITE. The agent counted its retransmission, but logged only the first of the usual three
+refused connections, and nothing afterwards. The kernel logged no crash. Another 2,520 runs on busy CPUs passed.
 
 **The slow tests** ran once with 10 workers on 8 CPUs, which was too many: five audits reported an invalid run. In another, a phone in radio gaps exceeded P8 by three datagrams. That is not traced, and
 did not recur on less loaded CPUs. `test_call_of_a_peer_that_has_just_resumed_is_not_reported_as_lost` failed in its precondition, by reading because the peer had started less than 4 s before. It now waits that long.

@@ -39,7 +39,7 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
 
 
 @pytest.mark.slow
-@expect_miss("a message or a repair misses P2")
-@pytest.mark.parametrize("seed", [31423, 60573])
-def test_seed_meets_its_deadlines(seed):
+@expect_miss("a phone misses P2 or P8, or does not recover")
+@pytest.mark.parametrize("seed", [31423, 60573, 7003838, 7009026, 7022130, 7098253])
+def test_seed_meets_its_bounds(seed):
     run_simulator(1, f"--seed={seed}")
