@@ -29,19 +29,21 @@ void RequestRepeater::record_sent_message(MonotonicTime now, std::uint64_t messa
   if (!key) return;
   const auto [entry, is_new] = requests_.try_emplace(*key);
   if (!is_new) {
-    entry->second.content = Bytes();
+    if (message.is_request()) entry->second.content = Bytes();
     return;
   }
-  entry->second = {copy_bytes(to_byte_view(message.text)), now + kResubmissionPeriod};
+  entry->second = {copy_bytes(to_byte_view(message.text)), now + kResubmissionPeriod,
+                   !message.is_request()};
   unacknowledged_keys_.emplace(message_number, *key);
 }
 
-// The application learns of a failed send, and its request must then not arrive later.
+// The application learns of a failed send, and its request must then not arrive later. A call
+// that it has rejected stays rejected, and rings for its caller until the response arrives.
 void RequestRepeater::complete_send(MonotonicTime now, std::uint64_t message_number,
                                     bool is_acknowledged) {
   const auto entry = unacknowledged_keys_.extract(message_number);
   if (entry.empty() || !requests_.contains(entry.mapped())) return;
-  if (is_acknowledged) {
+  if (is_acknowledged || requests_.at(entry.mapped()).is_failure_response) {
     repetitions_.push_back({now + kRepeatInterval, entry.mapped()});
   } else {
     forget_request(entry.mapped());

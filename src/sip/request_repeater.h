@@ -28,8 +28,9 @@ class RequestRepeater {
 
  private:
   struct Request {
-    Bytes content;  // Empty if the application repeats it.
+    Bytes content;  // Empty for a request that the application repeats.
     MonotonicTime repeat_until;
+    bool is_failure_response = false;
   };
   struct Repetition {
     MonotonicTime due_at;

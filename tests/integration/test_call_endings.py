@@ -67,7 +67,6 @@ def test_bye_waits_for_the_phones_next_flow(start_cluster, ports):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a library only reports the failure")
 def test_failure_response_of_a_library_outlasts_a_failed_send(start_cluster):
     cluster = start_cluster(proxies=1, core_transport="tcp")
     with open_tcp_core(cluster) as core, LibraryPhone(cluster) as phone:

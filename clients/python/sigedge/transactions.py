@@ -153,14 +153,17 @@ class TransactionLayer:
         await self._send_on_flow(request.content, Priority.NORMAL)
 
     async def _send_failure_response(self, response: SipMessage) -> None:
-        """Repeat `response` until its ACK, since the core may use UDP."""
+        """Repeat `response` until its ACK, even after a failed send."""
         key = make_request_key(response, "ACK")
-        if sent_response := self._sent_requests.get(key):
-            sent_response.is_repeated = True
+        if key in self._sent_requests:
             return await self._send_on_flow(response.content, Priority.NORMAL)
         sent_response = self._add_sent_request(key)
         end_time = get_local_time() + REPEAT_PERIOD_S * SECOND
-        await self._send_on_flow(response.content, Priority.NORMAL)
+        try:
+            await self._send_on_flow(response.content, Priority.NORMAL)
+        except TimeoutError:
+            self._start_task(self._repeat_request(sent_response, response.content, end_time))
+            raise
         self._start_task(self._repeat_request(sent_response, response.content, end_time))
 
     def _add_sent_request(self, key: bytes) -> _SentRequest:

@@ -44,3 +44,18 @@ def test_only_a_rejected_invite_is_repeated_until_its_ack(monkeypatch, method, s
 
     asyncio.run(answer_request())
     assert len({call.args for call in send_on_flow.await_args_list}) == 1
+
+
+def test_rejection_is_repeated_after_a_failed_send(monkeypatch):
+    monkeypatch.setattr(transactions, "REPEAT_INTERVAL_S", 0)
+    send_on_flow = mock.AsyncMock(side_effect=TimeoutError)
+    layer = transactions.TransactionLayer(send_on_flow, mock.Mock())
+
+    async def reject_invite():
+        invite = parse_message(layer.accept_message(make_request("INVITE")))
+        with pytest.raises(TimeoutError):
+            await layer.send_message(invite.make_response("603 Decline", "2"))
+        await run_pending_tasks()
+
+    asyncio.run(reject_invite())
+    assert send_on_flow.await_count > 1

@@ -49,6 +49,17 @@ TEST_F(RequestRepeaterTest, RepeatsAFailureResponseToAnInviteUntilItsAck) {
   EXPECT_EQ(repeater.get_next_deadline(), kNoDeadline);
 }
 
+TEST_F(RequestRepeaterTest, RepeatsAFailureResponseAfterAFailedSend) {
+  const std::string rejection = make_answer(invite, 603);
+  send_message(rejection, /*is_acknowledged=*/false);
+  EXPECT_EQ(collect_repetitions(), std::vector(4, rejection));
+
+  // The application's second attempt can be lost between the gateway and a core on UDP.
+  send_message(rejection, /*is_acknowledged=*/false);
+  send_message(rejection);
+  EXPECT_EQ(collect_repetitions(), std::vector(4, rejection));
+}
+
 TEST_F(RequestRepeaterTest, NeedsNoTimerOnceItsRequestsAreAnswered) {
   send_message(use_tcp(text_message));
   send_message(use_tcp(invite));
