@@ -67,6 +67,8 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
            .on_connection_close =
                [this](const SocketAddress& address) {
                  rules_.forget_socket({address, Transport::kTcp});
+                 transactions_.handle_connection_close(net::read_monotonic_time());
+                 update_timer();
                },
            .on_keepalive = [this](const sip::Peer& source) { rules_.record_keepalive(source); }}),
       listener_(loop, std::move(tcp_socket),

@@ -68,8 +68,7 @@ bool AgentTransactions::receive_message(MonotonicTime now, const Message& messag
     return true;
   }
   // An app that wakes later must not ring for a cancelled call.
-  Record* invite = message.method == "CANCEL" ? table_.find_record(invite_key) : nullptr;
-  if (invite != nullptr && std::exchange(invite->awaits_wake, false)) {
+  if (message.method == "CANCEL" && pushed_invite_keys_.erase(invite_key) != 0) {
     timers_.restart_timeout(now, invite_key, kSilentPhoneInviteTimeout);
   }
   start_transaction(
@@ -78,6 +77,10 @@ bool AgentTransactions::receive_message(MonotonicTime now, const Message& messag
        .retransmits = is_udp,
        .timeout = message.method == "INVITE" ? kSilentPhoneInviteTimeout : kSilentPhoneTimeout});
   return true;
+}
+
+void AgentTransactions::handle_connection_close(MonotonicTime now) {
+  for (const TransactionKey& key : pushed_invite_keys_) timers_.request_retransmission(now, key);
 }
 
 void AgentTransactions::handle_timeout(MonotonicTime now) {
@@ -126,12 +129,12 @@ bool AgentTransactions::admit_response(MonotonicTime now, const Message& respons
   const bool is_final = response.status_code >= 200;
   const TransactionKey key = make_agent_key(response, requester, response.cseq_method);
   if (Record* record = table_.find_record(key)) {
-    if (record->awaits_wake && !record->is_answered_locally &&
+    if (pushed_invite_keys_.contains(key) &&
         std::ranges::count(response.headers, kPhoneSilentHeader, &Header::line) > 0) {
       timers_.request_retransmission(now, key);
       return false;
     }
-    record->awaits_wake = false;
+    pushed_invite_keys_.erase(key);
     // Each final response to an INVITE needs its ACK.
     if (record->status_code >= 200) return is_invite && is_final;
     record->status_code = response.status_code;
@@ -165,8 +168,8 @@ void AgentTransactions::start_transaction(MonotonicTime now, const TransactionKe
   const bool has_timers = timers_.start_timers(now, key, request.text, schedule);
   if (record == nullptr || !has_timers) {
     ++statistics_.overflow_count;
-  } else {
-    record->awaits_wake = is_pushed;
+  } else if (is_pushed) {
+    pushed_invite_keys_.insert(key);
   }
 }
 
@@ -186,6 +189,7 @@ void AgentTransactions::handle_expiration(MonotonicTime now,
   const Message request = parse_message(to_string_view(content));
   if (!request.is_request()) return;
 
+  pushed_invite_keys_.erase(key);
   if (Record* record = table_.find_record(key)) record->is_answered_locally = true;
   const bool is_phone_silent = destination == Side::kPeer;
   const Side requester = is_phone_silent ? Side::kFlow : Side::kPeer;

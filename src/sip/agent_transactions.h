@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 
 #include "protocol/transport.h"
@@ -43,6 +45,8 @@ class AgentTransactions final : private FlowOutput {
   void complete_send(MonotonicTime now, std::uint64_t message_number, SendOutcome outcome);
   // Returns whether to forward a well-formed message from the flow to a phone on `phone_transport`.
   bool receive_message(MonotonicTime now, const Message& message, Transport phone_transport);
+  // A TCP connection with the phone has ended, perhaps with unread messages.
+  void handle_connection_close(MonotonicTime now);
 
   void handle_timeout(MonotonicTime now);
   // Any other call may change the result.
@@ -53,8 +57,7 @@ class AgentTransactions final : private FlowOutput {
   struct Transaction {
     std::uint16_t status_code = 0;  // Of the latest response; 0 before the first.
     bool is_answered_locally = false;
-    bool awaits_wake = false;  // A failed delivery to the phone is repeated instead of answered.
-    Bytes latest_response;     // Only for a request of the phone.
+    Bytes latest_response;  // Only for a request of the phone.
   };
   using Record = TransactionTable<Transaction>::Record;
 
@@ -76,6 +79,8 @@ class AgentTransactions final : private FlowOutput {
   TransactionSender sender_{*this};
   absl::flat_hash_map<std::uint64_t, FlowMessage> pending_messages_;  // By message number.
   TransactionTable<Transaction> table_;
+  // Pushed INVITEs without a response. Their failed delivery is repeated instead of answered.
+  absl::flat_hash_set<TransactionKey> pushed_invite_keys_;
   TransactionTimers timers_;
   AgentTransactionStatistics statistics_;
 };

@@ -39,7 +39,7 @@ void TransactionTimers::restart_timeout(MonotonicTime now, const TransactionKey&
 
 void TransactionTimers::request_retransmission(MonotonicTime now, const TransactionKey& key) {
   const auto entry = entries_.find(key);
-  if (entry == entries_.end()) return;
+  if (entry == entries_.end() || entry->second.retransmits_once) return;
   entry->second.retransmits_once = true;
   entry->second.interval = kTimerT1;
   update_deadline(now, key, entry->second);

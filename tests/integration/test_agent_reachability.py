@@ -137,20 +137,36 @@ def test_idle_connection_gets_no_request_for_a_listening_phone(cluster, core, po
             complete_transaction(core, phone, binding.make_request(core))
 
 
+def register_tcp_app(app, core, host):
+    contact = f"Contact: <sip:app@{host}:{app.address.port};transport=tcp;pn-prid=1>"
+    register = complete_transaction(app, core, app.make_request("REGISTER", headers=[contact]))
+    return Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+
+
 @pytest.mark.parametrize("host", ["127.0.0.1", "df7jal23ls0d.invalid"])
 def test_pushed_call_waits_for_an_app_that_has_closed_its_sockets(cluster, core, ports, host):
     agent = cluster.start_agent()
     peer = Peer(agent.address, "tcp")
     with SipSocket(ports.allocate_address(), peer) as app:
-        contact = f"Contact: <sip:app@{host}:{app.address.port};transport=tcp;pn-prid=1>"
-        register = complete_transaction(app, core, app.make_request("REGISTER", headers=[contact]))
-    binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+        binding = register_tcp_app(app, core, host)
     invite = binding.make_request(core, "INVITE")
     metric = "sigedge_agent_retransmissions_total"
     initial_count = agent.get_metric(metric)
     core.send_message(invite)
     wait_until(lambda: agent.get_metric(metric) > initial_count, "the agent has tried again", 15)
     with SipSocket(ports.allocate_address(), peer) as app:
+        app.get_connection(agent.address)
+        app.send_message(app.receive_message(like=invite).make_response())
+        assert core.receive_final_message(invite).status_code == 200
+
+
+def test_pushed_call_reaches_an_app_that_discards_its_old_connection(cluster, core, ports):
+    agent = cluster.start_agent()
+    with SipSocket(ports.allocate_address(), Peer(agent.address, "tcp"), accepts_tcp=False) as app:
+        invite = register_tcp_app(app, core, app.address.host).make_request(core, "INVITE")
+        core.send_message(invite)
+        assert app.get_connection(agent.address).recv(6, socket.MSG_PEEK) == b"INVITE"
+        app.close_connections()
         app.get_connection(agent.address)
         app.send_message(app.receive_message(like=invite).make_response())
         assert core.receive_final_message(invite).status_code == 200
