@@ -12,8 +12,18 @@ stolen. IDs only increase, so a ring may no longer gain a key below the node's h
 **Limit.** A node with an empty state directory accepts any ring. A backup that only lacks the newest, inactive key equals the result of `key remove`, and passes.
 
 **Cost.** A node exits where it used to start with the wrong keys. If the later ring is really lost, the operator deletes the file that the error names.
-So does the operator of a node that was stopped while a rotation was undone, as a tester (a model) showed: that ring equals a backup, and
-released nodes would reject a ring with a further field
-(expected failure: `test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped`). A reload that changes the ring syncs one file.
+A reload that changes the ring syncs one file.
 
 **Test.** `test_node_does_not_start_with_a_key_ring_from_a_backup`.
+
+## Regression
+
+A tester (a model) stopped a node on key 2, and undid the rotation with `key activate 1` and `key remove 2`. The node did not start, because its role's file was then identical
+to a backup from before `key add`. `key retire 2` had the same effect on a proxy.
+
+A role's file that lacks the newest key now starts with `# highest_key_id = 2`, and the rule compares that ID. A setting would be cleaner than a comment, but released nodes
+reject unknown settings. The ID also closes a further gap: a backup could bring back the newest key after its removal.
+
+**Cost.** The ring must be written by this release, and copied with its first line.
+
+**Tests.** `test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped` and `test_backup_does_not_restore_the_newest_key_after_its_removal`.

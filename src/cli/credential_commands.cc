@@ -100,8 +100,7 @@ Result<> list_keys(const std::string& path) {
 
 Result<> add_key(const std::string& path) {
   return update_key_ring(path, [](service::KeyRingFile& ring) -> Result<> {
-    const KeyId highest_id = std::max(std::ranges::max_element(ring.keys, {}, &ClusterKey::id)->id,
-                                      ring.highest_removed_key_id);
+    const KeyId highest_id = ring.get_highest_key_id();
     if (highest_id == std::numeric_limits<KeyId>::max())
       return make_error("highest key ID is {}, expected a lower one", highest_id);
     ring.keys.push_back(service::generate_cluster_key(highest_id + 1));

@@ -19,17 +19,19 @@ Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_k
 }
 
 Result<KeyRing> KeyRing::create_from_purpose_keys(std::span<const PurposeKeys> keys,
-                                                  KeyId active_key_id) {
+                                                  KeyId active_key_id, KeyId highest_key_id) {
   if (keys.size() > kMaxKeyCount) {
     return make_error("key ring has {} keys, expected at most {}", keys.size(), kMaxKeyCount);
   }
   KeyRing ring;
+  ring.highest_key_id_ = highest_key_id;
   for (const PurposeKeys& key : keys) {
     if (std::ranges::count(keys, key.id, &PurposeKeys::id) > 1) {
       return make_error("key ID {} occurs twice, expected unique key IDs", key.id);
     }
     ring.entries_.insert(key.id == active_key_id ? ring.entries_.begin() : ring.entries_.end(),
                          key);
+    ring.highest_key_id_ = std::max(ring.highest_key_id_, key.id);
   }
   if (keys.empty() || ring.get_active_key_id() != active_key_id) {
     return make_error("active key ID is {}, expected the ID of a key in the ring", active_key_id);

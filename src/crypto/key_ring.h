@@ -43,10 +43,12 @@ class KeyRing {
 
   static Result<KeyRing> create(std::span<const ClusterKey> keys, KeyId active_key_id);
   static Result<KeyRing> create_from_purpose_keys(std::span<const PurposeKeys> keys,
-                                                  KeyId active_key_id);
+                                                  KeyId active_key_id, KeyId highest_key_id = 0);
 
   [[nodiscard]] KeyId get_active_key_id() const { return entries_.front().id; }
   [[nodiscard]] std::vector<KeyId> get_key_ids() const;
+  // Includes the keys that have been retired or removed.
+  [[nodiscard]] KeyId get_highest_key_id() const { return highest_key_id_; }
   [[nodiscard]] KeyState get_key_state(KeyId key_id) const;
   // Returns nullptr if the ring has no key `key_id` for `purpose`.
   [[nodiscard]] const SecretKey* find_key(KeyId key_id, KeyPurpose purpose) const;
@@ -68,6 +70,7 @@ class KeyRing {
   KeyRing() = default;
 
   std::vector<PurposeKeys> entries_;  // The active key is first.
+  KeyId highest_key_id_ = 0;
 };
 
 }  // namespace sigedge

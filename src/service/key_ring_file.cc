@@ -1,6 +1,7 @@
 #include "service/key_ring_file.h"
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "crypto/system_random.h"
@@ -11,6 +12,7 @@ namespace sigedge::service {
 namespace {
 
 constexpr std::string_view kRemovedKeyIdName = "highest_removed_key_id";
+constexpr std::string_view kHighestKeyIdPrefix = "# highest_key_id = ";
 
 struct PurposeDescription {
   KeyPurpose purpose;
@@ -45,9 +47,22 @@ SecretKey read_secret(const ConfigValue& value) {
   return {};
 }
 
+Result<std::string> read_secret_text_file(const std::string& path) {
+  if (const Result<> checked = check_secret_file_mode(path); !checked) return checked.error();
+  return net::read_text_file(path);
+}
+
 Result<> read_secret_config_file(const std::string& path, const ConfigVisitor& visitor) {
-  const Result<> result = check_secret_file_mode(path);
-  return result ? read_config_file(path, visitor) : result;
+  const Result<std::string> text = read_secret_text_file(path);
+  return text ? read_config_text(*text, path, visitor) : text.error();
+}
+
+// Returns 0 unless `text` starts with kHighestKeyIdPrefix and an ID.
+KeyId parse_highest_key_id(std::string_view text) {
+  KeyId key_id = 0;
+  if (text.starts_with(kHighestKeyIdPrefix))
+    std::from_chars(text.data() + kHighestKeyIdPrefix.size(), text.data() + text.size(), key_id);
+  return key_id;
 }
 
 PurposeKeys read_purpose_keys(const ConfigValue& table, net::NodeRole role) {
@@ -76,9 +91,11 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
           std::ranges::max_element(contents.keys, {}, &ClusterKey::id)->id) {
     text += fmt::format("{} = {}\n", kRemovedKeyIdName, contents.highest_removed_key_id);
   }
+  KeyId highest_written_id = role == net::NodeRole::kAdmin ? contents.highest_removed_key_id : 0;
   for (const ClusterKey& key : contents.keys) {
     const KeyPhase phase = contents.get_phase(key.id);
     if (phase == KeyPhase::kRetired && role == net::NodeRole::kProxy) continue;
+    highest_written_id = std::max(highest_written_id, key.id);
     text += fmt::format("\n[[key]]\nid = {}\n", key.id);
     if (phase != KeyPhase::kAccepted && role != net::NodeRole::kGateway) {
       text += fmt::format("phase = \"{}\"\n", get_phase_name(phase));
@@ -90,10 +107,15 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
                           format_secret(*ring.find_key(key.id, description.purpose)));
     }
   }
-  return text;
+  if (highest_written_id == contents.get_highest_key_id()) return text;
+  return fmt::format("{}{}\n{}", kHighestKeyIdPrefix, contents.get_highest_key_id(), text);
 }
 
 }  // namespace
+
+KeyId KeyRingFile::get_highest_key_id() const {
+  return std::max(std::ranges::max_element(keys, {}, &ClusterKey::id)->id, highest_removed_key_id);
+}
 
 std::string_view get_phase_name(KeyPhase phase) {
   return std::array{"accepted", "deprecated", "retired"}[static_cast<std::size_t>(phase)];
@@ -145,20 +167,24 @@ std::string get_role_key_ring_path(const std::string& path, net::NodeRole role) 
 }
 
 Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path, net::NodeRole role) {
+  const Result<std::string> text = read_secret_text_file(path);
+  if (!text) return text.error();
   KeyId active_key_id = 0;
+  KeyId highest_key_id = parse_highest_key_id(*text);
   std::vector<PurposeKeys> keys;
-  const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
+  const Result<> result = read_config_text(*text, path, [&](const ConfigValue& root) {
     active_key_id = read_key_id(root["active_key_id"]);
-    std::ignore = read_key_id(root[kRemovedKeyIdName], 0);
+    highest_key_id = read_key_id(root[kRemovedKeyIdName], highest_key_id);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount)) {
       keys.push_back(read_purpose_keys(key, role));
+      highest_key_id = std::max(highest_key_id, keys.back().id);
       const KeyPhase phase = read_key_phase(key);
       keys.back().is_deprecated = phase == KeyPhase::kDeprecated;
       if (phase == KeyPhase::kRetired && role != net::NodeRole::kGateway) keys.pop_back();
     }
   });
   if (!result) return result.error();
-  Result<KeyRing> ring = KeyRing::create_from_purpose_keys(keys, active_key_id);
+  Result<KeyRing> ring = KeyRing::create_from_purpose_keys(keys, active_key_id, highest_key_id);
   if (!ring) return make_error("cannot load {}: {}", path, ring.error().message);
   return std::make_shared<const KeyRing>(*std::move(ring));
 }

@@ -7,7 +7,9 @@
 //   secret = "<64 hexadecimal digits>"
 //
 // It stays with the administrator. Beside NAME.toml are NAME.proxy.toml and NAME.gateway.toml,
-// which have only the role's derived keys, such as `sip_token.secret`, in place of `secret`.
+// which have only the role's derived keys, such as `sip_token.secret`, in place of `secret`. One
+// that lacks the newest key ever added starts with `# highest_key_id = ID`, which distinguishes it
+// from a backup. That is a comment because releases up to 0.3.0 reject unknown settings.
 #pragma once
 
 #include <map>
@@ -34,6 +36,8 @@ struct KeyRingFile {
   [[nodiscard]] KeyPhase get_phase(KeyId key_id) const {
     return phases.contains(key_id) ? phases.at(key_id) : KeyPhase::kAccepted;
   }
+  // Includes removed keys. `keys` must not be empty.
+  [[nodiscard]] KeyId get_highest_key_id() const;
 
   std::vector<ClusterKey> keys;
   KeyId active_key_id = 0;

@@ -21,6 +21,7 @@ std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
   KeyRingSummary summary;
   const Result<> result = read_config_file(path, [&](const ConfigValue& root) {
     summary.active_key_id = root["active_key_id"].read_integer<KeyId>(0, kMaxKeyId);
+    summary.highest_key_id = root["highest_key_id"].read_integer<KeyId>(0, kMaxKeyId, 0);
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount))
       summary.fingerprints[key["id"].read_integer<KeyId>(0, kMaxKeyId)] =
           key["fingerprint"].read_string();
@@ -35,7 +36,8 @@ std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
 KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring) {
   const KeyPurpose purpose =
       config.role == net::NodeRole::kGateway ? KeyPurpose::kSipToken : KeyPurpose::kFlowRecord;
-  KeyRingSummary summary{.active_key_id = ring.get_active_key_id()};
+  KeyRingSummary summary{.active_key_id = ring.get_active_key_id(),
+                         .highest_key_id = ring.get_highest_key_id()};
   for (const KeyId key_id : ring.get_key_ids()) {
     summary.fingerprints[key_id] = encode_hex(compute_sha256(
         {to_byte_view("sigedge key fingerprint"), ring.find_key(key_id, purpose)->get_bytes()}));
@@ -46,15 +48,15 @@ KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring)
 Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRingSummary& previous,
                                     const KeyRing& candidate) {
   const KeyRingSummary summary = summarize_key_ring(config, candidate);
-  if (summary.fingerprints.rbegin()->first < previous.active_key_id) {
+  if (summary.highest_key_id < previous.active_key_id) {
     return make_error(
         "cannot load {}: all keys are older than the active key {}, expected a later ring",
         config.key_ring_path, previous.active_key_id);
   }
   for (const auto& [key_id, fingerprint] : summary.fingerprints) {
     const auto known = previous.fingerprints.lower_bound(key_id);
-    if (known == previous.fingerprints.end()) break;
-    if (known->first != key_id) {
+    if (known == previous.fingerprints.end() && key_id > previous.highest_key_id) break;
+    if (known == previous.fingerprints.end() || known->first != key_id) {
       return make_error("cannot load {}: key {} has been retired or removed, expected a later ring",
                         config.key_ring_path, key_id);
     }
@@ -77,7 +79,8 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   const KeyRingSummary summary = summarize_key_ring(config, ring);
   if (config.state_directory.empty() || read_saved_summary(config) == summary) return;
-  std::string text = fmt::format("active_key_id = {}\n", summary.active_key_id);
+  std::string text = fmt::format("active_key_id = {}\nhighest_key_id = {}\n", summary.active_key_id,
+                                 summary.highest_key_id);
   for (const auto& [key_id, fingerprint] : summary.fingerprints)
     text += fmt::format("\n[[key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
   const Result<> written =

@@ -11,6 +11,7 @@ namespace sigedge::service {
 // Identifies a key ring without revealing its keys.
 struct KeyRingSummary {
   KeyId active_key_id = 0;
+  KeyId highest_key_id = 0;  // As in KeyRing.
   std::map<KeyId, std::string> fingerprints;
 
   friend bool operator==(const KeyRingSummary&, const KeyRingSummary&) = default;

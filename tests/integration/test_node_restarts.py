@@ -145,9 +145,8 @@ def test_host_does_not_start_a_node_that_was_drained_while_stopped(cluster, tmp_
         assert "proxy:2" not in restarted.nodes
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ring equals a backup")
-def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_cluster):
+@pytest.mark.parametrize("removal", ["remove", "retire"])
+def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_cluster, removal):
     cluster = start_cluster(proxies=2)
     running_proxy, stopped_proxy = cluster.proxies
 
@@ -165,8 +164,25 @@ def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_
     change_key_ring([["add"], ["activate", 2]], cluster.proxies, active_key_id=2)
     stopped_proxy.kill()
     change_key_ring([["activate", 1]], [running_proxy], active_key_id=1)
-    change_key_ring([["remove", 2]], [running_proxy], active_key_id=1)
+    change_key_ring([[removal, 2]], [running_proxy], active_key_id=1)
     stopped_proxy.restart()
+
+
+def test_backup_does_not_restore_the_newest_key_after_its_removal(start_cluster):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / "cluster-keys.toml"
+    nodes = cluster.proxies + cluster.gateways
+    run_sigedge("key", "add", "--file", path)
+    backup = path.read_text()
+    run_sigedge("key", "remove", 2, "--file", path)
+    for node in nodes:
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: node.get_metric("sigedge_reloads_total") == 1, f"{node} has reloaded")
+    path.write_text(backup)
+    run_sigedge("key", "activate", 2, "--file", path)
+    for node in nodes:
+        result = run_sigedge(node.role, "--config", node.config_path, "--check", expected_status=1)
+        assert "key 2 has been retired or removed" in result.stderr
 
 
 @pytest.mark.slow
