@@ -2,7 +2,9 @@
 
 import pytest
 
-from harness.processes import run_sigedge
+from harness.processes import run_command, run_sigedge
+from harness.sip_socket import complete_transaction
+from harness.traffic import RegisteredPhone
 
 
 @pytest.fixture(scope="module")
@@ -85,3 +87,27 @@ def test_other_identity_stays_valid(cluster, certificate_identity, other_identit
 def test_text_that_is_not_one_identity_is_rejected(cluster, text):
     result = cluster.run_admin_command("flow", "revoke", text, expected_status=1)
     assert "expected one URI" in result.stderr
+
+
+def test_only_the_first_uri_of_a_certificate_is_its_identity(cluster, tmp_path):
+    first_uri, second_uri = "sip:k@example.test", "tel:+15550130"
+    certificate_path, key_path = tmp_path / "two-uris.crt", tmp_path / "two-uris.key"
+    authority = cluster.credential_directory / "phone-ca"
+    run_command(
+        "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+        "-noenc", "-subj", "/CN=phone", "-CA", f"{authority}.crt", "-CAkey", f"{authority}.key",
+        "-addext", f"subjectAltName=URI:{first_uri},URI:{second_uri}",
+        "-keyout", key_path, "-out", certificate_path,
+    )
+    config_path = cluster.write_agent_config(certificate_path, key_path)
+    cluster.run_admin_command("flow", "revoke", second_uri)
+    agent = cluster.start_agent(config_path=config_path)
+    with RegisteredPhone(cluster, agent) as phone:
+        request = phone.socket.make_request(
+            headers=[f"P-{kind}-Identity: <{second_uri}>" for kind in ("Asserted", "Preferred")]
+        )
+        request = complete_transaction(phone.socket, phone.core, request)
+    assert request.get_values("P-Asserted-Identity") == [f"<{first_uri}>"]
+    agent.kill()
+    cluster.run_admin_command("flow", "revoke", first_uri)
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
