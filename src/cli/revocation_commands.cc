@@ -54,7 +54,7 @@ Result<> update_certificate_revocation(const cluster::Plan& plan,
 }
 
 void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node,
-                                 bool is_etcd_usable) {
+                                 const cluster::Confirmation& confirmation) {
   const std::filesystem::path list_path =
       plan.get_credential_path(cluster::kNodeRevocationListFileName);
   fmt::print("{} is excluded. Next (see security.md):\n", node.name);
@@ -62,9 +62,15 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
     fmt::print("- Have your authority revoke its certificate, and save the DER list as {}.\n",
                list_path.string());
   }
+  const bool is_rejected_by_etcd = !confirmation.etcd_result && confirmation.has_etcd_answered;
   fmt::print("- Export the files of the etcd hosts, {}.\n",
-             is_etcd_usable ? "and restart their members one at a time"
-                            : "rebuild etcd, and repeat this command");
+             is_rejected_by_etcd ? "rebuild etcd, and repeat this command"
+                                 : "and restart their members one at a time");
+  if (!confirmation.has_etcd_answered) {
+    fmt::print(
+        "- Repeat this command once etcd answers. Rebuild it only if it does not answer although "
+        "its members are running and reachable.\n");
+  }
   if (node.role == cluster::Role::kStore) {
     fmt::print("- Replace it with `sigedge add store`.\n");
   } else if (node.role == cluster::Role::kControl) {
@@ -149,7 +155,7 @@ Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& argument
                         result.error().message);
     }
   }
-  print_steps_after_exclusion(plan, node, is_etcd_usable);
+  print_steps_after_exclusion(plan, node, *confirmation);
   return {};
 }
 

@@ -39,7 +39,10 @@ class ConfirmationPoller {
   }
 
   Result<> poll_nodes() {
-    if (confirmation_.etcd_result) confirmation_.etcd_result = read_etcd();
+    if (confirmation_.etcd_result) {
+      confirmation_.etcd_result = read_etcd();
+      confirmation_.has_etcd_answered = admin_.control.is_connected();
+    }
     if (!confirmation_.etcd_result && has_node_with_unknown_records()) {
       // After a failure, those nodes remain unconfirmed.
       std::ignore = admin_.control.merge_store_records();

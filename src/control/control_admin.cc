@@ -85,14 +85,18 @@ struct ControlAdmin::State {
     return verify_node_record(verifier, role, name, entry.value);
   }
 
-  Result<LeaseId> read_node_lease(net::NodeRole role, std::string_view name) {
+  Result<std::optional<LeaseId>> find_node_lease(net::NodeRole role, std::string_view name) {
     const Result<KeyValue> entry = read_entry(keys.get_node_prefix(role).append(name));
     if (!entry) return entry.error();
     const Result<NodeRecord> record = verify_registration(role, name, *entry);
-    if (!record || record->has_exited) {
-      return make_error("no {} named \"{}\" is registered", to_string(role), name);
-    }
-    return entry->lease;
+    return record && !record->has_exited ? std::optional(entry->lease) : std::nullopt;
+  }
+
+  Result<LeaseId> read_node_lease(net::NodeRole role, std::string_view name) {
+    const Result<std::optional<LeaseId>> lease = find_node_lease(role, name);
+    if (!lease) return lease.error();
+    if (!*lease) return make_error("no {} named \"{}\" is registered", to_string(role), name);
+    return **lease;
   }
 
   [[nodiscard]] Result<std::string> sign_value(std::string_view name,
@@ -266,6 +270,8 @@ ControlAdmin::ControlAdmin(const service::ControlConfig& config,
 ControlAdmin::ControlAdmin(ControlAdmin&&) noexcept = default;
 ControlAdmin::~ControlAdmin() = default;
 
+bool ControlAdmin::is_connected() const { return state_->etcd.is_connected(); }
+
 Result<std::vector<NodeRecord>> ControlAdmin::read_nodes() {
   std::vector<NodeRecord> nodes;
   for (const net::NodeRole role : kRegisteredRoles) {
@@ -288,6 +294,11 @@ Result<bool> ControlAdmin::has_exit_marker(net::NodeRole role, const std::string
   if (value.empty()) return !state_->verifier.requires_signatures();
   const Result<NodeRecord> record = state_->verify_registration(role, name, entry->second);
   return record && record->has_exited;
+}
+
+Result<std::optional<LeaseId>> ControlAdmin::find_node_lease(net::NodeRole role,
+                                                             std::string_view name) {
+  return state_->find_node_lease(role, name);
 }
 
 Result<> ControlAdmin::request_drain(net::NodeRole role, std::string_view name) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/admin_records.h"
+#include "control/etcd_messages.h"
 #include "protocol/partition_map.h"
 #include "service/node_config.h"
 
@@ -28,12 +29,17 @@ class ControlAdmin {
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 
+  // Whether etcd answered the latest request, even if it rejected it.
+  [[nodiscard]] bool is_connected() const;
+
   // Returns the nodes that hold a lease, and whose registration other nodes would accept.
   Result<std::vector<NodeRecord>> read_nodes();
   // Whether the node has replaced its registration with the marker of a clean exit, which lasts
   // until its lease expires.
   Result<bool> has_exit_marker(net::NodeRole role, const std::string& name);
-  // Fails if no such node is registered.
+  // Returns nothing if no such node is registered. Each process of a node has its own leases.
+  Result<std::optional<LeaseId>> find_node_lease(net::NodeRole role, std::string_view name);
+  // Fails if no such node is registered. The request is valid only for the node's current lease.
   Result<> request_drain(net::NodeRole role, std::string_view name);
   // Records the intent to drain a registered node, until its process exits. Returns the other nodes
   // of `role` that were claimed earlier.

@@ -91,3 +91,17 @@ def test_host_restarts_its_nodes_while_etcd_is_down(tmp_path, ports):
         host.wait_until_started()
         assert "Warning: the nodes run on their saved state" in host.supervisor.read_log()
         assert host.start_agent().is_ready()
+
+
+def test_exclusion_during_an_outage_needs_no_rebuild_of_etcd(start_cluster):
+    cluster = start_cluster(proxies=1, stores=4)
+    etcd = cluster.nodes["control:0"]
+    etcd.kill()
+    output = cluster.run_admin_command("exclude", "store:3").stdout
+    assert "rebuild etcd" not in output
+    assert "Repeat this command once etcd answers" in output
+    etcd.restart()
+    assert "this command" not in cluster.run_admin_command("exclude", "store:3").stdout
+    for command in ("user add root:password", "user grant-role root root", "auth enable"):
+        run_etcdctl(cluster, *command.split())
+    assert "rebuild etcd" in cluster.run_admin_command("exclude", "store:3").stdout
