@@ -3,6 +3,7 @@
 #include "cluster/exclusion.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
+#include "net/clock.h"
 #include "net/closed_port.h"
 #include "service/admin_client.h"
 #include "store/map_query.h"
@@ -14,18 +15,17 @@ namespace {
 // A process removes its registration shortly before it exits.
 constexpr Duration kProcessExitTimeout = 15s;
 
-bool contains_node(const std::vector<control::NodeRecord>& records, const Node& node) {
-  return std::ranges::count(records, node.name, &control::NodeRecord::get_name) != 0;
-}
+// Empty for a node that is not registered.
+using OptionalLease = std::optional<control::LeaseId>;
 
-Result<> wait_for_registration(control::ControlAdmin& control, const Node& node, bool is_expected,
-                               const OperationOptions& options) {
+Result<> wait_for_lease_change(control::ControlAdmin& control, const Node& node,
+                               OptionalLease previous_lease, const OperationOptions& options) {
   return poll_until_success(
       [&]() -> Result<> {
-        const auto records = control.read_nodes();
-        if (!records) return records.error();
-        if (contains_node(*records, node) == is_expected) return {};
-        return make_error("{} is {} registered", node.name, is_expected ? "not" : "still");
+        const Result<OptionalLease> lease = control.find_node_lease(node.role, node.name);
+        if (!lease) return lease.error();
+        if (*lease != previous_lease) return {};
+        return make_error("{} is {} registered", node.name, previous_lease ? "still" : "not");
       },
       options.timeout, options.is_cancelled);
 }
@@ -89,7 +89,13 @@ Result<> remove_partitions(control::ControlAdmin& control, const Plan& plan, con
   }
   const Result<> removed = store::remove_store(
       control, node.name, options.is_lost ? StoreState::kLost : StoreState::kDraining);
-  return removed ? wait_for_moves(control, options) : removed;
+  if (Result<> moved = removed ? wait_for_moves(control, options) : removed; !moved) return moved;
+  const Result<std::optional<PartitionMap>> map = control.read_partition_map();
+  if (!map) return map.error();
+  if (!*map || !(*map)->find_node(node.name)) return {};
+  return make_error(
+      "{} is still in the partition map, as after `sigedge add` has cancelled its drain",
+      node.name);
 }
 
 // A registration outlives a crash by its lease, so only a node's own answer counts. Of concurrent
@@ -109,6 +115,37 @@ Result<> claim_node_unless_last(control::ControlAdmin& control, const Plan& plan
                     node.name, to_string(node.role));
 }
 
+// Returns the lease of `node`, or nothing if its process has stopped.
+Result<OptionalLease> wait_for_lease_or_exit(control::ControlAdmin& control, const Node& node,
+                                             bool is_drain_requested,
+                                             const OperationOptions& options) {
+  Result<OptionalLease> lease = OptionalLease();
+  const Result<> result = poll_until_success(
+      [&]() -> Result<> {
+        lease = control.find_node_lease(node.role, node.name);
+        if (!lease) return lease.error();
+        if (*lease || options.is_lost) return {};
+        return is_drain_requested ? check_drained_process_stopped(control, node, options)
+                                  : check_process_stopped(node, options);
+      },
+      std::min(options.timeout, kProcessExitTimeout), options.is_cancelled);
+  return result ? lease : result.error();
+}
+
+// Requests the drain of the process with `lease`, and waits until that registration has ended.
+Result<> drain_process(control::ControlAdmin& control, const Plan& plan, const Node& node,
+                       control::LeaseId lease, const OperationOptions& options) {
+  Result<> result = claim_node_unless_last(control, plan, node);
+  if (result) {
+    options.report_progress("Draining " + node.name);
+    result = control.request_drain(node.role, node.name);
+  }
+  if (result) return wait_for_lease_change(control, node, lease, options);
+  // Both writes fail if the registration ends before them.
+  const Result<OptionalLease> current_lease = control.find_node_lease(node.role, node.name);
+  return current_lease && *current_lease != lease ? Result<>() : result;
+}
+
 }  // namespace
 
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options) {
@@ -117,7 +154,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
   if (node.role == Role::kStore) {
     Result<AdminConnection> admin = open_admin_connection(plan);
     if (!admin) return admin.error();
-    result = wait_for_registration(admin->control, node, /*is_expected=*/true, options);
+    result = wait_for_lease_change(admin->control, node, /*previous_lease=*/{}, options);
     if (result && node.is_joining) result = check_store_name_unused(admin->control, node);
     if (result) result = store::add_store(admin->control, make_store_node(node));
     if (result) result = remove_excluded_stores(plan, admin->control);
@@ -152,30 +189,22 @@ Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& 
     options.report_progress(node.name + " is excluded");
     return {};
   }
-  const auto poll_node = [&](const std::function<Result<>()>& attempt) {
-    return poll_until_success(attempt, std::min(options.timeout, kProcessExitTimeout),
-                              options.is_cancelled);
-  };
-  bool is_registered = false;
-  Result<> found = poll_node([&]() -> Result<> {
-    const auto records = control.read_nodes();
-    if (!records) return records.error();
-    is_registered = contains_node(*records, node);
-    return is_registered || options.is_lost ? Result<>() : check_process_stopped(node, options);
-  });
-  if (!found) return found;
-  if (!is_registered || options.is_lost) {
-    options.report_progress(node.name + " is not running");
-    return {};
+  const MonotonicTime deadline = net::read_monotonic_time() + options.timeout;
+  // A process that restarts, or registers again, ignores the request for the previous lease.
+  for (std::size_t request_count = 0;; ++request_count) {
+    const Result<OptionalLease> lease =
+        wait_for_lease_or_exit(control, node, request_count != 0, options);
+    if (!lease) return lease.error();
+    if (!*lease || options.is_lost) {
+      options.report_progress(node.name +
+                              (request_count != 0 ? " has drained" : " is not running"));
+      return {};
+    }
+    if (request_count != 0 && (net::read_monotonic_time() >= deadline || options.is_cancelled()))
+      return make_error("{} is still registered after {} drain requests", node.name, request_count);
+    if (Result<> drained = drain_process(control, plan, node, **lease, options); !drained)
+      return drained;
   }
-  if (Result<> claimed = claim_node_unless_last(control, plan, node); !claimed) return claimed;
-  options.report_progress("Draining " + node.name);
-  Result<> result = control.request_drain(node.role, node.name);
-  if (result) result = wait_for_registration(control, node, /*is_expected=*/false, options);
-  if (result)
-    result = poll_node([&] { return check_drained_process_stopped(control, node, options); });
-  if (result) options.report_progress(node.name + " has drained");
-  return result;
 }
 
 }  // namespace sigedge::cluster

@@ -99,6 +99,8 @@ Result<PartitionMap> add_store_node(PartitionMap map, StoreNode node);
 Result<PartitionMap> set_store_address(PartitionMap map, NodeIndex node, SocketAddress address);
 // `state` is kDraining or kLost.
 Result<PartitionMap> remove_store_node(PartitionMap map, std::string_view name, StoreState state);
+// Fails if `node` is lost: its peers have not waited for its data since.
+Result<PartitionMap> cancel_store_drain(PartitionMap map, NodeIndex node);
 // Requires that the joining node of each partition in `finished` has copied it.
 PartitionMap finish_partition_moves(PartitionMap map, const PartitionSet& finished);
 

@@ -64,6 +64,16 @@ void start_moves(PartitionMap& map) {
   }
 }
 
+// Cancels the moves whose `member` is `node`. That is safe, because every write during a move
+// reached 2 of the current replicas.
+void cancel_moves(PartitionMap& map, NodeIndex PartitionMove::*member, NodeIndex node) {
+  for (Partition& partition : map.partitions) {
+    if (!partition.move || (*partition.move).*member != node) continue;
+    partition.move.reset();
+    partition.version = map.version;
+  }
+}
+
 void erase_vacated_nodes(PartitionMap& map) {
   NodeSet replica_nodes;
   for (const Partition& partition : map.partitions) {
@@ -140,13 +150,21 @@ Result<PartitionMap> remove_store_node(PartitionMap map, std::string_view name, 
                       valid.error().message);
   }
   ++map.version;
-  // Cancelling a move is safe, because every write during it reached 2 of the current replicas.
-  for (Partition& partition : map.partitions) {
-    if (!partition.move || partition.move->joining != *node) continue;
-    partition.move.reset();
-    partition.version = map.version;
-  }
+  cancel_moves(map, &PartitionMove::joining, *node);
   erase_vacated_nodes(map);
+  start_moves(map);
+  return map;
+}
+
+Result<PartitionMap> cancel_store_drain(PartitionMap map, NodeIndex node) {
+  if (map.nodes[node].state == StoreState::kLost) {
+    return make_error(
+        "store '{}' is declared lost, and cannot be added until its partitions have moved",
+        map.nodes[node].name);
+  }
+  map.nodes[node].state = StoreState::kActive;
+  ++map.version;
+  cancel_moves(map, &PartitionMove::departing, node);
   start_moves(map);
   return map;
 }

@@ -120,8 +120,12 @@ Result<> add_store(control::ControlAdmin& control, const StoreNode& store) {
             "cluster's current plan",
             store.name, to_string(store.address), to_string(map.nodes[*node].address));
       }
-      return set_store_address(map, *node, store.address);
+      Result<PartitionMap> next_map = set_store_address(map, *node, store.address);
+      if (!next_map || map.nodes[*node].state == StoreState::kActive) return next_map;
+      return cancel_store_drain(*std::move(next_map), *node);
     }
+    if (node && map.nodes[*node].state != StoreState::kActive)
+      return cancel_store_drain(map, *node);
     return add_store_node(map, store);
   };
   return update_map(control, edit, {.extra_stores = {store}});

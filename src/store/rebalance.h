@@ -9,7 +9,7 @@
 
 namespace sigedge::store {
 
-// Succeeds without a change if the map already has exactly `store`.
+// Succeeds without a change if the map already has exactly `store`. Cancels its unfinished drain.
 Result<> add_store(control::ControlAdmin& control, const StoreNode& store);
 
 // `state` is kDraining, or kLost for a store whose disk will never return. A store that is down can

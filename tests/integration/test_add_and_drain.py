@@ -1,5 +1,7 @@
 """`sigedge add` and `sigedge drain` under traffic."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from harness.sip_socket import Peer
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
@@ -63,6 +65,22 @@ def test_record_outlives_every_original_store(cluster):
             proxy.restart()
         phone.exchange_messages()
     assert count_handshakes(cluster) == 1
+
+
+def test_add_cancels_the_drain_of_a_store(start_cluster):
+    cluster = start_cluster(proxies=1, stores=4)
+    store, destination = cluster.stores[0], cluster.stores[3]
+    destination.kill()  # No move can finish without it.
+    with ThreadPoolExecutor(1) as pool:
+        drain_future = pool.submit(
+            cluster.run_admin_command, "drain", store, "--timeout-s", 40, expected_status=1
+        )
+        wait_until(lambda: store.get_metric("sigedge_store_map_version") > 1, "moves have started")
+        cluster.run_admin_command("add", store)
+        assert "has cancelled its drain" in drain_future.result().stderr
+    destination.restart()
+    cluster.wait_until_healthy()
+    drain_node(cluster, store)
 
 
 def test_unsafe_or_invalid_changes_are_refused(start_cluster):

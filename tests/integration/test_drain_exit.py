@@ -1,9 +1,6 @@
 """How `sigedge drain` learns that a process has exited if no host refuses its connections."""
 
-import re
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from harness.etcd import read_etcd_entry
 from harness.network_namespace import drop_packets, run_in_network_namespace
@@ -30,10 +27,6 @@ def test_drain_fails_if_the_lease_of_an_unresponsive_node_expires(start_cluster)
     assert "proxy:1 may be running" in result.stderr
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the request has the crashed process's lease"
-)
 def test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request(start_cluster):
     cluster = start_cluster(proxies=2, overrides={"proxy:1.control.lease_ttl_s": 30})
     proxy = cluster.proxies[1]
@@ -46,10 +39,5 @@ def test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request(start_clus
         wait_until(lambda: read_etcd_entry(cluster, drain_key).value, f"etcd has {drain_key}")
         proxy.restart(wait=False)
     result = drain_future.result()
-    if result.returncode != 0:
-        # The command can also find no registration during the restart.
-        assert re.search("proxy:1 is (still|running, but is not) registered", result.stderr)
-        proxy.wait_until_ready()
-        cluster.wait_until_healthy()
-        pytest.fail(f"proxy:1 is ready after drain: {result.stderr}")
+    assert result.returncode == 0, result.stderr
     proxy.wait_for_exit()

@@ -439,11 +439,14 @@ TEST_F(ReplicationTest, DeadStoreMustBeDeclaredLostIfPeerRestartedSince) {
   EXPECT_EQ(find_min_copy_count(records), 3);
 }
 
-class RandomFaultTest : public ReplicationTest, public testing::WithParamInterface<int> {};
+class RandomFaultTest : public ReplicationTest, public testing::WithParamInterface<int> {
+ protected:
+  void run_random_faults(bool cancels_drains);
+};
 
 // A disk is lost only while every acknowledged record has 2 copies. --gtest_random_seed=N runs the
 // seeds from N on.
-TEST_P(RandomFaultTest, MovesUnderFaultsNeitherLoseNorDenyAcknowledgedRecords) {
+void RandomFaultTest::run_random_faults(bool cancels_drains) {
   std::mt19937 random(GetParam() + GTEST_FLAG_GET(random_seed));
   std::vector<SealedRecord> records = write_records(50);
   std::array<MemoryDisk, kMaxStores> old_disks;
@@ -459,6 +462,11 @@ TEST_P(RandomFaultTest, MovesUnderFaultsNeitherLoseNorDenyAcknowledgedRecords) {
     if (action == 2) stores[index].is_disk_full = random() % 2 == 0;
     if (action == 3) is_control_down = random() % 2 == 0;
     if ((action == 4 || action == 5) && next_map) publish_map(next_map);
+    if (const auto draining =
+            std::ranges::find(map->nodes, StoreState::kDraining, &StoreNode::state);
+        cancels_drains && (action == 6 || action == 7) && draining != map->nodes.end()) {
+      publish_map(cancel_store_drain(*map, *map->find_node(draining->name)));
+    }
     if (action >= 10 && find_min_copy_count(records) >= 2)
       std::swap(stores[index].disk, old_disks[index]);
     if (action >= 10 || (action >= 4 && !stores[index].replica)) start_stores({index});
@@ -480,6 +488,14 @@ TEST_P(RandomFaultTest, MovesUnderFaultsNeitherLoseNorDenyAcknowledgedRecords) {
   ASSERT_TRUE(wait_until_balanced());
   run_for(12s);
   EXPECT_EQ(find_min_copy_count(records), 3);
+}
+
+TEST_P(RandomFaultTest, MovesUnderFaultsNeitherLoseNorDenyAcknowledgedRecords) {
+  run_random_faults(/*cancels_drains=*/false);
+}
+
+TEST_P(RandomFaultTest, CancelledDrainsNeitherLoseNorDenyAcknowledgedRecords) {
+  run_random_faults(/*cancels_drains=*/true);
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range(0, 8));
 
