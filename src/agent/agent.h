@@ -18,7 +18,7 @@ class Agent final : private sip::AgentTransactionOutput {
                                                client::ConnectionOptions connection_options,
                                                service::MetricsRegistry& metrics);
 
-  [[nodiscard]] const client::Connection& get_connection() const { return *connection_; }
+  [[nodiscard]] client::Connection& get_connection() { return *connection_; }
 
  private:
   Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp_socket,

@@ -70,6 +70,20 @@ Result<> check_replacement_certificate(const AgentConfig& config, const net::Tls
   return make_error("cannot load {}: {}", config.tls.certificate, valid.error().message);
 }
 
+// A flow ends when its certificate is revoked, so a new certificate needs a new flow at once.
+Result<> reload_credentials(const AgentConfig& config,
+                            const std::shared_ptr<net::TlsContext>& tls_context,
+                            client::Connection& connection) {
+  const net::CertificateInfo previous = tls_context->get_certificate_info();
+  const Result<> result = tls_context->reload([&](const net::TlsContext& candidate) {
+    return check_replacement_certificate(config, *tls_context, candidate);
+  });
+  if (!result) return result.error();
+  const net::CertificateInfo current = tls_context->get_certificate_info();
+  if (current.serial == previous.serial && current.not_after == previous.not_after) return {};
+  return connection.set_credentials(tls_context);
+}
+
 }  // namespace
 
 Result<client::ConnectionOptions> make_connection_options(const AgentConfig& config) {
@@ -87,11 +101,9 @@ Result<> run_agent(const AgentConfig& config) {
   const service::DescriptorMonitor descriptor_monitor(loop);
   const net::SignalWatcher interrupt_watcher(loop, SIGINT, [&] { loop.stop(); });
   const net::SignalWatcher termination_watcher(loop, SIGTERM, [&] { loop.stop(); });
+  client::Connection* connection = nullptr;  // Set before the loop runs.
   const net::SignalWatcher reload_watcher(loop, SIGHUP, [&] {
-    const Result<> result = (*tls_context)->reload([&](const net::TlsContext& candidate) {
-      return check_replacement_certificate(config, **tls_context, candidate);
-    });
-    if (result) {
+    if (const Result<> result = reload_credentials(config, *tls_context, *connection)) {
       service::log_info("credentials reloaded");
     } else {
       service::log_error("reload failed; the previous credentials stay in force",
@@ -103,15 +115,15 @@ Result<> run_agent(const AgentConfig& config) {
   const auto agent =
       Agent::create(loop, config, combine_connection_options(config, *tls_context), metrics);
   if (!agent) return agent.error();
-  const client::Connection& connection = (*agent)->get_connection();
-  add_connection_metrics(connection, metrics);
+  connection = &(*agent)->get_connection();
+  add_connection_metrics(*connection, metrics);
 
   std::optional<service::AdminServer> admin_server;
   if (config.admin_address) {
     auto socket = net::listen_tcp_socket(*config.admin_address);
     if (!socket) return socket.error();
     admin_server.emplace(loop, *std::move(socket), metrics,
-                         [&] { return check_readiness(connection); });
+                         [&] { return check_readiness(*connection); });
   }
   service::log_info("agent started", {{"listen_address", config.listen_address}});
   loop.run();
