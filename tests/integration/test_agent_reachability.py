@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from harness.library_phone import open_tcp_core
+from harness.ports import Address
 from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 
@@ -187,3 +188,17 @@ def test_pushed_call_reaches_a_udp_app_that_wakes_on_another_port(cluster, core,
         register_app(app)
         app.send_message(app.receive_message(like=invite).make_response())
         assert core.receive_final_message(invite).status_code == 200
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no header names the listening port")
+def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(cluster, core, ports):
+    agent = cluster.start_agent()
+    with SipSocket(ports.allocate_address(), Peer(agent.address, "tcp")) as phone:
+        phone.address = Address(*phone.get_connection(agent.address).getsockname())
+        contact = f"Contact: <sip:phone@{phone.address};transport=tcp>"
+        register = phone.make_request("REGISTER", headers=[contact])
+        register = complete_transaction(phone, core, register)
+        agent.restart()
+        binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+        core.send_message(binding.make_request(core))
+        assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
