@@ -1,5 +1,6 @@
 #include "proxy/config.h"
 
+#include "net/own_certificate.h"
 #include "protocol/limits.h"
 #include "service/config_reader.h"
 #include "service/cpu_count.h"
@@ -104,9 +105,16 @@ Result<ProxyConfig> load_proxy_config(const std::string& path) {
   });
   if (result) result = service::check_node_credentials(config.node);
   if (!result) return result.error();
-  if (const auto context = net::TlsContext::load(config.phone_tls); !context)
-    return context.error();
+  const auto context = net::TlsContext::load(config.phone_tls);
+  result = context ? check_service_name(config, **context) : context.error();
+  if (!result) return result.error();
   return config;
+}
+
+Result<> check_service_name(const ProxyConfig& config, const net::TlsContext& context) {
+  const Result<> checked = net::check_own_server_name(context, config.service_name);
+  if (checked) return {};
+  return make_error("cannot load {}: {}", config.phone_tls.certificate, checked.error().message);
 }
 
 }  // namespace sigedge::proxy

@@ -30,5 +30,7 @@ struct ProxyConfig {
 
 // Also checks the credentials. Opens no socket.
 Result<ProxyConfig> load_proxy_config(const std::string& path);
+// Fails unless the certificate of `context` has the service name, which phones verify.
+Result<> check_service_name(const ProxyConfig& config, const net::TlsContext& context);
 
 }  // namespace sigedge::proxy

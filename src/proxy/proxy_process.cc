@@ -1,7 +1,6 @@
 #include "proxy/proxy_process.h"
 
 #include "control/control_client.h"
-#include "net/own_certificate.h"
 #include "proxy/hint_file.h"
 #include "proxy/proxy_lifecycle.h"
 #include "proxy/proxy_threads.h"
@@ -59,11 +58,8 @@ class ProxyProcess final : private ProxyEnvironment {
   }
 
   Result<> reload_phone_tls_context() {
-    return phone_tls_context_->reload([this](const net::TlsContext& candidate) -> Result<> {
-      const Result<> checked = net::check_own_server_name(candidate, config_.service_name);
-      if (checked) return {};
-      return make_error("cannot load {}: {}", config_.phone_tls.certificate,
-                        checked.error().message);
+    return phone_tls_context_->reload([this](const net::TlsContext& candidate) {
+      return check_service_name(config_, candidate);
     });
   }
 

@@ -95,3 +95,15 @@ def test_agent_rejects_a_certificate_that_cannot_renew_its_flow(start_cluster, e
     agent.send_signal(signal.SIGHUP)
     wait_until(lambda: "reload" in agent.read_log(), "the agent has handled SIGHUP")
     assert "reload failed" in agent.read_log() and expected_error in agent.read_log()
+
+
+def test_proxy_does_not_start_without_the_service_name(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    (proxy,), credentials = cluster.proxies, cluster.credential_directory
+    proxy.kill()
+    flags = ("--host", "other.test", "--authority", credentials / "node-ca")
+    run_sigedge("cert", "node", proxy, *flags, "--out", tmp_path / "new")
+    copy_credential(tmp_path / "new", credentials / "proxy-0")
+    for flags in (["--check"], []):
+        result = run_sigedge("proxy", "--config", proxy.config_path, *flags, expected_status=1)
+        assert "certificate lacks the name" in result.stderr
