@@ -213,6 +213,10 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
   for (const NodeStatus& entry : status.nodes) {
     const Node& node = *entry.node;
     const std::optional<NodeIndex> index = (*map)->find_node(node.name);
+    if (!index && node.role == Role::kStore && entry.readiness) {
+      status.problems.push_back(fmt::format(
+          "the partition map lacks {0}; run `sigedge add {0}` or `sigedge drain {0}`", node.name));
+    }
     if (!index) continue;
     if (const SocketAddress& address = (*map)->nodes[*index].address; address != node.address) {
       status.problems.push_back(fmt::format(

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -63,6 +64,10 @@ StateFiles::StateFiles(std::string directory) : directory_(std::move(directory))
 std::optional<NamedValues> StateFiles::read_values(const std::string& file_name) const {
   if (!thread_) return std::nullopt;
   Result<std::optional<NamedValues>> values = read_value_file(directory_ + "/" + file_name);
+  if (values && *values) {
+    const std::lock_guard lock(mutex_);
+    saved_values_.try_emplace(file_name, **values);
+  }
   if (values) return *std::move(values);
   service::log_error("state file ignored", {{"error", values.error()}});
   return std::nullopt;
@@ -94,12 +99,33 @@ void StateFiles::finish_write(const std::string& file_name) {
   write_deadline_ = kNoDeadline;
   failing_file_names_.erase(file_name);
   if (!result) failing_file_names_.insert(file_name);
+  if (result) saved_values_[file_name].swap(write.values);
   lock.unlock();
-  if (result) return write.on_finished();
+  if (result) {
+    write.on_finished();
+    return restore_missing_files();
+  }
 
   service::log_error("state file not saved", {{"error", result.error()}});
   std::this_thread::sleep_for(250ms);
   lock.lock();
+  repeat_write(file_name, std::move(write));
+}
+
+void StateFiles::restore_missing_files() {
+  std::unique_lock lock(mutex_);
+  // No entry is ever erased, so the iterator stays valid while the disk is accessed without the
+  // lock.
+  for (const auto& [file_name, values] : saved_values_) {
+    lock.unlock();
+    std::error_code error;
+    const bool is_missing = !std::filesystem::exists(directory_ + "/" + file_name, error) && !error;
+    lock.lock();
+    if (is_missing) repeat_write(file_name, {values, [] {}});
+  }
+}
+
+void StateFiles::repeat_write(const std::string& file_name, PendingWrite write) {
   if (pending_writes_.try_emplace(file_name, std::move(write)).second) {
     thread_->get_loop().post([this, file_name] { finish_write(file_name); });
   }

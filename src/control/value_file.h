@@ -22,7 +22,8 @@ Result<std::optional<NamedValues>> read_value_file(const std::string& path);
 Result<> write_value_file(const std::string& path, const NamedValues& values);
 
 // A node's files in its `state_directory`. A thread writes them, so that a slow disk cannot block
-// the main loop. A failed write is logged and repeated.
+// the main loop. A failed write is logged and repeated. Each write also restores the files that
+// have been deleted since they were read or written.
 class StateFiles {
  public:
   // With an empty `directory` there are no files.
@@ -42,12 +43,16 @@ class StateFiles {
   };
 
   void finish_write(const std::string& file_name);
+  void restore_missing_files();
+  // Does nothing if a later write is pending. Requires that `mutex_` is locked.
+  void repeat_write(const std::string& file_name, PendingWrite write);
 
   std::string directory_;
   mutable std::mutex mutex_;
   std::set<std::string> failing_file_names_;
   MonotonicTime write_deadline_ = kNoDeadline;  // Of the write in progress.
   std::map<std::string, PendingWrite> pending_writes_;
+  mutable std::map<std::string, NamedValues> saved_values_;  // By file name.
   std::optional<net::LoopThread> thread_;
 };
 

@@ -60,6 +60,32 @@ def test_status_reports_each_node_that_cannot_save_state(small_cluster):
     small_cluster.wait_until_healthy()
 
 
+def test_nodes_refill_an_emptied_state_directory(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.run_admin_command("flow", "revoke", "alice")
+    directory = cluster.directory / "data/state"
+    paths = [directory / stem / "admin-records" for stem in ("proxy-0", "store-0", "gateway-0")]
+    paths += [
+        directory / "proxy-0" / name
+        for name in ("partition-map", "proxy-members", "gateway-members")
+    ]
+    wait_until(lambda: all(path.exists() for path in paths), "the files are saved")
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: all(path.exists() for path in paths), "the files are restored")
+    assert all("alice" in path.read_text() for path in paths[:3])
+    cluster.nodes["control:0"].kill()
+    cluster.proxies[0].restart()
+
+
+def test_status_reports_a_store_outside_the_partition_map(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.run_admin_command("add", "store", "--no-wait")
+    wait_for_problem(cluster, "the partition map lacks store:3")
+    cluster.run_admin_command("add", "store:3")
+    cluster.wait_until_healthy()
+
+
 def test_status_verifies_advertised_addresses(start_cluster):
     cluster = start_cluster(proxies=2, distinct_ips=True)
     proxy, other_proxy = cluster.proxies
