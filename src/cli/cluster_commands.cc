@@ -28,6 +28,7 @@ using cluster::Node;
 using cluster::Plan;
 
 constexpr Duration kStopTimeout = 2s;
+constexpr timespec kStartPollInterval{.tv_sec = 1};
 // `cluster up` holds a record lock on this file, which also tells `add` its PID.
 constexpr std::string_view kLockFileName = "cluster-up.lock";
 
@@ -191,11 +192,19 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
   };
 
   cluster::Supervisor supervisor(plan, options);
-  if (Result<> started = supervisor.start_cluster(); !started) {
-    return is_stopping ? Result<>() : started;
+  Result<> start_result = supervisor.start_cluster();
+  if (is_stopping) return {};
+  const auto report_readiness = [&] {
+    print_nodes(*plan.find_host_nodes(options.host_name));
+    fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
+  };
+  if (start_result) {
+    report_readiness();
+  } else {
+    if (!supervisor.continue_start()) return start_result;
+    options.report_warning("the start is incomplete, and the nodes keep running: " +
+                           start_result.error().message);
   }
-  print_nodes(*plan.find_host_nodes(options.host_name));
-  fmt::print("\nThe cluster in {} is ready. Press Ctrl-C to stop it.\n", plan.directory.string());
 
   std::set<std::string> running_names;
   while (!is_stopping) {
@@ -209,7 +218,13 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
         fmt::print("{} exited\n", node.name);
       }
     }
-    const int signal_number = ::sigwaitinfo(&signals, nullptr);
+    if (!start_result && running_names.empty()) return start_result;
+    if (!start_result && supervisor.try_finish_start()) {
+      start_result = {};
+      report_readiness();
+    }
+    const int signal_number =
+        ::sigtimedwait(&signals, nullptr, start_result ? nullptr : &kStartPollInterval);
     is_stopping = signal_number == SIGINT || signal_number == SIGTERM;
     if (signal_number == SIGUSR1) {
       const Result<> started = supervisor.start_added_nodes();
@@ -272,6 +287,7 @@ Result<> execute_node(const Plan& plan, const std::string& name,
   if (!node) return node.error();
   const cluster::Supervisor supervisor(plan, options);
   if (Result<> checked = supervisor.check_etcd_key_mode(**node); !checked) return checked;
+  if (Result<> checked = supervisor.check_etcd_authority(**node); !checked) return checked;
   cluster::Command command = supervisor.make_command(**node);
   ::execvp(command.front().c_str(), cluster::make_argument_vector(command).data());
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));

@@ -5,6 +5,8 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <fstream>
+#include <sstream>
 
 #include "base/phone_uri.h"
 #include "base/quote.h"
@@ -134,6 +136,28 @@ Result<std::string> sign_certificate(const CertificateProfile& profile, EVP_PKEY
   return encode_object(PEM_write_bio_X509, certificate);
 }
 
+// Returns `certificate` and its unexpired issuers among `candidates`, except self-signed ones. An
+// authority's file can also have the certificates of other authorities.
+std::string encode_intermediates(X509* certificate,
+                                 const std::vector<CertificatePointer>& candidates) {
+  std::vector<X509*> chain = {certificate};
+  const auto is_next_issuer = [&](const CertificatePointer& candidate) {
+    return std::ranges::count(chain, candidate.get()) == 0 &&
+           X509_self_signed(candidate.get(), 0) != 1 &&
+           X509_cmp_current_time(X509_get0_notAfter(candidate.get())) > 0 &&
+           X509_check_issued(candidate.get(), chain.back()) == X509_V_OK &&
+           X509_verify(chain.back(), X509_get0_pubkey(candidate.get())) == 1;
+  };
+  std::string pem =
+      X509_self_signed(certificate, 0) == 1 ? "" : encode_object(PEM_write_bio_X509, certificate);
+  while (true) {
+    const auto issuer = std::ranges::find_if(candidates, is_next_issuer);
+    if (issuer == candidates.end()) return pem;
+    chain.push_back(issuer->get());
+    pem += encode_object(PEM_write_bio_X509, issuer->get());
+  }
+}
+
 std::string get_certificate_path(const std::filesystem::path& path_prefix) {
   return path_prefix.string() + ".crt";
 }
@@ -185,13 +209,15 @@ Result<Authority> Authority::parse(const Credential& credential) {
   auto state = std::make_shared<State>(State{.credential = credential});
   // Each certificate is encoded again, so that a private key in the same file is never copied.
   const BioPointer chain(BIO_new_mem_buf(credential.certificate_pem.c_str(), -1));
-  while (
-      CertificatePointer certificate{PEM_read_bio_X509(chain.get(), nullptr, nullptr, nullptr)}) {
-    if (X509_self_signed(certificate.get(), 0) != 1) {
-      state->intermediates_pem += encode_object(PEM_write_bio_X509, certificate.get());
-    }
-    if (!state->certificate) state->certificate = std::move(certificate);
-  }
+  const auto read_certificate = [&] {
+    return CertificatePointer(PEM_read_bio_X509(chain.get(), nullptr, nullptr, nullptr));
+  };
+  state->certificate = read_certificate();
+  std::vector<CertificatePointer> other_certificates;
+  while (CertificatePointer certificate = read_certificate())
+    other_certificates.push_back(std::move(certificate));
+  if (state->certificate)
+    state->intermediates_pem = encode_intermediates(state->certificate.get(), other_certificates);
   state->key.reset(decode_pem(credential.private_key_pem, PEM_read_bio_PrivateKey));
   const bool is_key_pair = state->certificate && state->key &&
                            X509_check_private_key(state->certificate.get(), state->key.get()) == 1;
@@ -286,6 +312,21 @@ Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& 
   const CertificatePointer certificate(decode_pem(*pem, PEM_read_bio_X509));
   if (!certificate) return make_openssl_error("parse " + path.string());
   return net::read_certificate_info(*certificate);
+}
+
+bool is_pem_file_normalized(const std::filesystem::path& path) {
+  // net::read_text_file() would remove a byte order mark.
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return text.view() == net::normalize_pem(text.view());
+}
+
+Result<> normalize_pem_file(const std::filesystem::path& path) {
+  if (is_pem_file_normalized(path)) return {};
+  const Result<std::string> pem = net::read_text_file(path);
+  if (!pem) return pem.error();
+  const auto mode = static_cast<mode_t>(std::filesystem::status(path).permissions());
+  return net::write_file_atomically(path, net::normalize_pem(*pem), mode, net::IfExists::kReplace);
 }
 
 Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,

@@ -70,6 +70,11 @@ class Authority {
 // Describes the first certificate of a PEM file.
 Result<net::CertificateInfo> read_certificate_file(const std::filesystem::path& path);
 
+// etcd skips the PEM blocks that need net::normalize_pem(). An unreadable file counts as
+// normalized.
+bool is_pem_file_normalized(const std::filesystem::path& path);
+Result<> normalize_pem_file(const std::filesystem::path& path);
+
 // Writes `path_prefix`.crt and `path_prefix`.key with mode 0600. With kFail, writes both or
 // neither.
 Result<> save_credential(const Credential& credential, const std::filesystem::path& path_prefix,

@@ -10,7 +10,9 @@
 #include "cluster/exclusion.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
+#include "cluster/supervisor.h"
 #include "control/control_client.h"
+#include "net/clock.h"
 #include "net/socket.h"
 #include "protocol/partition_map.h"
 #include "service/directory_lock.h"
@@ -231,6 +233,20 @@ Result<> apply_public_addresses(const Plan& plan, const Node& added_node) {
   return {};
 }
 
+// A new etcd member starts only if etcd has admitted exactly the plan's members, and etcd admits no
+// further one before that.
+Result<> check_etcd_members_joined(const Plan& plan) {
+  for (const Node& node : plan.nodes) {
+    if (node.role != Role::kControl || node.is_spare || !node.is_joining || check_readiness(node))
+      continue;
+    return make_error(
+        "cannot add another etcd member: {0} has not joined; start it and run `sigedge add {0}`, "
+        "or drain it",
+        node.name);
+  }
+  return {};
+}
+
 fs::path get_drained_path(const Plan& plan, const Node& node) {
   return plan.get_state_directory(node) / control::kDrainedFileName;
 }
@@ -358,6 +374,8 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
       return make_error("cannot copy {} to {}: {}", path.string(), copy_path.string(),
                         error.message());
     }
+    if (path.extension() != ".crt" && path.extension() != ".key") continue;
+    if (Result<> normalized = normalize_pem_file(copy_path); !normalized) return normalized;
   }
   // An export from before the plan's upgrade has the keys of every role.
   if (plan.admin_public_key && !fs::exists(output_directory / "credentials" / "admin.key")) {
@@ -379,6 +397,10 @@ Result<ActivatedNode> activate_node(
     if (Result<> merged = host ? merge_host(plan, *host) : Result<>(); !merged) return merged;
     node = select_planned_node(plan, target, host);
     const bool was_active = node != plan.nodes.end() && !node->is_spare;
+    if (!was_active && *role == Role::kControl &&
+        fs::exists(plan.get_credential_path("admin.key"))) {
+      if (Result<> joined = check_etcd_members_joined(plan); !joined) return joined;
+    }
     if (node == plan.nodes.end()) {
       if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
       node = std::prev(plan.nodes.end());
@@ -409,7 +431,9 @@ Result<ActivatedNode> activate_node(
       std::ranges::for_each(*differing_keys, report_differing_key);
     }
     node->is_spare = false;
-    ++node->activation_count;
+    // An export resets a host's value, so an increment could repeat one that its supervisor knows.
+    node->activation_count = std::max<std::size_t>(
+        node->activation_count + 1, net::read_wall_time().time_since_epoch().count());
     std::error_code ignored_error;
     fs::remove(get_drained_path(plan, *node), ignored_error);
     return {};

@@ -6,6 +6,7 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include "cluster/certificates.h"
 #include "cluster/config_files.h"
 #include "cluster/initial_map.h"
 #include "cluster/plan_file.h"
@@ -126,16 +127,45 @@ Result<> Supervisor::start_cluster() {
   is_restart_ = has_saved_state(plan_, *nodes);
   if (result) result = is_restart_ ? restart_nodes(signer) : start_in_stages(signer);
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
+  return result ? finish_start(*nodes) : result;
+}
+
+bool Supervisor::continue_start() {
+  const bool has_exited_child = std::ranges::any_of(plan_.nodes, [&](const Node& node) {
+    return children_.contains(node.name) && !find_pid(node);
+  });
+  // A first start continues only if it may be waiting for other hosts.
+  if (!is_restart_ && (options_.host_name.empty() || has_exited_child)) return false;
+  return start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy}) &&
+         write_process_list();
+}
+
+Result<> Supervisor::try_finish_start() {
+  const auto nodes = plan_.find_host_nodes(options_.host_name);
+  if (!nodes) return nodes.error();
+  // Without a map, no store becomes ready.
+  if (const auto signer = find_map_signer(plan_, *nodes); signer && !has_published_map_)
+    std::ignore = publish_map(*signer);
   for (const Node* node : *nodes) {
-    if (!result || !is_exited_etcd_member(*node)) continue;
+    if (node->is_spare || is_exited_etcd_member(*node)) continue;
+    if (!find_pid(*node)) return make_error("{} exited", node->name);
+    if (Result<> ready = check_readiness(*node); !ready) return ready;
+  }
+  const Result<> checked = check_proxy_views(*nodes);
+  return checked ? finish_start(*nodes) : checked;
+}
+
+Result<> Supervisor::finish_start(const std::vector<const Node*>& nodes) {
+  for (const Node* node : nodes) {
+    if (!is_exited_etcd_member(*node)) continue;
     options_.report_warning(fmt::format("{} exited, as it does after `sigedge drain`; {}",
                                         node->name, read_log_excerpt(get_log_path(*node))));
   }
   const std::filesystem::path agent_config_path = plan_.directory / kAgentConfigFileName;
-  if (result && plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
-    result = write_agent_config(plan_, agent_config_path);
+  if (plan_.options.hosts.empty() && !std::filesystem::exists(agent_config_path)) {
+    if (Result<> written = write_agent_config(plan_, agent_config_path); !written) return written;
   }
-  return result ? write_process_list() : result;
+  return write_process_list();
 }
 
 Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signer) {
@@ -185,6 +215,7 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
 
 Result<> Supervisor::publish_map(const std::string& map_signer) {
   Result<> result = publish_initial_partition_map(plan_, map_signer);
+  has_published_map_ = static_cast<bool>(result);
   if (!result && result.error().message == kLostMapMessage &&
       !std::exchange(has_reported_lost_map_, true)) {
     options_.report_warning(kLostMapMessage);
@@ -226,6 +257,7 @@ void Supervisor::stop_cluster(Duration timeout) {
 Result<> Supervisor::start_node(const Node& node) {
   if (find_pid(node)) return make_error("cannot start {}: it is running", node.name);
   if (Result<> checked = check_etcd_key_mode(node); !checked) return checked;
+  if (Result<> checked = check_etcd_authority(node); !checked) return checked;
   if (children_.empty()) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
   }
@@ -341,6 +373,15 @@ Result<> Supervisor::check_etcd_key_mode(const Node& node) const {
   const std::string& path = options_.etcd_credential_path;
   return service::check_secret_file_mode(
       path.empty() ? plan_.get_credential_path(node.get_file_stem() + ".key").string() : path);
+}
+
+Result<> Supervisor::check_etcd_authority(const Node& node) const {
+  const std::filesystem::path path = plan_.get_credential_path("node-ca.crt");
+  if (node.role != Role::kControl || is_pem_file_normalized(path)) return {};
+  return make_error(
+      "cannot start {}: {} has a byte order mark, or a -----BEGIN that does not start a line, so "
+      "etcd would skip a certificate; correct the file or export it again",
+      node.name, path.string());
 }
 
 Command Supervisor::make_command(const Node& node) const {

@@ -50,10 +50,17 @@ class Supervisor {
   [[nodiscard]] Command make_command(const Node& node) const;
   // Fails if other users can read an etcd member's key. The other roles check their own.
   Result<> check_etcd_key_mode(const Node& node) const;
+  // Fails if an etcd member would silently skip a certificate of the node authority.
+  Result<> check_etcd_authority(const Node& node) const;
 
   // Starts the host's nodes except spares, publishes the initial partition map, waits until the
   // nodes are ready, and writes cluster.json. Nodes that have run before do not depend on etcd.
   Result<> start_cluster();
+  // Call it after start_cluster() has failed. Returns whether the children should keep running, and
+  // has then started the remaining ones: one node's failure must not stop the others of a host.
+  bool continue_start();
+  // After continue_start(): makes one attempt at the remaining steps of start_cluster().
+  Result<> try_finish_start();
   // Reads the plan again, and starts the nodes that `sigedge add` activated.
   Result<> start_added_nodes();
   // Sends SIGTERM to all children, and SIGKILL to those that remain after `timeout`.
@@ -79,6 +86,7 @@ class Supervisor {
 
   Result<> start_in_stages(const std::optional<std::string>& map_signer);
   Result<> restart_nodes(const std::optional<std::string>& map_signer);
+  Result<> finish_start(const std::vector<const Node*>& nodes);
   Result<> publish_map(const std::string& map_signer);
   // Starts the host's nodes of `roles` that were never started, and returns them.
   Result<std::vector<const Node*>> start_roles(std::initializer_list<Role> roles);
@@ -94,6 +102,7 @@ class Supervisor {
 
   Plan plan_;
   SupervisorOptions options_;
+  bool has_published_map_ = false;
   bool has_reported_lost_map_ = false;
   bool is_restart_ = false;                // The host's nodes have run before.
   std::map<std::string, Child> children_;  // By node name.

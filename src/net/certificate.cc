@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <openssl/x509v3.h>
 
@@ -87,6 +88,15 @@ Result<std::string> parse_serial_number(std::string_view text) {
                       kMaxDigitCount);
   }
   return remove_leading_zeros(digits);
+}
+
+std::string normalize_pem(std::string_view pem) {
+  std::string text(pem);
+  absl::StrReplaceAll({{"\xef\xbb\xbf", ""}}, &text);
+  for (std::size_t index = 0; (index = text.find("-----BEGIN", index + 1)) != std::string::npos;) {
+    if (text[index - 1] != '\n') text.insert(index, "\n");
+  }
+  return text;
 }
 
 ClusterTime read_expiry_time(const X509& certificate) {

@@ -40,6 +40,9 @@ struct CertificateInfo {
 // colons or the prefix "serial=", as the openssl command prints it.
 Result<std::string> parse_serial_number(std::string_view text);
 
+// Repairs what concatenated files contain: a byte order mark or no line break between two blocks.
+std::string normalize_pem(std::string_view pem);
+
 Result<CertificateInfo> read_certificate_info(const x509_st& certificate);
 ClusterTime read_expiry_time(const x509_st& certificate);
 

@@ -1,6 +1,5 @@
 #include "net/tls_context.h"
 
-#include <absl/strings/str_replace.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
@@ -11,10 +10,8 @@ namespace {
 
 using CertificatePointer = OpensslPointer<X509, X509_free>;
 
-// Accepts what concatenated files contain: a byte order mark or no line break between two blocks.
 OpensslPointer<BIO, BIO_free> open_pem(std::string_view pem) {
-  std::string text(pem);
-  absl::StrReplaceAll({{"-----BEGIN", "\n-----BEGIN"}, {"\xef\xbb\xbf", ""}}, &text);
+  const std::string text = normalize_pem(pem);
   OpensslPointer<BIO, BIO_free> input(BIO_new(BIO_s_secmem()));
   BIO_write(input.get(), text.data(), static_cast<int>(text.size()));
   return input;

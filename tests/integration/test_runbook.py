@@ -48,3 +48,17 @@ def test_etcd_members_are_replaced_at_a_new_and_at_the_same_address(start_cluste
         "the two replacements form a quorum",
         interval_s=0.3,
     )
+
+
+def test_etcd_grows_by_one_member_at_a_time(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.supervisor.send_signal(signal.SIGSTOP)  # This delays the start of control:1.
+    try:
+        cluster.run_admin_command("add", "control", "--no-wait")
+        cluster.run_admin_command("add", "control:2", "--timeout-s", 1, expected_status=1)
+    finally:
+        cluster.supervisor.send_signal(signal.SIGCONT)
+    assert "control:2" not in (cluster.directory / "plan.json").read_text()
+    for name in ("control:1", "control:2"):
+        cluster.run_admin_command("add", name)
+    cluster.wait_until_healthy()
