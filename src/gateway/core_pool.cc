@@ -8,6 +8,7 @@
 #include "crypto/hash.h"
 #include "protocol/placement.h"
 #include "protocol/timing.h"
+#include "sip/transaction_messages.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kRemovedNodeRetentionTime = 1h;
 // The shipped core discards all requests for 6 s. A shorter silence is usually a backlog.
 constexpr Duration kMinLongSilence = 5s;
+// A copy of a request can arrive late, and the core then repeats its failure response.
+constexpr Duration kFailureRetentionTime = timing::kSendTimeout + sip::kTransactionTimeout;
 // A gateway ceases to be a detour to a dead node before any other finds that node unreachable.
 constexpr Duration kMaxDetourSilence = 750ms;
 static_assert(kCoreProbeInterval + kMaxDetourSilence < timing::kCoreStallTimeout);
@@ -53,6 +56,7 @@ void CorePool::set_members(MonotonicTime now, std::span<const CoreMember> member
 }
 
 void CorePool::handle_tick(MonotonicTime now) {
+  if (was_paused(now) || std::ranges::any_of(nodes_, &Node::has_failed)) last_failure_at_ = now;
   // A paused worker could not have seen a response, so the pause counts against no node.
   if (const Duration gap = now - std::exchange(last_tick_at_, now); gap > kCoreProbeInterval) {
     for (Node& node : nodes_) {
@@ -164,6 +168,15 @@ std::optional<SocketAddress> CorePool::find_node_address(CoreNodeId id) const {
     if (shorten_node_id(node.id) == id) return node.member.address;
   }
   return std::nullopt;
+}
+
+bool CorePool::has_recent_failure(MonotonicTime now) const {
+  return was_paused(now) || !list_failed_nodes().empty() ||
+         (last_failure_at_ && now - *last_failure_at_ < kFailureRetentionTime);
+}
+
+bool CorePool::was_paused(MonotonicTime now) const {
+  return last_tick_at_ != MonotonicTime() && now - last_tick_at_ >= timing::kCoreStallTimeout;
 }
 
 bool CorePool::has_node(const SocketAddress& address) const {

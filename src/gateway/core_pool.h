@@ -95,6 +95,9 @@ class CorePool {
 
   [[nodiscard]] bool has_unreachable_node() const { return has_unreachable_node_; }
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
+  // Returns whether, during a transaction that may still run, any node has not answered probes or
+  // this worker was paused. Copies of its request may then have gone to different nodes.
+  [[nodiscard]] bool has_recent_failure(MonotonicTime now) const;
   [[nodiscard]] bool has_node(const SocketAddress& address) const;
   [[nodiscard]] bool is_node_answering(const SocketAddress& address) const;
   // False if the node refuses connections, or has left the pool.
@@ -102,6 +105,7 @@ class CorePool {
   // A node may have discarded its input, as after a pause, while it answered no probe.
   [[nodiscard]] std::uint32_t count_long_silences(const SocketAddress& address) const;
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
+  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   [[nodiscard]] std::size_t count_members(CoreNodeState state) const;
 
  private:
@@ -127,6 +131,7 @@ class CorePool {
   [[nodiscard]] const Node* find_node(const SocketAddress& address) const;
   [[nodiscard]] const Node& find_best_node(const EndpointId& endpoint) const;
   [[nodiscard]] CoreNodeState evaluate_node(MonotonicTime now, const Node& node) const;
+  [[nodiscard]] bool was_paused(MonotonicTime now) const;
   void update_states(MonotonicTime now);
   void send_probes(MonotonicTime now);
 
@@ -136,6 +141,7 @@ class CorePool {
   bool is_reachable_ = true;
   bool has_unreachable_node_ = false;
   MonotonicTime last_reachable_at_;
+  std::optional<MonotonicTime> last_failure_at_;  // The latest tick of a failure, or after a pause.
   MonotonicTime last_tick_at_;
   MonotonicTime next_probe_at_;
 };

@@ -84,6 +84,10 @@ void GatewayTransactions::record_resend(const TransactionKey& key, const NextHop
   }
 }
 
+bool GatewayTransactions::has_invite(const EndpointId& endpoint, const Message& message) {
+  return find_request(endpoint, message, "INVITE") != nullptr;
+}
+
 bool GatewayTransactions::has_invite_changed_node(const EndpointId& endpoint,
                                                   const Message& message) {
   const Record* invite = find_request(endpoint, message, "INVITE");
@@ -123,9 +127,9 @@ GatewayTransactions::Record* GatewayTransactions::find_request(const EndpointId&
 bool GatewayTransactions::absorb_surplus_response(const EndpointId& endpoint,
                                                   const Message& response) {
   // A callee that got an INVITE through two nodes refuses only the second (RFC 3261
-  // section 8.2.2.2). Its response can pass a gateway without the record.
+  // section 8.2.2.2).
   if (response.cseq_method == "INVITE" && response.status_code == 482) {
-    return has_emergency_recipient(response) || has_invite_changed_node(endpoint, response);
+    return has_invite_changed_node(endpoint, response);
   }
   if (response.cseq_method != "CANCEL" || response.status_code < 200) return false;
   Record* record = find_request(endpoint, response, "CANCEL");

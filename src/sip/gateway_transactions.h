@@ -98,6 +98,7 @@ class GatewayTransactions {
   std::optional<SocketAddress> find_node_of_unanswered_request(const TransactionKey& key);
   // The gateway itself has sent a copy, whose outcome it does not learn.
   void record_resend(const TransactionKey& key, const NextHop& next_hop);
+  bool has_invite(const EndpointId& endpoint, const Message& message);
   bool has_invite_changed_node(const EndpointId& endpoint, const Message& message);
   // Another worker has forwarded a response to the request with `key`.
   void record_shared_response(const TransactionKey& key, std::uint16_t status_code);

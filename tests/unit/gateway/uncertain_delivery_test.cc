@@ -108,22 +108,68 @@ TEST_F(UncertainDeliveryTest, CancelOfMovedEmergencyCallReachesFirstNodeAfterCut
                                                    first_node.ip.bytes.back())));
 }
 
-// Expected to fail: a gateway hides every 482 to an emergency call, even if the call has not moved.
-TEST_F(UncertainDeliveryTest, LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall) {
-  GatewayWorker& worker = gateways_[0].worker;
-  const sip::Peer node{worker.get_core_pool().select_node(endpoint_), Transport::kTcp};
-  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
-  const auto send_response = [&](const sip::Status& status) {
-    const Bytes response = sip::make_response(sip::parse_message(last_core_message_), status, "2");
-    worker.handle_core_frame(now_, node, {sip::FrameType::kMessage, to_string_view(response)});
-    advance_time(50ms);
-  };
-  send_response({482, "Loop Detected"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(phone_input_, StartsWith("SIP/2.0 482")), "phone_input_");
+class EmergencyLoopTest : public GatewayWorkerTest {
+ protected:
+  void SetUp() override { start_gateways(2); }
 
-  // Control: another status code reaches the phone.
-  send_response({486, "Busy Here"});
-  EXPECT_THAT(phone_input_, StartsWith("SIP/2.0 486"));
+  // Returns whether the phone gets the response to the core's latest message.
+  bool send_response(std::size_t gateway_index,
+                     const sip::Status& status = {482, "Loop Detected"}) {
+    const Bytes response = sip::make_response(sip::parse_message(last_core_message_), status, "2");
+    phone_input_.clear();
+    gateways_[gateway_index].worker.handle_core_frame(
+        now_, {get_node_address(0), Transport::kTcp},
+        {sip::FrameType::kMessage, to_string_view(response)});
+    advance_time(100ms);
+    return !phone_input_.empty();
+  }
+
+  void place_call_after_outage(Duration delay) {
+    gateways_[0].cut_nodes = {get_node_address(1)};
+    advance_time(3s);
+    gateways_[0].cut_nodes.clear();
+    advance_time(delay);
+    EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  }
+};
+
+TEST_F(EmergencyLoopTest, LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_TRUE(send_response(0));
+  EXPECT_THAT(phone_input_, StartsWith("SIP/2.0 482"));
+}
+
+TEST_F(EmergencyLoopTest, ResponseIsHiddenByGatewayWithoutTheInvite) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_FALSE(send_response(1));
+  EXPECT_TRUE(send_response(1, {486, "Busy Here"}));
+}
+
+TEST_F(EmergencyLoopTest, ResponseIsHiddenShortlyAfterOutageOfNode) {
+  place_call_after_outage(30s);
+  EXPECT_FALSE(send_response(0));
+  EXPECT_TRUE(send_response(0, {486, "Busy Here"}));
+}
+
+TEST_F(EmergencyLoopTest, ResponseReachesCallerLongAfterOutageOfNode) {
+  place_call_after_outage(45s);
+  EXPECT_TRUE(send_response(0));
+}
+
+TEST_F(EmergencyLoopTest, ResponseIsHiddenBeforeAndAfterFirstTickAfterPause) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  now_ += timing::kCoreStallTimeout;
+  EXPECT_FALSE(send_response(0));
+  EXPECT_FALSE(send_response(0));
+  EXPECT_TRUE(send_response(0, {486, "Busy Here"}));
+}
+
+// Expected to fail: another gateway may have sent a copy of the INVITE to node 1.
+TEST_F(EmergencyLoopTest, ResponseReachesCallerDuringOutageOfNode) {
+  gateways_[0].cut_nodes = {get_node_address(1)};
+  advance_time(3s);
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(send_response(0)), "send_response");
 }
 
 TEST_F(UncertainDeliveryTest, CancelThatStallsTowardsDeadNodeIsCopiedToAnother) {
