@@ -1,7 +1,7 @@
 #include "net/tcp.h"
 
 #include <linux/sockios.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <sys/ioctl.h>
 
 #include "net/buffer.h"
@@ -292,6 +292,10 @@ void TcpStream::reset_on_destruction(bool is_enabled) {
 
 void TcpStream::set_user_timeout(Duration timeout) {
   set_socket_option(state_->socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+std::size_t TcpStream::read_peer_window_size() const {
+  return read_tcp_info(state_->socket).tcpi_snd_wnd;
 }
 
 bool TcpStream::is_retransmitting() const {

@@ -89,6 +89,8 @@ class TcpStream {
   // How many of the written bytes the peer's TCP has acknowledged (SIOCOUTQ). Also valid in and
   // after on_close.
   [[nodiscard]] std::uint64_t read_acknowledged_byte_count() const;
+  // How many bytes the peer has offered to accept after those that it has acknowledged.
+  [[nodiscard]] std::size_t read_peer_window_size() const;
   // Whether TCP's retransmission timer has expired since the last acknowledgement. A peer that only
   // reads nothing does not cause that.
   [[nodiscard]] bool is_retransmitting() const;

@@ -15,6 +15,7 @@ namespace {
 // What the kernel holds can be neither overtaken nor withdrawn. This much still carries 4 MB/s per
 // connection at a round-trip time of 30 ms.
 constexpr std::size_t kSendWindowSize = std::size_t{128} << 10;
+constexpr Duration kMinTimeLeftBeyondPeerWindow = timing::kSendTimeout - timing::kCoreStallTimeout;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
@@ -45,6 +46,7 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
   enable_keepalives(socket);
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
   stream_->set_user_timeout(timing::kSendTimeout);
+  update_peer_window();
 }
 
 StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
@@ -60,13 +62,12 @@ void StreamConnection::send_message(OutgoingMessage message) {
   const MonotonicTime now = net::read_monotonic_time();
   message.deadline = std::min(message.deadline, now + timing::kSendTimeout);
   if (!has_unsent_messages() && try_write_message(now, message)) return;
-  queue_message(unsent_, std::move(message));
+  queue_message(std::move(message));
   if (!poll_timer_.is_armed()) poll_timer_.start_at(now + kMaxPollInterval);
 }
 
 void StreamConnection::fail_unsent_messages() {
-  fail_expired_messages(deferred_, kNoDeadline);
-  fail_expired_messages(unsent_, kNoDeadline);
+  while (!unsent_.is_empty()) complete_delivery(unsent_.pop_front(), DeliveryOutcome::kUnreachable);
 }
 
 void StreamConnection::reset_connection(const Error& reason) {
@@ -105,6 +106,8 @@ void StreamConnection::handle_connect() {
   has_failed_to_connect_ = false;
   // While this process is paused, only the kernel can stop retransmitting an expired message.
   stream_->set_user_timeout(timing::kSendTimeout);
+  max_peer_window_size_ = 0;
+  update_peer_window();
   write_unsent_messages(net::read_monotonic_time());
 }
 
@@ -154,7 +157,6 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   const Duration window_delay =
       unacknowledged_.empty() ? 0us : now - unacknowledged_.front().written_at;
   if (message.deadline <= now + window_delay) {
-    is_overloaded_ |= !message.is_probe && !unsent_.is_empty();
     complete_delivery(message, DeliveryOutcome::kUnreachable);
     return true;
   }
@@ -162,7 +164,15 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   const bool is_window_full =
       !unacknowledged_.empty() &&
       stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
-  if (is_window_full || !write_bytes(message.content)) return false;
+  if (is_window_full) return false;
+  // A slow reader opens its TCP window in bursts that are seconds apart, and a message that expires
+  // in the kernel resets the connection. One recent message may exceed that window, so that TCP
+  // probes it, and the connection of a peer that reads nothing times out.
+  const bool may_exceed_peer_window =
+      message.is_probe ||
+      (unacknowledged_.empty() && message.deadline - now >= kMinTimeLeftBeyondPeerWindow);
+  if (!may_exceed_peer_window && !has_peer_window_for(message.content.size())) return false;
+  if (!write_bytes(message.content)) return false;
   if (unacknowledged_.empty()) {
     poll_timer_.start_at(now + kMinPollInterval);
     stream_->reset_on_destruction();
@@ -172,21 +182,28 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   return true;
 }
 
-// A slow reader's TCP acknowledges in bursts that are seconds apart. In an overload, the oldest
-// messages would therefore keep expiring in the window, and each time reset the connection.
+bool StreamConnection::has_peer_window_for(std::size_t message_size) {
+  const std::uint64_t end_offset =
+      stream_->get_written_byte_count() + (held_byte_ ? 1 : 0) + message_size;
+  if (end_offset <= peer_window_end_offset_) return true;
+  const std::size_t window_size = update_peer_window();
+  // A peer need not announce more space while half of its largest window is open (RFC 9293
+  // section 3.8.6.2), so a larger message would wait forever.
+  return end_offset <= peer_window_end_offset_ ||
+         (unacknowledged_.empty() && 2 * window_size >= max_peer_window_size_);
+}
+
+std::size_t StreamConnection::update_peer_window() {
+  // In this order, an acknowledgement between the two reads can only lower the offset.
+  const std::uint64_t start_offset = stream_->read_acknowledged_byte_count();
+  const std::size_t window_size = stream_->read_peer_window_size();
+  peer_window_end_offset_ = start_offset + window_size;
+  max_peer_window_size_ = std::max(max_peer_window_size_, window_size);
+  return window_size;
+}
+
 void StreamConnection::write_unsent_messages(MonotonicTime now) {
-  for (; !unsent_.is_empty(); unsent_.pop_front()) {
-    OutgoingMessage& message = unsent_.get_front();
-    if (is_overloaded_ && !message.is_probe && message.deadline <= now + timing::kSendTimeout / 2) {
-      queue_message(deferred_, std::move(message));
-    } else if (!try_write_message(now, message)) {
-      return fail_expired_messages(deferred_, now);
-    }
-  }
-  while (!deferred_.is_empty() && try_write_message(now, deferred_.get_front())) {
-    deferred_.pop_front();
-  }
-  is_overloaded_ = !deferred_.is_empty();
+  while (!unsent_.is_empty() && try_write_message(now, unsent_.get_front())) unsent_.pop_front();
 }
 
 // A Linux peer delays the ACK of one small segment by 40 ms or more, but acknowledges two as soon
@@ -223,18 +240,12 @@ void StreamConnection::confirm_acknowledged_messages(MonotonicTime now) {
   if (unacknowledged_.empty()) stream_->reset_on_destruction(false);
 }
 
-void StreamConnection::queue_message(MessageQueue& queue, OutgoingMessage message) const {
+void StreamConnection::queue_message(OutgoingMessage message) {
   const IdentityHash identity = message.identity;
   const std::size_t size = message.content.size();
-  if (!queue.try_push(identity, size, std::move(message))) {
+  if (!unsent_.try_push(identity, size, std::move(message))) {
     // NOLINTNEXTLINE(bugprone-use-after-move): try_push() moves only on success.
     complete_delivery(message, DeliveryOutcome::kQueueFull);
-  }
-}
-
-void StreamConnection::fail_expired_messages(MessageQueue& queue, MonotonicTime now) const {
-  while (!queue.is_empty() && queue.get_front().deadline <= now) {
-    complete_delivery(queue.pop_front(), DeliveryOutcome::kUnreachable);
   }
 }
 

@@ -70,7 +70,6 @@ class StreamConnection {
   [[nodiscard]] Duration get_stall_duration(MonotonicTime now) const;
 
  private:
-  using MessageQueue = FairQueue<OutgoingMessage>;
   struct UnacknowledgedMessage {
     OutgoingMessage message;   // Without its content.
     std::uint64_t end_offset;  // In the stream.
@@ -83,18 +82,18 @@ class StreamConnection {
   void handle_data(ByteView data);
   void handle_close(const Error& reason);
 
-  [[nodiscard]] bool has_unsent_messages() const {
-    return !unsent_.is_empty() || !deferred_.is_empty();
-  }
+  [[nodiscard]] bool has_unsent_messages() const { return !unsent_.is_empty(); }
   // Returns false if the connection can take no message now. Otherwise consumes `message`.
   bool try_write_message(MonotonicTime now, OutgoingMessage& message);
+  bool has_peer_window_for(std::size_t message_size);
+  // Returns the size of the peer's TCP window.
+  std::size_t update_peer_window();
   void write_unsent_messages(MonotonicTime now);
   bool write_bytes(ByteView bytes);
   void write_held_byte();
   void complete_delivery(const OutgoingMessage& message, DeliveryOutcome outcome) const;
   void confirm_acknowledged_messages(MonotonicTime now);
-  void queue_message(MessageQueue& queue, OutgoingMessage message) const;
-  void fail_expired_messages(MessageQueue& queue, MonotonicTime now) const;
+  void queue_message(OutgoingMessage message);
   void poll_connection();
 
   net::EventLoop& loop_;
@@ -109,13 +108,12 @@ class StreamConnection {
   sip::StreamFramer framer_;
   std::optional<std::uint8_t> held_byte_;
 
-  MessageQueue unsent_{kQueuedByteLimits};
-  // In an overload, messages with little time left wait here until `unsent_` is empty.
-  MessageQueue deferred_{kQueuedByteLimits};
-  bool is_overloaded_ = false;  // A message has expired since both queues were last empty.
+  FairQueue<OutgoingMessage> unsent_{kQueuedByteLimits};
   std::deque<UnacknowledgedMessage> unacknowledged_;
   std::uint64_t acknowledged_offset_ = 0;
   MonotonicTime last_acknowledged_at_;
+  std::uint64_t peer_window_end_offset_ = 0;  // As of the latest update_peer_window().
+  std::size_t max_peer_window_size_ = 0;
 
   net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};

@@ -39,15 +39,7 @@ def limit_receive_buffers(core):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "size, batch_size",
-    [
-        (64_000, 10),
-        pytest.param(3_000, 200, marks=pytest.mark.xfail(
-            raises=AssertionError, reason="in some runs, the ordinary phone's requests are lost"
-        )),
-    ],
-)
+@pytest.mark.parametrize("size, batch_size", [(64_000, 10), (3_000, 200)])
 def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, size, batch_size):
     cluster = start_cluster(core_transport="tcp")
     with contextlib.ExitStack() as cleanup:
@@ -106,9 +98,6 @@ def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_clust
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an overload defers requests older than 5 s"
-)
 def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster):
     cluster = start_cluster(core_transport="tcp")
     with (
