@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/fair_pool.h"
+#include "gateway/relay.h"
 #include "gateway/worker_types.h"
 #include "sip/gateway_transactions.h"
 
@@ -13,21 +14,36 @@ namespace sigedge::gateway {
 inline constexpr Duration kMinByeFailoverDelay = 3s;
 
 // Resends an acknowledged BYE whose node has failed before its response. The phone may not repeat
-// it, since an application often closes after a call.
+// it, since an application often closes after a call. The same applies to an emergency call, which
+// a library repeats only after 5 s, and to the ACK of a 2xx, since the 2xx cannot pass that node
+// again.
 class ByeFailover {
  public:
+  // An ACK has no transaction record.
+  struct SentAck {
+    SocketAddress node;
+    PeerMessageId message_id;
+  };
+
   // Keeps nothing if the share of message.identity is exhausted.
-  void keep_request(MonotonicTime now, const sip::TransactionKey& key, const CoreMessage& message) {
+  void keep_request(MonotonicTime now, const sip::TransactionKey& key, const CoreMessage& message,
+                    std::optional<SentAck> ack = {}) {
     if (!bytes_.try_acquire(message.identity, message.content.size())) return;
-    entries_.push_back({now + kMinByeFailoverDelay, key, message});
+    entries_.push_back({now + kMinByeFailoverDelay, key, message, ack});
     entries_.back().message.id = 0;
   }
 
   // Calls send_request(key, node, message) at most once for each request.
+  // has_detour(message_id) returns whether another gateway delivers that message.
   void resend_requests(MonotonicTime now, const CorePool& pool,
-                       sip::GatewayTransactions& transactions, auto send_request) {
+                       sip::GatewayTransactions& transactions, auto has_detour, auto send_request) {
     for (; !entries_.empty() && entries_.front().due_at <= now; entries_.pop_front()) {
       Entry& entry = entries_.front();
+      if (entry.ack && !pool.is_node_answering(entry.ack->node) &&
+          !has_detour(entry.ack->message_id) && now < entry.message.deadline) {
+        const SocketAddress other_node = pool.select_node(entry.key.endpoint);
+        if (pool.is_node_answering(other_node)) send_request(entry.key, other_node, entry.message);
+      }
       const std::optional<SocketAddress> node =
           transactions.find_node_of_unanswered_request(entry.key);
       if (node && !pool.is_node_answering(*node)) {
@@ -55,6 +71,7 @@ class ByeFailover {
     MonotonicTime due_at;
     sip::TransactionKey key;
     CoreMessage message;
+    std::optional<SentAck> ack;
   };
 
   void release_bytes(const Entry& entry) {

@@ -214,8 +214,11 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
                                     !pool_.is_node_answering(delivery.node) ||
                                     transactions_.has_invite_changed_node(endpoint, request));
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
-    if (request.method == "BYE") {
+    if (request.method == "BYE" || sip::is_emergency_call(request)) {
       bye_failover_.keep_request(now_, *delivery.transaction, *message);
+    } else if (request.method == "ACK" && !transactions_.has_invite(endpoint, request)) {
+      bye_failover_.keep_request(now_, *delivery.transaction, *message,
+                                 ByeFailover::SentAck{delivery.node, {endpoint, delivery.key->id}});
     }
     if (needs_cancel_copies) copy_cancel_to_other_nodes(delivery, request, *message);
     // An emergency call may also have moved from another gateway, unknown to this one.
@@ -260,6 +263,7 @@ void GatewayWorker::send_deferred_cancels() {
 void GatewayWorker::resend_unanswered_byes() {
   bye_failover_.resend_requests(
       now_, pool_, transactions_,
+      [this](const PeerMessageId& id) { return detours_.find_value(id) != nullptr; },
       [this](const sip::TransactionKey& key, const SocketAddress& node, const CoreMessage& bye) {
         const sip::NextHop next_hop = make_next_hop(node, bye.content.size());
         transactions_.record_resend(key, next_hop);

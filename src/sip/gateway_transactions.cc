@@ -71,7 +71,7 @@ std::optional<SocketAddress> GatewayTransactions::find_node_of_unanswered_reques
     const TransactionKey& key) {
   const Record* record = requests_.find_record(key);
   if (record == nullptr || record->progress != RequestProgress::kDelivered ||
-      record->status_code != 0) {
+      record->status_code != 0 || record->is_cancelled) {
     return std::nullopt;
   }
   return record->next_hop.peer.address;
@@ -79,6 +79,7 @@ std::optional<SocketAddress> GatewayTransactions::find_node_of_unanswered_reques
 
 void GatewayTransactions::record_resend(const TransactionKey& key, const NextHop& next_hop) {
   if (Record* record = requests_.find_record(key)) {
+    record->has_changed_node |= next_hop.peer.address != record->next_hop.peer.address;
     record->next_hop = next_hop;
     record->progress = RequestProgress::kUnconfirmed;
   }
@@ -168,6 +169,9 @@ Reception GatewayTransactions::select_reception(MonotonicTime now, const Endpoin
     const Record* invite = find_request(endpoint, request, "INVITE");
     return invite != nullptr && invite->rejection != nullptr ? Reception::kAbsorb
                                                              : Reception::kForward;
+  }
+  if (request.method == "CANCEL") {
+    if (Record* invite = find_request(endpoint, request, "INVITE")) invite->is_cancelled = true;
   }
   const TransactionKey key = make_transaction_key(endpoint, request, Side::kFlow, request.method);
   const bool is_invite = request.method == "INVITE";

@@ -94,7 +94,8 @@ class GatewayTransactions {
   std::optional<Peer> find_transaction_peer(const EndpointId& endpoint, const Message& request);
   std::optional<ForwardedRequest> find_earlier_copy(const EndpointId& endpoint,
                                                     const Message& request);
-  // Returns nothing unless the request's latest copy was delivered, and it has no response.
+  // Returns nothing unless the request's latest copy was delivered, and it has neither a response
+  // nor a CANCEL.
   std::optional<SocketAddress> find_node_of_unanswered_request(const TransactionKey& key);
   // The gateway itself has sent a copy, whose outcome it does not learn.
   void record_resend(const TransactionKey& key, const NextHop& next_hop);
@@ -123,6 +124,7 @@ class GatewayTransactions {
     bool may_have_arrived = false;                        // Of any copy.
     bool has_changed_node = false;
     bool has_cancel_copies = false;            // Of an INVITE.
+    bool is_cancelled = false;                 // The same.
     std::uint16_t surplus_response_count = 0;  // That the copies of a CANCEL will get.
     const LocalResponse* rejection = nullptr;
   };

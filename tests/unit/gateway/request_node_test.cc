@@ -59,6 +59,7 @@ TEST_F(RequestNodeTest, UnansweredEmergencyCallLeavesItsFailedNode) {
   request.replace(uri_offset, request.find(" SIP/") - uri_offset, "tel:112");
   set_cut_nodes({get_node_address(1)});
   EXPECT_TRUE(send_from_phone(request));
+  advance_time(kMinByeFailoverDelay);  // From now on, only the phone's copy can move the call.
   set_cut_nodes({get_node_address(0)});
   advance_time(1s);
   EXPECT_TRUE(send_from_phone(request));

@@ -21,6 +21,13 @@ class UncertainDeliveryTest : public GatewayWorkerTest {
  protected:
   void SetUp() override { start_gateways(1); }
 
+  // The gateway finds `node` unreachable at its next tick.
+  void fail_node(const SocketAddress& node) {
+    gateways_[0].cut_nodes = {node};
+    advance_time(10ms);
+    gateways_[0].worker.handle_connect_failure(node);
+  }
+
   // The next message of the phone for node 0 ends with `outcome`.
   void fail_next_delivery(DeliveryOutcome outcome) {
     Gateway& gateway = gateways_[0];
@@ -106,6 +113,40 @@ TEST_F(UncertainDeliveryTest, CancelOfMovedEmergencyCallReachesFirstNodeAfterCut
   advance_time(2s);
   EXPECT_THAT(core_input_, ElementsAre(fmt::format("CANCEL from gateway 0 at node {}",
                                                    first_node.ip.bytes.back())));
+}
+
+TEST_F(UncertainDeliveryTest, AckIsCopiedToAnotherNodeOnlyIfItsNodeFails) {
+  EXPECT_TRUE(send_from_phone(make_test_request("ACK", ";tag=2")));
+  advance_time(10s);
+  EXPECT_THAT(std::exchange(core_input_, {}), ElementsAre("ACK from gateway 0 at node 0"));
+
+  EXPECT_TRUE(send_from_phone(make_test_request("ACK", ";tag=2")));
+  fail_node(get_node_address(0));
+  advance_time(10s);
+  EXPECT_THAT(core_input_,
+              ElementsAre("ACK from gateway 0 at node 0", "ACK from gateway 0 at node 1"));
+}
+
+TEST_F(UncertainDeliveryTest, AckThatStallsTowardsDeadNodeReachesAnother) {
+  gateways_[0].cut_nodes = {get_node_address(0)};
+  send_from_phone(make_test_request("ACK", ";tag=2"));
+  EXPECT_THAT(core_input_, ElementsAre("ACK from gateway 0 at node 1"));
+}
+
+TEST_F(UncertainDeliveryTest, EmergencyCallLeavesFailedNodeWithoutRepetition) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  fail_node(gateways_[0].worker.get_core_pool().select_node(endpoint_));
+  advance_time(2200ms);
+  EXPECT_THAT(core_input_, testing::UnorderedElementsAre("INVITE from gateway 0 at node 0",
+                                                         "INVITE from gateway 0 at node 1"));
+}
+
+TEST_F(UncertainDeliveryTest, CancelledEmergencyCallIsNotResent) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_TRUE(send_from_phone(make_emergency_request("CANCEL")));
+  fail_node(gateways_[0].worker.get_core_pool().select_node(endpoint_));
+  advance_time(10s);
+  EXPECT_THAT(core_input_, ElementsAre(StartsWith("INVITE"), StartsWith("CANCEL")));
 }
 
 class EmergencyLoopTest : public GatewayWorkerTest {
