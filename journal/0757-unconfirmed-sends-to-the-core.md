@@ -28,8 +28,8 @@ and only reachable nodes got the CANCEL. `DeferredCancels` now keeps an emergenc
 In six runs of the tester's script, none of 91 calls rang on. 20 of them reached the carrier a second time before the CANCEL did. The kept CANCEL is lost if its gateway dies. A core that, unlike the shipped Kamailio configuration,
 forgets a CANCEL that precedes its INVITE can still ring on; neither case was run.
 
-**A carrier's own 482 to an emergency call is hidden (open).** 4 of 4 callers had no final response after 45 s. The response can pass a gateway without the INVITE's record, which cannot tell whether the call has moved.
-No fix was tried. `LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall` shows it.
+**A carrier's own 482 to an emergency call was hidden.** 4 of 4 callers had no final response after 45 s. The response can pass a gateway without the INVITE's record, which cannot tell whether the call has moved.
+[0810](0810-hidden-482-to-an-emergency-call.md) has the fix.
 
 **What else remains.** Any other request still times out. It, and an ordinary INVITE, also stay with a node that died just before it was sent: nobody can tell whether that node has executed them (0519).
 

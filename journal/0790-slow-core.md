@@ -48,8 +48,23 @@ flooding call on a connection without any response gets 20 requests/s.
 The slow test passes at both sizes: in two runs nothing was missing, and the slowest requests took 3.4 and 1.2 s. `connection_selector_test.cc` has
 `BoundsTheUnansweredBytesOfManySmallIdentitiesOnCommonConnections` and `KeepsACallOnOneConnectionWhileTheCoreIsStalled`, which were expected failures before.
 
-## Still open
+## Writing only within the TCP window
 
 Later runs of `[3000-200]` failed in six of eight: 52 requests were missing on overloaded CPUs, and 30 to 38 on lightly shared ones. The two others lost nothing, and both outcomes occurred with the same code.
 The fix therefore removed only one cause. In a failing run, the core acknowledged nothing on the four overflow connections for 5 s at a time, so the gateway still reset each every 5 s.
-Writing only within the advertised window is untried; `linux/tcp.h` has `tcpi_snd_wnd`. The case is an expected failure again.
+The test magnifies a reset: its core stops reading for the rest of a step when a response fails.
+
+**Fix.** A message is written only if it fits the peer's advertised window (`tcpi_snd_wnd`), so it expires in the queue and not in the kernel. This replaces the deferral above, and its reordering
+([0746](0746-backlog-reorders-a-call.md)). Probes are exempt, and so is one message while nothing is unacknowledged, in two cases:
+
+| Case | Reason |
+|---|---|
+| It has 8.5 s left | TCP then probes the window, and a peer that reads nothing is still reset |
+| Half of the largest window is open | The peer need not announce more, so a large message would never be sent |
+
+**Failed attempt.** We first applied the rule only to messages older than 1.5 s. The first 128 KiB of the flood then expired in the kernel: 12 of 12 runs on saturated CPUs lost 80 to 92 requests.
+
+**Result.** With two CPUs for each run, `[3000-200]` passed 8 of 8 without a reset; the slowest request took 2.4 to 4.4 s. With one CPU, which slows the test's core, four runs lost nothing, but took 7 to 9.5 s and failed.
+Three of those had resets, because a window that stays closed for 8.5 s still causes one.
+
+**Cost.** Two system calls for each window that is used up; not measured. Linux before 5.4 reports no window, so by reading, a connection there has one unacknowledged message at a time.

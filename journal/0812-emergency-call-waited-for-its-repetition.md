@@ -1,0 +1,13 @@
+# An emergency call waited for the phone's repetition
+
+**Found by** a tester (a model). After a core node's pause of 3.2 or 4.5 s, libraries' emergency calls reached the carrier after 10.1 s, and ordinary calls after 3.1 and 4.4 s.
+
+**Cause.** The gateway moved the call only with the phone's next copy. A library sends that after 5 s, when the node answered again, but discarded emergency calls as moved.
+
+**Fix.** The gateway keeps the INVITE and moves it after 3 s, as it does a BYE, unless it has seen a CANCEL. In the tester's script, those calls now arrive after 3.1 s.
+
+**Cost.** If the CANCEL has passed another gateway in those 3 s, the copy is still sent.
+
+**What remains.** A node that answers again before the 3 s have passed keeps the call. When packets were also dropped during the pause of 3.2 s, three of four calls still took 7.5 to 8.3 s.
+
+**Tests.** `EmergencyCallLeavesFailedNodeWithoutRepetition` and `CancelledEmergencyCallIsNotResent`. In `UnansweredEmergencyCallLeavesItsFailedNode`, the node now fails after those 3 s, so that it still covers the phone's copy.
