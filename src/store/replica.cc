@@ -10,6 +10,7 @@ constexpr Duration kDiskProbeInterval = 5s;
 // After an outage of shared storage, all replicas find within this time that they can read again.
 constexpr Duration kMinPeerIntactTime = 10s;
 constexpr Duration kProposalInterval = 200ms;
+constexpr Duration kTimeBoundInterval = 5s;
 
 }  // namespace
 
@@ -21,7 +22,8 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       output_(output),
       queue_(storage, state.digests),
       links_(options_.name, kPeerStatusInterval, link_output, *this),
-      clock_(now, wall_time, queue_.get_index().find_latest_creation_time(), options_.name, links_),
+      clock_(now, wall_time, queue_.get_index().find_latest_creation_time(), state.time,
+             options_.name, links_),
       synchronizer_(now, options_, storage, queue_, links_),
       saved_map_version_(state.map ? state.map->version : 0) {
   adopt_map(now, state.map);
@@ -98,6 +100,11 @@ void Replica::handle_tick(MonotonicTime now) {
       queue_.probe_disk();
     }
     queue_.delete_expired_segment(get_expiry_cutoff(now));
+  }
+  if (clock_.has_cluster_time() && now >= next_time_bound_at_) {
+    next_time_bound_at_ = now + kTimeBoundInterval;
+    if (const auto bound = clock_.update_bound(now, queue_.get_index().find_latest_creation_time()))
+      output_.save_time_bound(*bound);
   }
   const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet copied = progress.joining & progress.caught_up;

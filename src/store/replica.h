@@ -18,6 +18,8 @@ class ReplicaOutput {
   // Asks the control plane to store `map` unless it already has that version or a later one. The
   // request may be lost.
   virtual void propose_map(const PartitionMap& map) = 0;
+  // Supplies StoredTime::bound for the next start. The request may be lost.
+  virtual void save_time_bound(const TimeBound& /*bound*/) {}
   // Whether the administrator has approved the stores and the version of `map`.
   virtual bool is_map_approved(const PartitionMap& /*map*/) { return true; }
   // Until it is true, a requester or peer may be an excluded node, and no record is exchanged.
@@ -107,6 +109,7 @@ class Replica final : private LinkObserver {
   MonotonicTime next_maintenance_at_;
   MonotonicTime next_disk_probe_at_;
   MonotonicTime next_proposal_at_;
+  MonotonicTime next_time_bound_at_;
 };
 
 }  // namespace sigedge::store

@@ -8,6 +8,7 @@
 
 #include "protocol/flow_record.h"
 #include "store/key_range.h"
+#include "store/stored_time.h"
 
 namespace sigedge::store {
 
@@ -15,6 +16,7 @@ namespace sigedge::store {
 struct StoredState {
   std::shared_ptr<const PartitionMap> map;  // Null on a new disk.
   std::map<BucketId, RangeDigest> digests;  // Of every bucket that has a record.
+  StoredTime time;
 };
 
 // One atomic, synced change of a replica's disk.

@@ -36,16 +36,19 @@ std::pair<Duration, Duration> get_medians(const std::vector<Duration>& offsets) 
 
 }  // namespace
 
-StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time,
-                       std::string own_name, const StoreLinks& links)
+StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime record_time,
+                       const StoredTime& stored_time, std::string own_name, const StoreLinks& links)
     : own_name_(std::move(own_name)),
       links_(links),
       started_at_(now),
       unconfirmed_since_(now),
       offset_(wall_time.time_since_epoch() - now.time_since_epoch()),
-      min_offset_(past_time.time_since_epoch() - now.time_since_epoch()),
-      max_client_offset_(std::max(offset_, min_offset_) + kMaxClientDeviation),
-      had_records_(past_time != ClusterTime()) {}
+      bound_(stored_time.bound),
+      record_offset_(record_time.time_since_epoch() - now.time_since_epoch()),
+      min_offset_(bound_.get_past_time(record_time).time_since_epoch() - now.time_since_epoch()),
+      max_client_offset_(std::max(offset_, record_offset_) + kMaxClientDeviation),
+      had_records_(record_time != ClusterTime()),
+      is_correcting_(stored_time.is_correction) {}
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
@@ -80,10 +83,11 @@ void StoreClock::update_time(MonotonicTime now) {
   std::erase_if(samples_, [&](const auto& entry) {
     const std::optional<NodeIndex> node = map.find_node(entry.first);
     return now - entry.second.received_at > kPeerSampleLifetime || !node ||
-           map.nodes[*node].state == StoreState::kLost;
+           map.nodes[*node].state == StoreState::kLost || contradicts_correction(entry.second);
   });
   std::erase_if(client_samples_, [&](const auto& entry) {
-    return now - entry.second.received_at > kClientSampleLifetime;
+    return now - entry.second.received_at > kClientSampleLifetime ||
+           contradicts_correction(entry.second);
   });
 
   if (!has_cluster_time_) {
@@ -98,10 +102,12 @@ void StoreClock::update_time(MonotonicTime now) {
     }
     if (const auto peer_offsets = list_offsets(samples_, true); !peer_offsets.empty()) {
       adopt_peer_time(peer_offsets);
-    } else if (!has_running_peer && map.find_node(own_name_)) {
+    } else if ((!has_running_peer || is_correcting_) && map.find_node(own_name_)) {
       try_start(now);
     }
     if (!has_cluster_time_) return;
+    // With this age, the time is not provisional on the stores that adopt it either.
+    if (is_correcting_) origin_.add_sample(offset_, offset_, get_time(now) - kMaxProvisionalTime);
     const bool is_from_running_node =
         has_established_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
           return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
@@ -118,6 +124,22 @@ void StoreClock::update_time(MonotonicTime now) {
   for (const auto& [name, sample] : client_samples_)
     try_override(now, name, sample, /*is_client=*/true);
   update_confirmation(now);
+  is_correcting_ &= !is_confirmed();
+}
+
+std::optional<TimeBound> StoreClock::update_bound(MonotonicTime now, ClusterTime record_time) {
+  const ClusterTime saved_time = bound_.get_past_time(record_time);
+  // A time that may yet be replaced must not raise the bound above its replacement.
+  const bool may_raise = is_confirmed() && !is_overridable(now);
+  const ClusterTime past_time = std::min(get_time(now), may_raise ? record_time : saved_time);
+  if (std::chrono::abs(past_time - saved_time) <= kClockTolerance) return std::nullopt;
+  bound_ = {record_time, past_time};
+  return bound_;
+}
+
+bool StoreClock::contradicts_correction(const Sample& sample) const {
+  return is_correcting_ && sample.is_cluster_time &&
+         std::chrono::abs(sample.min_offset - offset_) > kClockTolerance;
 }
 
 bool StoreClock::may_expire_records(MonotonicTime now) const {
@@ -138,7 +160,7 @@ void StoreClock::try_override(MonotonicTime now, const std::string& name, const 
     return;
   }
   const std::optional<ClusterTime> origin =
-      sample.origin ? sample.origin : assume_origin(now, name, offset);
+      sample.origin ? sample.origin : assume_origin(now, name, offset, is_client);
   // Nodes that started with this store have its time too, so their number proves nothing.
   if (!origin || (offset - offset_) - (*origin - *find_origin()) <= 0s) return;
   offset_ = offset;
@@ -150,11 +172,16 @@ void StoreClock::try_override(MonotonicTime now, const std::string& name, const 
   }
 }
 
-// The earliest time that the records allow expires none of them too soon.
+// The earliest time that the records allow expires none of them too soon. A proxy's later time,
+// which `max_client_offset_` limits, stems from neither a late message nor a frozen machine.
 std::optional<ClusterTime> StoreClock::assume_origin(MonotonicTime now, const std::string& name,
-                                                     Duration offset) const {
-  const bool is_plausible =
-      offset < offset_ - kMaxClientFreeze || offset_ < min_offset_ - kClockTolerance;
+                                                     Duration offset, bool is_client) const {
+  const auto is_bound_between = [&](Duration bound) {
+    return offset_ < bound - kClockTolerance && bound - kClockTolerance <= offset;
+  };
+  const bool is_plausible = offset < offset_ - kMaxClientFreeze ||
+                            (is_client && offset > offset_) || is_bound_between(min_offset_) ||
+                            is_bound_between(record_offset_);
   if (!is_plausible || agreeing_names_.contains(name)) return std::nullopt;
   return ClusterTime(now.time_since_epoch() + offset - kMaxProvisionalTime);
 }
@@ -237,6 +264,12 @@ void StoreClock::update_confirmation(MonotonicTime now) {
 
 Error StoreClock::describe_wait() const {
   const auto range = find_wall_clock_range();
+  if (!range && is_correcting_) {
+    return make_error(
+        "waiting for cluster time: data_directory/correct-time exists, no running store agrees "
+        "with this wall clock, and {} of {} stores are starting, expected {}",
+        samples_.size() + 1, count_stores(), count_stores() / 2 + 1);
+  }
   if (!range) {
     return make_error("waiting for cluster time: {} of {} stores are reachable, expected {}",
                       samples_.size() + 1, count_stores(), count_stores() / 2 + 1);

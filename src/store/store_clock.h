@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/store_links.h"
+#include "store/stored_time.h"
 #include "store/time_origin.h"
 
 namespace sigedge::store {
@@ -17,12 +18,14 @@ namespace sigedge::store {
 // - A sample's age is a lower bound, so a late message or a frozen node replaces no time that it
 // shared.
 // - A provisional time yields before the reply to the older one's request, so it gains no follower.
+// - A correction ignores every running time that differs from the wall clock, until it is
+// confirmed. Its time is never provisional.
 class StoreClock {
  public:
-  // Cluster time is known to have reached `past_time`, which is 0 without records. `links` must
-  // outlive the clock.
-  StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime past_time, std::string own_name,
-             const StoreLinks& links);
+  // `record_time` is the newest record's creation time, or 0 without records. `links` must outlive
+  // the clock.
+  StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime record_time,
+             const StoredTime& stored_time, std::string own_name, const StoreLinks& links);
 
   // `peer_name` read `reply.time` between `sent_at` and `now`.
   void add_peer_sample(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
@@ -31,6 +34,8 @@ class StoreClock {
   void add_client_sample(MonotonicTime now, const StatusRequest& request);
   // Starts, corrects and confirms the time from the samples. Requires that the links have a map.
   void update_time(MonotonicTime now);
+  // Returns the bound for the next start, if it has changed. Requires has_cluster_time().
+  std::optional<TimeBound> update_bound(MonotonicTime now, ClusterTime record_time);
 
   [[nodiscard]] bool has_cluster_time() const { return has_cluster_time_; }
   // Whether a majority of the stores has this cluster time, or a quorum of every partition
@@ -61,6 +66,7 @@ class StoreClock {
   };
   using Samples = std::map<std::string, Sample>;  // By node name.
 
+  [[nodiscard]] bool contradicts_correction(const Sample& sample) const;
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);
@@ -69,7 +75,7 @@ class StoreClock {
                     bool is_client);
   // For a node that sends no origin. Returns nothing unless its time counts as the older one.
   [[nodiscard]] std::optional<ClusterTime> assume_origin(MonotonicTime now, const std::string& name,
-                                                         Duration offset) const;
+                                                         Duration offset, bool is_client) const;
   // Returns false if no origin is known for the time, which then starts one.
   bool update_origin(MonotonicTime now);
   void update_confirmation(MonotonicTime now);
@@ -100,9 +106,12 @@ class StoreClock {
   std::optional<MonotonicTime> startable_since_;
   std::optional<MonotonicTime> unconfirmed_since_;
   Duration offset_;
-  Duration min_offset_;
+  TimeBound bound_;
+  Duration record_offset_;  // Of the newest record at the start.
+  Duration min_offset_;     // Lower than `record_offset_` if the time had stepped back.
   Duration max_client_offset_;
   bool had_records_;
+  bool is_correcting_;
   bool has_cluster_time_ = false;
   // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
   MonotonicTime provisional_until_;

@@ -23,6 +23,7 @@ class StoreProcess {
         is_disk_labelled_(is_disk_labelled),
         has_store_label_(has_store_label),
         metrics_(node.get_metrics()),
+        time_files_(config.disk.data_directory),
         control_(node.get_loop(), config.node, node.get_tls_context()),
         listener_(node.get_loop(), std::move(listen_socket),
                   service::guard_descriptor_reserve(
@@ -91,7 +92,8 @@ class StoreProcess {
     if (!verify_disk()) return {};
     is_disk_verified_ = true;
     if (state->map) control_.set_record_sources(state->map->nodes);
-    server_.emplace(config_, node_, control_, metrics_, *std::move(database), *state);
+    state->time = time_files_.load_time();
+    server_.emplace(config_, node_, control_, metrics_, time_files_, *std::move(database), *state);
     server_->set_map(previous_server_map_);
     return {};
   } catch (const std::system_error& exception) {
@@ -140,6 +142,7 @@ class StoreProcess {
   bool is_disk_verified_ = is_disk_labelled_;
   std::optional<DiskVerifier> verifier_;
   StoreMetrics metrics_;
+  TimeFiles time_files_;
   control::ControlClient control_;
   std::optional<std::shared_ptr<const PartitionMap>> control_map_;  // Set once etcd has answered.
   std::optional<StoreServer> server_;

@@ -14,10 +14,12 @@ constexpr int kMaxReadRepeatCountWithDegradedPeer = 90;
 
 StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                          control::ControlClient& control, StoreMetrics& metrics,
-                         std::unique_ptr<RecordDatabase> database, const StoredState& state)
+                         TimeFiles& time_files, std::unique_ptr<RecordDatabase> database,
+                         const StoredState& state)
     : loop_(node.get_loop()),
       control_(control),
       metrics_(metrics),
+      time_files_(time_files),
       storage_(config.disk, std::move(database),
                [this](bool is_durable, Duration elapsed) {
                  metrics_.commit_duration.observe_duration(elapsed);
@@ -143,6 +145,7 @@ void StoreServer::publish_snapshot() {
   const std::shared_ptr<const ReplicaSnapshot> published = snapshot_.get_value();
   if (current == *published) return;
   snapshot_.set_value(current);
+  if (current.is_time_confirmed) time_files_.finish_correction();
   if (current.map != published->map) {
     service::log_info("partition map adopted", {{"version", current.get_map_version()}});
   }

@@ -9,6 +9,7 @@
 #include "store/connection_worker.h"
 #include "store/disk_storage.h"
 #include "store/store_channels.h"
+#include "store/time_files.h"
 
 namespace sigedge::store {
 
@@ -18,8 +19,8 @@ class StoreServer final : private ReplicaOutput {
  public:
   // `state` was loaded from `database`. The other references must outlive the server.
   StoreServer(const StoreConfig& config, service::Node& node, control::ControlClient& control,
-              StoreMetrics& metrics, std::unique_ptr<RecordDatabase> database,
-              const StoredState& state);
+              StoreMetrics& metrics, TimeFiles& time_files,
+              std::unique_ptr<RecordDatabase> database, const StoredState& state);
   // Readers and workers call each other, so the readers stop before either is destroyed.
   ~StoreServer() override { readers_.stop_threads(); }
 
@@ -38,6 +39,7 @@ class StoreServer final : private ReplicaOutput {
  private:
   void send_reply(ConnectionId connection_id, Bytes message) override;
   void propose_map(const PartitionMap& map) override;
+  void save_time_bound(const TimeBound& bound) override { time_files_.save_bound(bound); }
   bool is_map_approved(const PartitionMap& map) override;
   [[nodiscard]] bool knows_exclusions() const override { return control_.knows_exclusions(); }
 
@@ -49,6 +51,7 @@ class StoreServer final : private ReplicaOutput {
   net::EventLoop& loop_;
   control::ControlClient& control_;
   StoreMetrics& metrics_;
+  TimeFiles& time_files_;
   std::map<service::Counter*, std::uint64_t> published_totals_;
   // Expires with the server, which cancels its posted tasks.
   std::shared_ptr<const void> lifetime_ = std::make_shared<char>();

@@ -1,10 +1,13 @@
 """Nodes with wrong wall clocks."""
 
+import pytest
+
 from harness.preload import build_clock_prefix
 from harness.processes import run_sigedge
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
+from test_store import wait_for_records
 
 
 def test_nodes_whose_wall_clock_is_a_year_behind_join_and_serve(start_cluster, tmp_path):
@@ -44,3 +47,46 @@ def test_proxy_takes_a_new_epoch_after_a_gateways_time_has_stepped_back(start_cl
         lambda: proxy.get_metric("sigedge_epoch_changes_total"),
         "the proxy has invalidated the datagrams from before the step", timeout_s=120,
     )
+
+
+def resume_and_read_offsets(cluster, paused_nodes):
+    """Return each store's cluster time minus its wall clock, in seconds."""
+    for node in paused_nodes:
+        node.resume()
+    for store in cluster.stores:
+        wait_until(
+            lambda: store.get_metric("sigedge_store_partitions", state="complete") == 64,
+            f"{store} has synced with both peers",
+        )
+    return [store.get_metric("sigedge_store_clock_offset_seconds") for store in cluster.stores]
+
+
+def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    restart_together(cluster.stores + cluster.proxies, build_clock_prefix(tmp_path, offset_s=3600))
+    stores, paused_nodes = cluster.stores[:2], [cluster.stores[2], *cluster.proxies]
+    for node in paused_nodes:
+        node.pause()
+    paths = [store.data_directory / "correct-time" for store in stores]
+    for path in paths:
+        path.touch()
+    restart_together(stores)
+    assert resume_and_read_offsets(cluster, paused_nodes) == pytest.approx([0, 0, 0], abs=5)
+    assert not any(path.exists() for path in paths)
+
+
+def test_corrected_time_outranks_restarted_stores_despite_a_future_record(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    prefix = build_clock_prefix(tmp_path, offset_s=7200)
+    restart_together(cluster.stores + cluster.proxies, prefix)
+    cluster.start_agent().close()
+    wait_for_records(cluster.stores, 3)
+    cluster.proxies[0].kill()
+    restart_together(cluster.stores)
+    *stores, running_store = cluster.stores
+    for store in stores:
+        wait_until((store.data_directory / "time-bound").exists, f"{store} has saved its time")
+    running_store.pause()
+    restart_together(stores, prefix)
+    offsets_s = resume_and_read_offsets(cluster, [running_store])
+    assert offsets_s == pytest.approx([-7200, -7200, 0], abs=5)

@@ -21,6 +21,10 @@ class ProvisionalTimeTest : public testing::Test, public TestCluster {
     run_for(5s);
   }
 
+  void request_correction() {
+    for (const std::size_t index : {0, 1}) stores[index].disk.state.time.is_correction = true;
+  }
+
   // Restarts stores 0 and 1, which reach store 2 only after they have started a time.
   void restart_majority(Duration wall_clock_error) {
     stores[0].wall_clock_error = stores[1].wall_clock_error = wall_clock_error;
@@ -127,27 +131,62 @@ TEST_F(ProvisionalTimeTest, NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "36000");
 }
 
-// Expected to fail: the stores get the same inputs as when two restart with clocks 10 h behind.
 TEST_F(ProvisionalTimeTest, StoreThatWasUnreachableDoesNotUndoACorrection) {
-  restart_all_stores(10h);
-  restart_majority(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "36000");
+  for (const Duration wall_clock_error : {10h, -1h}) {
+    restart_all_stores(wall_clock_error);
+    request_correction();
+    restart_majority(0s);
+    for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+  }
 }
 
-// Expected to fail: the running store's time precedes the record, so it replaces no other time.
+TEST_F(ProvisionalTimeTest, NodesThatReconnectDuringACorrectionDoNotUndoIt) {
+  write_record_with_clock_error(1h);
+  request_correction();
+  stores[0].wall_clock_error = stores[1].wall_clock_error = 0s;
+  kill_store(1);
+  start_stores({0});
+  run_for(20s);
+  EXPECT_FALSE(stores[0].replica->get_cluster_time(now));
+  start_stores({1});
+  run_for(60s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+  EXPECT_LT(std::chrono::abs(client.get_clock().get_time(now) - get_true_time()), 1s);
+}
+
+TEST_F(ProvisionalTimeTest, CorrectedTimeIsFinalOnAStoreThatAdoptsIt) {
+  restart_all_stores(1h);
+  request_correction();
+  restart_majority(0s);
+  start_stores({0});
+  run_for(5s);
+  deliver_status_request({get_true_time() + 1h, "proxy:0", false, get_true_time() - 24h});
+  EXPECT_EQ(get_time_error_s(0), 0);
+}
+
 TEST_F(ProvisionalTimeTest, CorrectedTimeSurvivesAMajorityThatRestartsAhead) {
   write_record_with_clock_error(10h);
   restart_all_stores(0s);
   restart_majority(10h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(2), 0), "36000");
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
-// Expected to fail for the same reason, although the restarted stores' time precedes it too.
 TEST_F(ProvisionalTimeTest, CorrectedTimeSurvivesAMajorityThatRestartsBehind) {
   write_record_with_clock_error(2h);
   restart_all_stores(0s);
   restart_majority(-45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(2), 0), "-45");
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+TEST_F(ProvisionalTimeTest, StoreThatWasFrozenAfterACorrectionDoesNotSetTheTimeBack) {
+  write_record_with_clock_error(10h);
+  restart_all_stores(0s);
+  const ClusterTime frozen_time = get_true_time();
+  run_for(30s);
+  kill_store(2);
+  restart_majority(0s);
+  deliver_status_request({frozen_time, "store:2", true, frozen_time - 70s});
+  EXPECT_EQ(get_time_error_s(0), 0);
 }
 
 }  // namespace

@@ -51,6 +51,7 @@ class TestCluster {
 
     void send_reply(ConnectionId connection_id, Bytes message) override;
     void propose_map(const PartitionMap& proposed) override { proposal = proposed; }
+    void save_time_bound(const TimeBound& bound) override { disk.state.time.bound = bound; }
     [[nodiscard]] bool knows_exclusions() const override { return has_exclusions; }
   };
 

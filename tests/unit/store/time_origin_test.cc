@@ -103,24 +103,31 @@ TEST(TimeOriginTest, LateRequestOfAnEarlierReleaseDoesNotSetTheTimeBack) {
   }
 }
 
-// Expected to fail: a request without an origin overrides only a time that is over 60 s ahead of
-// it, or precedes a record.
-TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsBehindOrUnderAMinuteAhead) {
-  for (const Duration wall_clock_error : {-300s, -45s, 45s}) {
-    TestCluster cluster;
-    cluster.client_connections.network_side = 1;
-    cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = wall_clock_error;
-    cluster.start_stores({0, 1});
-    cluster.run_for(5s);
-    for (int round = 0; round < 30; ++round) {
-      for (const char* name : {"proxy:0", "proxy:1"}) {
-        const Request request{1, cluster.now, StatusRequest{cluster.get_true_time(), name}};
-        for (const std::size_t index : {0, 1}) deliver_request(cluster, index, request);
-      }
-      cluster.run_for(1s);
+// Returns the time error of two stores that start alone, after 30 s of requests without an origin.
+Duration measure_error_with_earlier_proxies(Duration wall_clock_error) {
+  TestCluster cluster;
+  cluster.client_connections.network_side = 1;
+  cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = wall_clock_error;
+  cluster.start_stores({0, 1});
+  cluster.run_for(5s);
+  for (int round = 0; round < 30; ++round) {
+    for (const char* name : {"proxy:0", "proxy:1"}) {
+      const Request request{1, cluster.now, StatusRequest{cluster.get_true_time(), name}};
+      for (const std::size_t index : {0, 1}) deliver_request(cluster, index, request);
     }
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_time_error(cluster, 0), 2s), "get_time_error");
+    cluster.run_for(1s);
   }
+  return get_time_error(cluster, 0);
+}
+
+TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsBehind) {
+  for (const Duration error : {-300s, -45s})
+    EXPECT_LT(measure_error_with_earlier_proxies(error), 2s);
+}
+
+// Expected to fail: proxies that took this time and were frozen for 45 s send the same requests.
+TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsUnderAMinuteAhead) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_with_earlier_proxies(45s), 2s), "measure_error");
 }
 
 class RandomClockFaultTest : public testing::TestWithParam<unsigned> {};
