@@ -32,12 +32,13 @@ Result<bool> DiskVerifier::verify_map(
 
   if (peer_maps_.valid()) {
     if (peer_maps_.wait_for(0s) != std::future_status::ready) return false;
-    return check_peer_maps(peer_maps_.get(), /*is_etcd_empty=*/control_map && !etcd_map);
+    return check_peer_maps(get_store_maps(peer_maps_.get()),
+                           /*is_etcd_empty=*/control_map && !etcd_map);
   }
   std::vector<StoreNode> peers = disk_map_->nodes;
   if (etcd_map) std::ranges::copy(etcd_map->nodes, std::back_inserter(peers));
   std::erase_if(peers, [&](const StoreNode& store) { return store.name == config_.node.name; });
-  peer_maps_ = std::async(std::launch::async, fetch_store_maps, tls_context_, std::move(peers),
+  peer_maps_ = std::async(std::launch::async, fetch_store_reports, tls_context_, std::move(peers),
                           UnverifiedMaps::kInclude);
   return false;
 }

@@ -31,7 +31,7 @@ class DiskVerifier {
   std::shared_ptr<const net::TlsContext> tls_context_;
   std::shared_ptr<const PartitionMap> disk_map_;
   std::list<std::optional<net::MessageChannel>> channels_;
-  std::future<StoreMaps> peer_maps_;  // Its destructor waits for the query, at most 3 s.
+  std::future<StoreReports> peer_maps_;  // Its destructor waits for the query, at most 3 s.
 };
 
 }  // namespace sigedge::store

@@ -13,9 +13,10 @@ constexpr Duration kMapQueryTimeout = 3s;
 
 }  // namespace
 
-StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_context,
-                           const std::vector<StoreNode>& stores, UnverifiedMaps unverified_maps) {
-  StoreMaps maps;
+StoreReports fetch_store_reports(const std::shared_ptr<const net::TlsContext>& tls_context,
+                                 const std::vector<StoreNode>& stores,
+                                 UnverifiedMaps unverified_maps) {
+  StoreReports reports;
   std::set<std::pair<std::string, SocketAddress>> pending;
   net::EventLoop loop;
   std::list<std::optional<net::MessageChannel>> channels;
@@ -30,7 +31,8 @@ StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_con
     const auto on_message = [&](ByteView message) {
       const std::optional<Reply> reply = decode_reply(message);
       if (const auto* status = reply ? std::get_if<StatusReply>(&reply->body) : nullptr) {
-        maps[store.name] = status->map;
+        reports[store.name] = {status->map, status->status.copyable,
+                               channel->get_alpn() != kUnverifiedMapAlpn};
       }
       std::erase_if(pending, [&](const auto& entry) { return entry.first == store.name; });
     };
@@ -43,7 +45,18 @@ StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_con
         net::ChannelCallbacks{.on_open = on_open, .on_message = on_message, .on_close = on_close});
   }
   loop.run_until([&] { return pending.empty(); }, kMapQueryTimeout);
+  return reports;
+}
+
+StoreMaps get_store_maps(const StoreReports& reports) {
+  StoreMaps maps;
+  for (const auto& [name, report] : reports) maps[name] = report.map;
   return maps;
+}
+
+StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_context,
+                           const std::vector<StoreNode>& stores) {
+  return get_store_maps(fetch_store_reports(tls_context, stores, UnverifiedMaps::kOmit));
 }
 
 SelectedMap select_current_map(const PartitionMap& etcd_map, const StoreMaps& store_maps,

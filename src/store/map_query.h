@@ -17,11 +17,22 @@ inline constexpr const char* kUnverifiedMapAlpn = "sigedge-unverified-map/1";
 
 enum class UnverifiedMaps : std::uint8_t { kOmit, kInclude };
 
+struct StoreReport {
+  std::shared_ptr<const PartitionMap> map;
+  PartitionSet copyable;    // As in ReplicaStatus.
+  bool is_verified = true;  // Otherwise it has answered with kUnverifiedMapAlpn.
+};
+using StoreReports = std::map<std::string, StoreReport>;  // Of the stores that answered, by name.
+
 // Asks each of `stores` that is not lost, and blocks for at most 3 s. A name may occur with several
 // addresses.
+StoreReports fetch_store_reports(const std::shared_ptr<const net::TlsContext>& tls_context,
+                                 const std::vector<StoreNode>& stores,
+                                 UnverifiedMaps unverified_maps);
+StoreMaps get_store_maps(const StoreReports& reports);
+// As fetch_store_reports(), for the verified maps alone.
 StoreMaps fetch_store_maps(const std::shared_ptr<const net::TlsContext>& tls_context,
-                           const std::vector<StoreNode>& stores,
-                           UnverifiedMaps unverified_maps = UnverifiedMaps::kOmit);
+                           const std::vector<StoreNode>& stores);
 
 struct SelectedMap {
   PartitionMap map;

@@ -37,20 +37,20 @@ SealedRecord decode_stored_record(const FlowId& flow_id, const rocksdb::Slice& v
 
 // RocksDB has no status code for this, and can wrap it in a corruption, but keeps the text of
 // errno.
-bool is_descriptor_exhaustion(const rocksdb::Status& status) {
-  return status.ToString().find(std::generic_category().message(EMFILE)) != std::string::npos;
+bool has_error_number(const rocksdb::Status& status, int error_number) {
+  return status.ToString().find(std::generic_category().message(error_number)) != std::string::npos;
 }
 
 // A failed system call proves no damage, unless it shows that a file is missing.
 bool has_wrapped_io_error(const rocksdb::Status& status) {
-  const std::string text = status.ToString();
-  return status.IsCorruption() && text.find("IO error: ") != std::string::npos &&
-         text.find(std::generic_category().message(ENOENT)) == std::string::npos;
+  return status.IsCorruption() && status.ToString().find("IO error: ") != std::string::npos &&
+         !has_error_number(status, ENOENT);
 }
 
 DatabaseError::Kind classify_status(const rocksdb::Status& status) {
   using enum DatabaseError::Kind;
-  if (is_descriptor_exhaustion(status)) return kNoDescriptors;
+  if (has_error_number(status, EMFILE)) return kNoDescriptors;
+  if (has_error_number(status, EIO)) return kIoError;
   if (has_wrapped_io_error(status)) return kOther;
   if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound()) return kCorrupt;
   return status.IsNoSpace() ? kDiskFull : kOther;
@@ -143,7 +143,8 @@ DatabaseResult<std::unique_ptr<RecordDatabase>> RecordDatabase::open(
   std::vector<std::string> names;
   // Open() reports the same error, after it has checked that no other process holds the lock.
   if (const auto listed = rocksdb::DB::ListColumnFamilies(options, path, &names); !listed.ok()) {
-    if (is_descriptor_exhaustion(listed)) return make_database_error("open " + path, listed);
+    if (has_error_number(listed, EMFILE) || has_error_number(listed, EIO))
+      return make_database_error("open " + path, listed);
     names = {rocksdb::kDefaultColumnFamilyName};
   }
   std::vector<rocksdb::ColumnFamilyDescriptor> families;

@@ -21,7 +21,7 @@ class Status;
 namespace sigedge::store {
 
 struct DatabaseError {
-  enum class Kind : std::uint8_t { kOther, kDiskFull, kNoDescriptors, kCorrupt };
+  enum class Kind : std::uint8_t { kOther, kIoError, kDiskFull, kNoDescriptors, kCorrupt };
 
   Kind kind = Kind::kOther;
   std::string message;

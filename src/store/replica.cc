@@ -7,8 +7,6 @@ constexpr Duration kPeerStatusInterval = 250ms;
 constexpr Duration kMaintenanceInterval = 1s;
 // Reveals a full or stalled disk before a handshake depends on it.
 constexpr Duration kDiskProbeInterval = 5s;
-// After an outage of shared storage, all replicas find within this time that they can read again.
-constexpr Duration kMinPeerIntactTime = 10s;
 constexpr Duration kProposalInterval = 200ms;
 constexpr Duration kTimeBoundInterval = 5s;
 

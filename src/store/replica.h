@@ -38,6 +38,8 @@ struct ReplicaCounters {
 class Replica final : private LinkObserver {
  public:
   static constexpr Duration kTickInterval = 50ms;
+  // After an outage of shared storage, all replicas find within this time that they can read again.
+  static constexpr Duration kMinPeerIntactTime = 10s;
 
   // `state` is what `storage` holds. The references must outlive the Replica.
   Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions options,

@@ -6,6 +6,7 @@
 #include "service/descriptor_guard.h"
 #include "store/disk_identity.h"
 #include "store/disk_verifier.h"
+#include "store/rebuild_check.h"
 #include "store/store_server.h"
 
 namespace sigedge::store {
@@ -87,6 +88,7 @@ class StoreProcess {
     if (!database) return database.error();
     DatabaseResult<StoredState> state = (*database)->load_state();
     if (!state) return state.error();
+    rebuild_check_.reset();
     if (!is_disk_verified_ && state->map)
       verifier_.emplace(node_.get_loop(), config_, node_.get_tls_context(), state->map);
     if (!verify_disk()) return {};
@@ -119,6 +121,8 @@ class StoreProcess {
     switch (error.kind) {
       case DatabaseError::Kind::kCorrupt:
         return handle_corruption(error);
+      case DatabaseError::Kind::kIoError:
+        return handle_io_error(error);
       case DatabaseError::Kind::kDiskFull:
         return service::log_error("waiting for free disk space", {{"error", error.message}});
       case DatabaseError::Kind::kNoDescriptors:
@@ -128,7 +132,16 @@ class StoreProcess {
     }
   }
 
+  // An I/O error proves no damage, so the records are given up only if the peers can replace them.
+  void handle_io_error(const DatabaseError& error) {
+    service::log_error("waiting for the disk, or for intact peers", {{"error", error.message}});
+    if (!rebuild_check_) rebuild_check_.emplace(config_.node.name, node_.get_tls_context());
+    const std::shared_ptr<const PartitionMap> map = control_map_.value_or(nullptr);
+    if (map && rebuild_check_->may_rebuild(*map)) handle_corruption(error);
+  }
+
   void handle_corruption(const DatabaseError& cause) {
+    rebuild_check_.reset();
     service::log_error("database is corrupt; moving it to quarantine", {{"error", cause.message}});
     metrics_.quarantines.increment();
     if (Result<> moved = quarantine_database(config_.disk.data_directory); !moved)
@@ -141,6 +154,7 @@ class StoreProcess {
   bool has_store_label_;
   bool is_disk_verified_ = is_disk_labelled_;
   std::optional<DiskVerifier> verifier_;
+  std::optional<RebuildCheck> rebuild_check_;
   StoreMetrics metrics_;
   TimeFiles time_files_;
   control::ControlClient control_;

@@ -21,6 +21,14 @@ def restart_with_faults(stores, fault_directory):
         store.restart()
 
 
+def wait_for_complete_partitions(stores):
+    for store in stores:
+        wait_until(
+            lambda: store.get_metric("sigedge_store_partitions", state="complete") == 64,
+            f"{store} has synced with both peers",
+        )
+
+
 def fill_disk_to_reserve(path):
     """Leave 300 kB free, which is below the 5% of the disk that a store reserves."""
     path.write_bytes(bytes(shutil.disk_usage(path.parent).free - 300_000))
@@ -155,30 +163,36 @@ def test_quarantine_is_deleted_when_the_store_needs_its_space(start_cluster):
     assert not quarantine_directory.exists()
 
 
+def restart_with_bad_sectors(cluster, stores, fault_directory):
+    cluster.start_agent()
+    wait_for_records(cluster.stores, 3)
+    restart_with_faults(stores, fault_directory)  # This moves the record to a table file.
+    for store in stores:
+        store.kill()
+        for path in store.data_directory.glob("records/*.sst"):
+            path.chmod(0o1600)
+        store.restart(wait=False)
+        store.wait_for_log("Input/output error")
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="only a running store counts read errors"
-)
 def test_store_that_starts_with_a_permanent_read_error_rebuilds(start_cluster, tmp_path):
     cluster = start_cluster(proxies=1)
     store = cluster.stores[0]
-    cluster.start_agent()
-    wait_for_records(cluster.stores, 3)
-    restart_with_faults([store], tmp_path)  # This moves the record to a table file.
-    store.kill()
-    for path in store.data_directory.glob("records/*.sst"):
-        path.chmod(0o1600)
-    deadline = time.monotonic() + 90  # A running store quarantines after 60 s.
-    while not store.is_ready():
-        if time.monotonic() > deadline:
-            store.wait_for_log("Input/output error")
-            # The runbook's procedure must work.
-            store.kill()
-            shutil.rmtree(store.data_directory)
-            store.restart()
-            wait_for_records([store], 1)
-            pytest.fail("store:0 rebuilt only after data_directory was emptied")
-        if not store.is_running():
-            store.restart(wait=False)
-        time.sleep(2)
+    wait_for_complete_partitions(cluster.stores)
+    restart_with_bad_sectors(cluster, [store], tmp_path)
+    store.wait_until_ready(timeout_s=90)  # It quarantines after 60 s.
     wait_for_records([store], 1)
+
+
+@pytest.mark.slow
+def test_two_stores_that_start_during_a_read_outage_keep_their_databases(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    wait_for_complete_partitions(cluster.stores)
+    restart_with_bad_sectors(cluster, cluster.stores[:2], tmp_path)
+    time.sleep(75)
+    for store in cluster.stores[:2]:
+        for path in store.data_directory.glob("records/*.sst"):
+            path.chmod(0o600)
+    cluster.wait_until_healthy()
+    assert cluster.sum_metric("store", "sigedge_store_quarantines_total") == 0

@@ -8,6 +8,7 @@ from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
 from test_store import wait_for_records
+from test_store_faults import wait_for_complete_partitions
 
 
 def test_nodes_whose_wall_clock_is_a_year_behind_join_and_serve(start_cluster, tmp_path):
@@ -53,11 +54,7 @@ def resume_and_read_offsets(cluster, paused_nodes):
     """Return each store's cluster time minus its wall clock, in seconds."""
     for node in paused_nodes:
         node.resume()
-    for store in cluster.stores:
-        wait_until(
-            lambda: store.get_metric("sigedge_store_partitions", state="complete") == 64,
-            f"{store} has synced with both peers",
-        )
+    wait_for_complete_partitions(cluster.stores)
     return [store.get_metric("sigedge_store_clock_offset_seconds") for store in cluster.stores]
 
 
