@@ -36,9 +36,11 @@ Result<> mark_plan_initialized(const Plan& plan) {
                                     net::IfExists::kReplace);
 }
 
+enum class LocalStores : std::uint8_t { kUnknown, kAllActive, kSomeInactive };
+
 // Every store of a local cluster has its directory in data/, even if plan.json lacks that store.
-bool lists_all_local_stores(const Plan& plan) {
-  if (!plan.options.hosts.empty()) return false;
+LocalStores classify_local_stores(const Plan& plan) {
+  if (!plan.options.hosts.empty()) return LocalStores::kUnknown;
   bool has_store_directory = false;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(plan.directory / "data", error)) {
@@ -47,9 +49,9 @@ bool lists_all_local_stores(const Plan& plan) {
     const auto owns_directory = [&](const Node& node) {
       return !node.is_spare && plan.get_data_directory(node) == entry.path();
     };
-    if (std::ranges::none_of(plan.nodes, owns_directory)) return false;
+    if (std::ranges::none_of(plan.nodes, owns_directory)) return LocalStores::kSomeInactive;
   }
-  return has_store_directory;
+  return has_store_directory ? LocalStores::kAllActive : LocalStores::kUnknown;
 }
 
 Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<StoreNode>& stores,
@@ -92,8 +94,10 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is
       is_original && is_admin ? stores.size() / 2 + 1 : stores.size();
   if (Result<> result = check_stores_lack_map(admin, stores, min_answer_count); !result)
     return result;
-  const bool has_had_map = is_plan_initialized(plan) || !store_list.stores.empty();
-  if (has_had_map && !is_map_lost && !lists_all_local_stores(plan)) {
+  const LocalStores local_stores = classify_local_stores(plan);
+  const bool has_had_map = is_plan_initialized(plan) || !store_list.stores.empty() ||
+                           (is_original && local_stores == LocalStores::kSomeInactive);
+  if (has_had_map && !is_map_lost && local_stores != LocalStores::kAllActive) {
     return Error{kLostMapMessage};
   }
   Result<PartitionMap> map = make_initial_partition_map(stores);

@@ -315,10 +315,18 @@ def test_stale_plan_whose_stores_are_all_empty_publishes_no_map(
     phones.check_flows_load_from_stores()
 
 
+@pytest.mark.slow
+def test_plan_from_before_the_first_start_publishes_no_map(cluster_with_stale_plan):
+    (cluster_with_stale_plan.directory / "initialized").unlink()
+    result = cluster_with_stale_plan.run_admin_command("cluster", "init", expected_status=1)
+    assert "cluster init --lost" in result.stderr
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="every input equals that of the first start"
 )
-def test_plan_from_before_the_first_start_publishes_no_map(cluster_with_stale_plan):
+def test_first_plan_publishes_no_map_while_the_added_store_is_elsewhere(cluster_with_stale_plan):
+    shutil.rmtree(cluster_with_stale_plan.nodes["store:3"].data_directory)
     (cluster_with_stale_plan.directory / "initialized").unlink()
     cluster_with_stale_plan.run_admin_command("cluster", "init", expected_status=1)
 
@@ -354,7 +362,6 @@ def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks confirm each other")
 @pytest.mark.parametrize("foreign_disk_count", [2])
 def test_store_refuses_the_map_of_two_foreign_disks(cluster_with_foreign_disk):
     *foreign_stores, store = cluster_with_foreign_disk.stores
