@@ -73,6 +73,12 @@ Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<S
       fmt::join(silent_names, ", "));
 }
 
+// Stores with new disks take this request as proof that etcd has the plan's records. Without it,
+// they wait for a silent zone.
+void request_store_records(AdminConnection& admin) {
+  if (admin.control.get_store_list()) std::ignore = admin.control.merge_store_records();
+}
+
 Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is_map_lost) {
   control::ControlAdmin& control = admin.control;
   const bool is_admin = admin.tls_context->get_certificate_info().role == Role::kAdmin;
@@ -112,6 +118,7 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is
     *map = renumber_partition_map(*map, store_list.get_max_map_version() + 1);
   }
   const Result<> written = control.write_partition_map(*map, /*base_version=*/0);
+  if (written && is_admin) request_store_records(admin);
   return written ? mark_plan_initialized(plan) : written;
 }
 
@@ -128,8 +135,10 @@ Result<> initialize_cluster(const Plan& plan, bool is_map_lost) {
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> result = admin->control.synchronize_records(); !result) return result;
-  return poll_until_success([&] { return publish_partition_map(plan, *admin, is_map_lost); },
-                            kStoreStartTimeout);
+  Result<> published = poll_until_success(
+      [&] { return publish_partition_map(plan, *admin, is_map_lost); }, kStoreStartTimeout);
+  if (published) request_store_records(*admin);
+  return published;
 }
 
 }  // namespace sigedge::cluster

@@ -10,8 +10,6 @@ namespace sigedge::control {
 namespace {
 
 constexpr const char* kRecordFileName = "admin-records";
-// In a store's file until its records have first been current. Earlier releases skip the name.
-constexpr const char* kIncompleteMarkerName = "incomplete";
 
 bool is_in_own_domain(const StoreNode& store, const std::vector<StoreNode>& stores,
                       const service::NodeConfig& config) {
@@ -108,18 +106,30 @@ void AdminRecordWatch::poll_stores(const std::vector<StoreNode>& stores) {
 }
 
 // Of three failure domains, one may have been stopped at a confirmation, and one may have lost a
-// disk since. The third then has the record, and so has etcd unless it was down too.
+// disk since. The third then has the record, and so has etcd unless it was down too. If a disk is
+// known to be new, etcd replaces the third only after a command, which adds the plan's records.
 void AdminRecordWatch::count_peer_answers(const std::vector<StoreNode>& stores) {
   const bool is_only_domain =
       select_record_sources(stores, config_, /*selects_own_domain=*/false).empty();
+  bool has_complete_peer = false;
   for (const StoreNode& store : stores) {
     const auto answer = fetcher_->get_answers().find(store.name);
     if (answer == fetcher_->get_answers().end()) continue;
-    if (is_only_domain || !is_in_own_domain(store, stores, config_))
+    if (is_only_domain || !is_in_own_domain(store, stores, config_)) {
       answered_domains_.emplace(get_failure_domain(store, stores));
+      has_complete_peer |= !fetcher_->is_answer_incomplete(store.name);
+    }
     has_fetched_ |= answer->second;
   }
-  has_fetched_ |= answered_domains_.size() + (has_read_etcd_ ? 1 : 0) >= kReplicaCount - 1;
+  const bool has_silent_domain = std::ranges::any_of(stores, [&](const StoreNode& store) {
+    return store.state != StoreState::kLost && !is_in_own_domain(store, stores, config_) &&
+           !answered_domains_.contains(std::string(get_failure_domain(store, stores)));
+  });
+  const bool may_count_etcd =
+      (was_current_ && has_complete_peer) || !has_silent_domain || server_->has_admin_request();
+  has_two_sources_ = answered_domains_.size() + (has_read_etcd_ ? 1 : 0) >= kReplicaCount - 1;
+  has_fetched_ |=
+      answered_domains_.size() >= kReplicaCount - 1 || (has_two_sources_ && may_count_etcd);
   if (!has_fetched_) return;
   fetcher_.reset();
   mark_current();

@@ -27,10 +27,10 @@ class AdminRecordWatch {
   // Whether enough stores have answered since the process started. etcd's answer is not enough: it
   // lacks the records that were confirmed during its outage or lost with its data.
   [[nodiscard]] bool is_current() const { return is_current_; }
-  // Whether the records are current, or were in the process that saved them. Without
-  // `admin_public_key` there are no exclusions.
+  // Whether the records are current, or were in the process that saved them, or etcd and another
+  // failure domain have answered. Without `admin_public_key` there are no exclusions.
   [[nodiscard]] bool knows_exclusions() const {
-    return is_current_ || was_current_ || !config_.control.admin_public_key;
+    return is_current_ || was_current_ || has_two_sources_ || !config_.control.admin_public_key;
   }
   [[nodiscard]] std::uint64_t get_saved_digest() const { return *saved_digest_; }
   [[nodiscard]] std::shared_ptr<const RecordServer> get_server() const { return server_; }
@@ -40,6 +40,9 @@ class AdminRecordWatch {
   bool merge_values(const auto& values);
   void count_peer_answers(const std::vector<StoreNode>& stores);
   void mark_current();
+  [[nodiscard]] bool is_incomplete() const {
+    return !is_current_ && !was_current_ && config_.control.admin_public_key;
+  }
   void publish_changes();
   void apply_records();
 
@@ -55,6 +58,7 @@ class AdminRecordWatch {
   bool is_current_ = false;
   bool was_current_ = false;
   bool has_read_etcd_ = false;
+  bool has_two_sources_ = false;
   bool has_fetched_ = false;                // From enough stores.
   std::set<std::string> answered_domains_;  // Of the stores that have answered this store.
   bool has_unpublished_change_ = false;

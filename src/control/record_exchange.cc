@@ -27,11 +27,12 @@ std::string_view get_failure_domain(const StoreNode& store, const std::vector<St
   return zones.size() >= kReplicaCount ? store.zone : store.name;
 }
 
-void RecordServer::set_records(const AdminRecords& records, bool is_current) {
+void RecordServer::set_records(const AdminRecords& records, bool is_current, bool is_incomplete) {
   NamedValues values = records.get_values();
   const std::lock_guard lock(mutex_);
   digest_ = records.get_digest();
   is_current_ = is_current;
+  is_incomplete_ = is_incomplete;
   values_.swap(values);
 }
 
@@ -40,6 +41,7 @@ Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) co
   const std::uint64_t known_digest = reader.read_u64();
   const std::string_view last_name = to_string_view(reader.read_remaining());
   const std::lock_guard lock(mutex_);
+  if (requester == net::NodeRole::kAdmin) has_admin_request_ = true;
   const bool needs_current =
       requester != net::NodeRole::kStore && requester != net::NodeRole::kAdmin;
   if (!digest_ || (needs_current && !is_current_)) return {};
@@ -47,6 +49,7 @@ Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) co
   auto entry = known_digest == digest_ ? values_.end() : values_.upper_bound(last_name);
   NamedValues page = take_record_page(entry, values_.end());
   if (is_current_ && entry == values_.end()) page.try_emplace(kCurrentMarkerName);
+  if (is_incomplete_ && entry == values_.end()) page.try_emplace(kIncompleteMarkerName);
   Bytes reply;
   ByteWriter writer(reply);
   writer.write_u64(*digest_);
@@ -97,12 +100,14 @@ void RecordFetcher::handle_reply(Source& source, ByteView reply) {
   const bool is_last = reader.read_u8() == 0;
   Result<NamedValues> page = decode_named_values(to_string_view(reader.read_remaining()));
   const bool is_current = page && page->erase(kCurrentMarkerName) != 0;
+  const bool is_incomplete = page && page->erase(kIncompleteMarkerName) != 0;
   if (!last_name || !reader.is_valid() || !page || !on_page_(*page, is_last)) return;
 
   last_progress_time_ = net::read_monotonic_time();
   if (last_name->empty()) source.first_page_digest = digest;
   if (is_last) {
     source.known_digest = source.first_page_digest;
+    if (is_incomplete) incomplete_names_.insert(source.name);
     answers_[source.name] = is_current;
   } else if (!page->empty() && page->rbegin()->first > *last_name) {
     request_page(source, page->rbegin()->first);

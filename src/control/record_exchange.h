@@ -7,7 +7,8 @@
 //   reply     u64 digest of the store's records, u8 1 if more follow, values
 //
 // The reply has no values if the digests are equal. It is empty if the store has none to offer yet.
-// An up-to-date store adds the name "current" to the last values, which earlier releases skip.
+// An up-to-date store adds the name "current" to the last values, and one whose saved records have
+// never been up to date adds "incomplete". Earlier releases skip both.
 //
 // A command pushes them to the node's admin port.
 //
@@ -15,6 +16,7 @@
 //   reply     u64 digest of the node's records
 #pragma once
 
+#include <atomic>
 #include <list>
 #include <mutex>
 
@@ -25,6 +27,8 @@ namespace sigedge::control {
 
 inline constexpr const char* kRecordAlpn = "sigedge-records/1";
 inline constexpr const char* kRecordPushAlpn = "sigedge-record-push/1";
+// In a store's replies and file until its records have first been current.
+inline constexpr const char* kIncompleteMarkerName = "incomplete";
 
 // Returns the unit in which `stores` may miss a confirmed record: the zone of `store` if they span
 // at least 3 zones, and otherwise its name. A store that starts asks those outside its own unit.
@@ -35,13 +39,16 @@ class RecordServer {
  public:
   // Until `is_current`, the records may lack a confirmed one, and only stores and commands receive
   // them.
-  void set_records(const AdminRecords& records, bool is_current);
+  void set_records(const AdminRecords& records, bool is_current, bool is_incomplete = false);
   [[nodiscard]] Bytes answer_request(ByteView request, net::NodeRole requester) const;
+  [[nodiscard]] bool has_admin_request() const { return has_admin_request_; }
 
  private:
   mutable std::mutex mutex_;
   std::optional<std::uint64_t> digest_;
   bool is_current_ = false;
+  bool is_incomplete_ = false;
+  mutable std::atomic<bool> has_admin_request_ = false;
   NamedValues values_;
 };
 
@@ -61,6 +68,9 @@ class RecordFetcher {
   void request_records();
   // For each store that has supplied all of its records, by name: whether it was up to date.
   [[nodiscard]] const std::map<std::string, bool>& get_answers() const { return answers_; }
+  [[nodiscard]] bool is_answer_incomplete(const std::string& name) const {
+    return incomplete_names_.contains(name);
+  }
   [[nodiscard]] Duration get_age() const { return net::read_monotonic_time() - start_time_; }
   [[nodiscard]] bool has_timed_out() const {
     return net::read_monotonic_time() - last_progress_time_ >= kTimeout;
@@ -82,6 +92,7 @@ class RecordFetcher {
   MonotonicTime start_time_ = net::read_monotonic_time();
   MonotonicTime last_progress_time_ = start_time_;
   std::map<std::string, bool> answers_;
+  std::set<std::string> incomplete_names_;
   std::list<Source> sources_;
 };
 

@@ -370,3 +370,17 @@ def test_store_refuses_the_map_of_two_foreign_disks(cluster_with_foreign_disk):
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: store.get_metric("sigedge_store_map_version") > 1, "the map changes", 30)
     assert store.get_metric("sigedge_store_map_version") == 1
+
+
+def test_new_cluster_serves_with_two_of_three_stores(start_cluster):
+    cluster = start_cluster(proxies=1)
+    cluster.supervisor.stop()
+    kill_servers(cluster)
+    delete_store_lists(cluster)
+    (cluster.directory / "initialized").unlink()
+    for node in cluster.get_nodes("control") + cluster.stores:
+        replace_disk(node)
+    cluster.nodes.pop("store:2").close()
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init")
+    cluster.proxies[0].wait_until_ready()

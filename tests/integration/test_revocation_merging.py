@@ -162,19 +162,19 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an empty store counts as a source"
-)
-def test_revocation_holds_with_two_empty_stores_and_an_etcd_that_missed_it(start_cluster):
+@pytest.mark.parametrize("empty_store_count", [1, 2])
+def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
+    start_cluster, empty_store_count
+):
     cluster = start_cluster(proxies=1)
     (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
-    for node in (etcd, proxy):
+    for node in (etcd, proxy, *stores[empty_store_count:2]):
         node.kill()
     cluster.run_admin_command("flow", "revoke", "alice")
     for node in (*stores, *cluster.gateways):
         node.kill()
-    for index, store in enumerate(stores[:2]):
+    for index, store in enumerate(stores[:empty_store_count]):
         shutil.rmtree(store.data_directory)
         shutil.rmtree(cluster.directory / f"data/state/store-{index}")
     etcd.restart()
@@ -187,3 +187,7 @@ def test_revocation_holds_with_two_empty_stores_and_an_etcd_that_missed_it(start
         if proxy.get_metric("sigedge_handshakes_total", result="established") > 0:
             pytest.fail("proxy:0 granted a flow to the revoked identity")
         time.sleep(1)
+    assert all(store.is_ready() for store in stores[:2])
+    cluster.run_admin_command("cluster", "init")
+    proxy.wait_until_ready()
+    assert_denied(config_path)
