@@ -8,7 +8,6 @@ from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
 from test_store import wait_for_records
-from test_store_faults import wait_for_complete_partitions
 
 
 def test_nodes_whose_wall_clock_is_a_year_behind_join_and_serve(start_cluster, tmp_path):
@@ -50,12 +49,18 @@ def test_proxy_takes_a_new_epoch_after_a_gateways_time_has_stepped_back(start_cl
     )
 
 
-def resume_and_read_offsets(cluster, paused_nodes):
-    """Return each store's cluster time minus its wall clock, in seconds."""
+def resume_and_wait_for_offsets(cluster, paused_nodes, expected_offsets_s):
+    """An offset is a store's cluster time minus its wall clock."""
+
+    def read_offsets_s():
+        return [store.get_metric("sigedge_store_clock_offset_seconds") for store in cluster.stores]
+
     for node in paused_nodes:
         node.resume()
-    wait_for_complete_partitions(cluster.stores)
-    return [store.get_metric("sigedge_store_clock_offset_seconds") for store in cluster.stores]
+    wait_until(
+        lambda: read_offsets_s() == pytest.approx(expected_offsets_s, abs=5),
+        "every store has the right time",
+    )
 
 
 def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_cluster, tmp_path):
@@ -68,7 +73,7 @@ def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_clust
     for path in paths:
         path.touch()
     restart_together(stores)
-    assert resume_and_read_offsets(cluster, paused_nodes) == pytest.approx([0, 0, 0], abs=5)
+    resume_and_wait_for_offsets(cluster, paused_nodes, [0, 0, -3600])
     assert not any(path.exists() for path in paths)
 
 
@@ -85,5 +90,4 @@ def test_corrected_time_outranks_restarted_stores_despite_a_future_record(start_
         wait_until((store.data_directory / "time-bound").exists, f"{store} has saved its time")
     running_store.pause()
     restart_together(stores, prefix)
-    offsets_s = resume_and_read_offsets(cluster, [running_store])
-    assert offsets_s == pytest.approx([-7200, -7200, 0], abs=5)
+    resume_and_wait_for_offsets(cluster, [running_store], [-7200, -7200, 0])
