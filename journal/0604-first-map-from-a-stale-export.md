@@ -27,10 +27,16 @@ needs no consent from the first.
 **Cost.** After the loss of every store and etcd disk, the administrator must run `cluster init --lost`. `cluster up` first said so only
 at its timeout, when it had stopped the stores that the command needs; a tester (a model) noticed.
 
+## Third fix
+
+In a local cluster, a plan from before the first start does differ from a new one: `data/` has the directory of a store that the plan lacks. That now counts as a sign of an earlier map.
+The cost is `--lost` for a new cluster in which a spare store was started by hand.
+
 ## What cannot be fixed
 
-Take a copy of the plan from before its first start, empty disks, and no other node running. Every file and every answer is then byte for byte that of the first start,
+Take a copy of the plan from before its first start, empty disks, the added stores on other machines, and no other node running. Every file and every answer is then byte for byte that of the first start,
 so a command that starts a new cluster in one case does so in the other. A flag for the first start would only move the question to the script that passes it.
 
-**Tests.** `test_host_without_the_admin_key_waits_for_every_store`, `test_stale_plan_whose_stores_are_all_empty_publishes_no_map` and
-`test_host_that_has_lost_its_disk_publishes_no_map`. `test_plan_from_before_the_first_start_publishes_no_map` is an expected failure.
+**Tests.** `test_host_without_the_admin_key_waits_for_every_store`, `test_stale_plan_whose_stores_are_all_empty_publishes_no_map`,
+`test_host_that_has_lost_its_disk_publishes_no_map` and `test_plan_from_before_the_first_start_publishes_no_map`.
+`test_first_plan_publishes_no_map_while_the_added_store_is_elsewhere` is an expected failure.

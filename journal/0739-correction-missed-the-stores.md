@@ -7,5 +7,7 @@ already confirmed, the record was on no store, and stores are the only place whe
 
 **Fix.** Each record that a command signs restarts its confirmation, for every node. The cost is another round of pushes in that case.
 
-**Limit.** A command that is killed between its pushes can leave the same state, until it is repeated or etcd returns. Revocations are applied meanwhile, but not confirmed
-(expected failure: `test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes`).
+**A killed command.** A command that is killed between its pushes left the same state, until it was repeated or etcd returned. Every node's admin port now serves its records to the
+administrator. If the stores do not explain a node's digest, the command fetches that node's records, verifies their signatures, and pushes them to the others.
+Pushing to the stores first was rejected: unreachable stores would delay the revocation on the proxies. Nodes of 0.3.0 do not answer, which costs 1 s for each attempt.
+Test: `test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes`.

@@ -28,3 +28,20 @@ The same tester restarted a store of 0.3.0 and an upgraded one 10 h ahead, and t
 
 **Tests.** `NewTimeFromAnEarlierReleaseIsProvisional`, which was 10 h ahead without the fix, and `TimeFromARunningEarlierReleaseIsFinal`.
 `NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore` is expected to fail.
+
+## Restarted stores that are behind such a proxy
+
+Two stores that restarted 45 s or 300 s behind kept their time against running proxies without an origin, unless a record disproved it. But a delay or a freeze only makes a time
+look earlier. A later time from a proxy that never agreed now replaces a provisional one, within the 90 minutes that apply to every proxy. The stores would have taken it if the proxy had
+connected before they started (`EarlierReleaseCorrectsAMajorityThatIsBehind`). The cost: a proxy of 0.3.0 that took a wrong, later time from stores of 0.3.0 can now pass it to starting stores.
+
+## Why the two other cases have no fix
+
+A message of 0.3.0 has a time and nothing else. Each pair of histories gives the upgraded stores the same disks, clock readings and messages, and needs opposite decisions.
+
+| The stores must yield | The stores must keep their time | Expected failure |
+|---|---|---|
+| They restart 45 s ahead, and then hear from running proxies. | They restart with right clocks, and then hear from proxies that were frozen for 45 s. | `EarlierReleaseCorrectsAMajorityThatIsUnderAMinuteAhead` |
+| A store adopts a time that stores of 0.3.0 began 5 s ago, 10 h ahead, and then hears from a node with the right time. | Those stores have had the right time for a week, and that node's is 10 h behind. | `NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore` |
+
+The present rules protect the right column, where yielding would step a right time back.

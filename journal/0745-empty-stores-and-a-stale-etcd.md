@@ -1,4 +1,4 @@
-# Two empty stores and a stale etcd admit a revoked phone (open)
+# Two empty stores and a stale etcd admit a revoked phone
 
 Found by a tester (a model). All three stores confirm a revocation while etcd and a proxy are down. Then every node stops, two stores lose their data and state
 directories, and the third stays down. After the restart, that proxy granted the revoked phone 96 of 100 handshakes. It denied them about 1 s after the start of a gateway
@@ -7,7 +7,17 @@ that had the revocation. SIP delivery was not tested.
 **Cause.** A store is up to date once any two of etcd and the other zones have answered. Each empty store has the answers of etcd and of the other empty store, and neither
 has the revocation.
 
-**Not fixed.** It takes faults in all three zones and in etcd, and no running node has the record. A fix would make the proxy wait for the third store, and so
-must distinguish emptied stores from those of a new cluster.
+**Fix.** Two zones confirm each record, so any two zones that have kept their files have it. A store's file already said whether it had ever been up to date, and its reply now does too.
+etcd stands in for a silent zone only if both stores' files were. That also closes the case that [0615](0615-two-stale-stores.md) left: one empty store, and one that was stopped.
 
-Test, an expected failure: `test_revocation_holds_with_two_empty_stores_and_an_etcd_that_missed_it`.
+A new cluster's stores are empty too, and may start without a zone. The administrator's plan tells the two apart, since it has every record that it signed, and a command copies them to etcd.
+After a command has asked a store for its records, etcd therefore counts again. `cluster init` now asks.
+
+**Rejected.** Taking "etcd had no map" as the sign of a new cluster: a store can first reach etcd just after the map was written.
+
+**Cost.** If one zone is down, a second has a new state directory, and no running store is up to date, no proxy starts until that zone returns or is declared lost, or `cluster init` runs.
+The stores serve running proxies as before. `cluster init` can take 2 s longer with a silent store, and 5 s if none answers.
+
+**Limit.** A state directory from a backup counts as kept, and a command vouches only for its own copy of the plan. [0623](0623-restart-without-etcd-and-one-zone.md) shows that no node can recognize a backup.
+
+**Tests.** `test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it` and `test_new_cluster_serves_with_two_of_three_stores`.
