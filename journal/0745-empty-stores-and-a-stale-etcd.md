@@ -13,6 +13,8 @@ etcd stands in for a silent zone only if both stores' files were. That also clos
 A new cluster's stores are empty too, and may start without a zone. The administrator's plan tells the two apart, since it has every record that it signed, and a command copies them to etcd.
 After a command has asked a store for its records, etcd therefore counts again. `cluster init` now asks.
 
+**Wrong first version.** It never put the mark into the reply. The test with one empty store failed.
+
 **Rejected.** Taking "etcd had no map" as the sign of a new cluster: a store can first reach etcd just after the map was written.
 
 **Cost.** If one zone is down, a second has a new state directory, and no running store is up to date, no proxy starts until that zone returns or is declared lost, or `cluster init` runs.

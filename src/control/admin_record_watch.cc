@@ -151,7 +151,7 @@ void AdminRecordWatch::publish_changes() {
   apply_records();
   for (const net::Task& subscriber : subscribers_) subscriber();
   NamedValues values = records_.get_values();
-  if (config_.role == net::NodeRole::kStore && !knows_exclusions())
+  if (config_.role == net::NodeRole::kStore && is_incomplete())
     values.try_emplace(kIncompleteMarkerName);
   files_.write_values(
       kRecordFileName, std::move(values),
@@ -160,7 +160,8 @@ void AdminRecordWatch::publish_changes() {
 
 void AdminRecordWatch::apply_records() {
   tls_context_->exclude_nodes(records_.get_excluded_names());
-  if (config_.role == net::NodeRole::kStore) server_->set_records(records_, is_current_);
+  if (config_.role == net::NodeRole::kStore)
+    server_->set_records(records_, is_current_, is_incomplete());
 }
 
 }  // namespace sigedge::control

@@ -181,11 +181,14 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
     for node in (*stores[:2], proxy):
         node.restart(wait=False)
     wait_until(lambda: has_reached_etcd(proxy), "the proxy has reached etcd")
+    for store in stores[:2]:
+        store.wait_until_ready(timeout_s=120)
+    for store in stores[:2]:
+        store.restart()  # Its new state file must not count as complete.
     deadline = time.monotonic() + 60
     while time.monotonic() < deadline:
         run_sigedge("probe", "--config", config_path, expected_status=1)
-        if proxy.get_metric("sigedge_handshakes_total", result="established") > 0:
-            pytest.fail("proxy:0 granted a flow to the revoked identity")
+        assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
         time.sleep(1)
     assert all(store.is_ready() for store in stores[:2])
     cluster.run_admin_command("cluster", "init")
