@@ -43,10 +43,7 @@ class ConfirmationPoller {
       confirmation_.etcd_result = read_etcd();
       confirmation_.has_etcd_answered = admin_.control.is_connected();
     }
-    if (!confirmation_.etcd_result && has_node_with_unknown_records()) {
-      // After a failure, those nodes remain unconfirmed.
-      std::ignore = admin_.control.merge_store_records();
-    }
+    if (!confirmation_.etcd_result) fetch_unknown_records();
     change_result_ = admin_.control.check_written_change();
     if (!change_result_) return change_result_;
     if (written_values_ != admin_.control.get_written_values()) {
@@ -83,9 +80,19 @@ class ConfirmationPoller {
     Result<> result = Error{};
   };
 
-  [[nodiscard]] bool has_node_with_unknown_records() const {
-    return std::ranges::any_of(nodes_,
-                               [](const auto& entry) { return entry.second.has_unknown_records; });
+  // After a failure, the nodes that have them remain unconfirmed.
+  void fetch_unknown_records() {
+    std::vector<const control::PushTarget*> holders;
+    for (const auto& [name, node] : nodes_) {
+      if (node.has_unknown_records) holders.push_back(&node.target);
+    }
+    if (holders.empty()) return;
+    const std::uint64_t digest = admin_.control.get_records().get_digest();
+    std::ignore = admin_.control.merge_store_records();
+    if (admin_.control.get_records().get_digest() != digest) return;
+    // A command that was killed between its pushes can leave a record on no store.
+    const control::PushTarget& holder = *holders[node_fetch_count_++ % holders.size()];
+    std::ignore = admin_.control.merge_node_records(holder.name, holder.admin_address);
   }
 
   Result<> read_etcd() {
@@ -163,6 +170,7 @@ class ConfirmationPoller {
   // meanwhile.
   std::set<std::uint64_t> expected_digests_;
   Result<> change_result_;
+  std::size_t node_fetch_count_ = 0;
   MonotonicTime push_time_ = net::read_monotonic_time() + kWatchDeliveryTimeout;
   Confirmation confirmation_;
 };

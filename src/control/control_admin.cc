@@ -125,9 +125,10 @@ struct ControlAdmin::State {
 
   // Returns whether a store has supplied all of its records. One that is not up to date suffices
   // only if the others are silent.
-  bool fetch_records() {
+  bool fetch_records(const std::vector<StoreNode>& sources,
+                     Duration timeout = RecordFetcher::kTimeout) {
     constexpr Duration kOtherStoreTimeout = 2s;
-    RecordFetcher fetcher(loop, verifier.tls_context, stores, records.get_digest(),
+    RecordFetcher fetcher(loop, verifier.tls_context, sources, records.get_digest(),
                           [&](const NamedValues& values, bool /*is_last*/) {
                             for (const auto& [name, value] : values)
                               std::ignore = records.merge_value(name, value);
@@ -135,11 +136,11 @@ struct ControlAdmin::State {
                           });
     const std::map<std::string, bool>& answers = fetcher.get_answers();
     const auto is_complete = [&] {
-      return answers.size() == stores.size() ||
+      return answers.size() == sources.size() ||
              std::ranges::any_of(answers, [](const auto& answer) { return answer.second; }) ||
              (!answers.empty() && fetcher.get_age() >= kOtherStoreTimeout);
     };
-    while (!fetcher.has_timed_out() && !loop.run_until(is_complete, 500ms))
+    while (!fetcher.has_timed_out(timeout) && !loop.run_until(is_complete, 500ms))
       fetcher.request_records();
     return !answers.empty();
   }
@@ -231,13 +232,22 @@ struct ControlAdmin::State {
     return write_value_file(files.record_path, records.get_values());
   }
 
+  Result<> merge_records(const std::vector<StoreNode>& sources, Duration timeout) {
+    return update_durable_copy([&]() -> Result<> {
+      if (!fetch_records(sources, timeout)) return Error{"no node has supplied its records"};
+      const Result<bool> corrected = correct_summaries();
+      return corrected ? Result<>() : corrected.error();
+    });
+  }
+
   // Signs and publishes the objects that `make_objects` derives from the current `records`.
   Result<> update_records(const std::function<NamedValues()>& make_objects) {
     return update_durable_copy([&]() -> Result<> {
       const auto etcd_entries = read_records(records);
       // etcd can lack records after an outage. A plan without signatures can have stores of release
       // 0.1.0, which serve none.
-      const bool has_fetched = (!etcd_entries || verifier.requires_signatures()) && fetch_records();
+      const bool has_fetched =
+          (!etcd_entries || verifier.requires_signatures()) && fetch_records(stores);
       if (!etcd_entries && !has_fetched) {
         return make_error("cannot read the records from etcd or a store: {}",
                           etcd_entries.error().message);
@@ -423,11 +433,13 @@ Result<> ControlAdmin::synchronize_records() {
 }
 
 Result<> ControlAdmin::merge_store_records() {
-  return state_->update_durable_copy([&]() -> Result<> {
-    if (!state_->fetch_records()) return Error{"no store has supplied its records"};
-    const Result<bool> corrected = state_->correct_summaries();
-    return corrected ? Result<>() : corrected.error();
-  });
+  return state_->merge_records(state_->stores, RecordFetcher::kTimeout);
+}
+
+Result<> ControlAdmin::merge_node_records(const std::string& name,
+                                          const SocketAddress& admin_address) {
+  constexpr Duration kNodeTimeout = 1s;
+  return state_->merge_records({{.name = name, .address = admin_address}}, kNodeTimeout);
 }
 
 Result<> ControlAdmin::check_written_change() const {

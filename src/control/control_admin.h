@@ -71,6 +71,8 @@ class ControlAdmin {
   Result<> synchronize_records();
   // Completes the durable copy from a store, without etcd.
   Result<> merge_store_records();
+  // The same from one node's admin port. Releases up to 0.3.0 do not answer.
+  Result<> merge_node_records(const std::string& name, const SocketAddress& admin_address);
   // Fails if a record that was read since update_revocation() has reversed its change.
   Result<> check_written_change() const;
   // Return all that this object has read or written, and the latter alone.

@@ -220,6 +220,14 @@ void ControlClient::serve_admin_port(service::Node& node) {
         send_reply(reply);
         return true;
       });
+  node.set_admin_service(kRecordAlpn, [weak_state = std::weak_ptr(state_)](
+                                          ByteView request, const service::AdminReply& send_reply) {
+    const auto state = weak_state.lock();
+    if (!state) return false;
+    const AdminRecords& records = state->record_watch.get_records();
+    send_reply(make_record_reply(request, records.get_digest(), records.get_values()));
+    return true;
+  });
 }
 
 void ControlClient::add_metrics(service::MetricsRegistry& metrics) {

@@ -37,23 +37,27 @@ void RecordServer::set_records(const AdminRecords& records, bool is_current, boo
 }
 
 Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) const {
-  ByteReader reader(request);
-  const std::uint64_t known_digest = reader.read_u64();
-  const std::string_view last_name = to_string_view(reader.read_remaining());
   const std::lock_guard lock(mutex_);
   if (requester == net::NodeRole::kAdmin) has_admin_request_ = true;
   const bool needs_current =
       requester != net::NodeRole::kStore && requester != net::NodeRole::kAdmin;
   if (!digest_ || (needs_current && !is_current_)) return {};
+  if (is_current_) return make_record_reply(request, *digest_, values_, kCurrentMarkerName);
+  return make_record_reply(request, *digest_, values_, is_incomplete_ ? kIncompleteMarkerName : "");
+}
 
-  auto entry = known_digest == digest_ ? values_.end() : values_.upper_bound(last_name);
-  NamedValues page = take_record_page(entry, values_.end());
-  if (is_current_ && entry == values_.end()) page.try_emplace(kCurrentMarkerName);
-  if (is_incomplete_ && entry == values_.end()) page.try_emplace(kIncompleteMarkerName);
+Bytes make_record_reply(ByteView request, std::uint64_t digest, const NamedValues& values,
+                        std::string_view marker_name) {
+  ByteReader reader(request);
+  const std::uint64_t known_digest = reader.read_u64();
+  const std::string_view last_name = to_string_view(reader.read_remaining());
+  auto entry = known_digest == digest ? values.end() : values.upper_bound(last_name);
+  NamedValues page = take_record_page(entry, values.end());
+  if (!marker_name.empty() && entry == values.end()) page.try_emplace(std::string(marker_name));
   Bytes reply;
   ByteWriter writer(reply);
-  writer.write_u64(*digest_);
-  writer.write_u8(entry != values_.end() ? 1 : 0);
+  writer.write_u64(digest);
+  writer.write_u8(entry != values.end() ? 1 : 0);
   writer.write_bytes(to_byte_view(encode_named_values(page)));
   return reply;
 }
@@ -69,10 +73,11 @@ RecordFetcher::RecordFetcher(net::EventLoop& loop,
     source.known_digest = digest;
     source.channel.emplace(
         loop, store.address,
-        net::ChannelOptions{.tls_context = tls_context,
-                            .peer_roles = {net::NodeRole::kStore},
-                            .peer_name = store.name,
-                            .alpn = kRecordAlpn},
+        net::ChannelOptions{
+            .tls_context = tls_context,
+            .peer_roles = {net::NodeRole::kStore, net::NodeRole::kProxy, net::NodeRole::kGateway},
+            .peer_name = store.name,
+            .alpn = kRecordAlpn},
         net::ChannelCallbacks{
             .on_open = [&source](const net::CertificateInfo&) { request_page(source, ""); },
             .on_message = [this, &source](ByteView reply) { handle_reply(source, reply); }});

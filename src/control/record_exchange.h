@@ -14,6 +14,8 @@
 //
 //   request   values
 //   reply     u64 digest of the node's records
+//
+// A command can also fetch them from that port, as from a store.
 #pragma once
 
 #include <atomic>
@@ -33,6 +35,10 @@ inline constexpr const char* kIncompleteMarkerName = "incomplete";
 // Returns the unit in which `stores` may miss a confirmed record: the zone of `store` if they span
 // at least 3 zones, and otherwise its name. A store that starts asks those outside its own unit.
 std::string_view get_failure_domain(const StoreNode& store, const std::vector<StoreNode>& stores);
+
+// Returns the reply to a fetch. `marker_name`, unless it is empty, is added to the last page.
+Bytes make_record_reply(ByteView request, std::uint64_t digest, const NamedValues& values,
+                        std::string_view marker_name = {});
 
 // Thread-safe.
 class RecordServer {
@@ -60,7 +66,8 @@ class RecordFetcher {
   // A store that has not answered for this long is unavailable.
   static constexpr Duration kTimeout = 5s;
 
-  // `digest` is that of the records that the caller has. No callback may destroy the fetcher.
+  // `digest` is that of the records that the caller has. No callback may destroy the fetcher. An
+  // element of `stores` may also have the name and the admin address of any node.
   RecordFetcher(net::EventLoop& loop, const std::shared_ptr<const net::TlsContext>& tls_context,
                 const std::vector<StoreNode>& stores, std::uint64_t digest, PageCallback on_page);
 
@@ -72,8 +79,8 @@ class RecordFetcher {
     return incomplete_names_.contains(name);
   }
   [[nodiscard]] Duration get_age() const { return net::read_monotonic_time() - start_time_; }
-  [[nodiscard]] bool has_timed_out() const {
-    return net::read_monotonic_time() - last_progress_time_ >= kTimeout;
+  [[nodiscard]] bool has_timed_out(Duration timeout = kTimeout) const {
+    return net::read_monotonic_time() - last_progress_time_ >= timeout;
   }
 
  private:

@@ -135,8 +135,6 @@ def test_starting_store_does_not_rely_on_an_etcd_that_missed_a_revocation(start_
     assert_denied(config_path)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no store has the first record")
 def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
     start_cluster, tmp_path, ports
 ):
