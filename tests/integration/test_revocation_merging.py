@@ -190,5 +190,6 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
         time.sleep(1)
     assert all(store.is_ready() for store in stores[:2])
     cluster.run_admin_command("cluster", "init")
-    proxy.wait_until_ready()
-    assert_denied(config_path)
+    probe = ("probe", "--config", config_path)
+    wait_until(lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr, "a denial")
+    assert proxy.get_metric("sigedge_handshakes_total", result="established") == 0
