@@ -10,6 +10,9 @@ constexpr Duration kPeerSampleLifetime = 5s;
 constexpr Duration kClientSampleLifetime = kClientStatusInterval + 2s;
 // Running clients reconnect within this time.
 constexpr Duration kMinStartDelay = 600ms;
+// A client asks a store that has no time every 500 ms. Requests that waited arrive together.
+constexpr Duration kMinRepeatInterval = 400ms;
+constexpr Duration kRepeatTimeout = 1500ms;
 // How long wall clocks that are in doubt wait for further stores.
 constexpr Duration kThirdClockTimeout = 60s;
 constexpr Duration kFirstStoreTimeout = 6s;
@@ -73,9 +76,21 @@ void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& reque
       now, offset, offset, true,
       request.time_origin != kUnknownTimeOrigin ? request.time_origin : std::nullopt};
   // A store has one vote, in its replies.
-  if (!request.is_from_store) client_samples_.insert_or_assign(request.client_name, sample);
+  if (!request.is_from_store) save_client_sample(request.client_name, sample);
   // The requester would follow a wrong time in the reply at once.
   try_override(now, request.client_name, sample, /*is_client=*/!request.is_from_store);
+}
+
+void StoreClock::save_client_sample(const std::string& name, Sample sample) {
+  const auto previous = client_samples_.find(name);
+  const bool agrees =
+      previous != client_samples_.end() &&
+      std::chrono::abs(previous->second.min_offset - sample.min_offset) <= kClockTolerance;
+  sample.first_received_at = agrees ? previous->second.first_received_at : sample.received_at;
+  // A time before the wall clock's may be a late request from a process that has ended since.
+  sample.is_cluster_time = has_cluster_time_ || sample.min_offset >= offset_ - kClockTolerance ||
+                           sample.received_at - sample.first_received_at >= kMinRepeatInterval;
+  client_samples_.insert_or_assign(name, sample);
 }
 
 void StoreClock::update_time(MonotonicTime now) {
@@ -221,6 +236,14 @@ void StoreClock::try_start(MonotonicTime now) {
   // Of the stores that start together, the first by name chooses, and the others adopt its time.
   if (samples_.begin()->first < own_name_) delay += kFirstStoreTimeout;
   if (now - started_at_ < kMinStartDelay || now - *startable_since_ < delay) return;
+  const auto awaits_repetition = [&](const auto& entry) {
+    return !entry.second.is_cluster_time && now - entry.second.first_received_at < kRepeatTimeout;
+  };
+  // The second bound keeps one proxy with changing times from blocking the start.
+  if (std::ranges::any_of(client_samples_, awaits_repetition) &&
+      now - *startable_since_ < delay + kRepeatTimeout) {
+    return;
+  }
   offset_ = *offset;
   has_cluster_time_ = true;
   // A proxy that is taken to have been frozen must not override this time, unless a silent store

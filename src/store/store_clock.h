@@ -63,10 +63,12 @@ class StoreClock {
     Duration max_offset;
     bool is_cluster_time;
     std::optional<ClusterTime> origin;  // Releases up to 0.3.0 send none.
+    MonotonicTime first_received_at;    // Of a client's successive samples that agree.
   };
   using Samples = std::map<std::string, Sample>;  // By node name.
 
   [[nodiscard]] bool contradicts_correction(const Sample& sample) const;
+  void save_client_sample(const std::string& name, Sample sample);
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);

@@ -66,6 +66,31 @@ TEST_F(ProvisionalTimeTest, LateFirstTimeFromAnEarlierReleaseIsIgnored) {
   for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
+TEST_F(ProvisionalTimeTest, StartingStoreIgnoresLateRequestsOfProxiesThatHaveEnded) {
+  client_connections.network_side = 1;
+  for (const bool has_running_peers : {false, true}) {
+    for (const std::size_t index : {1, 2}) kill_store(index);
+    start_stores({0});
+    run_for(1s);
+    const ClusterTime sent_time = get_true_time();
+    stores[0].is_paused = true;
+    start_stores({1});
+    if (has_running_peers) start_stores({2});
+    run_for(70s);
+    stores[0].is_paused = false;
+    stores[0].unsent_replies.try_emplace(0);
+    for (const Duration interval : {0ms, 500ms, 1000ms}) {
+      for (const char* name : {"proxy:0", "proxy:1"}) {
+        const StatusRequest request{sent_time + interval, name, false, sent_time - 24h};
+        stores[0].replica->handle_request(now, 0, {1, now, request});
+      }
+    }
+    run_for(10s);
+    for (const std::size_t index : {0, 1})
+      EXPECT_EQ(get_time_error_s(index), 0) << has_running_peers;
+  }
+}
+
 TEST_F(ProvisionalTimeTest, EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt) {
   client_connections.network_side = 1;
   stores[0].wall_clock_error = stores[1].wall_clock_error = 10h;
