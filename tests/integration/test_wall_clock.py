@@ -74,7 +74,7 @@ def test_nodes_that_run_through_a_correction_take_the_corrected_time(start_clust
         path.touch()
     restart_together(stores)
     resume_and_wait_for_offsets(cluster, paused_nodes, [0, 0, -3600])
-    assert not any(path.exists() for path in paths)
+    wait_until(lambda: not any(path.exists() for path in paths), "each store has deleted its file")
 
 
 def test_corrected_time_outranks_restarted_stores_despite_a_future_record(start_cluster, tmp_path):
