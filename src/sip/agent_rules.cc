@@ -158,6 +158,7 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
     }
   }
   if (message.method == "REGISTER") {
+    phone_sockets_.front().has_registered = true;
     for (const std::string_view contact : message.get_elements(HeaderType::kContact)) {
       const Uri uri = parse_uri(parse_name_address(contact).uri).value_or(Uri{});
       if (!get_push_id(uri).empty()) phone_sockets_.front().push_id = get_push_id(uri);
@@ -224,6 +225,17 @@ bool AgentRules::has_socket(const Peer& peer) const {
   return std::ranges::find(phone_sockets_, peer, &PhoneSocket::peer) != phone_sockets_.end();
 }
 
+// A phone that changes its UDP port registers again. Another UDP socket on its host belongs to
+// another program, and nothing shows when that has exited.
+bool AgentRules::outranks_known_sockets(const Peer& contact_peer) const {
+  const auto is_other_program = [&](const PhoneSocket& socket) {
+    return !socket.has_registered && socket.peer.transport == Transport::kUdp &&
+           socket.peer.address.ip == contact_peer.address.ip;
+  };
+  return contact_peer.transport == Transport::kUdp && is_phone_ip(contact_peer.address.ip) &&
+         std::ranges::all_of(phone_sockets_, is_other_program);
+}
+
 bool AgentRules::is_own_uri(std::string_view text) const {
   const auto uri = parse_uri(text);
   return uri && uri->user.empty() && is_listen_address(uri->host_port);
@@ -269,8 +281,12 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
     if (!candidate.push_id.empty() && candidate.push_id == get_push_id(target)) return true;
     return HostPort{candidate.contact_host, candidate.contact_port} == target.host_port;
   });
-  const auto phone =
-      socket != phone_sockets_.end() ? socket->peer : select_default_destination(contact_peer);
+  std::optional<Peer> phone = contact_peer;
+  if (socket != phone_sockets_.end()) {
+    phone = socket->peer;
+  } else if (!contact_peer || !outranks_known_sockets(*contact_peer)) {
+    phone = select_default_destination(contact_peer);
+  }
   if (!phone)
     return {request.answer_message(Outcome::kUnreachable, kUnavailable, kPhoneSilentHeader)};
 

@@ -50,6 +50,7 @@ class AgentRules {
     Peer peer;
     std::string contact_host;  // Of the latest Contact from `peer`; empty if it has sent none.
     std::uint16_t contact_port = 0;
+    bool has_registered = false;
     std::string push_id;  // The latest pn-prid that it has registered (RFC 8599).
   };
 
@@ -62,6 +63,7 @@ class AgentRules {
   // Returns whether one of them is the Record-Route that an earlier process gave to a callee.
   bool remove_own_routes(RouteSet& routes) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;
+  [[nodiscard]] bool outranks_known_sockets(const Peer& contact_peer) const;
   [[nodiscard]] bool is_own_uri(std::string_view text) const;
   [[nodiscard]] bool is_listen_address(const HostPort& host_port) const;
 

@@ -7,7 +7,7 @@ import pytest
 
 from harness.library_phone import open_tcp_core
 from harness.ports import Address
-from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
+from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction, register_phone
 from harness.waiting import wait_until
 
 KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
@@ -201,4 +201,29 @@ def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(clu
         agent.restart()
         binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
         core.send_message(binding.make_request(core))
+        assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
+
+
+@pytest.mark.parametrize("method", ["OPTIONS", "REGISTER"])
+def test_only_a_register_replaces_the_contact_after_an_agent_restart(cluster, core, ports, method):
+    agent = cluster.start_agent()
+    with (
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as sender,
+    ):
+        binding = register_phone(phone, core)
+        agent.restart()
+        complete_transaction(sender, core, sender.make_request(method))
+        receiver = sender if method == "REGISTER" else phone
+        complete_transaction(core, receiver, binding.make_request(core))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a GRUU names no port")
+def test_restarted_agent_reaches_a_dialog_whose_contact_is_a_gruu(cluster, core, ports):
+    agent, gruu = cluster.start_agent(), "sip:phone@example.test;gr=1"
+    with SipSocket(ports.allocate_address(), Peer(agent.address)) as phone:
+        subscribe = phone.make_request("SUBSCRIBE", headers=[f"Contact: <{gruu}>"])
+        route = ", ".join(complete_transaction(phone, core, subscribe).get_elements("Record-Route"))
+        agent.restart()
+        core.send_message(Binding(gruu, route).make_request(core))
         assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
