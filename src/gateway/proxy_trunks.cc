@@ -54,6 +54,8 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
       std::min(min_live_trunk_count_, status.live_trunk_count.value_or(UINT32_MAX));
   max_live_trunk_count_ = std::max(max_live_trunk_count_, status.live_trunk_count.value_or(0));
   if (status.cluster) cluster_ = status.cluster;
+  trunk.proxy_count = status.cluster.value_or(kAssumedCluster).proxy_count;
+  max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
   if (!std::exchange(trunk.is_identified, true)) send_live_proxies(trunk);
 
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
@@ -95,7 +97,7 @@ void ProxyTrunks::close_all_trunks(MonotonicTime now) {
 
 void ProxyTrunks::remove_expired(MonotonicTime now) {
   min_live_trunk_count_ = UINT32_MAX;
-  max_live_trunk_count_ = 0;
+  max_live_trunk_count_ = max_proxy_count_ = 0;
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     auto& [trunk_id, trunk] = *next++;
     const Duration silence = now - trunk.last_heard_at;
@@ -106,6 +108,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
     } else if (trunk.live_trunk_count) {
       min_live_trunk_count_ = std::min(min_live_trunk_count_, *trunk.live_trunk_count);
       max_live_trunk_count_ = std::max(max_live_trunk_count_, *trunk.live_trunk_count);
+      max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
     }
   }
   zone_count_ = count_responsive_zones();
@@ -232,7 +235,7 @@ RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& e
         return !proxies_.contains(loss.first);
       });
   // A proxy of which nothing is known may have any endpoint.
-  RouteLosses losses{.has_missing_trunk = proxies_.empty() || known_count < cluster.proxy_count};
+  RouteLosses losses{.has_missing_trunk = proxies_.empty() || known_count < max_proxy_count_};
 
   if (!recent_placement_) recent_placement_ = make_placement(/*includes_lost_proxies=*/true);
   std::size_t loss_count = 0;

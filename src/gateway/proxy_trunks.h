@@ -89,10 +89,8 @@ class ProxyTrunks {
                                                      CoreNodeId node) const;
   // Returns whether the heartbeats of fewer than half of the proxies arrive.
   [[nodiscard]] bool is_minority() const;
-  // Returns whether the proxies report more members than have a trunk.
-  [[nodiscard]] bool may_lack_proxy() const {
-    return cluster_ && proxies_.size() < cluster_->proxy_count;
-  }
+  // Returns whether any proxy reports more members than have a trunk.
+  [[nodiscard]] bool may_lack_proxy() const { return proxies_.size() < max_proxy_count_; }
 
   std::vector<ProxyId> rank_proxies(const EndpointId& endpoint, std::size_t count);
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
@@ -117,6 +115,7 @@ class ProxyTrunks {
     MonotonicTime last_answered_at;
     std::vector<Detour> detours;
     std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
+    std::uint32_t proxy_count = 0;                  // From the latest ProxyStatus.
     RevocationState revocations;
     std::uint64_t revocation_version =
         0;  // The gateway's, when the proxy last had its revocations.
@@ -155,6 +154,7 @@ class ProxyTrunks {
   // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
   std::uint32_t min_live_trunk_count_ = UINT32_MAX;
   std::uint32_t max_live_trunk_count_ = 0;
+  std::uint32_t max_proxy_count_ = 0;  // The same for Trunk::proxy_count.
   RevocationState revocations_{.version = 0};
   std::uint64_t revocation_version_ = 0;
   std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.

@@ -206,9 +206,9 @@ void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, Prox
 }
 
 bool Relay::admit_retransmission(MonotonicTime now, const EndpointId& peer,
-                                 int previous_timeout_count) {
+                                 int previous_timeout_count, bool is_overdue) {
   return retransmission_budget_.try_acquire(now, locator_.get_state(now, peer).identity,
-                                            previous_timeout_count);
+                                            previous_timeout_count, is_overdue);
 }
 
 void Relay::handle_transmission(const EndpointId& peer, const Transmission& transmission) {

@@ -127,8 +127,8 @@ class Relay final : private SenderLink {
   PeerRoutes get_routes(MonotonicTime now, const EndpointId& peer) override;
   void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) override;
   void handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) override;
-  bool admit_retransmission(MonotonicTime now, const EndpointId& peer,
-                            int previous_timeout_count) override;
+  bool admit_retransmission(MonotonicTime now, const EndpointId& peer, int previous_timeout_count,
+                            bool is_overdue) override;
   void handle_transmission(const EndpointId& peer, const Transmission& transmission) override;
   void handle_late_ack(MonotonicTime now, const EndpointId& peer) override;
   SendOutcome get_unsent_outcome(const EndpointId& peer) override;

@@ -26,10 +26,13 @@ class RetransmissionBudget {
 
   // The share limits a few unreachable phones with many messages. For many such phones, each
   // further timeout of a message halves the part of the budget that it may use, which leaves enough
-  // for a takeover's single retransmission.
+  // for a takeover's single retransmission. Overdue messages, which have been postponed, must not
+  // take every new token from those that can still meet the bound of P2.
   [[nodiscard]] bool try_acquire(MonotonicTime now, IdentityHash identity,
-                                 int previous_timeout_count) {
-    const std::size_t reserve = capacity_ - (capacity_ >> std::min(previous_timeout_count, 8));
+                                 int previous_timeout_count, bool is_overdue = false) {
+    const std::size_t reserve =
+        std::max(capacity_ - (capacity_ >> std::min(previous_timeout_count, 8)),
+                 is_overdue ? capacity_ / 16 : 0);
     return tokens_.count_available_tokens(now) > reserve && tokens_.try_acquire(now, identity);
   }
 

@@ -17,6 +17,7 @@ constexpr std::size_t kRetransmissionsPerAck = 8;
 // No later attempt can meet the bound of P2, so congestion or an outage is the likely cause
 // (journal/0302-saturated-links.md).
 constexpr Duration kBackoffAge = timing::kMaxTakeoverDelay - timing::kMaxRetransmissionTimeout;
+constexpr Duration kBackoffTimeout = 4 * timing::kMaxRetransmissionTimeout;
 
 std::size_t count_fragments(const Bytes& content) {
   return (content.size() + kFragmentSize - 1) / kFragmentSize;
@@ -26,7 +27,7 @@ std::size_t count_fragments(const Bytes& content) {
 // queue, because it has just taken over (journal/0017-burst-at-a-crash.md).
 Duration compute_timeout(const PeerRoutes& routes, int timeout_count, Duration age) {
   constexpr Duration kMinRepeatedTimeout = 700ms;
-  if (age >= kBackoffAge) return 4 * timing::kMaxRetransmissionTimeout;
+  if (age >= kBackoffAge) return kBackoffTimeout;
   return std::max(routes.rtt.get_timeout(timeout_count),
                   timeout_count == 0 ? routes.min_timeout : kMinRepeatedTimeout);
 }
@@ -175,6 +176,7 @@ void MessageSender::skip_route(MonotonicTime now, const EndpointId& peer, ProxyI
        copy != copies->end() && copy->first == proxy_id;) {
     PendingMessage& message = messages.at(copy->second);
     remove_current_proxy(message, proxy_id);
+    message.has_skipped_route = true;
     const PeerRoutes routes = link_.get_routes(now, peer);
     if (!try_next_routes(now, message, routes) && std::exchange(message.may_reuse_routes, false)) {
       message.tried_proxies = {proxy_id};
@@ -273,12 +275,17 @@ void MessageSender::handle_message_timeout(MonotonicTime now, PendingMessage& me
   for (const ProxyId proxy_id : message.current_proxies) {
     link_.handle_route_timeout(now, message.peer, proxy_id);
   }
+  // A proxy that was skipped before the backoff may now be the best route for the last copy.
+  const Duration age = now - message.first_sent_at.value_or(now);
+  if (message.has_skipped_route && age >= kBackoffAge + kBackoffTimeout) {
+    message.tried_proxies = message.current_proxies;
+  }
   remove_current_proxies(message);
 
   const PeerRoutes routes = link_.get_routes(now, message.peer);
   if (message.first_sent_at && !routes.proxies.empty()) {
     if (!admit_retransmission(now, message) ||
-        !link_.admit_retransmission(now, message.peer, message.timeout_count)) {
+        !link_.admit_retransmission(now, message.peer, message.timeout_count, age >= kBackoffAge)) {
       return set_timer(message, now + kPollInterval);
     }
     ++message.timeout_count;

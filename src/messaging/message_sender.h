@@ -60,9 +60,10 @@ class SenderLink {
   virtual void send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) = 0;
   virtual void handle_route_timeout(MonotonicTime /*now*/, const EndpointId& /*peer*/,
                                     ProxyId /*proxy_id*/) {}
-  // Returns false to postpone the retransmission of a message that has timed out.
+  // Returns false to postpone the retransmission of a message that has timed out. If
+  // `is_overdue`, the message is too old to meet the bound of P2.
   virtual bool admit_retransmission(MonotonicTime /*now*/, const EndpointId& /*peer*/,
-                                    int /*previous_timeout_count*/) {
+                                    int /*previous_timeout_count*/, bool /*is_overdue*/) {
     return true;
   }
   // Precedes the send_frame() calls for the fragments of `transmission`.
@@ -174,6 +175,7 @@ class MessageSender {
     bool has_timed_out = false;
     bool has_lost_both_copies = false;
     bool has_exhausted_routes = false;
+    bool has_skipped_route = false;
     bool may_reuse_routes = false;  // If the current retransmission is skipped.
   };
   struct PeerMessages {

@@ -119,10 +119,11 @@ bool Placement::would_list_proxy(const EndpointId& endpoint, const Node& other) 
   return rank < kRouteCount;
 }
 
-RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies)
-    : registered_count_(proxies.size()) {
+RoutePlanner::RoutePlanner(std::span<const ProxyMember> proxies) {
   for (const ProxyMember& proxy : proxies) {
-    if (!proxy.is_draining && !proxy.addresses.empty()) members_[make_proxy_id(proxy.name)] = proxy;
+    const ProxyId proxy_id = make_proxy_id(proxy.name);
+    registered_ids_.insert(proxy_id);
+    if (!proxy.is_draining && !proxy.addresses.empty()) members_[proxy_id] = proxy;
   }
   index_members({});
 }

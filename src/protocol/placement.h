@@ -60,8 +60,11 @@ class RoutePlanner {
   // These two include lost proxies, but not draining ones.
   [[nodiscard]] const std::map<ProxyId, ProxyMember>& get_members() const { return members_; }
   [[nodiscard]] std::size_t get_proxy_count() const { return members_.size(); }
-  // Includes draining proxies, which still have trunks and may still have phones.
-  [[nodiscard]] std::size_t get_registered_count() const { return registered_count_; }
+  // Includes draining proxies, which still have trunks and may still have phones. Also includes
+  // `own_id`, whose trunks open before its view has its registration.
+  [[nodiscard]] std::size_t get_registered_count(ProxyId own_id) const {
+    return registered_ids_.size() + (registered_ids_.contains(own_id) ? 0 : 1);
+  }
   // Whether any proxy has addresses of both IP versions.
   [[nodiscard]] bool is_dual_stack() const { return is_dual_stack_; }
 
@@ -75,7 +78,7 @@ class RoutePlanner {
   void index_members(const std::set<ProxyId>& lost_proxies);
   [[nodiscard]] std::vector<ProxyId> select_proxies(const EndpointId& endpoint) const;
 
-  std::size_t registered_count_;
+  std::set<ProxyId> registered_ids_;
   std::map<ProxyId, ProxyMember> members_;
   Placement live_placement_;
   Placement lost_placement_;

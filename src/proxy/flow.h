@@ -85,6 +85,7 @@ struct Flow {
   bool shares_identity : 1 = false;   // Its identity had another flow when it was loaded.
   std::uint8_t notice_count : 3 = 0;  // Since the latest cause.
   bool reports_routes : 1 = false;    // It has sent a PhoneStatusFrame.
+  bool was_displaced : 1 = false;     // Another flow's datagram has taken the endpoint from it.
   KeyState key_state : 2 = KeyState::kCurrent;
   KeyId key_id = 0;  // Of the cluster key that sealed its record.
 

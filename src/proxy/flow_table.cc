@@ -81,6 +81,7 @@ bool FlowTable::offer_endpoint_flow(Flow& flow) {
     if (superseded.has_path) superseded_flow_ids_[flow.endpoint] = superseded.id;
     if (&superseded == &flow) return false;
     previous.is_endpoint_flow = false;
+    previous.was_displaced = true;
     flow.hint_index = std::exchange(previous.hint_index, kNoHintIndex);
     segment.erase(entry);
   }

@@ -306,7 +306,7 @@ void Worker::forget_path(Flow& flow, std::string_view cause) {
   if (flow.is_endpoint_flow) output_.report_flow_end(flow, cause);
   path_validator_.cancel_validation(flow);
   flows_.withdraw_endpoint_flow(flow);
-  flow.has_path = false;
+  flow.has_path = flow.was_displaced = false;
   hints_.update_hint(flow);
 }
 
@@ -389,7 +389,7 @@ ProxyStatus Worker::make_status() const {
           .cluster_time = cluster_time_,
           .zone = options_.zone,
           .cluster = ClusterSummary{.proxy_count = static_cast<std::uint32_t>(
-                                        view_.route_planner->get_registered_count()),
+                                        view_.route_planner->get_registered_count(proxy_id_)),
                                     .active_route_count = static_cast<std::uint8_t>(
                                         options_.keepalive.has_standby ? 2 : 1),
                                     .keepalive_interval = options_.keepalive.interval},

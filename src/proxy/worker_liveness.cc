@@ -19,7 +19,8 @@ void Worker::send_liveness_challenge(const Flow& flow) {
 
 void Worker::start_liveness_check(const Flow& candidate) {
   const Flow* const endpoint_flow = find_valid_flow(candidate.endpoint);
-  if (endpoint_flow == nullptr) return;
+  // The flow of a client that ended before `candidate` began cannot have displaced it.
+  if (endpoint_flow == nullptr || candidate.was_displaced) return;
   send_liveness_challenge(*endpoint_flow);
   liveness_checks_.push_back({now_, now_ + kChallengeInterval, candidate.id});
 }

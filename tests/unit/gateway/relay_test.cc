@@ -25,7 +25,8 @@ class RelayTest : public testing::Test, public RelayOutput {
     bool is_paused = false;
     bool is_busy = false;
     std::uint32_t live_trunk_count = 2;
-    std::set<ProxyId> live_proxies;  // As reported by the Relay.
+    std::size_t unknown_proxy_count = 0;  // Of the proxies that its membership view lacks.
+    std::set<ProxyId> live_proxies;       // As reported by the Relay.
     int redirected_frame_count = 0;
     std::uint64_t revocation_version = 0;
     std::optional<std::uint64_t> revocation_digest;
@@ -119,7 +120,8 @@ class RelayTest : public testing::Test, public RelayOutput {
 
   void send_status(ProxyId proxy_id) {
     const Proxy& proxy = proxies_[proxy_id];
-    const ClusterSummary cluster{static_cast<std::uint32_t>(proxies_.size()), 2, 30s};
+    const ClusterSummary cluster{
+        static_cast<std::uint32_t>(proxies_.size() - proxy.unknown_proxy_count), 2, 30s};
     send_to_relay(proxy_id, ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id),
                                         cluster, proxy.live_trunk_count, proxy.is_busy,
                                         proxy.revocation_version, proxy.revocation_digest});
@@ -376,6 +378,53 @@ TEST_F(RelayTest, ReportsMissingTrunkAtOnceForSuccessiveCalls) {
     EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kNoTrunk, 20ms));
     advance_time(30ms);
   }
+}
+
+TEST_F(RelayTest, StaleProxyCountDoesNotHideAProxyThatHasYetToConnect) {
+  start_proxies(2);
+  Phone& phone = add_phone("alice");
+  phone.holders = {ProxyId{3}};
+  proxies_[ProxyId{3}];
+  open_trunk(ProxyId{4});
+  proxies_[ProxyId{1}].unknown_proxy_count = 1;
+  send_status(ProxyId{1});
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kNoTrunk, 1400ms));
+
+  proxies_.erase(ProxyId{3});
+  advance_time(2s);
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kUnreachable, 300ms));
+}
+
+TEST_F(RelayTest, LastCopyUsesAProxyThatHasLoadedTheFlowSinceItWasTried) {
+  start_proxies(3);
+  Phone& phone = add_phone("alice");
+  const std::vector<ProxyId> routes = placement_.rank_proxies(phone.endpoint, 3);
+  phone.holders = {routes[0]};
+  phone.is_off = true;
+  tasks_.emplace(now_ + 5s, [&] {
+    phone.is_off = false;
+    phone.holders.push_back(routes[1]);
+    for (const ProxyId proxy_id : phone.holders) send_frame(phone, proxy_id, make_fragment(1));
+  });
+  tasks_.emplace(now_ + 7s, [&] { proxies_[routes[2]].is_paused = true; });
+  EXPECT_THAT(call_phone(phone, {}), EndsWithin(SendOutcome::kAcknowledged, 9s));
+}
+
+TEST_F(RelayTest, OverdueMessagesLeaveRetransmissionsForNewOnes) {
+  start_proxies(3);
+  // Their first retransmissions exceed the budget until they expire.
+  for (int index = 0; index < 40'000; ++index) {
+    Phone& phone = add_phone(std::to_string(index));
+    phone.is_off = true;
+    start_call(phone, {});
+    if (index % 160 == 0) advance_time(1ms);
+  }
+  advance_time(4500ms);
+
+  Phone& phone = add_phone("alice");
+  phone.is_off = true;
+  tasks_.emplace(now_ + 10ms, [&] { phone.is_off = false; });
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, 600ms));
 }
 
 TEST_F(RelayTest, WaitsOneSecondForClosedTrunks) {

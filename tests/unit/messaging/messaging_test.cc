@@ -38,7 +38,7 @@ class MessageSenderTest : public testing::Test, public SenderLink {
                                 static_cast<int>(proxy_id), fragment.index));
   }
   void handle_route_timeout(MonotonicTime, const EndpointId&, ProxyId) override {}
-  bool admit_retransmission(MonotonicTime, const EndpointId&, int) override {
+  bool admit_retransmission(MonotonicTime, const EndpointId&, int, bool) override {
     return admits_retransmissions_;
   }
   void handle_routes_exhausted(MonotonicTime, const EndpointId&) override {}

@@ -58,5 +58,23 @@ TEST_F(MisdatedFlowTest, NewestFlowRegainsTheEndpointWithItsNextDatagram) {
   EXPECT_EQ(find_downlink_path(), kFirstPath);
 }
 
+using RenewedFlowTest = WorkerTest;
+
+TEST_F(RenewedFlowTest, LateValidationOfThePreviousFlowCausesNoUnpromptedDatagram) {
+  send_from_phone(seal_frame(KeepaliveFrame{}));
+  const Reply challenge = std::exchange(replies_, {}).at(0);
+  const FlowRecord previous_record = record_;
+  advance_time(1s);
+  record_.created_at += 1s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+  validate_first_path();
+
+  record_ = previous_record;
+  answer_challenge(challenge);
+  ASSERT_EQ(worker_->get_statistics().path_validation_count, 2);
+  advance_time(5s);
+  EXPECT_EQ(replies_.size(), 0);
+}
+
 }  // namespace
 }  // namespace sigedge::proxy

@@ -145,6 +145,7 @@ class RouteRepairTest : public WorkerTest {
 
   void add_flows(int flow_count) {
     for (int count = 0; count < flow_count; ++count) {
+      record_.created_at += 200us;  // A flow that is not the newest would cause challenges.
       record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, kWorkerStartTime, random_);
       validate_first_path();
       if (count % 200 == 0) advance_time(50ms);  // Stays within the identity's rate limit.

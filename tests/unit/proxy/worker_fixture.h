@@ -47,6 +47,8 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
     const TrunkMessage decoded = decode_trunk_message(message).value();
     if (const auto* report = std::get_if<PresenceReport>(&decoded)) reports_.push_back(*report);
+    if (const auto* status = std::get_if<ProxyStatus>(&decoded))
+      reported_cluster_ = status->cluster;
     if (const auto* relayed = std::get_if<RelayedFrame>(&decoded)) {
       relayed_addresses_.push_back(relayed->phone_address);
     }
@@ -165,6 +167,7 @@ class WorkerTest : public testing::Test, public WorkerOutput {
   std::vector<Reply> replies_;
   std::vector<PresenceReport> reports_;
   std::vector<std::optional<SocketAddress>> relayed_addresses_;
+  std::optional<ClusterSummary> reported_cluster_;
   HintSlots hints_;
   bool is_reading_ = false;
 };

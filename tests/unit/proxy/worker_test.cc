@@ -414,5 +414,10 @@ TEST_F(WorkerTest, SendsPolicyAndAlternateRoutesOnRequestToValidatedPathOnly) {
   EXPECT_FALSE(replies_.back().get_frame<KeepalivePolicyFrame>());
 }
 
+TEST_F(WorkerTest, ProxyCountIncludesThisProxyBeforeItsViewDoes) {
+  ASSERT_EQ(view_.route_planner->get_proxy_count(), 0);
+  EXPECT_EQ(reported_cluster_.value().proxy_count, 1);
+}
+
 }  // namespace
 }  // namespace sigedge::proxy
