@@ -17,6 +17,8 @@ constexpr ReceiverLimits kReceiverLimits{.max_message_count = 100'000,
                                          .max_sender_count = 1024};
 
 constexpr int kTimeoutsBeforeMtuCheck = 2;
+// So many failed handshakes suggest that two round trips exceed kVerdictTimeout.
+constexpr std::uint32_t kFailuresBeforeLongVerdictTimeout = 3;
 
 constexpr Duration kPreviousFlowLifetime = 5s;
 constexpr Duration kMinHandshakeDelay = 100ms;
@@ -101,10 +103,11 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   Flow* flow = get_newest_flow();
   if (flow == nullptr) return;
   if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
+  const std::size_t address_count = list_handshake_addresses().size();
   if (!retry_after && now < verdict_deadline_) {
-    return flow->get_paths().record_refused_connection(random_, list_handshake_addresses().size());
+    return flow->get_paths().record_refused_connection(random_, address_count);
   }
-  flow->get_paths().record_failed_connection(random_);
+  flow->get_paths().record_failed_connection(random_, address_count);
   if (!retry_after) return;
   flow->record_verdict(now, handshake_address_);
   send_due_datagrams(now);
@@ -112,6 +115,7 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
 
 void Client::handle_admission(MonotonicTime now) {
   if (handshake_reason_ == HandshakeReason::kProxyScan) {
+    if (Flow* flow = get_newest_flow()) flow->get_paths().record_scan_admission();
     return finish_scan_step(now, /*has_verdict=*/true);
   }
   handshake_allowed_at_ = now;
@@ -328,11 +332,15 @@ void Client::start_handshake(MonotonicTime now) {
     request.proxy_address = options_.nat64_prefix->translate_address(request.proxy_address);
   }
   if (request.reason == HandshakeReason::kRenewal) request.preamble = flow->make_preamble(now);
+  const RttEstimator rtt = flow != nullptr ? flow->get_routes(now).rtt : RttEstimator{};
+  if (request.stops_at_verdict() ? rtt.get_latest_sample() > kVerdictTimeout / 3
+                                 : handshake_failure_count_ >= kFailuresBeforeLongVerdictTimeout) {
+    request.verdict_timeout = timing::kHandshakeStepTimeout;
+  }
   // The SYNs that TCP retransmits would all arrive together when an outage ends. Every fourth check
   // allows for a round-trip time that has grown.
   if (request.reason == HandshakeReason::kProxyScan ||
       (request.reason == HandshakeReason::kAdmissionCheck && handshake_failure_count_ % 4 != 3)) {
-    const RttEstimator rtt = flow->get_routes(now).rtt;
     if (rtt.has_estimate()) request.verdict_timeout = 2 * rtt.get_timeout(0) + 500ms;
   }
   // TCP reaches a proxy and UDP does not, so a firewall or NAT may be blocking this source port.
@@ -357,12 +365,12 @@ HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
 
 // The configured proxies may have left the cluster, so the attempts after a failure alternate
 // between them and the flow's routes. A silent flow's routes get no more attempts than other
-// addresses.
+// addresses, and a fixed order, because their ranking changes between the attempts.
 std::vector<SocketAddress> Client::list_handshake_addresses() const {
   const std::vector<SocketAddress>& configured = options_.proxy_addresses;
   Flow* const flow = get_newest_flow();
-  const RouteIndexes ranked =
-      flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
+  RouteIndexes ranked = flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
+  if (handshake_reason_ != HandshakeReason::kRenewal) std::ranges::sort(ranked);
   std::vector<SocketAddress> addresses;
   const auto add_address = [&](const SocketAddress& address) {
     if (handshake_reason_ == HandshakeReason::kRenewal ||
@@ -384,7 +392,8 @@ void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
   handshake_allowed_at_ = now + kMinHandshakeDelay;
   Flow* const flow = get_newest_flow();
   if (flow == nullptr) return;
-  if (has_verdict || now >= verdict_deadline_) flow->get_paths().record_unrefused_scan_step(now);
+  if (has_verdict || now >= verdict_deadline_)
+    flow->get_paths().record_unrefused_scan_step(now, has_verdict);
   if (has_verdict) flow->record_verdict(now, handshake_address_);
   send_due_datagrams(now);
 }

@@ -140,8 +140,7 @@ void Flow::record_verdict(MonotonicTime now, const SocketAddress& address) {
 std::optional<SocketAddress> Flow::take_scan_address(MonotonicTime now) {
   std::vector<SocketAddress> addresses = options_.proxy_addresses;
   std::erase_if(addresses, std::bind_front(&Flow::is_route_address, this));
-  const std::optional<std::size_t> step_index =
-      paths_.take_scan_step(now, addresses.empty() ? 0 : addresses.size() + 1);
+  const std::optional<std::size_t> step_index = paths_.take_scan_step(now, addresses.size());
   if (!step_index) return std::nullopt;
   if (*step_index == 0) {
     return get_address(routes_[paths_.get_ranking().ranked.front()],

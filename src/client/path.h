@@ -56,6 +56,8 @@ struct Path {
   // Of the latest challenge, until a keepalive reply. Each keepalive repeats the answer.
   std::optional<std::uint64_t> challenge_token;
   Carrier challenge_carrier;
+  // The low bits of the echo of this round's first challenge that replaced `challenge_token`.
+  std::optional<std::uint16_t> rebinding_echo;
   MonotonicTime reply_deadline = kNoDeadline;
   MonotonicTime min_ack_deadline;  // Until then, a missing acknowledgement is no timeout.
   MonotonicTime retry_at;

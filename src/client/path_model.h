@@ -67,8 +67,8 @@ class PathModel {
   void record_running_route(Route& route);
   // A proxy that is not a route runs at the address of the next discovery.
   void record_unlisted_proxy(MonotonicTime now);
-  // No proxy was reachable on TCP either.
-  void record_failed_connection(RandomSource& random);
+  // One of `address_count` addresses was not reachable on TCP either.
+  void record_failed_connection(RandomSource& random, std::size_t address_count);
   // The connection to one of `address_count` addresses failed before its timeout.
   void record_refused_connection(RandomSource& random, std::size_t address_count);
   // Something suggests that the answering paths no longer work.
@@ -97,10 +97,13 @@ class PathModel {
 
   // Returns when to check the next address on TCP, because a message waits for a route.
   [[nodiscard]] MonotonicTime get_scan_deadline() const { return scan_.deadline; }
-  // Returns the index of that check, or nothing after `address_count`, which starts a pause.
-  std::optional<std::size_t> take_scan_step(MonotonicTime now, std::size_t address_count);
+  // Returns 0 for the best route, then 1 to `unlisted_count`, and then nothing, which starts a
+  // pause.
+  std::optional<std::size_t> take_scan_step(MonotonicTime now, std::size_t unlisted_count);
+  // The latest step's proxy would admit a handshake. Call it before record_unrefused_scan_step().
+  void record_scan_admission();
   // The latest step ended with a verdict or a timeout.
-  void record_unrefused_scan_step(MonotonicTime now);
+  void record_unrefused_scan_step(MonotonicTime now, bool has_verdict);
 
  private:
   static constexpr std::uint16_t kAttemptsBeforeAdmissionCheck = 9;
@@ -119,8 +122,12 @@ class PathModel {
   // Finds a running proxy without spending the budget on discoveries to dead addresses.
   struct ProxyScan {
     MonotonicTime deadline = kNoDeadline;  // Of the next step.
+    MonotonicTime needed_at;               // The latest time at which a message waited.
     std::uint16_t step_count = 0;
+    std::uint16_t completed_count = 0;  // Since messages began to wait.
     bool is_discovery_due = false;
+    bool is_tcp_usable = false;  // The best route has admitted the phone.
+    bool has_tried_tcp = false;
   };
   // The arguments of one send_due_datagrams() call.
   struct Pass {
@@ -162,6 +169,7 @@ class PathModel {
   std::vector<SearchStep> list_search_steps(const Pass& pass, bool has_pending_messages);
   void send_discovery(const Pass& pass);
   void update_scan(const Pass& pass, bool has_pending_messages);
+  void complete_scan(MonotonicTime now);
   [[nodiscard]] bool should_contact_running_proxy() const;
   // Neither congestion nor an outage explains the silence of a new network, or of one that admits.
   [[nodiscard]] bool is_silence_suspicious() const {

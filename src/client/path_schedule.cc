@@ -69,15 +69,19 @@ void PathModel::close_paths(PathOutput& output) {
 }
 
 // A challenge shows a real change, so its answer is free. One that follows a lost answer shows
-// none, except on a new connection.
+// one only by a new token. Behind a NAT that rebinds for each datagram, every answer causes new
+// tokens, so on UDP only those for one datagram of each round count.
 // An answer that the budget cannot pay for accompanies the next keepalive.
 void PathModel::answer_challenge(const Pass& pass, const Challenge& challenge) {
   Route* route = routes_.find_route(challenge.proxy_id);
   if (route == nullptr) return;
   Path& path = route->path;
-  const bool is_free =
-      !path.challenge_token || path.challenge_carrier != carrier_ ||
-      (carrier_.transport == Transport::kTcp && path.challenge_token != challenge.token);
+  bool is_free = !path.challenge_token || path.challenge_carrier != carrier_;
+  if (!is_free && path.challenge_token != challenge.token) {
+    const auto echo = static_cast<std::uint16_t>(route->latest_echo);
+    path.rebinding_echo = path.rebinding_echo.value_or(echo);
+    is_free = carrier_.transport == Transport::kTcp || path.rebinding_echo == echo;
+  }
   path.challenge_token = challenge.token;
   path.challenge_carrier = carrier_;
   if (is_free || budget_.try_spend(Priority::kAnswer)) send_probe(pass, *route, carrier_);
@@ -98,6 +102,7 @@ void PathModel::start_round(MonotonicTime now, bool has_pending_messages) {
   for (const std::uint8_t index : ranking.ranked) {
     Path& path = routes_[index].path;
     path.is_starting = false;
+    path.rebinding_echo.reset();
     if (absl::c_linear_search(ranking.in_use, index)) {
       path.is_round_due = true;
       if (!path.is_failing() && !path.is_probing) path.probe_count = 0;

@@ -16,6 +16,8 @@ constexpr int kNewNetworkAttemptCount = 3;
 constexpr std::size_t kRepairAttemptCount = 3;
 // By then, the search has tried the routes and the other transport.
 constexpr Duration kScanDelay = 2500ms;
+// SIP repeats a request within this time (T2 of RFC 3261), and the scans then continue.
+constexpr Duration kMaxRepetitionDelay = 4s;
 // The proxy may have to read the flow's record first.
 constexpr Duration kDiscoveryTimeout = timing::kStoreOperationTimeout;
 
@@ -145,26 +147,47 @@ void PathModel::update_scan(const Pass& pass, bool has_pending_messages) {
     send_discovery(pass);
     search_at_ = std::max(search_at_, pass.now + kDiscoveryTimeout);
   }
+  if (scan_.is_tcp_usable && !scan_.has_tried_tcp && budget_.try_spend(Priority::kRepair)) {
+    scan_.has_tried_tcp = true;
+    send_probe(pass, routes_[pass.ranking.ranked.front()], {Transport::kTcp, carrier_.ip_version});
+  }
   // Without an unanswered keepalive, a stalled gateway explains the silence.
   const bool needs_scan = has_pending_messages && !deferred_challenge_ &&
                           !pass.ranking.ranked.empty() &&
                           routes_[pass.ranking.ranked.front()].path.probe_count != 0;
   if (!needs_scan) {
-    scan_.deadline = kNoDeadline;
+    if (std::exchange(scan_.deadline, kNoDeadline) != kNoDeadline) scan_.needed_at = pass.now;
   } else if (scan_.deadline == kNoDeadline) {
+    if (pass.now - scan_.needed_at > kMaxRepetitionDelay) scan_ = {};
     scan_.deadline = pass.now + kScanDelay;
   }
 }
 
-std::optional<std::size_t> PathModel::take_scan_step(MonotonicTime now, std::size_t address_count) {
-  if (scan_.step_count < address_count) return scan_.step_count++;
-  scan_ = {.deadline = now + timing::kSendTimeout};
+// During the first scan, the search itself still tries the best route on TCP.
+std::optional<std::size_t> PathModel::take_scan_step(MonotonicTime now,
+                                                     std::size_t unlisted_count) {
+  if (scan_.step_count <= unlisted_count && (unlisted_count != 0 || scan_.completed_count != 0))
+    return scan_.step_count++;
+  complete_scan(now);
   return std::nullopt;
 }
 
+void PathModel::record_scan_admission() {
+  scan_.is_tcp_usable |=
+      scan_.step_count == 1 && scan_.completed_count != 0 && options_.has_tcp_fallback;
+}
+
 // Only a refusal by the best route rules out an outage and congestion, to which a scan would add.
-void PathModel::record_unrefused_scan_step(MonotonicTime now) {
-  if (scan_.step_count == 1) scan_ = {.deadline = now + timing::kSendTimeout};
+// Hosts without power refuse nothing, so the second scan, which few phones reach, also continues
+// after a timeout.
+void PathModel::record_unrefused_scan_step(MonotonicTime now, bool has_verdict) {
+  if (scan_.step_count == 1 && (has_verdict || scan_.completed_count != 1)) complete_scan(now);
+}
+
+void PathModel::complete_scan(MonotonicTime now) {
+  scan_.deadline = now + timing::kSendTimeout;
+  scan_.step_count = 0;
+  ++scan_.completed_count;
 }
 
 // A new route costs a store read. After an outage a plain keepalive suffices, and an admitted phone

@@ -12,6 +12,7 @@ from sigedge.flow import Flow
 from sigedge.fork_detector import ForkDetector
 from sigedge.handshake import (
     NEW_FLOW_PREAMBLE,
+    VERDICT_TIMEOUT_S,
     Config,
     HandshakeDeniedError,
     HandshakeError,
@@ -31,6 +32,9 @@ from sigedge.wire import Address, ProtocolError, is_ipv6_address
 logger = logging.getLogger(__name__)
 
 HANDSHAKE_TIMEOUT_S = 10
+# So many failed handshakes suggest that two round trips exceed VERDICT_TIMEOUT_S.
+FAILURES_BEFORE_LONG_VERDICT_TIMEOUT = 3
+LONG_VERDICT_TIMEOUT_S = 5
 INITIAL_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 60
 FLOW_CHECK_INTERVAL_S = 0.5
@@ -168,15 +172,17 @@ class Client:
             logger.debug("dropped a datagram: %s", error)
         self.dropped_datagram_count += 1
 
-    async def _open_flow(self, address: Address) -> None:
+    async def _open_flow(self, address: Address, verdict_timeout_s: float) -> None:
         preamble = NEW_FLOW_PREAMBLE
         if is_flow_lost := bool(self._flows) and self._flows[0].is_unusable():
-            if await self._recover_flow(self._flows[0], address):
+            if await self._recover_flow(self._flows[0], address, verdict_timeout_s):
                 return
         elif self._flows and not self._flows[0].is_expired():
             preamble = encode_renewal_preamble(self._flows[0].grant, self._clock.get_time())
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            grant, cipher = await request_flow(self._config, self._tls_context, address, preamble)
+            grant, cipher = await request_flow(
+                self._config, self._tls_context, address, preamble, verdict_timeout_s
+            )
         self.handshake_count += 1
         if is_flow_lost:
             self._transactions.record_flow_loss()
@@ -190,10 +196,10 @@ class Client:
             flow.schedule.interval = self._flows[0].schedule.interval
         self._flows.insert(0, flow)
 
-    async def _recover_flow(self, flow: Flow, address: Address) -> bool:
+    async def _recover_flow(self, flow: Flow, address: Address, verdict_timeout_s: float) -> bool:
         """Try a silent flow once `address` is reachable. After an outage, its record is intact."""
         try:
-            await check_admission(address)
+            await check_admission(address, verdict_timeout_s)
         except RetryAfterError:
             flow.handle_verdict(address)
             raise
@@ -231,8 +237,10 @@ class Client:
                 address = addresses[attempt_number // 2 % len(addresses)]
             else:
                 address = next(self._handshake_addresses)
+            is_slow = attempt_number >= FAILURES_BEFORE_LONG_VERDICT_TIMEOUT
+            verdict_timeout_s = LONG_VERDICT_TIMEOUT_S if is_slow else VERDICT_TIMEOUT_S
             try:
-                return await self._open_flow(address)
+                return await self._open_flow(address, verdict_timeout_s)
             except OSError as error:
                 if isinstance(error, HandshakeDeniedError):
                     if self.handshake_count == 0:

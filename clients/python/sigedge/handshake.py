@@ -149,27 +149,28 @@ def create_tls_context(config: Config) -> SSL.Context:
 
 
 async def request_flow(
-    config: Config, context: SSL.Context, address: Address, preamble: bytes
+    config: Config, context: SSL.Context, address: Address, preamble: bytes,
+    verdict_timeout_s: float = VERDICT_TIMEOUT_S,
 ) -> tuple[Grant, FlowCipher]:
     """Make one handshake with the proxy at `address`, or raise OSError."""
-    async with _open_admitted_connection(address, preamble) as (reader, writer):
+    async with _open_admitted_connection(address, preamble, verdict_timeout_s) as (reader, writer):
         stream = _TlsStream(context, reader, writer)
         await stream.authenticate_proxy(config.service_name)
         grant = decode_response(await stream.send_request(CIPHER_SUITE + config.instance_id))
         return grant, FlowCipher(grant.flow_id, stream.export_flow_secret(grant.flow_id))
 
 
-async def check_admission(address: Address) -> None:
+async def check_admission(address: Address, verdict_timeout_s: float = VERDICT_TIMEOUT_S) -> None:
     """Raise OSError unless the proxy at `address` is reachable and would admit a handshake."""
-    async with _open_admitted_connection(address, NEW_FLOW_PREAMBLE):
+    async with _open_admitted_connection(address, NEW_FLOW_PREAMBLE, verdict_timeout_s):
         pass
 
 
 @contextlib.asynccontextmanager
 async def _open_admitted_connection(
-    address: Address, preamble: bytes
+    address: Address, preamble: bytes, verdict_timeout_s: float
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    async with asyncio.timeout(VERDICT_TIMEOUT_S) as verdict_timeout:
+    async with asyncio.timeout(verdict_timeout_s) as verdict_timeout:
         reader, writer = await asyncio.open_connection(*address)
     try:
         writer.write(preamble)

@@ -228,6 +228,12 @@ class EvidenceRecorder:
             return
         evidence.keepalive_deadline = math.inf
         evidence.challenge_token = challenge.token
+        # A new token's answer is free. Behind a NAT that rebinds for each datagram, every answer
+        # causes new tokens, so only those for one datagram of each round count.
+        is_new_token = evidence.answered_token not in (None, challenge.token)
+        if is_new_token and evidence.rebinding_echo in (None, route.highest_echo):
+            evidence.rebinding_echo = route.highest_echo
+            evidence.answered_token = None
         evidence.needs_validation = True
         if challenge.address_changed:
             for other in self._table.routes:

@@ -48,6 +48,7 @@ class Search:
     attempt_count: int = 0
     deadline: float = math.inf  # Of a discovery, or of a keepalive on the other carrier.
     last_timeout_time: float = 0.0
+    scan_count: int = 0
     has_seen_round: bool = False
     is_admitted: bool = False  # A proxy would admit a handshake, so the network works.
 
@@ -131,7 +132,9 @@ class PathSchedule:
 
     def record_admission(self) -> None:
         if self.search:
-            self.search = Search(self.search.start_time, is_admitted=True)
+            self.search = Search(
+                self.search.start_time, scan_count=self.search.scan_count, is_admitted=True
+            )
 
     def list_unlisted_addresses(self) -> list[Address]:
         """Return the configured addresses that are not a route's."""
@@ -191,6 +194,8 @@ class PathSchedule:
         table.routes = [
             route for route in table.routes if route.is_listed or route.evidence.is_open
         ]
+        for route in table.routes:
+            route.evidence.rebinding_echo = None
         routes = list(filter(_accepts_keepalive, table.get_used_routes()))
         includes_attempt = False
         # An idle client keeps both keepalives. At the end of a mass outage, its attempt would

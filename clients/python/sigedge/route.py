@@ -52,6 +52,8 @@ class Evidence:
     fragment_deadline: float = math.inf
     last_timeout_time: float = 0.0
     answered_token: bytes | None = None  # Each keepalive repeats it, until a reply.
+    # Of this round's first challenge that replaced `answered_token`.
+    rebinding_echo: int | None = None
     reported_proxy_id: int = 0
 
     @property

@@ -1,8 +1,11 @@
 """How a flow whose routes are all silent finds a running proxy, and what that costs the cluster."""
 
+import asyncio
+from unittest import mock
+
 import pytest
 
-from sigedge import frames
+from sigedge import frames, proxy_scan
 from test_paths import INTERVAL_S, OFFER, REPLY, SimulatedFlow, make_route_list
 
 
@@ -31,6 +34,40 @@ def test_admissions_add_nothing_to_the_budget():
         flow.schedule.record_admission()
         sent_count += len(flow.advance_time(INTERVAL_S))
         assert sent_count <= 2.5 * interval_count + 10
+
+
+def test_only_the_second_scan_continues_after_a_timeout(monkeypatch):
+    unlisted_address = ("192.0.2.9", 9)
+    simulated = SimulatedFlow()
+    simulated.table.configured_addresses = [unlisted_address]
+    simulated.replies = {}
+    simulated.advance_time(INTERVAL_S)
+    flow = mock.Mock(schedule=simulated.schedule, table=simulated.table)
+
+    async def check_admission(address):
+        if address != unlisted_address:
+            raise TimeoutError
+
+    monkeypatch.setattr(proxy_scan, "check_admission", check_admission)
+    monkeypatch.setattr(asyncio, "sleep", mock.AsyncMock())
+    for expected_count in (0, 1, 1):
+        asyncio.run(proxy_scan.scan_unlisted_addresses(flow))
+        assert flow.handle_verdict.call_count == expected_count
+
+
+def test_one_rebinding_per_round_is_answered_with_an_empty_budget():
+    flow = SimulatedFlow()
+    flow.replies = {}
+
+    def count_answers(number):
+        flow.schedule.budget.token_count = 0
+        flow.table.find_route(1).highest_echo = number
+        flow.receive_frames(1, frames.PathChallenge(bytes([number]) * 8, False))
+        return len(flow.advance_time(0.1))
+
+    assert [count_answers(number) for number in (1, 2, 3)] == [1, 1, 0]
+    flow.advance_time(INTERVAL_S)
+    assert [count_answers(number) for number in (4, 5)] == [1, 0]
 
 
 def test_repair_continues_after_a_radio_gap_at_a_round():

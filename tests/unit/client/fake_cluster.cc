@@ -100,9 +100,11 @@ void FakeCluster::send_datagram(const SocketAddress& destination, Transport tran
 void FakeCluster::start_handshake(const HandshakeRequest& request) {
   ++connection_count;
   const bool times_out =
-      !refuses_connections && find_reachable_proxy(request.proxy_address) == nullptr;
-  scheduler_.schedule_task(times_out ? request.verdict_timeout : 2 * kRtt, [this, request] {
-    if (find_reachable_proxy(request.proxy_address) == nullptr) {
+      verdict_delay > request.verdict_timeout ||
+      (!refuses_connections && find_reachable_proxy(request.proxy_address) == nullptr);
+  scheduler_.schedule_task(times_out ? request.verdict_timeout : verdict_delay, [this, request] {
+    if (verdict_delay > request.verdict_timeout ||
+        find_reachable_proxy(request.proxy_address) == nullptr) {
       client_.handle_handshake_failure(get_time(), {});
     } else if (!has_store_quorum) {
       client_.handle_handshake_failure(get_time(), 1s);

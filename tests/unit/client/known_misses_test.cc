@@ -58,29 +58,6 @@ TEST(ClientDiscoveryTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveLo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
-// Expected to fail: after a lost answer, only the budget pays for the next, even for a new address.
-TEST_F(ClientKnownMissTest, AnswersTheChallengeOfANewAddressWithAnEmptyBudget) {
-  has_ipv4 = false;
-  int answer_count = 0;
-  for (std::uint64_t token = 1000; token < 1012; ++token) {
-    const int initial_count = datagram_count;
-    send_unprompted(proxies[0], {PathChallengeFrame{token}});
-    run_for(kRtt);
-    answer_count = datagram_count - initial_count;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer_count, 1), "answer_count");
-}
-
-// Expected to fail: the attempts on TCP fall into the outage, and the budget pays for no more.
-TEST_F(ClientKnownMissTest, FallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
-  has_ipv4 = refuses_connections = false;
-  ASSERT_EQ(send_message(), kSendTimeout);
-  has_ipv4 = true;
-  max_uplink_size = 0;
-  const Duration delay = send_message();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, kSendTimeout), "delay");
-}
-
 // Expected to fail: the phone's address stays the same, so nothing shortens its interval.
 TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   constexpr Duration kFilterTimeout = 20s;

@@ -36,6 +36,19 @@ TEST(ProxySearchTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveCrashe
   }
 }
 
+TEST(ProxySearchTest, RepeatedRequestReachesAConfiguredProxyAfterAllListedOnesHaveLostPower) {
+  for (std::size_t survivor_index = 3; survivor_index < kAddressCount; ++survivor_index) {
+    FakeCluster cluster;
+    connect_with_dead_addresses(cluster, survivor_index);
+    cluster.refuses_connections = false;
+    for (const int index : cluster.listed_indexes) cluster.proxies[index].is_running = false;
+    int lost_count = 0;
+    while (lost_count < 30 && cluster.send_message() == kSendTimeout) ++lost_count;
+    EXPECT_LE(lost_count, 2) << "survivor_index=" << survivor_index;
+    EXPECT_EQ(cluster.handshake_count, 1);
+  }
+}
+
 TEST(ProxySearchTest, MessageInAnOutageCostsOneConnectionAttempt) {
   FakeCluster cluster;
   connect_with_dead_addresses(cluster, 3);
@@ -76,6 +89,37 @@ TEST(ProxySearchTest, IdlePhoneHandshakesWithin90SecondsOfSilenceAlthoughMostPro
     EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 90s)
         << "survivor_index=" << survivor_index;
   }
+}
+
+TEST(ProxySearchTest, IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress) {
+  constexpr std::size_t kProxyCount = 6;
+  for (std::size_t position = 0; position < kProxyCount; ++position) {
+    for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
+      FakeCluster cluster;
+      std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+      connect_with_dead_addresses(cluster, 3);
+      // Each message changes the phone's later random choices.
+      for (std::size_t count = 0; count < position; ++count) cluster.send_message();
+      addresses.resize(kProxyCount);
+      std::swap(addresses[survivor_index], addresses[position]);
+      cluster.refuses_connections = false;
+      for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
+      FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
+      run_until_next_datagram(cluster);
+      const Duration delay = cluster.run_until([&] { return cluster.handshake_count == 2; }, 20min);
+      EXPECT_LT(delay / 1s, 90 + 30 * (kProxyCount - 1))
+          << "position=" << position << " survivor_index=" << survivor_index;
+    }
+  }
+}
+
+TEST(ProxySearchTest, HandshakeCompletesWithARoundTripOfTwoSeconds) {
+  FakeCluster cluster;
+  cluster.verdict_delay = 4s;
+  cluster.connect_phone();
+  EXPECT_EQ(cluster.handshake_count, 1);
+  cluster.renew_flow();
+  EXPECT_LT(cluster.run_until([&] { return cluster.handshake_count == 2; }), 20s);
 }
 
 TEST(ProxySearchTest, RenewalTriesARouteSecondAlthoughTheConfiguredAddressesHaveChanged) {

@@ -1,0 +1,55 @@
+// Which challenges a phone answers without a budget.
+
+#include <gtest/gtest.h>
+
+#include "unit/client/fake_cluster.h"
+
+namespace sigedge::client {
+namespace {
+
+class ChallengeTest : public testing::Test, public FakeCluster {
+ protected:
+  ChallengeTest() {
+    connect_phone();
+    run_for(5min);
+  }
+};
+
+TEST_F(ChallengeTest, AnswersTheChallengeOfANewAddressWithAnEmptyBudget) {
+  has_ipv4 = false;
+  int answer_count = 0;
+  for (std::uint64_t token = 1000; token < 1012; ++token) {
+    const int initial_count = datagram_count;
+    send_unprompted(proxies[0], {PathChallengeFrame{token}});
+    run_for(kRtt);
+    answer_count = datagram_count - initial_count;
+  }
+  EXPECT_EQ(answer_count, 1);
+}
+
+TEST_F(ChallengeTest, NatThatRebindsForEachDatagramAddsOneAnswerPerRouteAndRound) {
+  constexpr int kIntervalCount = 60;
+  constexpr Duration kMinInterval = 10s;  // To which the phone adapts.
+  nat_timeout = -1s;
+  const int initial_count = datagram_count;
+  run_for(kIntervalCount * kMinInterval);
+  EXPECT_LE(datagram_count - initial_count, (2.5 + 2) * kIntervalCount + 10 + 2);
+}
+
+TEST_F(ChallengeTest, NextRoundRepairsARebindingAfterLostAnswersHaveEmptiedTheBudget) {
+  has_ipv4 = false;
+  for (std::uint64_t token = 1000; token < 1008; ++token) {
+    for (const int index : {0, 1}) {
+      ++proxies[index].highest_sequence_number;
+      send_unprompted(proxies[index], {PathChallengeFrame{token}});
+    }
+  }
+  run_for(kRtt);
+  has_ipv4 = true;
+  ++mapping_number;
+  EXPECT_LT(run_until([&] { return can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]); }),
+            keepalive_policy.interval);
+}
+
+}  // namespace
+}  // namespace sigedge::client
