@@ -87,8 +87,9 @@ void StoreClock::save_client_sample(const std::string& name, Sample sample) {
       previous != client_samples_.end() &&
       std::chrono::abs(previous->second.min_offset - sample.min_offset) <= kClockTolerance;
   sample.first_received_at = agrees ? previous->second.first_received_at : sample.received_at;
-  // A time before the wall clock's may be a late request from a process that has ended since.
-  sample.is_cluster_time = has_cluster_time_ || sample.min_offset >= offset_ - kClockTolerance ||
+  // A time that the wall clock does not support may be that of a late request.
+  sample.is_cluster_time = has_cluster_time_ ||
+                           std::chrono::abs(sample.min_offset - offset_) <= kClockTolerance ||
                            sample.received_at - sample.first_received_at >= kMinRepeatInterval;
   client_samples_.insert_or_assign(name, sample);
 }

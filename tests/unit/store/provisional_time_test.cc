@@ -91,6 +91,25 @@ TEST_F(ProvisionalTimeTest, StartingStoreIgnoresLateRequestsOfProxiesThatHaveEnd
   }
 }
 
+TEST_F(ProvisionalTimeTest, StartingStoreWithASlowClockIgnoresLateRequests) {
+  client_connections.network_side = 1;
+  stores[0].wall_clock_error = stores[1].wall_clock_error = -5min;
+  start_stores({0});
+  run_for(1s);
+  start_stores({1});
+  const ClusterTime origin = get_true_time() - 24h;
+  stores[0].unsent_replies.try_emplace(0);
+  for (const Duration delay : {8s, 0s, 0s}) {
+    for (const char* name : {"proxy:0", "proxy:1"}) {
+      const StatusRequest request{get_true_time() - delay, name, false, origin};
+      stores[0].replica->handle_request(now, 0, {1, now, request});
+    }
+    run_for(500ms);
+  }
+  run_for(5s);
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
 TEST_F(ProvisionalTimeTest, EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt) {
   client_connections.network_side = 1;
   stores[0].wall_clock_error = stores[1].wall_clock_error = 10h;
