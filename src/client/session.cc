@@ -412,6 +412,9 @@ void Session::update_registration_flow(const ClientStatus& status) {
   registration_renewer_.set_flow(now_, encode_hex(status.flow_id.bytes));
   const std::pair credentials(certificate_serial_, status.requested_renewal_count);
   const auto previous = std::exchange(connected_credentials_, credentials);
+  if (!previous || previous->first != certificate_serial_) {
+    registration_renewer_.request_owner_update(now_);
+  }
   if (binding_query_ && credentials != previous.value_or(std::pair(certificate_serial_, 0U))) {
     registration_renewer_.recover_bindings(now_, *binding_query_);
   }

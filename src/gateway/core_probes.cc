@@ -1,5 +1,9 @@
 #include "gateway/core_probes.h"
 
+#include <algorithm>
+
+#include "sip/binding_owner.h"
+
 namespace sigedge::gateway {
 
 CoreProbes::CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret,
@@ -33,7 +37,9 @@ std::optional<ProbeResponse> CoreProbes::parse_response(std::string_view text) c
   if (!node) return std::nullopt;
   const sip::Header* reason = response.find_header("Sigedge-Reason");
   return ProbeResponse{*node, response.status_code,
-                       reason != nullptr && reason->value == "stopping"};
+                       reason != nullptr && reason->value == "stopping",
+                       std::ranges::count(response.get_tokens(sip::HeaderType::kSupported),
+                                          sip::kOwnerUpdateOption) > 0};
 }
 
 }  // namespace sigedge::gateway

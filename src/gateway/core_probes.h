@@ -13,6 +13,7 @@ struct ProbeResponse {
   SocketAddress node;
   std::uint32_t status_code = 0;
   bool is_stopping = false;  // The node asks that the others take its dialogs.
+  bool supports_owner_updates = false;
 };
 
 // The OPTIONS requests with which a gateway process probes the nodes of the core.

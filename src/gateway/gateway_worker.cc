@@ -99,6 +99,7 @@ bool GatewayWorker::is_core(const sip::Peer& source) const {
 }
 
 void GatewayWorker::handle_probe_response(const ProbeResponse& response) {
+  if (response.supports_owner_updates) rules_.enable_owner_updates();
   pool_.record_probe_response(response.node, response.status_code, response.is_stopping);
 }
 

@@ -92,4 +92,16 @@ bool has_blocked_owner(const Uri& route, const Revocations& revocations) {
   });
 }
 
+std::string make_revoked_certificates_header(std::string_view identity,
+                                             const Revocations& revocations) {
+  std::string header = "Sigedge-Revoked-Certificates: 0";  // Tag 0 can be any certificate's.
+  const auto entry = revocations.revoked_serials.find(canonicalize_identity(identity));
+  if (entry != revocations.revoked_serials.end()) {
+    for (const std::string& serial : entry->second) {
+      header += fmt::format(",{:x}", make_certificate_tag(serial));
+    }
+  }
+  return header + "\r\n";
+}
+
 }  // namespace sigedge::sip

@@ -16,6 +16,11 @@
 
 namespace sigedge::sip {
 
+// A REGISTER without Contact that has this option in Proxy-Require asks the registrar to make the
+// sender's flow the owner of its endpoint's binding. Such a core lists it in its responses to
+// probes.
+inline constexpr std::string_view kOwnerUpdateOption = "sigedge-owner";
+
 struct BindingOwner {
   std::string_view identity;
   std::optional<ClusterTime> flow_created_at;
@@ -31,5 +36,8 @@ bool is_binding_route(const Uri& route);
 bool has_revoked_owner(const Uri& route, const Revocations& revocations);
 // Whether every flow of the identity in `route` is revoked.
 bool has_blocked_owner(const Uri& route, const Revocations& revocations);
+// Lists the tags of the certificates of `identity` whose bindings must not get a new owner.
+std::string make_revoked_certificates_header(std::string_view identity,
+                                             const Revocations& revocations);
 
 }  // namespace sigedge::sip

@@ -15,6 +15,7 @@ namespace sigedge::sip {
 namespace {
 
 constexpr Status kForbidden = {403, "Invalid Route Token"};
+constexpr Status kBadExtension = {420, "Bad Extension"};
 constexpr Status kUnknownDialog = {481, "Call/Transaction Does Not Exist"};
 // A parameter of the gateway's Via toward the phone, which returns in the phone's responses.
 constexpr std::string_view kListTagParameter = "list";
@@ -166,6 +167,16 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
                         : "");
     editor.add_header(HeaderType::kPath,
                       {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
+    if (contains_ignoring_case(message.get_tokens(HeaderType::kProxyRequire), kOwnerUpdateOption)) {
+      if (!core_supports_owner_updates_) {
+        return {proxied.answer_message(Outcome::kLocal, kBadExtension,
+                                       fmt::format("Unsupported: {}\r\n", kOwnerUpdateOption))};
+      }
+      static const Revocations kNoRevocations;
+      editor.insert_after(message.find_header(HeaderType::kCSeq)->line,
+                          {make_revoked_certificates_header(
+                              identity, revocations_ ? *revocations_ : kNoRevocations)});
+    }
     if (flow.submission) {
       editor.insert_after(message.find_header(HeaderType::kCSeq)->line,
                           {make_submission_header(*flow.submission)});
@@ -241,12 +252,13 @@ std::optional<Decision> GatewayRules::check_proxy_require(const ProxiedMessage& 
   std::string unsupported_options;
   for (const std::string_view option : message.get_tokens(HeaderType::kProxyRequire)) {
     if (!is_equal_ignoring_case(option, "privacy") &&
+        (message.method != "REGISTER" || option != kOwnerUpdateOption) &&
         !contains_ignoring_case(options_.proxy_require_options, option)) {
       append_parts(unsupported_options, {unsupported_options.empty() ? "" : ",", option});
     }
   }
   if (unsupported_options.empty()) return std::nullopt;
-  return request.answer_message(Outcome::kUnsupported, {420, "Bad Extension"},
+  return request.answer_message(Outcome::kUnsupported, kBadExtension,
                                 fmt::format("Unsupported: {}\r\n", unsupported_options));
 }
 

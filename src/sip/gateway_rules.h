@@ -76,6 +76,8 @@ class GatewayRules {
   }
   // Selects the response to the core's OPTIONS probes.
   void set_probe_status(Status status) { probe_status_ = status; }
+  // Until this call, the core gets no REGISTER with kOwnerUpdateOption.
+  void enable_owner_updates() { core_supports_owner_updates_ = true; }
 
   // The lowest version among the cluster's gateways. New calls get only tokens that all can read.
   void set_token_version(std::uint8_t version) { token_version_ = version; }
@@ -141,6 +143,7 @@ class GatewayRules {
   std::optional<MonotonicTime> legacy_deadline_ =
       options_.may_replace_legacy_gateway ? std::nullopt : std::optional(MonotonicTime::min());
   Status probe_status_ = {200, "OK"};
+  bool core_supports_owner_updates_ = false;
 };
 
 }  // namespace sigedge::sip

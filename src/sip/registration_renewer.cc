@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "sip/binding_owner.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::sip {
@@ -85,6 +86,17 @@ void append_contact_header(std::string& text, std::string_view contact,
 
 bool is_temporary_failure(std::uint32_t status_code) {
   return status_code == 408 || status_code == 423 || status_code == 480 || status_code / 100 == 5;
+}
+
+// make_renewal() supplies the branch and the Call-ID.
+std::string make_query_template(std::string_view address, std::string_view header_lines) {
+  const std::optional<Uri> uri = parse_uri(address);
+  std::string text;
+  append_parts(text, {"REGISTER sip:", uri ? uri->host_port.host : "renewal.invalid",
+                      " SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\nMax-Forwards: 70\r\n",
+                      "From: <", address, ">;tag=renewal\r\nTo: <", address, ">\r\n", header_lines,
+                      "Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"});
+  return text;
 }
 
 }  // namespace
@@ -172,19 +184,22 @@ void RegistrationRenewer::record_flow_loss() {
 }
 
 void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query) {
-  const std::string& address = query.address_of_record;
-  const std::optional<Uri> uri = parse_uri(address);
-  std::string text;
-  append_parts(text, {"REGISTER sip:", uri ? uri->host_port.host : "renewal.invalid",
-                      " SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\nMax-Forwards: 70\r\n",
-                      "From: <", address, ">;tag=renewal\r\nTo: <", address, ">\r\n",
-                      "Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"});
+  const std::string text = make_query_template(query.address_of_record, "");
   const Message request = parse_message(text);
   if (!request.is_valid()) return;
   Registration& registration = registrations_[get_address_of_record(request)];
   if (!registration.request.empty()) return;
   registration.request = text;
   registration.is_own_contact = std::move(query.is_own_contact);
+  next_deadline_ = now;
+}
+
+void RegistrationRenewer::request_owner_update(MonotonicTime now) {
+  std::string header;
+  append_parts(header, {"Proxy-Require: ", kOwnerUpdateOption, kCrlf});
+  const std::string text = make_query_template("sip:owner@renewal.invalid", header);
+  registrations_[get_address_of_record(parse_message(text))] = {
+      .request = text, .is_own_contact = [](const Uri&) { return false; }};
   next_deadline_ = now;
 }
 

@@ -44,6 +44,8 @@ class RegistrationRenewer {
   // Also renews the bindings that `query` finds, unless the application has registered that
   // address itself.
   void recover_bindings(MonotonicTime now, BindingQuery query);
+  // Asks the registrar to move the binding of an earlier process to the current certificate.
+  void request_owner_update(MonotonicTime now);
 
   std::vector<Bytes> take_due_requests(MonotonicTime now);
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }

@@ -23,6 +23,12 @@ SIP_URI = re.compile(r"sips?:(?:([^@]*)@)?(\[[^\]]*\]|[^:;?]*)(?::([0-9]+))?([^?
 # Group 1 is text in which ";expires" would not be a header parameter.
 EXPIRES_PARAMETER = re.compile(r'("(?:\\.|[^"\\])*"|<[^>]*>)|;\s*expires\s*=[^;]*', re.I | re.S)
 BRANCH_PARAMETER = re.compile(r";\s*branch\s*=[^;,]*|$", re.I)
+OWNER_UPDATE = (
+    b"REGISTER sip:renewal.invalid SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\n"
+    b"Max-Forwards: 70\r\nFrom: <sip:owner@renewal.invalid>;tag=renewal\r\n"
+    b"To: <sip:owner@renewal.invalid>\r\nProxy-Require: sigedge-owner\r\n"
+    b"Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"
+)
 
 
 @dataclass(slots=True)
@@ -74,6 +80,7 @@ class _Registration:
     application_transactions: list[_Transaction] = field(default_factory=list)  # Unanswered.
     renewal: _Transaction | None = None  # Without Contacts, it is the query that precedes one.
     has_query_result: bool = False  # It is valid for one renewal.
+    needs_query: bool = False  # Even without bindings.
     lost_flow_number: int = -1  # The latest.
     next_send_time: int = 0
     failure_count: int = 0
@@ -120,8 +127,9 @@ class _Registration:
             return None
         if self.renewal is None:
             is_stale = any(binding.flow_number != flow_number for binding in self.bindings)
+            is_needed = is_stale or self.overlapped_contacts or self.needs_query
             # A registrar orders only requests with one Call-ID.
-            if self.application_transactions or not (is_stale or self.overlapped_contacts):
+            if self.application_transactions or not is_needed:
                 return None
             self.renewal = _Transaction(self._make_renewal(now), now, flow_number)
             self.has_query_result = False
@@ -132,7 +140,7 @@ class _Registration:
 
     def is_in_use(self) -> bool:
         transactions = self.application_transactions, self.renewal
-        return any((self.bindings, self.overlapped_contacts, *transactions))
+        return any((self.bindings, self.overlapped_contacts, self.needs_query, *transactions))
 
     def _confirm_bindings(self, now: int, transaction: _Transaction, response: SipMessage) -> None:
         """Each Contact of `response` confirms at most one binding."""
@@ -176,7 +184,7 @@ class _Registration:
             min_lifetime_s = _parse_seconds(response.get_value("min-expires"))
             self.min_lifetime_s = min_lifetime_s or self.min_lifetime_s
             return self._schedule_retry(now, _parse_seconds(response.get_value("retry-after")) or 0)
-        self.renewal, self.next_send_time = None, now
+        self.renewal, self.next_send_time, self.needs_query = None, now, False
         if renewal.is_superseded:
             return
         if not renewal.contacts and response.status_code < 300:
@@ -274,6 +282,11 @@ class Registrations:
         if entry and response.status_code >= 200:
             entry.receive_final_response(now, response)
         return not response.get_value("call-id").startswith(CALL_ID_PREFIX)
+
+    def request_owner_update(self) -> None:
+        """Ask the registrar to move an earlier process's binding to the current certificate."""
+        request = parse_message(OWNER_UPDATE)
+        self._entries[_get_address_of_record(request)] = _Registration(request, needs_query=True)
 
     def set_flow(self, flow_id: bytes) -> None:
         self._flow_number += self._flow_id not in (b"", flow_id)

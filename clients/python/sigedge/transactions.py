@@ -54,6 +54,7 @@ class TransactionLayer:
         self._transmit_message = send_on_flow
         self._deliver_message = deliver_message
         self._registrations = Registrations()
+        self._registrations.request_owner_update()
         self._isolator = CallIsolator()
         self._private_calls = PrivateCalls()
         self._filter = RequestFilter()

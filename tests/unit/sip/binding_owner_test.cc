@@ -44,5 +44,23 @@ TEST(BindingOwnerTest, RegisterHasOnlyTheGatewaysSubmissionHeader) {
   EXPECT_THAT(text, testing::HasSubstr("P-Asserted-Identity: <sip:r&d$,/@example.net>"));
 }
 
+TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertificates) {
+  GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
+  rules.set_revocations(std::make_shared<Revocations>(Revocations{
+      .revoked_serials = {{"alice@example.net", {"0A"}}, {"bob@example.net", {"0B"}}}}));
+  const std::string request = make_request(
+      {.method = "REGISTER",
+       .headers = "Proxy-Require: sigedge-owner\r\nSigedge-Revoked-Certificates: forged\r\n"});
+  const auto route_request = [&] {
+    return copy_text(rules.route_uplink(EndpointId{{1}}, "sip:alice@Example.net", request).message);
+  };
+  EXPECT_THAT(route_request(), testing::StartsWith("SIP/2.0 420 "));
+  rules.enable_owner_updates();
+  EXPECT_THAT(route_request(),
+              testing::HasSubstr(fmt::format("\r\nSigedge-Revoked-Certificates: 0,{:x}\r\n",
+                                             make_certificate_tag("0A"))));
+  EXPECT_THAT(route_request(), testing::Not(testing::HasSubstr("forged")));
+}
+
 }  // namespace
 }  // namespace sigedge::sip
