@@ -51,7 +51,7 @@ An identity that is revoked as a whole still gets 430 at once.
 
 **Cost.** While a proxy is unreachable, a revoked certificate's binding stays, and its calls reach voicemail as late as those of any unreachable phone.
 
-**What remains.** Such a device gets no push, and loses its binding if a request arrives while it has no flow, until its phone registers. Without a flow, nothing
+**What remained.** Such a device gets no push, and loses its binding if a request arrives while it has no flow, until its phone registers. Without a flow, nothing
 tells it from the revoked device. Only a REGISTER at every client's start could replace the Path earlier, and an app's library does not know its Contact.
 
 **Tests.** `test_agent_that_restarts_with_a_new_certificate_keeps_its_binding` was an expected failure. `test_revoked_paths.py` uses the shipped core.
@@ -59,3 +59,20 @@ tells it from the revoked device. Only a REGISTER at every client's start could 
 
 A tester (a model) then found that the revoked binding got *refresh* pushes: the core's OPTIONS was now answered by the valid flow, without the reason. The gateway adds
 it to that response too. `test_revoked_path_gets_no_refresh_push` covers it.
+
+## The restarted device's push
+
+**Fix.** At its first flow, and after a change of its certificate, every client sends a REGISTER without Contact that has `Proxy-Require: sigedge-owner`. The shipped registrar then replaces the
+owner in the Path of that endpoint's binding. The client thus needs neither its Contact nor its identity. The change's version is 2 us above the binding's, so it loses against any REGISTER that the node lacks.
+
+**Failed attempt.** The agent's existing query ran at every start. That covered no app, and 9 of 500 tests failed, since every core got a REGISTER that no phone had sent. It would also have let a
+replacement for a stolen device adopt the revoked binding, with the thief's push token. So a gateway now forwards the request only to a core that announces the option in its responses
+to probes, and adds the identity's revoked certificates, whose bindings stay as they are.
+
+**Cost.** One request and one response for each start of a client.
+
+**What remains.** If the old certificate is revoked *before* the restart, the device must register. By then the binding may be deleted, and the cluster sees the same as when a new device
+takes a stolen one's name. Clients of 0.3.0 and older send no update, and a gateway that no core node has answered yet forwards none.
+
+**Tests.** `test_device_that_restarted_with_a_new_certificate_gets_a_push` was an expected failure, and now runs for the agent, the C library and Python. The two tests that require no push
+now revoke before the restart. `test_owner_update_...` in `test_kamailio_registrar.py` cover the registrar.

@@ -44,7 +44,23 @@ A tester (a model) found two revocations that the C++ client did not take for a 
 certificate, or the flow expired, before the silence timeout. A client now always sends a conditional renewal, whatever the query lists, because the registrar knows better. For other
 registrars, a handshake that fails on its credentials counts as a loss, as in Python. With those, a certificate that is installed before any such handshake still loses a deleted binding.
 
-The price: if all core nodes lose their logs after a removal, the next renewal restores that binding
-(expected failure: `test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart`).
-A review found that a node or gateway of 0.3.0 would do so at every renewal, so the query's response must now announce the support. A tester (a model) showed the reverse, which remains: after a renewal through such a node, an upgraded one
+The price: if all core nodes lose their logs after a removal, the next renewal restores that binding.
+A review found that a node or gateway of 0.3.0 would do so at every renewal, so the query's response must now announce the support. A tester (a model) showed the reverse: after a renewal through such a node, an upgraded one
 takes the deletion of a revoked binding for a removal, and answers 412. That node's log does not tell the two apart.
+
+## Both fixed
+
+**Lost logs.** A node accepted the renewal of a request that it lacked, expecting any removal to arrive later. The tag now names the log that has the request, and the node accepts only while it follows that log.
+Otherwise the answer is 412. The cost: after all nodes have restarted, a phone is registered again by its own refresh only, as with 0.3.0. A node that is cut off while all the others restart still never learns of their removals.
+
+**An older release's renewal.** The upgraded node does know whether the replicated change had a Contact. It now keeps that in its log entry, and then takes a missing binding for a deletion.
+
+**Tests.** `test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart` and `test_renewal_restores_a_binding_that_an_older_release_renewed` were expected failures.
+`test_renewal_after_one_by_an_older_release_keeps_a_removal` checks the other direction.
+
+## Why no client can be safe at a standard registrar
+
+Take two runs that are equal until the client sends its renewal. In the second, another device's removal reaches the registrar just before it. The client has received the same in both, so it sends the
+same request. RFC 3261 section 10.3, step 7, adds a Contact that has no binding, and compares Call-ID and CSeq only with one that exists. Any request that replaces the Path in the first run therefore creates
+the binding in the second, and both responses list the same, so the client cannot undo it either. Sending no renewal would instead make every such phone unreachable after a key's removal or the revocation of a
+replaced certificate. `test_renewal_at_a_standard_registrar_keeps_a_removal_that_follows_the_query` stays an expected failure.

@@ -6,7 +6,12 @@
 
 **Fix.** For 2 s after a pause of 3 s or more, a node discards its peers' lookups, which they repeat.
 
-**What remains.** After a shorter pause or a cut link, a lookup can still precede the removal, in the 2 s that bindings take to converge
-(expected failure: `test_peer_that_lacks_a_logout_relays_no_message_to_the_phone`).
+**Second fix.** After a shorter pause or a cut link, a lookup could still precede the removal. It now names the change that removed the user's last binding, and a peer that lacks this change answers that it has no binding.
+Comparing log positions instead would have refused a phone that had just logged in again, since a reader is up to 50 ms behind.
 
-**Test.** `test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out`.
+**Cost.** One table entry for an hour after a user's last logout.
+
+**What remains.** A node that gets a request from the caller itself uses its own bindings, so it reaches a logged-out phone until it has read the logout. A node that is cut off receives the same with and without
+a logout on the other side. Only refusing its calls, or every logout while a node is unreachable, would prevent that, and the core must survive the loss of all nodes but one.
+
+**Tests.** `test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out`. `test_peer_that_lacks_a_logout_relays_no_message_to_the_phone` was an expected failure.

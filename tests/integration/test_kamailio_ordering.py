@@ -6,7 +6,6 @@ from harness.kamailio_network import answer_call, start_call
 
 
 @pytest.mark.slow  # On busy cores, a retransmission can overtake.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Eight processes read the selector.")
 def test_consecutive_requests_of_a_dialog_reach_the_phone_in_order(network, start_phone):
     for index, core in enumerate(network.cores):
         core.stop()

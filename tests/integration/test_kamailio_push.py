@@ -33,6 +33,16 @@ def test_app_with_a_resident_flow_rings_when_it_wakes(network, start_phone, susp
     end_call(caller, app, answer_call(caller, app, invite, app.receive_request(invite)))
 
 
+def test_push_names_a_caller_whose_user_has_a_parameter(network, start_phone):
+    app = start_phone(PUSH_PARAMETERS + "1" * 800)
+    app.agent.close()
+    caller_uri = "sip:+15550199;verstat=TN-Validation-Passed@carrier.test;user=phone"
+    network.carrier.send_request("INVITE", app.uri, from_uri=caller_uri)
+    push = receive_push(network.push_relay, app)
+    assert push.get_value("From").startswith("<sip:+15550199@carrier.test>")
+    assert "token" + "1" * 800 in push.start_line
+
+
 def test_only_a_valid_app_is_told_to_refresh_its_binding(network, start_phone):
     revoked_app, app = start_phone(PUSH_PARAMETERS), start_phone(PUSH_PARAMETERS)
     revoked_app.contact += ";expires=165"

@@ -1,6 +1,8 @@
 """Which bindings a REGISTER changes in deploy/kamailio, whatever order the nodes execute it in."""
 
+import contextlib
 import itertools
+import re
 import time
 
 import pytest
@@ -53,6 +55,12 @@ class User:
         condition = f"SIP-If-Match: {''.join(response.get_values('SIP-ETag'))}"
         request = request.replace_text("Expires:", f"{condition}\r\nExpires:")
         return self.pool.run_transaction(core_index, request).status_code
+
+    def update_owner(self, core_index, certificate, revoked_tags="0"):
+        request = self.make_register("<sip:a@host>", certificate=certificate, sender="restarted")
+        header = f"Sigedge-Revoked-Certificates: {revoked_tags}"
+        request = request.replace_text("Contact: <sip:a@host>", header)
+        assert self.pool.run_transaction(core_index, request).status_code == 200
 
     def check_hosts(self, *expected_hosts):
         self.pool.wait_for_replication()
@@ -179,6 +187,33 @@ def test_invalid_contact_changes_nothing(pool, user, contact):
     request = user.make_register("<sip:a@old>;expires=0", contact)
     assert pool.run_transaction(0, request).status_code == 400
     user.check_hosts("old")
+
+
+@pytest.mark.parametrize("name, host", [("a" * 1014, "host"), ("a", "desk_7")], ids=["long", "_"])
+def test_unusual_contact_is_registered(user, name, host):
+    user.register_contacts(0, f"<sip:{name}@{host}>")
+    user.check_hosts(host)
+
+
+@pytest.mark.parametrize(
+    "credentials", ["Bearer abc", 'Digest username="a",realm="r",uri="sip:r",nonce="",response=""']
+)
+def test_credentials_are_ignored(pool, user, credentials):
+    request = user.make_register("<sip:a@host>")
+    request = request.replace_text("Expires:", f"Authorization: {credentials}\r\nExpires:")
+    assert pool.run_transaction(0, request).status_code == 200
+
+
+def test_replication_does_not_extend_a_bindings_last_minute(pool, user):
+    user.register_contacts(0, "<sip:a@host>;expires=60")
+    time.sleep(5)
+    pool.restart_core(1)
+    pool.cores[1].wait_until_ready()
+    user.check_hosts("host")
+    outputs = [core.run_rpc("ul.lookup", "location", f"{user.name}@sigedge.test")
+               for core in pool.cores[:2]]
+    lifetime_s, copy_lifetime_s = (int(re.search(r"Expires: (\d+)", text)[1]) for text in outputs)
+    assert copy_lifetime_s <= lifetime_s + 3
 
 
 def test_devices_with_equal_contacts_each_keep_a_binding(user):
@@ -352,6 +387,34 @@ def test_renewal_restores_a_binding_that_no_register_removed(pool, user, is_logg
     user.check_hosts(*["host"] * (not is_logged_out))
 
 
+@pytest.mark.parametrize("revoked_tags, expected_tag", [("0,a11", "b1"), ("0,c1,a1", "a1")])
+def test_owner_update_changes_only_a_valid_owner(pool, user, revoked_tags, expected_tag):
+    request = user.make_register(f"<sip:a@host>{INSTANCE};reg-id=2;expires=99")
+    request = request.replace_text(";lr", ";ct=tag;lr")
+    pool.run_transaction(0, request.replace_text("Expires:", "User-Agent: app\r\nExpires:"))
+    user.register_contacts(0, "<sip:a@tablet>", device="tablet", certificate="d1")
+    user.update_owner(0, "b1", revoked_tags)
+    user.check_hosts("host", "tablet")
+    for core in pool.cores:
+        output = core.run_rpc("ul.lookup", "location", f"{user.name}@sigedge.test")
+        for text in (f";ct=tag;lr;ob;owner=1.{expected_tag}.", ";owner=1.d1.", "urn:uuid:1"):
+            assert text in output
+        assert re.search(r"(?s)Expires: \d\d\n.*?User-Agent: app\n.*?Reg-Id: 2\n", output)
+
+
+def test_owner_update_loses_against_changes_that_its_node_lacks(pool, user):
+    cases = [(user, "*", "tablet", []), (User(pool), "<sip:a@new>", "phone", ["new"])]
+    for owner, *_ in cases:
+        owner.register_contacts(0, "<sip:a@host>")
+    pool.wait_for_replication()
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        for owner, contact, device, _ in cases:
+            owner.register_contacts(1, contact, device=device)
+            owner.update_owner(0, "b1")
+    for owner, *_, expected_hosts in cases:
+        owner.check_hosts(*expected_hosts)
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(raises=TimeoutError, strict=True, reason="It looks like a renewed certificate.")
 def test_other_certificate_with_the_same_instance_spares_the_binding(user):
@@ -370,8 +433,6 @@ def test_register_with_a_long_value_does_not_block_replication(pool, user, prefi
     pool.wait_for_replication()
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="It looks like a removal.")
 def test_renewal_restores_a_binding_that_an_older_release_renewed(pool, user):
     response = user.register_contacts(0, "<sip:a@host>")
     request = user.make_register("<sip:a@host>").replace_text("Sigedge-Submission", "Subject")
@@ -381,8 +442,19 @@ def test_renewal_restores_a_binding_that_an_older_release_renewed(pool, user):
     assert user.renew_contact(0, response) == 200
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No log has the removal.")
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_renewal_after_one_by_an_older_release_keeps_a_removal(pool, user, is_evicted):
+    response = user.register_contacts(0, "<sip:a@host>")
+    for contact in ["<sip:a@host>"] + ["*"] * (not is_evicted):
+        request = user.make_register(contact).replace_text("Sigedge-Submission", "Subject")
+        assert pool.run_transaction(0, request).status_code == 200
+    hosts = [f"host{number}" for number in range(10 * is_evicted)]
+    for host in hosts:
+        user.register_contacts(0, f"<sip:a@{host}>", device=host)
+    assert user.renew_contact(0, response) == 412
+    user.check_hosts(*hosts)
+
+
 def test_renewal_of_a_removed_binding_is_refused_after_all_nodes_restart(pool, user):
     response = user.register_contacts(0, "<sip:a@host>")
     user.register_contacts(0, "*", device="tablet")
@@ -406,8 +478,14 @@ def test_repeated_refresh_is_refused_after_a_logout_with_another_call_id(pool, u
     assert pool.run_transaction(0, user.make_register("<sip:a@host>", cseq=2)).status_code == 500
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The lookup precedes the removal.")
+def test_login_is_accepted_after_a_logout_with_another_call_id(user):
+    """The core gets the same three requests as in the previous test."""
+    user.register_contacts(0, "<sip:a@host>", cseq=1)
+    user.register_contacts(0, "<sip:a@host>;expires=0")
+    user.register_contacts(0, "<sip:a@host>", cseq=2)
+    user.check_hosts("host")
+
+
 def test_peer_that_lacks_a_logout_relays_no_message_to_the_phone(pool, user):
     uri = f"sip:{user.name}@sigedge.test"
     headers = ["P-Asserted-Identity: <sip:caller@sigedge.test>"]
@@ -425,3 +503,34 @@ def test_peer_that_lacks_a_logout_relays_no_message_to_the_phone(pool, user):
         pool.gateway.send_message(request)
         message = pool.gateway.receive_message(request)
     assert not message.data.startswith(b"MESSAGE sip:a@host ")
+
+
+@pytest.mark.slow  # The request must precede the timeout of a probe.
+@pytest.mark.parametrize("has_logged_out", [False, True])
+def test_message_reaches_a_binding_that_only_a_peer_has(pool, user, has_logged_out):
+    headers = ["P-Asserted-Identity: <sip:caller@sigedge.test>"]
+    request = pool.gateway.make_request("MESSAGE", f"sip:{user.name}@sigedge.test", headers)
+    if has_logged_out:
+        user.register_contacts(0, "<sip:a@host>;expires=0")
+        user.check_hosts()
+    wait_until(
+        lambda: pool.cores[0].run_rpc("dispatcher.list").count("FLAGS: AP") == 2,
+        "both peers of core:0 answer its probes",
+    )
+
+    def answer_copies():
+        for gateway in (pool.other_gateway, pool.gateway):
+            with contextlib.suppress(TimeoutError):
+                message = gateway.receive_message(request, timeout_s=0.05)
+                if message.status_code:
+                    return message.status_code
+                assert b"Sigedge-" not in message.data
+                # A query's timeout must not apply to the request.
+                if time.monotonic() - start_time > 2:
+                    gateway.send_message(message.make_response(202, headers), gateway.last_source)
+
+    with pool.cut_links(*ISOLATE_FIRST_NODE, protocol="tcp"):
+        user.register_contacts(1, "<sip:a@host>")
+        start_time = time.monotonic()
+        pool.gateway.send_message(request)
+        assert wait_until(answer_copies, "the request has a response") == 202

@@ -1,10 +1,17 @@
 """Bindings in deploy/kamailio whose Path is from a flow that has since been revoked."""
 
+import asyncio
+import dataclasses
+import re
+
 import pytest
 
+import sigedge
 from harness.kamailio import DOMAIN
 from harness.kamailio_network import UserAgent, cancel_call, get_status_code, start_call
+from harness.library_phone import LibraryPhone
 from harness.processes import run_command
+from harness.python_phone import make_config
 from harness.sip_socket import Peer
 from harness.waiting import wait_until
 
@@ -30,8 +37,22 @@ def replace_certificate(cluster, phone):
     new_paths = cluster.issue_phone_credential(phone.uri)
     for path, new_path in zip(phone.credential_paths, new_paths):
         path.write_bytes(new_path.read_bytes())
-    phone.agent.restart()
+
+
+def revoke_and_restart_device(cluster, phone):
+    """In this order, the binding and its push token may be those of a stolen device."""
     cluster.run_admin_command("flow", "revoke", phone.uri, "--serial", phone.serial)
+    replace_certificate(cluster, phone)
+    phone.agent.restart()
+
+
+def list_paths(core, uri):
+    return re.findall("Path: (.*)", core.run_rpc("ul.lookup", "location", uri[4:]))
+
+
+def wait_for_new_path(network, uri, old_paths):
+    for core in network.cores:
+        wait_until(lambda: set(list_paths(core, uri)) - set(old_paths), "a new Path", timeout_s=20)
 
 
 def assert_no_push(network):
@@ -43,7 +64,7 @@ def assert_no_push(network):
 def test_device_that_restarted_with_a_valid_flow_keeps_ringing(network, phone, has_new_certificate):
     cluster = network.cluster
     if has_new_certificate:
-        replace_certificate(cluster, phone)
+        revoke_and_restart_device(cluster, phone)
     else:
         for action in ("revoke", "restore"):
             cluster.run_admin_command("flow", action, phone.uri)
@@ -71,7 +92,7 @@ def test_device_with_a_revoked_certificate_loses_its_binding(network, phone):
 def test_revoked_path_gets_no_refresh_push(network, phone):
     phone.contact += ";expires=165"
     phone.register_contact()
-    replace_certificate(network.cluster, phone)
+    revoke_and_restart_device(network.cluster, phone)
     request = phone.receive_message()
     assert request.start_line.startswith("OPTIONS ")
     phone.send_response(request, 200)
@@ -79,10 +100,43 @@ def test_revoked_path_gets_no_refresh_push(network, phone):
         network.push_relay.receive_message(timeout_s=3)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Its Path names the old certificate.")
-def test_device_that_restarted_with_a_new_certificate_gets_a_push(network, phone):
-    replace_certificate(network.cluster, phone)
+@pytest.mark.parametrize("kind", ["agent", "library", "python"])
+def test_device_that_restarted_with_a_new_certificate_gets_a_push(network, phone, kind):
+    cluster = network.cluster
+    certificate, key = phone.credential_paths
+    config = dataclasses.replace(make_config(cluster), certificate_path=certificate, key_path=key)
+    register = phone.make_request("REGISTER", phone.uri, [phone.contact])
+
+    async def run_python_client(old_paths=None):
+        async with sigedge.Client(config) as client:
+            if old_paths:
+                await asyncio.to_thread(wait_for_new_path, network, phone.uri, old_paths)
+            else:
+                await client.send_message(register.data)
+                assert (await client.receive_message()).startswith(b"SIP/2.0 200")
+
+    def run_client(old_paths=None):
+        """Without `old_paths`, the application registers."""
+        if kind == "python":
+            asyncio.run(run_python_client(old_paths))
+        elif kind == "library":
+            with LibraryPhone(cluster, certificate=certificate, key=key, instance="app") as app:
+                if old_paths:
+                    wait_for_new_path(network, phone.uri, old_paths)
+                else:
+                    app.send_message(register)
+                    assert app.receive_message(register).status_code == 200
+        elif old_paths:
+            phone.agent.restart()
+            wait_for_new_path(network, phone.uri, old_paths)
+
+    run_client()
+    replace_certificate(cluster, phone)
+    run_client(list_paths(network.cores[0], phone.uri))
+    cluster.run_admin_command("flow", "revoke", phone.uri, "--serial", phone.serial)
     phone.agent.close()
-    network.carrier.send_request("INVITE", phone.uri)
-    network.push_relay.receive_message(timeout_s=8)
+    invite = network.carrier.send_request("INVITE", phone.uri)
+    push = network.push_relay.receive_message(timeout_s=8)
+    network.push_relay.send_response(push, 200)
+    network.carrier.send_message(invite.replace_text("INVITE", "CANCEL"))
+    assert ";pn-prid=old" in push.start_line

@@ -1,0 +1,99 @@
+"""Calls through a core node in the seconds after an outage of its link, a pause or a start."""
+
+import contextlib
+import time
+
+import pytest
+
+from harness.kamailio import DOMAIN, CoreNode
+from harness.kamailio_network import answer_call, end_call, get_status_code
+from harness.waiting import wait_until
+from test_kamailio_routing import pause_processes
+
+
+@pytest.fixture(autouse=True)
+def wait_for_probes(network):
+    network.wait_for_probes()
+
+
+@contextlib.contextmanager
+def deactivate_server(network, set_id):
+    """Let a probe of the scripted server time out, and send it no further one."""
+    for core in network.cores:
+        core.run_rpc("dispatcher.set_state", "ap", set_id, "all")
+    try:
+        for core in network.cores:
+            wait_until(
+                lambda: "FLAGS: I"
+                in core.run_rpc("dispatcher.list").split(f"ID: {set_id}")[1].split("SET:")[0],
+                "the probe has timed out",
+            )
+            core.run_rpc("dispatcher.set_state", "i", set_id, "all")
+        yield
+    finally:
+        time.sleep(2)  # Until the last probe has timed out.
+        for core in network.cores:
+            core.run_rpc("dispatcher.set_state", "a", set_id, "all")
+
+
+def test_calls_reach_servers_whose_last_probe_was_lost(network, start_phone):
+    phone = start_phone()
+    cases = [(network.carrier, "urn:service:sos"), (network.voicemail, f"sip:nobody@{DOMAIN}")]
+    with deactivate_server(network, 4), deactivate_server(network, 5):
+        for server, uri in cases:
+            invite = phone.send_request("INVITE", uri)
+            received_invite = server.receive_message(invite, timeout_s=10)
+            end_call(phone, server, answer_call(phone, server, invite, received_invite))
+
+
+def test_call_to_a_carrier_that_stays_silent_gets_503(network, start_phone):
+    phone = start_phone()
+    with deactivate_server(network, 5):
+        invite = phone.send_request("INVITE", "urn:service:sos")
+        start_time = time.monotonic()
+        assert phone.receive_response(invite).status_code == 503
+        assert time.monotonic() - start_time < 20
+
+
+def test_push_is_sent_once_its_relay_answers_probes_again(network, start_phone):
+    app, core = start_phone(";pn-provider=fcm;pn-prid=token"), network.cores[0]
+    app.agent.close()
+    core.run_rpc("dispatcher.set_state", "i", 6, "all")
+    invite = network.carrier.send_request("INVITE", app.uri)
+    time.sleep(2)
+    core.run_rpc("dispatcher.set_state", "a", 6, "all")
+    assert network.push_relay.receive_message(timeout_s=15).get_value("To") == f"<{app.uri}>"
+    network.carrier.send_message(invite.replace_text("INVITE", "CANCEL"))
+
+
+@pytest.mark.slow  # The call must arrive in the node's first 2 s.
+def test_node_that_has_read_no_peer_refuses_a_carriers_call(network, start_phone):
+    start_phone()
+
+    def find_status_code():
+        invite = network.carrier.send_request("INVITE", f"sip:nobody@{DOMAIN}")
+        with contextlib.suppress(TimeoutError):
+            response = network.carrier.receive_message(invite, timeout_s=0.3)
+            if response.status_code == 100:
+                return get_status_code(network.carrier, invite)
+            return response.status_code
+
+    network.cores[0].stop()
+    with pause_processes(network.cores[1]):
+        core = CoreNode(network.cluster.directory, 0, network.addresses[0])
+        network.cores[0] = network.enter_context(core)
+        status_code = wait_until(find_status_code, "the node answers")
+        core.wait_until_ready()
+    assert status_code == 503
+
+
+@pytest.mark.slow  # The call must arrive within 6 s of the resumption.
+def test_resumed_node_refuses_carriers_calls_until_its_timers_are_corrected(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    with pause_processes(network.cores[0]):
+        time.sleep(4)
+    time.sleep(4)
+    assert get_status_code(carrier, carrier.send_request("INVITE", phone.uri)) == 503
+    network.cores[0].wait_until_ready()
+    invite = carrier.send_request("INVITE", phone.uri)
+    end_call(carrier, phone, answer_call(carrier, phone, invite, phone.receive_request(invite)))
