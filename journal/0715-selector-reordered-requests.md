@@ -15,3 +15,5 @@ arrive, tm's retransmission passes after 0.5 s. Several selector sockets, chosen
 **Limits.** An ACK never waits. Requests that reach the node over UDP can be reversed before any script runs.
 
 **Test.** `test_kamailio_ordering.py` was an expected failure.
+
+A tester (a model) found that the first version's keys lacked the To tag, so the equal CSeq numbers of a forked call's PRACKs delayed all but one by 0.5 s.

@@ -20,6 +20,8 @@ namespace sigedge::sip {
 // sender's flow the owner of its endpoint's binding. Such a core lists it in its responses to
 // probes.
 inline constexpr std::string_view kOwnerUpdateOption = "sigedge-owner";
+// The longest binding that such a core grants.
+inline constexpr Duration kMaxUpdatedBindingLifetime = 1h;
 
 struct BindingOwner {
   std::string_view identity;

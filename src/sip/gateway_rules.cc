@@ -173,9 +173,14 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
                                        fmt::format("Unsupported: {}\r\n", kOwnerUpdateOption))};
       }
       static const Revocations kNoRevocations;
+      const Revocations& revocations = revocations_ ? *revocations_ : kNoRevocations;
+      // The binding may be from before the identity's restoration.
+      if (!flow.created_at ||
+          revocations.is_revoked(identity, *flow.created_at - kMaxUpdatedBindingLifetime)) {
+        return {proxied.answer_message(Outcome::kLocal, {403, "Binding May Be Revoked"})};
+      }
       editor.insert_after(message.find_header(HeaderType::kCSeq)->line,
-                          {make_revoked_certificates_header(
-                              identity, revocations_ ? *revocations_ : kNoRevocations)});
+                          {make_revoked_certificates_header(identity, revocations)});
     }
     if (flow.submission) {
       editor.insert_after(message.find_header(HeaderType::kCSeq)->line,

@@ -132,14 +132,16 @@ def test_registration_and_call_survive_flow_renewal(start_network):
 def test_registration_and_call_survive_agent_and_gateway_restarts(start_network, transport):
     network = start_network(core_transport=transport, gateway_workers=2)
     alice, bob = network.alice, network.bob
-    register_count = network.core.count_requests("REGISTER")
+    # Every REGISTER with a Contact, and any other change of a binding, extends the log.
+    log_end = network.core.run_rpc("pv.shvGet", "log_end")
+    assert "value: 0" not in log_end and "value: " in log_end
     bob.agent.restart()
     alice.start_call(bob)
     for node in (alice.agent, bob.agent, network.cluster.gateways[0]):
         node.restart()
     bob.answer_call(alice)
     bob.end_call(alice)
-    assert network.core.count_requests("REGISTER") == register_count
+    assert network.core.run_rpc("pv.shvGet", "log_end") == log_end
 
 
 def test_message_that_kamailio_cannot_parse_leaves_the_shared_connection_open(start_cluster, ports):

@@ -51,8 +51,11 @@ TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertifi
   const std::string request = make_request(
       {.method = "REGISTER",
        .headers = "Proxy-Require: sigedge-owner\r\nSigedge-Revoked-Certificates: forged\r\n"});
-  const auto route_request = [&] {
-    return copy_text(rules.route_uplink(EndpointId{{1}}, "sip:alice@Example.net", request).message);
+  const auto route_request = [&](ClusterTime flow_created_at = ClusterTime(9h)) {
+    return copy_text(rules
+                         .route_uplink(EndpointId{{1}}, "sip:alice@Example.net", request,
+                                       {.created_at = flow_created_at})
+                         .message);
   };
   EXPECT_THAT(route_request(), testing::StartsWith("SIP/2.0 420 "));
   rules.enable_owner_updates();
@@ -60,6 +63,11 @@ TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertifi
               testing::HasSubstr(fmt::format("\r\nSigedge-Revoked-Certificates: 0,{:x}\r\n",
                                              make_certificate_tag("0A"))));
   EXPECT_THAT(route_request(), testing::Not(testing::HasSubstr("forged")));
+
+  rules.set_revocations(std::make_shared<Revocations>(
+      Revocations{.revoked_until = {{"alice@example.net", ClusterTime(8h)}}}));
+  EXPECT_THAT(route_request(ClusterTime(9h - 1s)), testing::StartsWith("SIP/2.0 403 "));
+  EXPECT_THAT(route_request(), testing::StartsWith("REGISTER "));
 }
 
 }  // namespace
