@@ -80,6 +80,7 @@ std::optional<DropReason> Client::handle_datagram(MonotonicTime now, ByteView da
 void Client::handle_handshake_success(MonotonicTime now, const FlowGrant& grant,
                                       const SecretKey& secret) {
   handshake_address_number_ += std::exchange(handshake_failure_count_, 0) + 1;
+  failed_addresses_.clear();
   handshake_allowed_at_ = now + kMinHandshakeDelay;
   next_flow_ = std::make_unique<Flow>(now, grant, secret, options_, random_, output_,
                                       handshake_ip_version_, current_flow_.get());
@@ -91,6 +92,7 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   if (handshake_reason_ == HandshakeReason::kProxyScan) {
     return finish_scan_step(now, /*has_verdict=*/retry_after.has_value());
   }
+  failed_addresses_.push_back(handshake_address_);
   // Backs off only after every configured address, or 3 of many, has failed.
   const std::size_t backoff_count =
       ++handshake_failure_count_ / std::min<std::size_t>(options_.proxy_addresses.size(), 3);
@@ -119,6 +121,7 @@ void Client::handle_admission(MonotonicTime now) {
     return finish_scan_step(now, /*has_verdict=*/true);
   }
   handshake_allowed_at_ = now;
+  admitted_address_ = handshake_address_;
   retry_silent_flow(now);
 }
 
@@ -318,13 +321,16 @@ void Client::promote_next_flow(MonotonicTime now) {
 void Client::start_handshake(MonotonicTime now) {
   Flow* const flow = get_newest_flow();
   handshake_reason_ = select_handshake_reason(now);
+  if (handshake_reason_ == HandshakeReason::kInitial ||
+      handshake_reason_ == HandshakeReason::kRenewal) {
+    failed_addresses_.clear();
+  }
   if (handshake_reason_ == HandshakeReason::kProxyScan) {
     const std::optional<SocketAddress> address = flow->take_scan_address(now);
     if (!address) return;
     handshake_address_ = *address;
   } else {
-    const std::vector<SocketAddress> addresses = list_handshake_addresses();
-    handshake_address_ = addresses[handshake_failure_count_ % addresses.size()];
+    handshake_address_ = select_handshake_address();
   }
   HandshakeRequest request{.proxy_address = handshake_address_, .reason = handshake_reason_};
   // Some retries use IPv4, because a network may have both, and NAT64 reaches no private address.
@@ -365,12 +371,12 @@ HandshakeReason Client::select_handshake_reason(MonotonicTime now) const {
 
 // The configured proxies may have left the cluster, so the attempts after a failure alternate
 // between them and the flow's routes. A silent flow's routes get no more attempts than other
-// addresses, and a fixed order, because their ranking changes between the attempts.
+// addresses.
 std::vector<SocketAddress> Client::list_handshake_addresses() const {
   const std::vector<SocketAddress>& configured = options_.proxy_addresses;
   Flow* const flow = get_newest_flow();
-  RouteIndexes ranked = flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
-  if (handshake_reason_ != HandshakeReason::kRenewal) std::ranges::sort(ranked);
+  const RouteIndexes ranked =
+      flow != nullptr ? flow->get_paths().get_ranking().ranked : RouteIndexes{};
   std::vector<SocketAddress> addresses;
   const auto add_address = [&](const SocketAddress& address) {
     if (handshake_reason_ == HandshakeReason::kRenewal ||
@@ -387,6 +393,24 @@ std::vector<SocketAddress> Client::list_handshake_addresses() const {
   return addresses;
 }
 
+// The ranking and DNS change the list between two admission checks, which must still reach every
+// address before they repeat one.
+SocketAddress Client::select_handshake_address() {
+  const auto has_failed = [&](const SocketAddress& address) {
+    return std::ranges::count(failed_addresses_, address) != 0;
+  };
+  if (handshake_reason_ == HandshakeReason::kSilence && !has_failed(admitted_address_))
+    return admitted_address_;
+  const std::vector<SocketAddress> addresses = list_handshake_addresses();
+  for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
+    const SocketAddress& address =
+        addresses[(handshake_failure_count_ + offset) % addresses.size()];
+    if (!has_failed(address)) return address;
+  }
+  failed_addresses_.clear();
+  return addresses[handshake_failure_count_ % addresses.size()];
+}
+
 // A scan is no attempt to obtain a flow, so it leaves the handshakes' backoff unchanged.
 void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
   handshake_allowed_at_ = now + kMinHandshakeDelay;
@@ -401,6 +425,7 @@ void Client::finish_scan_step(MonotonicTime now, bool has_verdict) {
 void Client::reset_handshake_backoff(MonotonicTime now) {
   if (handshake_allowed_at_ != kNoDeadline) handshake_allowed_at_ = now;
   handshake_address_number_ += std::exchange(handshake_failure_count_, 0);
+  failed_addresses_.clear();
 }
 
 // Silence usually means that the network was down, and the flow's record is then intact. If phones

@@ -100,6 +100,7 @@ class Client final : private SenderLink {
   void start_handshake(MonotonicTime now);
   [[nodiscard]] HandshakeReason select_handshake_reason(MonotonicTime now) const;
   [[nodiscard]] std::vector<SocketAddress> list_handshake_addresses() const;
+  SocketAddress select_handshake_address();
   void finish_scan_step(MonotonicTime now, bool has_verdict);
   void reset_handshake_backoff(MonotonicTime now);
   void retry_silent_flow(MonotonicTime now);
@@ -120,6 +121,8 @@ class Client final : private SenderLink {
   std::uint32_t handshake_address_number_;
   std::uint32_t handshake_failure_count_ = 0;
   std::uint32_t requested_renewal_count_ = 0;
+  std::vector<SocketAddress> failed_addresses_;  // Of a silent flow's current pass.
+  SocketAddress admitted_address_;               // Of the latest successful admission check.
   // Of the latest attempt. The address is the one before NAT64's translation.
   MonotonicTime verdict_deadline_;
   SocketAddress handshake_address_;

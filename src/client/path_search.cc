@@ -163,10 +163,11 @@ void PathModel::update_scan(const Pass& pass, bool has_pending_messages) {
   }
 }
 
-// During the first scan, the search itself still tries the best route on TCP.
+// Without unlisted addresses, a scan only shows whether TCP works. Before the third, too many
+// phones would connect at the end of a mass outage.
 std::optional<std::size_t> PathModel::take_scan_step(MonotonicTime now,
                                                      std::size_t unlisted_count) {
-  if (scan_.step_count <= unlisted_count && (unlisted_count != 0 || scan_.completed_count != 0))
+  if (scan_.step_count <= unlisted_count && (unlisted_count != 0 || scan_.completed_count >= 2))
     return scan_.step_count++;
   complete_scan(now);
   return std::nullopt;

@@ -19,8 +19,12 @@ void Worker::send_liveness_challenge(const Flow& flow) {
 
 void Worker::start_liveness_check(const Flow& candidate) {
   const Flow* const endpoint_flow = find_valid_flow(candidate.endpoint);
-  // The flow of a client that ended before `candidate` began cannot have displaced it.
-  if (endpoint_flow == nullptr || candidate.was_displaced) return;
+  // A client that ended before `candidate` began can neither have displaced it nor share its
+  // socket.
+  if (endpoint_flow == nullptr || candidate.was_displaced ||
+      endpoint_flow->is_validated_path(candidate.path)) {
+    return;
+  }
   send_liveness_challenge(*endpoint_flow);
   liveness_checks_.push_back({now_, now_ + kChallengeInterval, candidate.id});
 }

@@ -48,7 +48,7 @@ TEST(CarrierChangeTest, IdlePhoneMovesToTcpDirectlyAfterItsAdmissionCheck) {
 
 TEST(CarrierChangeTest, FallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
   for (const bool has_unlisted_proxy : {true, false}) {
-    for (int lost_count = 1; lost_count <= 12; ++lost_count) {
+    for (int lost_count = has_unlisted_proxy ? 1 : 2; lost_count <= 12; ++lost_count) {
       FakeCluster cluster;
       if (!has_unlisted_proxy) cluster.options.proxy_addresses.pop_back();
       cluster.connect_phone();

@@ -58,6 +58,18 @@ TEST(ClientDiscoveryTest, MessageReachesAConfiguredProxyAfterAllListedOnesHaveLo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
+// Expected to fail: if every proxy is listed, only the third scan finds that TCP works.
+TEST_F(ClientKnownMissTest, SecondMessageFallsBackToTcpIfUdpIsBlockedAfterAnOutage) {
+  options.proxy_addresses.pop_back();
+  has_ipv4 = refuses_connections = false;
+  ASSERT_EQ(send_message(), kSendTimeout);
+  has_ipv4 = true;
+  max_uplink_size = 0;
+  const Duration delay = send_message();
+  EXPECT_LT(send_message(), kSendTimeout);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, kSendTimeout), "delay");
+}
+
 // Expected to fail: the phone's address stays the same, so nothing shortens its interval.
 TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   constexpr Duration kFilterTimeout = 20s;

@@ -113,6 +113,24 @@ TEST(ProxySearchTest, IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddres
   }
 }
 
+TEST(ProxySearchTest, AdmissionChecksRepeatNoAddressAlthoughDnsReordersThem) {
+  for (std::size_t survivor_index = 0; survivor_index < 4; ++survivor_index) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.refuses_connections = false;
+    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
+    FakeCluster::restart_proxy(cluster.proxies[survivor_index]);
+    std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+    // Four checks and the handshake follow the first connection.
+    for (int count = 2; count <= 6 && cluster.handshake_count == 1; ++count) {
+      cluster.run_until([&] { return cluster.connection_count >= count; });
+      std::ranges::rotate(addresses, addresses.begin() + 1);
+    }
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.handshake_count, 2) << "survivor_index=" << survivor_index;
+  }
+}
+
 TEST(ProxySearchTest, HandshakeCompletesWithARoundTripOfTwoSeconds) {
   FakeCluster cluster;
   cluster.verdict_delay = 4s;

@@ -61,7 +61,7 @@ TEST_F(MisdatedFlowTest, NewestFlowRegainsTheEndpointWithItsNextDatagram) {
 using RenewedFlowTest = WorkerTest;
 
 TEST_F(RenewedFlowTest, LateValidationOfThePreviousFlowCausesNoUnpromptedDatagram) {
-  send_from_phone(seal_frame(KeepaliveFrame{}));
+  send_from_phone(seal_frame(KeepaliveFrame{}), kSecondPath);
   const Reply challenge = std::exchange(replies_, {}).at(0);
   const FlowRecord previous_record = record_;
   advance_time(1s);
@@ -72,6 +72,16 @@ TEST_F(RenewedFlowTest, LateValidationOfThePreviousFlowCausesNoUnpromptedDatagra
   record_ = previous_record;
   answer_challenge(challenge);
   ASSERT_EQ(worker_->get_statistics().path_validation_count, 2);
+  advance_time(5s);
+  EXPECT_EQ(replies_.size(), 0);
+}
+
+TEST_F(RenewedFlowTest, PreviousFlowOfTheSameSocketCausesNoUnpromptedDatagram) {
+  validate_first_path();
+  advance_time(1s);
+  record_.created_at -= 10s;
+  record_.flow_id = generate_flow_id(*view_.key_ring, endpoint_, record_.created_at, random_);
+  validate_first_path();
   advance_time(5s);
   EXPECT_EQ(replies_.size(), 0);
 }
