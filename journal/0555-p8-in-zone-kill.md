@@ -8,3 +8,7 @@ The scenario needs 32 idle cores and was not run with this change, so it stays m
 
 **`worker-outage`: open,** with no fix built. The answer to the challenge after a return from TCP to UDP is free for the phone, and the checker credits nothing for it.
 Charging for it would leave a phone with an empty budget unreachable until its next round.
+
+**Traced later.** All eight histories of one run have that answer. Most phones had moved to TCP as the outage ended, and returned within 200 ms because an acknowledgement arrived on UDP.
+With six proxies, `network-outage` reports P8 for another reason: `sigedge-load` does not credit the challenge of a notice, although P8 does. One such phone
+had sent 15 datagrams in two intervals, which is within the bound. We changed neither the phone nor the checker.

@@ -25,6 +25,7 @@ struct Path {
   enum class Validation : std::uint8_t {
     kComplete,
     kPending,     // The proxy may not know the phone's address.
+    kNewAddress,  // The proxy has reported a change of it.
     kNewCarrier,  // The phone has caused the change itself.
   };
 

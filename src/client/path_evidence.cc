@@ -179,6 +179,9 @@ void PathModel::record_network_change(MonotonicTime now, RandomSource& random) {
     if (!path.is_answering()) path = {.is_open = path.is_open};
     path.is_probing = false;
     path.reply_deadline = kNoDeadline;
+    // An unused path without a timeout would keep the flow from becoming silent, and from
+    // searching.
+    if (path.is_open) path.request_keepalive(Priority::kRepair);
   }
   request_validations();
   record_change(now, Change::kNetwork);
@@ -340,10 +343,13 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
   if (!challenge.is_address_change || route.path.validation == Path::Validation::kNewCarrier)
     return;
 
+  // Until the proxy has validated the new address, each challenge reports the same change.
+  const bool is_repeated = route.path.validation == Path::Validation::kNewAddress;
+  route.path.require_validation(Path::Validation::kNewAddress);
   request_validations();
   if (carrier_.transport == Transport::kTcp) return;
   size_check_.request = std::min(size_check_.request, Priority::kRoutine);
-  if (route.path.is_answering() && idle_since_ != kNoDeadline) {
+  if (!is_repeated && route.path.is_answering() && idle_since_ != kNoDeadline) {
     interval_.handle_address_change(now - idle_since_);
     round_deadline_ = std::min(round_deadline_, now + get_round_period());
   }

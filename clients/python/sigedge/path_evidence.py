@@ -68,6 +68,9 @@ class EvidenceRecorder:
         schedule.budget.record_change(now, NEW_NETWORK_TOKENS)
         schedule.restart_rounds(now)
         schedule.is_new_network = True
+        # An unused route without a timeout would keep the flow from becoming silent.
+        for route in self._table.get_open_routes():
+            route.evidence.is_prompted = True
         self._restart_validation()
 
     def record_fragment(self, now: float, route: Route) -> None:
@@ -218,7 +221,7 @@ class EvidenceRecorder:
         self._schedule.is_new_network = False
         route.validated_epoch = route.epoch
         evidence.is_validated = True
-        evidence.needs_validation = False
+        evidence.needs_validation = evidence.has_new_address = False
         evidence.is_unavailable = False
         evidence.keepalive_count = 0
 
@@ -238,8 +241,9 @@ class EvidenceRecorder:
         if challenge.address_changed:
             for other in self._table.routes:
                 other.evidence.needs_validation = True
-            if self._idle_start_time is not None:
+            if self._idle_start_time is not None and not evidence.has_new_address:
                 self._schedule.interval.handle_address_change(now - self._idle_start_time)
+            evidence.has_new_address = True
 
     def _record_membership(self, now: float, route: Route, frames: Sequence[DownlinkFrame]) -> None:
         route_list, alert = find_frame(frames, RouteList), find_frame(frames, RouteAlert)

@@ -24,6 +24,7 @@ from sigedge.wire import Address
 ROUND_PERIOD_FACTOR = 0.98
 IMMEDIATE_KEEPALIVE_COUNT = 3
 IMMEDIATE_ATTEMPT_COUNT = 4
+NEW_NETWORK_ATTEMPT_COUNT = 8
 MIN_OUTAGE_SPAN_S = 52
 
 # The budget that each kind of datagram requires, so that the last tokens go to the most useful.
@@ -246,7 +247,10 @@ class PathSchedule:
         silence_s = now - search.start_time
         is_retry = silence_s < self.period_s + (0 if search.attempt_count else MIN_OUTAGE_SPAN_S)
         spend_token = self._spend_on_retry if is_retry else self.budget.spend_token
-        backoff_s = _get_backoff_s(search.attempt_count, IMMEDIATE_ATTEMPT_COUNT)
+        backoff_s = _get_backoff_s(
+            search.attempt_count,
+            NEW_NETWORK_ATTEMPT_COUNT if self.is_new_network else IMMEDIATE_ATTEMPT_COUNT,
+        )
         if (
             (may_continue or repair_routes)
             and not is_in_flight
@@ -275,7 +279,8 @@ class PathSchedule:
         leading_count = 1 if self.is_new_network else 3
         attempts: list[Callable[[], None]] = [
             *keepalives[:leading_count],
-            *list_other_carriers(routes[:1]),
+            # A new network may lack the current IP version, and also lose a datagram.
+            *list_other_carriers(routes[:2] + routes[:1] if self.is_new_network else routes[:1]),
             *keepalives[leading_count:3],
             lambda: self.send_discovery(now, self._select_discovery_address()),
             *keepalives[3:],

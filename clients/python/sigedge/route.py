@@ -32,6 +32,7 @@ class Evidence:
     has_replied: bool = False
     has_replied_to_keepalive: bool = False
     is_validated: bool = False
+    has_new_address: bool = False  # Its proxy has reported a change, and not yet validated it.
     timeout_count: int = 0
     is_suspect: bool = False  # Another route has replied since its timeout.
     has_failed: bool = False

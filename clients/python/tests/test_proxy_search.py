@@ -70,6 +70,29 @@ def test_one_rebinding_per_round_is_answered_with_an_empty_budget():
     assert [count_answers(number) for number in (4, 5)] == [1, 0]
 
 
+@pytest.mark.parametrize("is_third_route_open", [False, True])
+def test_new_network_gets_three_prompt_attempts_in_the_other_ip_version(is_third_route_open):
+    flow = SimulatedFlow()
+    for route in flow.table.routes:
+        route.set_address(("2001:db8::1", route.proxy_id))
+    if is_third_route_open:
+        flow.receive_frames(3, REPLY, OFFER)
+    flow.send_frames = mock.Mock()
+    flow.recorder.record_network_change(flow.now)
+    flow.advance_time(5)
+    hosts = [call.args[1][0] for call in flow.send_frames.call_args_list]
+    assert hosts.count("2001:db8::1") == 3
+
+
+def test_repeated_challenge_of_one_address_change_is_one_expiry():
+    flow = SimulatedFlow()
+    flow.schedule.interval.handle_address_change = handle_change = mock.Mock()
+    challenge = frames.PathChallenge(b"12345678", True)
+    for frame in (challenge, challenge, REPLY, challenge):
+        flow.receive_frames(1, frame)
+    assert handle_change.call_count == 2
+
+
 def test_repair_continues_after_a_radio_gap_at_a_round():
     flow = SimulatedFlow()
     flow.advance_time(1.5 * flow.schedule.period_s - 20.1)

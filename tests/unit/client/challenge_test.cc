@@ -51,5 +51,23 @@ TEST_F(ChallengeTest, NextRoundRepairsARebindingAfterLostAnswersHaveEmptiedTheBu
             keepalive_policy.interval);
 }
 
+TEST_F(ChallengeTest, RepeatedChallengeOfOneAddressChangeDoesNotShortenTheInterval) {
+  // The proxy replies to each answer without validating the address.
+  for (int count = 0; count < 2; ++count) {
+    const int initial_count = proxies[0].keepalive_count;
+    run_until([&] { return proxies[0].keepalive_count > initial_count; });
+    run_for(1s);
+    if (count == 0) ++mapping_number;
+    validates_paths = false;
+  }
+  run_for(keepalive_policy.interval);
+  validates_paths = true;
+  run_for(2 * keepalive_policy.interval);
+
+  const int initial_count = proxies[0].keepalive_count;
+  run_for(6 * keepalive_policy.interval);
+  EXPECT_LE(proxies[0].keepalive_count - initial_count, 7);
+}
+
 }  // namespace
 }  // namespace sigedge::client

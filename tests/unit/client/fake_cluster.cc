@@ -164,9 +164,10 @@ FrameList FakeCluster::answer_frames(Proxy& proxy, const SourcePath& source,
                               static_cast<int>(source.ip_version);
   const auto* response = find_frame<PathResponseFrame>(frames);
   if (response != nullptr && loses_path_responses) return {};
-  if (response != nullptr && response->token == token) proxy.validated_path = source;
+  if (response != nullptr && response->token == token && validates_paths)
+    proxy.validated_path = source;
   const bool is_validated = proxy.validated_path == source;
-  if (!is_validated)
+  if (!is_validated && (validates_paths || response == nullptr))
     reply.emplace_back(PathChallengeFrame{token, proxy.validated_path.has_value()});
   if (const auto* keepalive = find_frame<KeepaliveFrame>(frames)) {
     ++proxy.keepalive_count;

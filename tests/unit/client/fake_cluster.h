@@ -82,6 +82,7 @@ class FakeCluster : private ClientOutput {
   Duration added_tcp_delay{};        // Of each uplink datagram.
   bool is_udp_port_blocked = false;  // Until the phone replaces its sockets.
   bool loses_path_responses = false;
+  bool validates_paths = true;  // Otherwise a response gets a reply without a challenge.
   Duration verdict_delay = 2 * kRtt;
   int loss_percent = 0;                            // Each way.
   std::size_t max_uplink_size = kMaxDatagramSize;  // On UDP.

@@ -120,5 +120,23 @@ TEST_F(StaleEvidenceTest, DelayedReplyDoesNotCompleteALaterValidation) {
   EXPECT_LT(run_until([&] { return can_reach_phone(proxies[1]); }), 2s);
 }
 
+TEST_F(StaleEvidenceTest, OpenThirdRouteDoesNotDelayTheSearchOnANewNetwork) {
+  connect_phone();
+  const int initial_count = proxies[0].keepalive_count;
+  run_until([&] { return proxies[0].keepalive_count > initial_count; });
+  send_route_list({0, 2, 1});
+  run_for(2s);
+  send_route_list({0, 1, 2});
+  run_for(2s);
+  has_ipv4 = false;
+  notify_network_change();
+  run_for(12s);
+
+  has_ipv4 = true;
+  max_uplink_size = 0;
+  notify_network_change();
+  EXPECT_LT(run_until([&] { return get_status().transport == Transport::kTcp; }), 3s);
+}
+
 }  // namespace
 }  // namespace sigedge::client
