@@ -29,3 +29,11 @@ An exit marker is bound only to the create revision, because it gets one attempt
 aim for an old pair during a rebuild of etcd. That holder can also make etcd unusable, and the remedy is the same: `exclude`.
 
 **Test.** `test_replayed_registration_of_a_drained_proxy_is_ignored`.
+
+## Why the renewed lease stays open
+
+Nodes could sign their registration again at each renewal, and watchers could drop one that stops changing. But the key's holder can instead make etcd unusable, and nodes must
+keep their last view while it is. With etcd stopped, a crashed proxy was still in the view after 70 s. No rule about etcd's values therefore takes this ability away, and none was built.
+
+Failure detection does not use the lease. While a store's key renewed it, a surviving proxy counted the crashed one in `sigedge_lost_proxies` at the first sample, about 1 s later,
+and 10 of 10 new agents had two answering routes.

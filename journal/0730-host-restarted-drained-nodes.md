@@ -16,6 +16,8 @@ else at its next start. From there on, `add` and `export` work as for any spare.
 - A signed record of drained nodes, which a starting node obeys. `add --no-wait` would need the cluster, and released nodes leave such a record out of their digests.
 
 **Open.** A node that was stopped when it was drained gets no request, so its host still needs an export. `status` reports the registered spare.
+No fix is complete: a host that was off during the drain has the same files as without it, and must start its nodes even if nothing else answers (journal 0545).
+A signed record could stop the node later, once etcd answers. That was not built: `add --no-wait` could not withdraw it, so it could also stop an active node, which is worse than running a spare.
 
 **Cost.** A restarted host whose etcd member fails for another reason reports "ready" with a warning.
 

@@ -33,6 +33,7 @@ class ConfirmationPoller {
   ConfirmationPoller(const Plan& plan, AdminConnection& admin, const ConfirmationOptions& options)
       : admin_(admin), options_(options), stores_(list_active_stores(plan)) {
     for (const Node& node : plan.nodes) {
+      if (node.is_spare) spare_names_.insert(node.name);
       if (node.is_spare || node.role == Role::kControl) continue;
       nodes_[node.name].target = {node.name, node.role, node.admin_address};
     }
@@ -106,6 +107,11 @@ class ConfirmationPoller {
       if (record.admin_address.ip.is_wildcard()) continue;
       node.target = {record.get_name(), record.get_role(), record.admin_address};
     }
+    // A silent spare counts only until its lease expires: a later command would not know of it.
+    std::erase_if(nodes_, [&](const auto& entry) {
+      return spare_names_.contains(entry.first) && !entry.second.is_registered &&
+             !entry.second.has_answered;
+    });
     return {};
   }
 
@@ -164,6 +170,7 @@ class ConfirmationPoller {
   AdminConnection& admin_;
   const ConfirmationOptions& options_;
   std::vector<StoreNode> stores_;
+  std::set<std::string> spare_names_;
   std::map<std::string, NodeState> nodes_;
   control::NamedValues written_values_;
   // Each is of a set of records that has `written_values_`. Other commands can add records

@@ -41,3 +41,12 @@ def test_drain_succeeds_if_a_crashed_proxy_restarts_after_the_request(start_clus
     result = drain_future.result()
     assert result.returncode == 0, result.stderr
     proxy.wait_for_exit()
+
+
+def test_revocation_waits_for_a_node_declared_lost_only_until_its_lease_expires(start_cluster):
+    cluster = start_cluster(proxies=2)
+    proxy = cluster.proxies[1]
+    proxy.pause()
+    cluster.run_admin_command("drain", proxy, "--lost")
+    cluster.run_admin_command("flow", "revoke", "alice", "--timeout-s", 40)
+    proxy.kill()
