@@ -27,3 +27,6 @@ reject unknown settings. The ID also closes a further gap: a backup could bring 
 **Cost.** The ring must be written by this release, and copied with its first line.
 
 **Tests.** `test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped` and `test_backup_does_not_restore_the_newest_key_after_its_removal`.
+
+A tester (a model) then restored two backups in turn. The first, from before the newest key, lowered the saved ID, and the second brought that key back. The saved ID now only
+increases, and a reload checks it too (`test_two_backups_in_turn_do_not_restore_a_removed_key`). After such a restoration, nodes also reject a new key that reuses the ID.

@@ -21,5 +21,7 @@ After a command has asked a store for its records, etcd therefore counts again. 
 The stores serve running proxies as before. `cluster init` can take 2 s longer with a silent store, and 5 s if none answers.
 
 **Limit.** A state directory from a backup counts as kept, and a command vouches only for its own copy of the plan. [0623](0623-restart-without-etcd-and-one-zone.md) shows that no node can recognize a backup.
+A tester (a model) showed it: `cluster init` from a plan that preceded the revocation let the phone in. Every reachable file then equals that of a cluster without the revocation.
+The first test has this case as an expected failure.
 
 **Tests.** `test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it` and `test_new_cluster_serves_with_two_of_three_stores`.

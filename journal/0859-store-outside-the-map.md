@@ -10,3 +10,6 @@ followed if the last step of adding a store was omitted.
 **Cost.** `status` fails between a new store's start and `add store:N`.
 
 **Test.** `test_status_reports_a_store_outside_the_partition_map`.
+
+The tester also noticed that a restored plan's `status` ignored a proxy that had been added since. A registered proxy or gateway that the plan lacks is now a problem
+(`test_status_reports_a_proxy_that_a_restored_plan_lacks`). `add` from that plan still reuses the name.

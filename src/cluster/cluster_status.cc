@@ -132,6 +132,11 @@ Result<> query_registrations(const Plan& plan, control::ControlAdmin& control,
   }
   for (const control::NodeRecord& record : *records) {
     const Result<const Node*> node = plan.find_node(record.get_name());
+    if (!node && record.get_role() != Role::kStore) {
+      status.problems.push_back(
+          fmt::format("{} is registered, but the plan lacks it; use the cluster's current plan",
+                      record.get_name()));
+    }
     // A registration outlives a crash by its lease. A store outside the map serves nobody.
     if (node && (*node)->is_spare && (*node)->role != Role::kStore && check_readiness(**node)) {
       status.problems.push_back(fmt::format(

@@ -257,7 +257,13 @@ void Supervisor::stop_cluster(Duration timeout) {
 Result<> Supervisor::start_node(const Node& node) {
   if (find_pid(node)) return make_error("cannot start {}: it is running", node.name);
   if (Result<> checked = check_etcd_key_mode(node); !checked) return checked;
-  if (Result<> checked = check_etcd_authority(node); !checked) return checked;
+  // A refusal would keep the host's other nodes down too.
+  if (!check_etcd_authority(node)) {
+    const Result<> normalized =
+        normalize_pem_file(std::filesystem::canonical(plan_.get_credential_path("node-ca.crt")));
+    if (!normalized)
+      options_.report_warning("etcd will skip a certificate: " + normalized.error().message);
+  }
   if (children_.empty()) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
   }

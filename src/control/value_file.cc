@@ -109,7 +109,7 @@ void StateFiles::finish_write(const std::string& file_name) {
   service::log_error("state file not saved", {{"error", result.error()}});
   std::this_thread::sleep_for(250ms);
   lock.lock();
-  repeat_write(file_name, std::move(write));
+  repeat_write(file_name, write);
 }
 
 void StateFiles::restore_missing_files() {
@@ -125,8 +125,8 @@ void StateFiles::restore_missing_files() {
   }
 }
 
-void StateFiles::repeat_write(const std::string& file_name, PendingWrite write) {
-  if (pending_writes_.try_emplace(file_name, std::move(write)).second) {
+void StateFiles::repeat_write(const std::string& file_name, const PendingWrite& write) {
+  if (pending_writes_.try_emplace(file_name, write).second) {
     thread_->get_loop().post([this, file_name] { finish_write(file_name); });
   }
 }

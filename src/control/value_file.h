@@ -45,7 +45,7 @@ class StateFiles {
   void finish_write(const std::string& file_name);
   void restore_missing_files();
   // Does nothing if a later write is pending. Requires that `mutex_` is locked.
-  void repeat_write(const std::string& file_name, PendingWrite write);
+  void repeat_write(const std::string& file_name, const PendingWrite& write);
 
   std::string directory_;
   mutable std::mutex mutex_;

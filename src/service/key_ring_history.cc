@@ -1,5 +1,6 @@
 #include "service/key_ring_history.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "net/file.h"
@@ -77,8 +78,11 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
 }
 
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
-  const KeyRingSummary summary = summarize_key_ring(config, ring);
-  if (config.state_directory.empty() || read_saved_summary(config) == summary) return;
+  KeyRingSummary summary = summarize_key_ring(config, ring);
+  const std::optional<KeyRingSummary> saved = read_saved_summary(config);
+  // A backup from before the newest key is accepted, but must not readmit that key.
+  if (saved) summary.highest_key_id = std::max(summary.highest_key_id, saved->highest_key_id);
+  if (config.state_directory.empty() || saved == summary) return;
   std::string text = fmt::format("active_key_id = {}\nhighest_key_id = {}\n", summary.active_key_id,
                                  summary.highest_key_id);
   for (const auto& [key_id, fingerprint] : summary.fingerprints)

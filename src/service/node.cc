@@ -78,8 +78,9 @@ struct Node::State {
     if (!config.key_ring_path.empty()) key_ring = load_key_ring(config.key_ring_path, config.role);
     if (!key_ring) return key_ring;
     if (loaded_key_ring) {
-      const Result<> checked = check_replacement_key_ring(
+      Result<> checked = check_replacement_key_ring(
           config, summarize_key_ring(config, *loaded_key_ring), **key_ring);
+      if (checked) checked = check_key_ring_history(config, **key_ring);
       if (!checked) return checked.error();
     }
     net::TlsContext& tls_context = *credentials.tls_context;

@@ -86,6 +86,15 @@ def test_status_reports_a_store_outside_the_partition_map(start_cluster):
     cluster.wait_until_healthy()
 
 
+def test_status_reports_a_proxy_that_a_restored_plan_lacks(start_cluster):
+    cluster = start_cluster(proxies=1)
+    plan_path = cluster.directory / "plan.json"
+    backup = plan_path.read_text()
+    cluster.run_admin_command("add", "proxy")
+    plan_path.write_text(backup)
+    wait_for_problem(cluster, "proxy:1 is registered, but the plan lacks it")
+
+
 def test_status_verifies_advertised_addresses(start_cluster):
     cluster = start_cluster(proxies=2, distinct_ips=True)
     proxy, other_proxy = cluster.proxies

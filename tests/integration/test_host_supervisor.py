@@ -50,3 +50,13 @@ def test_add_starts_a_node_after_an_export_has_replaced_the_plan(start_cluster):
         cluster.run_admin_command("add", "proxy:1", "--timeout-s", 30)
         cluster.load_nodes()
         assert cluster.nodes["proxy:1"].pid != proxy.pid
+
+
+def test_host_restarts_with_a_byte_order_mark_in_its_authority(start_cluster, ports):
+    cluster = start_cluster(proxies=1)
+    cluster.supervisor.stop()
+    path = cluster.credential_directory / "node-ca.crt"
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as host:
+        host.wait_until_started()
+        host.wait_until_healthy()

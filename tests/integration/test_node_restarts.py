@@ -168,6 +168,25 @@ def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_
     stopped_proxy.restart()
 
 
+def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster):
+    def reload_after(*command):
+        run_sigedge("key", *command, "--file", path)
+        reload_count = proxy.get_metric("sigedge_reloads_total")
+        proxy.send_signal(signal.SIGHUP)
+        wait_until(lambda: proxy.get_metric("sigedge_reloads_total") > reload_count, "a reload")
+        return proxy.get_metric("sigedge_last_reload_successful")
+
+    cluster = start_cluster(proxies=1)
+    (proxy,), path = cluster.proxies, cluster.credential_directory / "cluster-keys.toml"
+    backups = []
+    for command in (["add"], ["remove", 2]):
+        backups.append(path.read_text())
+        assert reload_after(*command) == 1
+    for backup, expected_result in zip(backups, (1, 0)):
+        path.write_text(backup)
+        assert reload_after("activate", 1) == expected_result
+
+
 def test_backup_does_not_restore_the_newest_key_after_its_removal(start_cluster):
     cluster = start_cluster(proxies=1)
     path = cluster.credential_directory / "cluster-keys.toml"

@@ -160,11 +160,21 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("empty_store_count", [1, 2])
+@pytest.mark.parametrize(
+    "empty_store_count, restores_plan",
+    [
+        (1, False),
+        (2, False),
+        pytest.param(1, True, marks=pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="no reachable copy has the revocation"
+        )),
+    ],
+)
 def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
-    start_cluster, empty_store_count
+    start_cluster, empty_store_count, restores_plan, tmp_path
 ):
     cluster = start_cluster(proxies=1)
+    copy_plan(cluster, tmp_path)
     (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
     for node in (etcd, proxy, *stores[empty_store_count:2]):
@@ -189,7 +199,11 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
         assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
         time.sleep(1)
     assert all(store.is_ready() for store in stores[:2])
-    cluster.run_admin_command("cluster", "init")
+    run_sigedge("cluster", "init", "--dir", tmp_path if restores_plan else cluster.directory)
     probe = ("probe", "--config", config_path)
-    wait_until(lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr, "a denial")
+    wait_until(
+        lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr
+        or proxy.get_metric("sigedge_handshakes_total", result="established"),
+        "a denial or a grant",
+    )
     assert proxy.get_metric("sigedge_handshakes_total", result="established") == 0
