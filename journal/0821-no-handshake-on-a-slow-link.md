@@ -5,7 +5,9 @@
 **Cause.** The verdict takes two round trips, and its timeout was always 3 s.
 
 **Fix,** in C++ and Python. After three failures it is 5 s. The tester's phones now register after 18 to 21 s.
-In C++, an admission check waits that long only if the measured round trip exceeds 1 s, because its retransmitted SYNs slow the end of an outage (0401).
+In C++, an admission check at first waited that long only if the measured round trip exceeded 1 s, because its retransmitted SYNs slow the end of an outage (0401).
+Another tester showed that a dead flow measures nothing, and so never reconnected. The fourth check on a new network, and the eighth on any, now wait 5 s too:
+`PhoneWithoutARecordHandshakesAfterItsRoundTripHasGrown`.
 
 **Cost.** From the fourth attempt, a silent address takes 2 s longer. The limit is now a round trip of 2.5 s.
 

@@ -339,8 +339,11 @@ void Client::start_handshake(MonotonicTime now) {
   }
   if (request.reason == HandshakeReason::kRenewal) request.preamble = flow->make_preamble(now);
   const RttEstimator rtt = flow != nullptr ? flow->get_routes(now).rtt : RttEstimator{};
-  if (request.stops_at_verdict() ? rtt.get_latest_sample() > kVerdictTimeout / 3
-                                 : handshake_failure_count_ >= kFailuresBeforeLongVerdictTimeout) {
+  // On a network that has been fast, an outage explains more failed checks than a slow link does.
+  const bool is_outage_likely = request.stops_at_verdict() && flow != nullptr &&
+                                flow->get_paths().is_carrier_confirmed() &&
+                                rtt.get_latest_sample() <= kVerdictTimeout / 3;
+  if (handshake_failure_count_ >= kFailuresBeforeLongVerdictTimeout * (is_outage_likely ? 2 : 1)) {
     request.verdict_timeout = timing::kHandshakeStepTimeout;
   }
   // The SYNs that TCP retransmits would all arrive together when an outage ends. Every fourth check

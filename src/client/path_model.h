@@ -93,6 +93,7 @@ class PathModel {
   [[nodiscard]] bool is_trusted(const Route& route) const;
   // Returns when to doubt the flow itself, or kNoDeadline until enough attempts are unanswered.
   [[nodiscard]] MonotonicTime get_silence_deadline() const;
+  [[nodiscard]] bool is_carrier_confirmed() const { return is_carrier_confirmed_; }
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
 
   // Returns when to check the next address on TCP, because a message waits for a route.

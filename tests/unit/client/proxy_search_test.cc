@@ -49,6 +49,30 @@ TEST(ProxySearchTest, RepeatedRequestReachesAConfiguredProxyAfterAllListedOnesHa
   }
 }
 
+TEST(ProxySearchTest, RepeatedInviteGetsTheSecondScan) {
+  FakeCluster cluster;
+  cluster.connect_phone();
+  cluster.run_for(5min);
+  cluster.has_ipv4 = cluster.refuses_connections = false;
+  ASSERT_EQ(cluster.send_message(), kSendTimeout);
+  cluster.run_for(5500ms);
+  cluster.has_ipv4 = true;
+  cluster.max_uplink_size = 0;
+  EXPECT_LT(cluster.send_message(), kSendTimeout);
+}
+
+TEST(ProxySearchTest, PhoneWithoutARecordHandshakesAfterItsRoundTripHasGrown) {
+  for (const bool is_notified : {true, false}) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.has_record = false;
+    cluster.verdict_delay = 4s;
+    if (is_notified) cluster.notify_network_change();
+    cluster.run_for(is_notified ? 4min : 10min);
+    EXPECT_EQ(cluster.handshake_count, 2) << "is_notified=" << is_notified;
+  }
+}
+
 TEST(ProxySearchTest, MessageInAnOutageCostsOneConnectionAttempt) {
   FakeCluster cluster;
   connect_with_dead_addresses(cluster, 3);
