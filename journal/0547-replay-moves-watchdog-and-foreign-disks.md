@@ -51,7 +51,7 @@ only other waiting stores offer. Earlier releases cannot negotiate it, so they c
 
 **Cost.** Such a store starts 0.5 s later. It waits without limit if etcd lacks its map and no peer that knows the map runs.
 
-Two disks of the same foreign cluster still confirmed each other; see [0830](0830-two-foreign-disks.md).
+Two disks of the same foreign cluster still confirm each other; see [0830](0830-two-foreign-disks.md).
 
 **Tests.** `test_store_refuses_a_foreign_disk_with_equal_addresses`, `test_peers_that_start_later_refuse_the_map_of_a_foreign_disk` and
 `test_unlabelled_stores_verify_each_other_without_etcd`.

@@ -1,14 +1,14 @@
-# Two unlabelled disks of another cluster confirmed each other
+# Two unlabelled disks of another cluster confirm each other (open)
 
-**Found by** a test for the limit of [0547](0547-replay-moves-watchdog-and-foreign-disks.md). Two stores started on disks of a 0.1.0 cluster with equal names and addresses, and the third adopted their map.
+**Found by** a test for the limit of [0547](0547-replay-moves-watchdog-and-foreign-disks.md). Two stores start on disks of a 0.1.0 cluster with equal names and addresses, and the third adopts their map.
 
-**Cause.** Any one peer's map verified a disk, even if that peer was waiting for verification itself, and a running store had another map.
+**Cause.** Any one peer's map verifies a disk, even if that peer is waiting for verification itself.
 
-**Fix.** One verified peer still suffices. Unverified peers count only once every store of the disk's map has answered, and no store has a map that fails to corroborate it.
-The two stores wait and do not exit: they have the same inputs if the third store missed the moves and etcd was restored.
+**Failed attempt.** Unverified peers counted only once every store of the disk's map had answered, and none had a map that failed to corroborate it. The test passed.
+A tester (a model) then restarted a cluster without `cluster_id` with an emptied etcd. If one store was gone, or had missed an `add`, no store became ready, and no command helped.
+That recovery is far more likely than two foreign disks, so the change was undone.
 
-**Cost.** If all stores of a plan without `cluster_id` restart while one stays down, their map is later than version 1, and etcd lacks it, they wait. Labelling one disk by hand ends that.
+**No rule can have both.** Suppose that the third store was stopped during an `add`, etcd was restored from an earlier snapshot, and the other two restart while the added store is down.
+Their disks, etcd's map and every answer equal those of the foreign case, and here the later map must win. Only a label tells the two apart, and `cluster upgrade` writes it.
 
-**What cannot be fixed.** If every store that answers has the other cluster's disk, and that map has no further store, their inputs are those of that cluster after a restore of its etcd.
-
-**Test.** `test_store_refuses_the_map_of_two_foreign_disks`.
+**Tests.** `test_store_refuses_the_map_of_two_foreign_disks` is expected to fail. `test_unlabelled_stores_verify_each_other_without_etcd` now also runs with one store down.

@@ -32,7 +32,7 @@ Result<bool> DiskVerifier::verify_map(
 
   if (peer_maps_.valid()) {
     if (peer_maps_.wait_for(0s) != std::future_status::ready) return false;
-    return check_peer_maps(peer_maps_.get(),
+    return check_peer_maps(get_store_maps(peer_maps_.get()),
                            /*is_etcd_empty=*/control_map && !etcd_map);
   }
   std::vector<StoreNode> peers = disk_map_->nodes;
@@ -59,28 +59,23 @@ void DiskVerifier::add_connection(net::FileDescriptor socket) {
                    net::ChannelCallbacks{.on_message = on_message, .on_close = on_close});
 }
 
-Result<bool> DiskVerifier::check_peer_maps(const StoreReports& reports, bool is_etcd_empty) const {
-  if (has_unknown_move(*disk_map_, get_store_maps(reports))) {
+Result<bool> DiskVerifier::check_peer_maps(const StoreMaps& peer_maps, bool is_etcd_empty) const {
+  if (has_unknown_move(*disk_map_, peer_maps)) {
     return make_error(
         "data_directory belongs to another cluster: partition map {} in {} has a move that the "
         "other replicas never saw",
         disk_map_->version, config_.disk.data_directory);
   }
-  bool is_corroborated = false;
-  bool is_contradicted = false;
-  for (const auto& [name, report] : reports) {
-    if (!report.map) continue;
-    const bool corroborates_map = is_map_corroborated(*disk_map_, *report.map);
-    if (corroborates_map && report.is_verified) return true;
-    (corroborates_map ? is_corroborated : is_contradicted) = true;
-  }
-  // Disks of one foreign cluster corroborate each other, and a silent store may contradict them.
-  const auto is_silent = [&](const StoreNode& store) {
-    return store.name != config_.node.name && store.state != StoreState::kLost &&
-           !reports.contains(store.name);
+  const auto corroborates_map = [&](const auto& entry) {
+    return entry.second && is_map_corroborated(*disk_map_, *entry.second);
   };
-  return (is_corroborated || is_etcd_empty) && !is_contradicted &&
-         std::ranges::none_of(disk_map_->nodes, is_silent);
+  const auto lacks_other_map = [&](const StoreNode& store) {
+    const auto entry = peer_maps.find(store.name);
+    return store.name == config_.node.name || store.state == StoreState::kLost ||
+           (entry != peer_maps.end() && !entry->second);
+  };
+  return std::ranges::any_of(peer_maps, corroborates_map) ||
+         (is_etcd_empty && std::ranges::all_of(disk_map_->nodes, lacks_other_map));
 }
 
 }  // namespace sigedge::store

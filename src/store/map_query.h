@@ -19,8 +19,7 @@ enum class UnverifiedMaps : std::uint8_t { kOmit, kInclude };
 
 struct StoreReport {
   std::shared_ptr<const PartitionMap> map;
-  PartitionSet copyable;    // As in ReplicaStatus.
-  bool is_verified = true;  // Otherwise it has answered with kUnverifiedMapAlpn.
+  PartitionSet copyable;  // As in ReplicaStatus.
 };
 using StoreReports = std::map<std::string, StoreReport>;  // Of the stores that answered, by name.
 

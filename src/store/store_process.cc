@@ -77,8 +77,8 @@ class StoreProcess {
     if (!is_verified) node_.stop(is_verified.error());
     is_disk_verified_ = is_verified && *is_verified;
     open_error_ = Error{
-        "waiting for etcd's partition map, a verified store that has this disk's, or all of its "
-        "stores, to verify data_directory"};
+        "waiting for etcd's partition map, or a store that has this disk's, to verify "
+        "data_directory"};
     return is_disk_verified_;
   }
 

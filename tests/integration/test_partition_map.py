@@ -259,16 +259,17 @@ def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(
     assert [peer.get_metric("sigedge_store_map_version") for peer in peers] == [1, 1]
 
 
-def test_unlabelled_stores_verify_each_other_without_etcd(start_cluster):
+@pytest.mark.parametrize("started_count", [4, 3])
+def test_unlabelled_stores_verify_each_other_without_etcd(start_cluster, started_count):
     cluster = start_cluster(proxies=1)
     cluster.run_admin_command("add", "store:3")
     cluster.load_nodes()
     for node in cluster.get_nodes("control") + cluster.stores:
         node.kill()
-    for store in cluster.stores:
+    for store in cluster.stores[:started_count]:
         (store.data_directory / "cluster-id").unlink()
         store.restart(wait=False)
-    for store in cluster.stores:
+    for store in cluster.stores[:started_count]:
         store.wait_until_ready()
 
 
@@ -362,6 +363,7 @@ def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks confirm each other")
 @pytest.mark.parametrize("foreign_disk_count", [2])
 def test_store_refuses_the_map_of_two_foreign_disks(cluster_with_foreign_disk):
     *foreign_stores, store = cluster_with_foreign_disk.stores
