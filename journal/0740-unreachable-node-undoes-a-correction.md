@@ -16,14 +16,22 @@ A fix needs a new input.
 
 **Fix.** The operator supplies that input: the file `data_directory/correct-time` states that the wall clock is right at the next start. Until a majority confirms its time, such a store
 ignores every running time that differs from its wall clock, so a node that reconnects in the middle of the correction changes nothing. The new time starts with an age of one hour. It is
-therefore never provisional, on this store or on one that adopts it, and the unreachable node follows the majority. The store then deletes the file. No message changed.
+therefore never provisional, on this store or on one that adopts it, and the unreachable node follows the majority. The store then deletes the file.
+
+**Two regressions,** found by a tester (a model). One leftover file sufficed to start a final time, against the running proxies. A starting store's status reply now says whether it has the file,
+and only a majority of those starts a correction. And a store whose clock was over 2 s from the corrected time waited for ever. It now accepts the time of a peer that it saw starting, or of a running majority.
+Tests: `CorrectionOnAMinorityDoesNotOutrankARunningProxy` and `CorrectionFinishesWithWallClocksThatDisagree`.
 
 **Rejected.** A generation number in the configuration and in status messages. New stores and earlier releases would lack it, and one proxy's key could claim the highest.
 A configuration key without a number would stay in force at a later start with a wrong clock.
 
-**Cost.** One more step in the runbook. A store with a forgotten file, whose wall clock is over 2 s from cluster time, waits and names the file.
+**Cost.** One more step in the runbook. A store with a forgotten file, whose wall clock is over 2 s from cluster time, waits and names the file unless it has such a peer or majority.
 
 **What remains.** A restart without the file is the second history above. That includes a later restart of every corrected store and proxy, while the unreachable node still runs.
+
+The same tester stopped a corrected store and its proxy before the unreachable ones returned. Stores and proxies were then split evenly, and took the earlier time, which was the wrong one
+(expected failure: `CorrectionSurvivesAnEvenSplitWithTheUnreachableStore`). No fix was built. A corrected store that refused to yield would keep two times running until the third store returns.
+The other store could yield only if messages said which time is the later correction.
 
 **Tests.** `ProvisionalTimeTest.StoreThatWasUnreachableDoesNotUndoACorrection`, which now supplies the input, `NodesThatReconnectDuringACorrectionDoNotUndoIt`,
 `CorrectedTimeIsFinalOnAStoreThatAdoptsIt`, and `test_nodes_that_run_through_a_correction_take_the_corrected_time` on real processes.

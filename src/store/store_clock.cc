@@ -58,11 +58,13 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
   if (!reply.status.has_cluster_time) restarted_peer_names_.insert(peer_name);
   if (now - sent_at > kClockTolerance) return;
   const Duration peer_time = reply.time.time_since_epoch();
-  samples_.insert_or_assign(peer_name, Sample{.received_at = now,
-                                              .min_offset = peer_time - now.time_since_epoch(),
-                                              .max_offset = peer_time - sent_at.time_since_epoch(),
-                                              .is_cluster_time = reply.status.has_cluster_time,
-                                              .origin = reply.time_origin});
+  samples_.insert_or_assign(
+      peer_name, Sample{.received_at = now,
+                        .min_offset = peer_time - now.time_since_epoch(),
+                        .max_offset = peer_time - sent_at.time_since_epoch(),
+                        .is_cluster_time = reply.status.has_cluster_time,
+                        .origin = reply.status.has_cluster_time ? reply.time_origin : std::nullopt,
+                        .is_correcting = !reply.status.has_cluster_time && reply.time_origin});
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
@@ -96,14 +98,19 @@ void StoreClock::save_client_sample(const std::string& name, Sample sample) {
 
 void StoreClock::update_time(MonotonicTime now) {
   const PartitionMap& map = *links_.get_map();
+  std::size_t running_count = 0;
+  for (NodeIndex node = 0; node < links_.get_node_count(); ++node)
+    running_count += links_.get_link(node).status.has_cluster_time ? 1 : 0;
+  if (!has_cluster_time_ && running_count > count_stores() / 2) is_correcting_ = false;
   std::erase_if(samples_, [&](const auto& entry) {
     const std::optional<NodeIndex> node = map.find_node(entry.first);
     return now - entry.second.received_at > kPeerSampleLifetime || !node ||
-           map.nodes[*node].state == StoreState::kLost || contradicts_correction(entry.second);
+           map.nodes[*node].state == StoreState::kLost ||
+           contradicts_correction(entry.first, entry.second);
   });
   std::erase_if(client_samples_, [&](const auto& entry) {
     return now - entry.second.received_at > kClientSampleLifetime ||
-           contradicts_correction(entry.second);
+           contradicts_correction(entry.first, entry.second);
   });
 
   if (!has_cluster_time_) {
@@ -122,8 +129,6 @@ void StoreClock::update_time(MonotonicTime now) {
       try_start(now);
     }
     if (!has_cluster_time_) return;
-    // With this age, the time is not provisional on the stores that adopt it either.
-    if (is_correcting_) origin_.add_sample(offset_, offset_, get_time(now) - kMaxProvisionalTime);
     const bool is_from_running_node =
         has_established_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
           return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
@@ -153,8 +158,10 @@ std::optional<TimeBound> StoreClock::update_bound(MonotonicTime now, ClusterTime
   return bound_;
 }
 
-bool StoreClock::contradicts_correction(const Sample& sample) const {
-  return is_correcting_ && sample.is_cluster_time &&
+bool StoreClock::contradicts_correction(const std::string& name, const Sample& sample) const {
+  if (!is_correcting_) return false;
+  if (!sample.is_cluster_time) return !sample.is_correcting;
+  return !restarted_peer_names_.contains(name) &&
          std::chrono::abs(sample.min_offset - offset_) > kClockTolerance;
 }
 
@@ -247,6 +254,8 @@ void StoreClock::try_start(MonotonicTime now) {
   }
   offset_ = *offset;
   has_cluster_time_ = true;
+  // With this age, the time is not provisional on the stores that adopt it either.
+  if (is_correcting_) origin_.add_sample(offset_, offset_, get_time(now) - kMaxProvisionalTime);
   // A proxy that is taken to have been frozen must not override this time, unless a silent store
   // may have its time too.
   if (client_samples_.size() != 1 || samples_.size() + 1 != count_stores()) return;
@@ -291,7 +300,7 @@ Error StoreClock::describe_wait() const {
   if (!range && is_correcting_) {
     return make_error(
         "waiting for cluster time: data_directory/correct-time exists, no running store agrees "
-        "with this wall clock, and {} of {} stores are starting, expected {}",
+        "with this wall clock, and {} of {} stores start with that file, expected {}",
         samples_.size() + 1, count_stores(), count_stores() / 2 + 1);
   }
   if (!range) {

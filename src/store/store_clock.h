@@ -19,7 +19,7 @@ namespace sigedge::store {
 // shared.
 // - A provisional time yields before the reply to the older one's request, so it gains no follower.
 // - A correction ignores every running time that differs from the wall clock, until it is
-// confirmed. Its time is never provisional.
+// confirmed. It needs a majority of correcting stores, and its time is never provisional.
 class StoreClock {
  public:
   // `record_time` is the newest record's creation time, or 0 without records. `links` must outlive
@@ -45,7 +45,9 @@ class StoreClock {
   [[nodiscard]] bool needs_client_samples(MonotonicTime now) const {
     return !is_confirmed() || is_overridable(now);
   }
+  // A value before has_cluster_time() tells the peers that this store is correcting.
   [[nodiscard]] std::optional<ClusterTime> find_origin() const {
+    if (is_correcting_ && !has_cluster_time_) return kUnknownTimeOrigin;
     return origin_.find_origin(offset_);
   }
   // Says why there is no cluster time yet.
@@ -64,10 +66,11 @@ class StoreClock {
     bool is_cluster_time;
     std::optional<ClusterTime> origin;  // Releases up to 0.3.0 send none.
     MonotonicTime first_received_at;    // Of a client's successive samples that agree.
+    bool is_correcting = false;
   };
   using Samples = std::map<std::string, Sample>;  // By node name.
 
-  [[nodiscard]] bool contradicts_correction(const Sample& sample) const;
+  [[nodiscard]] bool contradicts_correction(const std::string& name, const Sample& sample) const;
   void save_client_sample(const std::string& name, Sample sample);
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);

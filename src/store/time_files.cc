@@ -39,7 +39,7 @@ void TimeFiles::save_bound(const TimeBound& bound) {
 
 void TimeFiles::finish_correction() {
   if (!std::exchange(is_correction_, false)) return;
-  service::log_info("cluster time corrected");
+  service::log_info("cluster time is confirmed; deleting correct-time");
   if (std::error_code error; !std::filesystem::remove(correction_path_, error) && error) {
     service::log_error("cannot delete file",
                        {{"path", correction_path_.string()}, {"error", error.message()}});

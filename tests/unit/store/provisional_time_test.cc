@@ -198,6 +198,51 @@ TEST_F(ProvisionalTimeTest, NodesThatReconnectDuringACorrectionDoNotUndoIt) {
   EXPECT_LT(std::chrono::abs(client.get_clock().get_time(now) - get_true_time()), 1s);
 }
 
+TEST_F(ProvisionalTimeTest, CorrectionOnAMinorityDoesNotOutrankARunningProxy) {
+  write_record_with_clock_error(0s);
+  for (const int client_side : {0, 1}) {
+    client_connections.network_side = client_side;
+    stores[0].disk.state.time.is_correction = true;
+    for (Store& store : stores) store.wall_clock_error = 7h;
+    start_stores({0, 1, 2});
+    run_for(10s);
+    client_connections.network_side = 0;
+    run_for(20s);
+    for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+  }
+}
+
+TEST_F(ProvisionalTimeTest, CorrectionFinishesWithWallClocksThatDisagree) {
+  client_connections.network_side = 1;
+  request_correction();
+  stores[2].disk.state.time.is_correction = true;
+  stores[1].wall_clock_error = stores[2].wall_clock_error = 5s;
+  start_stores({0, 1});
+  run_for(70s);
+  ASSERT_TRUE(is_ready(1));
+  start_stores({2});
+  run_for(5s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+// Expected to fail: an even split of the stores and of the proxies ends at the earlier time.
+TEST_F(ProvisionalTimeTest, CorrectionSurvivesAnEvenSplitWithTheUnreachableStore) {
+  restart_all_stores(-1h);
+  request_correction();
+  stores[0].wall_clock_error = stores[1].wall_clock_error = 0s;
+  stores[2].connections.network_side = 1;
+  start_stores({0, 1});
+  run_for(10s);
+  ASSERT_EQ(get_time_error_s(0), 0);
+  kill_store(1);
+  stores[2].connections.network_side = 0;
+  for (int round = 0; round < 4; ++round) {
+    deliver_status_request({get_true_time(), "proxy:0"});
+    deliver_status_request({get_true_time() - 1h, "proxy:2"});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "-3600");
+}
+
 TEST_F(ProvisionalTimeTest, CorrectedTimeIsFinalOnAStoreThatAdoptsIt) {
   restart_all_stores(1h);
   request_correction();
