@@ -11,7 +11,7 @@ retransmission that is already scheduled, so frequent closes cannot starve it.
 
 **Rejected:** repeating every second, as on UDP. A suspended app would find 20 copies in its socket, and a SIP stack forgets a rejected INVITE at once on a reliable transport.
 
-**Cost.** If an unrelated connection to the agent closes while the app is silent, the app gets a second copy.
+**A regression.** The first version reacted to any connection, on the guess that an unrelated close is rare. A tester (a model) ran a TCP health check each second, and the app got five copies. Only a connection that has carried an INVITE counts now.
 
 **Not proven** to be the failure of 0700. Its log fits a connection that something had accepted on the app's old port, but that listener was never identified.
 

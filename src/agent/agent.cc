@@ -67,6 +67,7 @@ Agent::Agent(net::EventLoop& loop, sip::AgentOptions options, net::UdpSocket udp
            .on_connection_close =
                [this](const SocketAddress& address) {
                  rules_.forget_socket({address, Transport::kTcp});
+                 if (invited_connections_.erase(address) == 0) return;
                  transactions_.handle_connection_close(net::read_monotonic_time());
                  update_timer();
                },
@@ -124,6 +125,10 @@ void Agent::apply_downlink_decision(sip::PhoneDecision decision) {
   if (!decision.is_forwarded()) return send_uplink(std::move(decision.message));
   const Transport transport = decision.phone.transport;
   const bool is_too_large = sip::select_transport(transport, decision.message.size()) != transport;
+  if ((transport == Transport::kTcp || is_too_large) &&
+      to_string_view(decision.message).starts_with("INVITE ")) {
+    invited_connections_.insert(decision.phone.address);
+  }
   transport_.send_message(
       decision.phone, std::move(decision.message),
       [this, is_too_large, phone = decision.phone](sip_transport::DeliveryOutcome outcome,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <memory>
 
 #include "agent/config.h"
@@ -38,6 +40,7 @@ class Agent final : private sip::AgentTransactionOutput {
   void send_to_phone(ByteView message) override;
 
   sip::AgentRules rules_;
+  std::set<SocketAddress> invited_connections_;  // TCP connections that have carried an INVITE.
   sip_transport::MessageMetrics metrics_;
   sip_transport::TransportLayer transport_;
   net::TcpListener listener_;

@@ -144,7 +144,12 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
   // Only a request's Via shows whether a phone listens on the UDP port from which it sends.
   const bool is_listening =
       message.is_request() || phone.transport == Transport::kTcp || has_socket(phone);
-  if (is_listening) remember_socket(phone);
+  if (is_listening) {
+    remember_socket(phone);
+    phone_sockets_.front().has_only_probed &= phone.transport == Transport::kUdp &&
+                                              message.method == "OPTIONS" &&
+                                              get_to_tag(message).empty();
+  }
   // The Contacts of a redirection or failure name other targets, not this phone.
   if (message.status_code < 300) {
     for (const HostPort& contact : get_contact_hosts(message)) {
@@ -158,7 +163,6 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
     }
   }
   if (message.method == "REGISTER") {
-    phone_sockets_.front().has_registered = true;
     for (const std::string_view contact : message.get_elements(HeaderType::kContact)) {
       const Uri uri = parse_uri(parse_name_address(contact).uri).value_or(Uri{});
       if (!get_push_id(uri).empty()) phone_sockets_.front().push_id = get_push_id(uri);
@@ -225,17 +229,6 @@ bool AgentRules::has_socket(const Peer& peer) const {
   return std::ranges::find(phone_sockets_, peer, &PhoneSocket::peer) != phone_sockets_.end();
 }
 
-// A phone that changes its UDP port registers again. Another UDP socket on its host belongs to
-// another program, and nothing shows when that has exited.
-bool AgentRules::outranks_known_sockets(const Peer& contact_peer) const {
-  const auto is_other_program = [&](const PhoneSocket& socket) {
-    return !socket.has_registered && socket.peer.transport == Transport::kUdp &&
-           socket.peer.address.ip == contact_peer.address.ip;
-  };
-  return contact_peer.transport == Transport::kUdp && is_phone_ip(contact_peer.address.ip) &&
-         std::ranges::all_of(phone_sockets_, is_other_program);
-}
-
 bool AgentRules::is_own_uri(std::string_view text) const {
   const auto uri = parse_uri(text);
   return uri && uri->user.empty() && is_listen_address(uri->host_port);
@@ -276,17 +269,17 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
     }
   }
 
-  const auto socket = std::ranges::find_if(phone_sockets_, [&](const PhoneSocket& candidate) {
+  auto socket = std::ranges::find_if(phone_sockets_, [&](const PhoneSocket& candidate) {
     // An app can wake on a new port, and nothing shows that its previous UDP socket has closed.
     if (!candidate.push_id.empty() && candidate.push_id == get_push_id(target)) return true;
     return HostPort{candidate.contact_host, candidate.contact_port} == target.host_port;
   });
-  std::optional<Peer> phone = contact_peer;
-  if (socket != phone_sockets_.end()) {
-    phone = socket->peer;
-  } else if (!contact_peer || !outranks_known_sockets(*contact_peer)) {
-    phone = select_default_destination(contact_peer);
+  if (socket == phone_sockets_.end()) {
+    socket = std::ranges::find(phone_sockets_, false, &PhoneSocket::has_only_probed);
   }
+  auto phone =
+      socket != phone_sockets_.end() ? socket->peer : select_silent_destination(contact_peer);
+  if (!phone && !phone_sockets_.empty()) phone = phone_sockets_.front().peer;
   if (!phone)
     return {request.answer_message(Outcome::kUnreachable, kUnavailable, kPhoneSilentHeader)};
 
@@ -346,7 +339,11 @@ std::optional<Peer> AgentRules::find_response_destination(const Message& respons
 std::optional<Peer> AgentRules::select_default_destination(
     const std::optional<Peer>& named_peer) const {
   if (!phone_sockets_.empty()) return phone_sockets_.front().peer;
-  // The phone has not sent since the agent started, or since its connection closed.
+  return select_silent_destination(named_peer);
+}
+
+std::optional<Peer> AgentRules::select_silent_destination(
+    const std::optional<Peer>& named_peer) const {
   if (named_peer && is_phone_ip(named_peer->address.ip)) return named_peer;
   if (named_peer && named_peer->transport == Transport::kTcp) {
     if (const auto connection = find_fallback_connection()) return connection;

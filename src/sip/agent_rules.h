@@ -50,7 +50,8 @@ class AgentRules {
     Peer peer;
     std::string contact_host;  // Of the latest Contact from `peer`; empty if it has sent none.
     std::uint16_t contact_port = 0;
-    bool has_registered = false;
+    // It has sent only OPTIONS outside a dialog, on UDP. It may be a tool that has since exited.
+    bool has_only_probed = true;
     std::string push_id;  // The latest pn-prid that it has registered (RFC 8599).
   };
 
@@ -63,7 +64,6 @@ class AgentRules {
   // Returns whether one of them is the Record-Route that an earlier process gave to a callee.
   bool remove_own_routes(RouteSet& routes) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;
-  [[nodiscard]] bool outranks_known_sockets(const Peer& contact_peer) const;
   [[nodiscard]] bool is_own_uri(std::string_view text) const;
   [[nodiscard]] bool is_listen_address(const HostPort& host_port) const;
 
@@ -72,6 +72,9 @@ class AgentRules {
   [[nodiscard]] std::optional<Peer> find_response_destination(const Message& response) const;
   // For a message that matches no known socket. `named_peer` is the destination that it names.
   [[nodiscard]] std::optional<Peer> select_default_destination(
+      const std::optional<Peer>& named_peer) const;
+  // For a phone that has not sent since the agent started, or since its connection closed.
+  [[nodiscard]] std::optional<Peer> select_silent_destination(
       const std::optional<Peer>& named_peer) const;
 
   AgentOptions options_;

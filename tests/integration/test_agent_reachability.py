@@ -7,7 +7,7 @@ import pytest
 
 from harness.library_phone import open_tcp_core
 from harness.ports import Address
-from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction, register_phone
+from harness.sip_socket import Binding, Peer, SipSocket, complete_transaction
 from harness.waiting import wait_until
 
 KEEPALIVES = {"crlf": b"\r\n\r\n", "stun": b"\x00\x01\x00\x00\x21\x12\xa4\x42" + bytes(12)}
@@ -138,10 +138,14 @@ def test_idle_connection_gets_no_request_for_a_listening_phone(cluster, core, po
             complete_transaction(core, phone, binding.make_request(core))
 
 
-def register_tcp_app(app, core, host):
-    contact = f"Contact: <sip:app@{host}:{app.address.port};transport=tcp;pn-prid=1>"
-    register = complete_transaction(app, core, app.make_request("REGISTER", headers=[contact]))
+def register_uri(phone, core, uri):
+    register = phone.make_request("REGISTER", headers=[f"Contact: <{uri}>"])
+    register = complete_transaction(phone, core, register)
     return Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
+
+
+def register_tcp_app(app, core, host):
+    return register_uri(app, core, f"sip:app@{host}:{app.address.port};transport=tcp;pn-prid=1")
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "df7jal23ls0d.invalid"])
@@ -173,6 +177,19 @@ def test_pushed_call_reaches_an_app_that_discards_its_old_connection(cluster, co
         assert core.receive_final_message(invite).status_code == 200
 
 
+def test_unrelated_connection_does_not_repeat_a_pushed_call(cluster, core, ports):
+    agent = cluster.start_agent()
+    with SipSocket(ports.allocate_address(), Peer(agent.address, "tcp")) as app:
+        invite = register_tcp_app(app, core, app.address.host).make_request(core, "INVITE")
+        core.send_message(invite)
+        received_invite = app.receive_message(like=invite)
+        socket.create_connection(agent.address).close()
+        with pytest.raises(TimeoutError):
+            app.receive_message(like=invite, timeout_s=1.5)
+        app.send_message(received_invite.make_response())
+        assert core.receive_final_message(invite).status_code == 200
+
+
 def test_pushed_call_reaches_a_udp_app_that_wakes_on_another_port(cluster, core, ports):
     def register_app(app):
         contact = f"Contact: <sip:app@{app.address};pn-prid=1>"
@@ -195,26 +212,24 @@ def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(clu
     agent = cluster.start_agent()
     with SipSocket(ports.allocate_address(), Peer(agent.address, "tcp")) as phone:
         phone.address = Address(*phone.get_connection(agent.address).getsockname())
-        contact = f"Contact: <sip:phone@{phone.address};transport=tcp>"
-        register = phone.make_request("REGISTER", headers=[contact])
-        register = complete_transaction(phone, core, register)
+        binding = register_uri(phone, core, f"sip:phone@{phone.address};transport=tcp")
         agent.restart()
-        binding = Binding(register.get_value("Contact").strip("<>"), register.get_value("Path"))
         core.send_message(binding.make_request(core))
         assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
 
 
-@pytest.mark.parametrize("method", ["OPTIONS", "REGISTER"])
-def test_only_a_register_replaces_the_contact_after_an_agent_restart(cluster, core, ports, method):
+@pytest.mark.parametrize("host", ["127.0.0.1", "192.168.1.5", "desk.example.test"])
+@pytest.mark.parametrize("method", ["OPTIONS", "REGISTER", "INFO"])
+def test_only_a_probe_leaves_the_contact_in_use_after_a_restart(cluster, core, ports, method, host):
     agent = cluster.start_agent()
     with (
         SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
         SipSocket(ports.allocate_address(), Peer(agent.address)) as sender,
     ):
-        binding = register_phone(phone, core)
+        binding = register_uri(phone, core, f"sip:phone@{host}:{phone.address.port}")
         agent.restart()
         complete_transaction(sender, core, sender.make_request(method))
-        receiver = sender if method == "REGISTER" else phone
+        receiver = phone if method == "OPTIONS" else sender
         complete_transaction(core, receiver, binding.make_request(core))
 
 
