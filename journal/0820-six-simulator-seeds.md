@@ -4,7 +4,7 @@
 
 | Seed | History | Cause | Fix |
 |---|---|---|---|
-| 7022130 | An idle phone had lost its record, and the hosts of most proxies were gone. Three admission checks timed out, and the fourth came 147 s after the first. | The pause between checks grew from the first failure, although other addresses had had none. | Each round has a check until every address has had one. |
+| 7022130 | An idle phone had lost its record, and the hosts of most proxies were gone. Three admission checks timed out, and the fourth came 147 s after the first. | The pause between checks grew from the first failure, although other addresses had had none. | **Open.** We gave each round a check until every address had had one, and undid that (0826). |
 | 7003838 | A gateway that had just started answered 430 for a connected phone, whose proxy had yet to connect. | It believed the latest proxy count, 3. A fourth proxy had just started, and filled the count. | It takes the highest count of all trunks, and a proxy counts itself before its view does. |
 | 31423 | See 0774. | The last copy went to a third proxy that had failed. The second counted as tried, because it had lacked the flow 4 s earlier. | For the last copy, only the proxy that has just timed out counts as tried. |
 | 60573 | A phone's answer to a challenge was lost, its NAT rebound, and its budget was empty (0773). | The new challenge counted as a repetition. | In C++ and Python, new tokens are free if they answer one datagram of the round. |
@@ -13,14 +13,13 @@
 
 **The limit on free answers** keeps a NAT that rebinds for each datagram from causing the loop of 0773. It gets one more answer for each route and round.
 
-**Cost.** With many proxies, an outage has one check per phone and round for longer. While one proxy's view is stale and too large, a gateway
+**Cost.** While one proxy's view is stale and too large, a gateway
 answers 503 instead of 430. An overdue message waits until 2,048 tokens have accumulated.
 
 **Tests,** seen to fail first: `StaleProxyCountDoesNotHideAProxyThatHasYetToConnect`, `ProxyCountIncludesThisProxyBeforeItsViewDoes`,
-`LastCopyUsesAProxyThatHasLoadedTheFlowSinceItWasTried`, `OverdueMessagesLeaveRetransmissionsForNewOnes`, `RenewedFlowTest`, `ChallengeTest`, and
-`IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress`.
+`LastCopyUsesAProxyThatHasLoadedTheFlowSinceItWasTried`, `OverdueMessagesLeaveRetransmissionsForNewOnes`, `RenewedFlowTest` and `ChallengeTest`.
 
-**Open.** An idle phone still needs one interval for each silent address. A misdated flow's challenges are not among the unprompted datagrams that P8 lists.
+**Open.** A second rebinding in one round can still find the budget empty (`ClientKnownMissTest`). A misdated flow's challenges are not among the unprompted datagrams that P8 lists.
 
 ## Four more, in the next 100,000 seeds
 

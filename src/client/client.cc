@@ -105,11 +105,10 @@ void Client::handle_handshake_failure(MonotonicTime now, std::optional<Duration>
   Flow* flow = get_newest_flow();
   if (flow == nullptr) return;
   if (retry_after && flow->get_paths().is_admitted()) return retry_silent_flow(now);
-  const std::size_t address_count = list_handshake_addresses().size();
   if (!retry_after && now < verdict_deadline_) {
-    return flow->get_paths().record_refused_connection(random_, address_count);
+    return flow->get_paths().record_refused_connection(random_, list_handshake_addresses().size());
   }
-  flow->get_paths().record_failed_connection(random_, address_count);
+  flow->get_paths().record_failed_connection(random_);
   if (!retry_after) return;
   flow->record_verdict(now, handshake_address_);
   send_due_datagrams(now);

@@ -202,24 +202,22 @@ void PathModel::record_admission() {
   search_at_ = {};
 }
 
-// The next connection follows a timeout, so that it is not made once the network is back. Until
-// every address has had one, each round has one. Then, the longer an outage lasts, the fewer are
-// pending at its end.
-void PathModel::record_failed_connection(RandomSource& random, std::size_t address_count) {
+// The next connection follows a timeout, so that it is not made once the network is back. The
+// longer an outage lasts, the fewer are pending at its end.
+void PathModel::record_failed_connection(RandomSource& random) {
   if (!is_admitted_ && get_silence_deadline() == kNoDeadline) return;
   is_admitted_ = false;
   failed_connection_count_ =
       std::min(failed_connection_count_ + 1, kMaxAttemptsBetweenConnections - 1);
-  const int max_attempt_count =
-      failed_connection_count_ < address_count ? 2 : failed_connection_count_ + 1;
-  max_unanswered_count_ = unanswered_count_ + 1 + random.generate_u64() % max_attempt_count;
+  max_unanswered_count_ =
+      unanswered_count_ + 1 + random.generate_u64() % (failed_connection_count_ + 1);
 }
 
 // Neither an outage nor congestion refuses a connection, so the next address need not wait.
 void PathModel::record_refused_connection(RandomSource& random, std::size_t address_count) {
   if (!is_admitted_ && get_silence_deadline() == kNoDeadline) return;
   if (is_admitted_ || ++refused_connection_count_ >= address_count)
-    record_failed_connection(random, address_count);
+    record_failed_connection(random);
 }
 
 // On a network that has worked, one slow reply suggests congestion, and two a longer round trip.

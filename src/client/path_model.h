@@ -67,8 +67,8 @@ class PathModel {
   void record_running_route(Route& route);
   // A proxy that is not a route runs at the address of the next discovery.
   void record_unlisted_proxy(MonotonicTime now);
-  // One of `address_count` addresses was not reachable on TCP either.
-  void record_failed_connection(RandomSource& random, std::size_t address_count);
+  // No proxy was reachable on TCP either.
+  void record_failed_connection(RandomSource& random);
   // The connection to one of `address_count` addresses failed before its timeout.
   void record_refused_connection(RandomSource& random, std::size_t address_count);
   // Something suggests that the answering paths no longer work.

@@ -39,7 +39,14 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
 
 
 @pytest.mark.slow
-@expect_miss("a phone misses P2 or P8, or does not recover")
-@pytest.mark.parametrize("seed", [31423, 60573, 7003838, 7009026, 7022130, 7098253])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        31423, 60573, 7003838, 7009026, 7098253, 9044578, 9060992, 9076609,
+        pytest.param(7022130, marks=expect_miss("admission checks of dead addresses back off")),
+        pytest.param(9020077, marks=expect_miss("an idle phone reaches TCP after 88 s")),
+        pytest.param(9120605, marks=expect_miss("the next route is isolated from phones")),
+    ],
+)
 def test_seed_meets_its_bounds(seed):
     run_simulator(1, f"--seed={seed}")

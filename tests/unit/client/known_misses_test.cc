@@ -70,6 +70,18 @@ TEST_F(ClientKnownMissTest, SecondMessageFallsBackToTcpIfUdpIsBlockedAfterAnOuta
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, kSendTimeout), "delay");
 }
 
+// Expected to fail: only one rebinding in each round gets a free answer.
+TEST_F(ClientKnownMissTest, AnswersTheChallengesOfSuccessiveRebindings) {
+  for (int count = 0; count < 12; ++count) {
+    loses_path_responses = count < 11;
+    ++mapping_number;
+    send_message();
+  }
+  run_for(kRtt);
+  const bool is_reachable = can_reach_phone(proxies[0]) || can_reach_phone(proxies[1]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reachable), "is_reachable");
+}
+
 // Expected to fail: the phone's address stays the same, so nothing shortens its interval.
 TEST_F(ClientKnownMissTest, AdaptsToANatThatExpiresOnlyItsFilterForTheStandby) {
   constexpr Duration kFilterTimeout = 20s;
