@@ -53,3 +53,8 @@ between the submissions, on which all nodes agree, and not from a node's own log
 **Why the core cannot close that limit.** If the refresh's first copy was lost, the cluster gets three requests: CSeq 1, a logout with another Call-ID, and CSeq 2, each submitted after the previous one. It gets the same
 bytes when the user logs in again after the logout, which it must accept. Only the client knows that it had sent the third request before. `test_login_is_accepted_after_a_logout_with_another_call_id` sends
 the expected failure's requests and requires the opposite, so at most one of the two can pass. Refusing that Call-ID for 32 s would delay such logins from every client without any fault, and still miss a refresh with a new Call-ID.
+
+## 200, and then 500
+
+A tester (a model) saw both responses to one REGISTER, and traced one case. The first copy had waited in a gateway's connection to a node that was cut off, and arrived after the phone's next REGISTER.
+The 500 is that stale copy's refusal, and follows the end of the phone's transaction. No binding changed, so nothing was fixed.

@@ -31,5 +31,5 @@ carrier may get both and refuse the second with 482. The gateway hides that resp
 A tester (a model) cut one zone off while phones reached both sides. Its node delivered carriers' calls, but the phones' responses went to the larger side. The carrier got 503, and 5 to 9
 of 36 retries on another node got 482, because the phone still had the first INVITE.
 
-No fix was built. Refusing at once would make the last living zone refuse every call: the node sees the same in both cases until a phone responds. Remembering one unanswered call would let a
+Refusing at once was tried and undone. The last living node then answered a call for a reachable phone with 503: the node sees the same in both cases until a phone responds. Remembering one unanswered call would let a
 dead phone do the same. The phone would have to send its responses to the gateway that delivered the request. `test_kamailio_minority.py` is an expected failure.

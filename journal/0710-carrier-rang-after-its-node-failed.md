@@ -19,3 +19,9 @@ passes the phone's CANCEL on, which shows that it has lost the call.
 A core of one node has no peer. A caller who does not cancel leaves the carrier ringing, and its answer is lost, unless the node has restarted.
 
 **Test.** `test_carrier_gets_the_cancel_of_a_failed_nodes_call`.
+
+## A second failed attempt: cancelling without the caller
+
+A peer sent all of a node's kept CANCELs when its probe timed out. That stopped the carrier's ringing after a kill. It also cancelled a ringing emergency call whose node was only paused, and whose caller
+still waited. A peer cannot tell the two apart, so it was undone. The decision would have to be the caller's client's, with queries like those of journal 0431; that was not built.
+`test_carrier_stops_ringing_for_a_dead_nodes_call_that_is_not_cancelled` stays an expected failure.

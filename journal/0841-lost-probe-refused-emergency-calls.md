@@ -11,4 +11,7 @@ A push counts once a relay is active.
 
 **Cost.** For 32 s after the last carrier or voicemail server falls silent, a call fails after 4 s instead of at once. Other requests still get 503.
 
-**Tests.** The first three of `test_kamailio_recovery.py`.
+A tester (a model) found that the first version also used a server that had since been removed, or had recovered and been disabled. It must now be listed, and not have recovered.
+One that is disabled while it is silent is still tried for those 32 s.
+
+**Tests.** The first four of `test_kamailio_recovery.py`.

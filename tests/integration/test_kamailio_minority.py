@@ -2,13 +2,14 @@
 
 import pytest
 
+from harness.kamailio import DOMAIN
 from harness.kamailio_network import get_status_code
 from test_kamailio_routing import pause_processes, wait_for_live_destinations
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="It may be the last node that runs.")
-def test_node_with_a_minority_of_the_gateways_rings_no_phone(network, start_phone, ports):
+@pytest.fixture
+def phone(network, start_phone, ports):
+    """A phone that has registered before core:0 lost its peer and most gateways."""
     phone, core = start_phone(), network.cores[0]
     with (core.directory / "dispatcher.list").open("a") as list_file:
         for _ in range(3):  # The gateways of the larger side.
@@ -17,7 +18,20 @@ def test_node_with_a_minority_of_the_gateways_rings_no_phone(network, start_phon
     core.run_rpc("dispatcher.reload")
     with pause_processes(network.cores[1]):
         wait_for_live_destinations(core, 2)
-        invite = network.carrier.send_request("INVITE", phone.uri)
-        with pytest.raises(TimeoutError):
-            phone.receive_message(invite, timeout_s=1)
-        assert get_status_code(network.carrier, invite) == 503
+        yield phone
+    network.wait_for_probes()
+
+
+def test_node_with_a_minority_of_the_gateways_refuses_an_unknown_callee(network, phone):
+    for method in ("INVITE", "MESSAGE"):
+        request = network.carrier.send_request(method, f"sip:nobody@{DOMAIN}")
+        assert get_status_code(network.carrier, request) == 503
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="It may be the last node that runs.")
+def test_node_with_a_minority_of_the_gateways_rings_no_phone(network, phone):
+    invite = network.carrier.send_request("INVITE", phone.uri)
+    with pytest.raises(TimeoutError):
+        phone.receive_message(invite, timeout_s=1)
+    assert get_status_code(network.carrier, invite) == 503

@@ -1,5 +1,7 @@
 """A core node with several processes for each socket keeps the order of a call's requests."""
 
+import time
+
 import pytest
 
 from harness.kamailio_network import answer_call, start_call
@@ -29,3 +31,16 @@ def test_consecutive_requests_of_a_dialog_reach_the_phone_in_order(network, star
             callee.send_response(request, 200)
         for _ in cseqs:
             assert caller.receive_message(answer).status_code == 200
+
+
+@pytest.mark.slow  # It measures a delay.
+def test_dialogs_of_a_forked_call_do_not_wait_for_each_other(start_phone):
+    caller, callee = start_phone(), start_phone()
+    answer = answer_call(caller, callee, *start_call(caller, callee))
+    for index in range(3):
+        to_value = answer.get_value("To")
+        request = caller.make_dialog_request("INFO", answer)
+        start_time = time.monotonic()
+        caller.send_message(request.replace_text(to_value, f"{to_value}{index}"))
+        callee.send_response(callee.receive_request(request), 200)
+        assert time.monotonic() - start_time < 0.3

@@ -43,6 +43,28 @@ def test_push_names_a_caller_whose_user_has_a_parameter(network, start_phone):
     assert "token" + "1" * 800 in push.start_line
 
 
+def test_declined_call_does_not_wait_for_a_sleeping_app(network, start_phone):
+    phone, app = (start_phone(parameters, user="declining") for parameters in ("", PUSH_PARAMETERS))
+    app.agent.send_signal(signal.SIGTERM)
+    app.agent.wait_for_exit()
+    invite = network.carrier.send_request("INVITE", phone.uri)
+    phone.send_response(phone.receive_request(invite), 603)
+    start_time = time.monotonic()
+    assert network.carrier.receive_response(invite).status_code == 603
+    assert time.monotonic() - start_time < 15
+
+
+def test_refused_push_is_repeated(network, start_phone):
+    app, relay = start_phone(PUSH_PARAMETERS), network.push_relay
+    app.agent.close()
+    network.carrier.send_request("INVITE", app.uri)
+    while (push := relay.receive_message()).get_value("To") != f"<{app.uri}>":
+        pass
+    relay.send_response(push, 503)
+    while receive_push(relay, app, timeout_s=10).get_value("Call-ID") == push.get_value("Call-ID"):
+        pass
+
+
 def test_only_a_valid_app_is_told_to_refresh_its_binding(network, start_phone):
     revoked_app, app = start_phone(PUSH_PARAMETERS), start_phone(PUSH_PARAMETERS)
     revoked_app.contact += ";expires=165"

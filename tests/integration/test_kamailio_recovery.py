@@ -55,6 +55,25 @@ def test_call_to_a_carrier_that_stays_silent_gets_503(network, start_phone):
         assert time.monotonic() - start_time < 20
 
 
+def test_silent_carrier_gets_no_call_after_its_removal(network, start_phone, ports):
+    def replace_address(old_address, new_address):
+        for core in network.cores:
+            path = core.directory / "dispatcher.list"
+            path.write_text(path.read_text().replace(str(old_address), str(new_address)))
+            core.run_rpc("dispatcher.reload")
+            core.run_rpc("dispatcher.set_state", "i", 5, "all")
+
+    phone, carrier, other_address = start_phone(), network.carrier, ports.allocate_address()
+    with deactivate_server(network, 5):
+        replace_address(carrier.address, other_address)
+        invite = phone.send_request("INVITE", "urn:service:sos")
+        status_code = phone.receive_response(invite).status_code
+        replace_address(other_address, carrier.address)
+    assert status_code == 503
+    with pytest.raises(TimeoutError):
+        carrier.receive_message(invite, timeout_s=0.5)
+
+
 def test_push_is_sent_once_its_relay_answers_probes_again(network, start_phone):
     app, core = start_phone(";pn-provider=fcm;pn-prid=token"), network.cores[0]
     app.agent.close()
