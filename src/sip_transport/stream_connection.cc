@@ -15,7 +15,9 @@ namespace {
 // What the kernel holds can be neither overtaken nor withdrawn. This much still carries 4 MB/s per
 // connection at a round-trip time of 30 ms.
 constexpr std::size_t kSendWindowSize = std::size_t{128} << 10;
-constexpr Duration kMinTimeLeftBeyondPeerWindow = timing::kSendTimeout - timing::kCoreStallTimeout;
+constexpr Duration kMinTimeLeftForClosedWindow = timing::kSendTimeout - timing::kCoreStallTimeout;
+constexpr Duration kMinTimeLeftForOpenWindow = timing::kSendTimeout / 2;
+constexpr std::size_t kMinOpenWindowSize = 4096;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
@@ -46,7 +48,7 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
   enable_keepalives(socket);
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
   stream_->set_user_timeout(timing::kSendTimeout);
-  update_peer_window();
+  update_peer_window(net::read_monotonic_time());
 }
 
 StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& remote_address,
@@ -107,7 +109,7 @@ void StreamConnection::handle_connect() {
   // While this process is paused, only the kernel can stop retransmitting an expired message.
   stream_->set_user_timeout(timing::kSendTimeout);
   max_peer_window_size_ = 0;
-  update_peer_window();
+  update_peer_window(net::read_monotonic_time());
   write_unsent_messages(net::read_monotonic_time());
 }
 
@@ -165,13 +167,7 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
       !unacknowledged_.empty() &&
       stream_->get_written_byte_count() - acknowledged_offset_ >= kSendWindowSize;
   if (is_window_full) return false;
-  // A slow reader opens its TCP window in bursts that are seconds apart, and a message that expires
-  // in the kernel resets the connection. One recent message may exceed that window, so that TCP
-  // probes it, and the connection of a peer that reads nothing times out.
-  const bool may_exceed_peer_window =
-      message.is_probe ||
-      (unacknowledged_.empty() && message.deadline - now >= kMinTimeLeftBeyondPeerWindow);
-  if (!may_exceed_peer_window && !has_peer_window_for(message.content.size())) return false;
+  if (!message.is_probe && should_await_peer_window(now, message)) return false;
   if (!write_bytes(message.content)) return false;
   if (unacknowledged_.empty()) {
     poll_timer_.start_at(now + kMinPollInterval);
@@ -182,22 +178,32 @@ bool StreamConnection::try_write_message(MonotonicTime now, OutgoingMessage& mes
   return true;
 }
 
-bool StreamConnection::has_peer_window_for(std::size_t message_size) {
+// A slow reader opens its TCP window in bursts that are seconds apart, and a message that expires
+// in the kernel resets the connection. At most one message may therefore exceed that window.
+bool StreamConnection::should_await_peer_window(MonotonicTime now, const OutgoingMessage& message) {
+  const Duration time_left = message.deadline - now;
+  // TCP then probes a closed window, and the connection of a peer that reads nothing times out.
+  if (unacknowledged_.empty() && time_left >= kMinTimeLeftForClosedWindow) return false;
   const std::uint64_t end_offset =
-      stream_->get_written_byte_count() + (held_byte_ ? 1 : 0) + message_size;
-  if (end_offset <= peer_window_end_offset_) return true;
-  const std::size_t window_size = update_peer_window();
+      stream_->get_written_byte_count() + (held_byte_ ? 1 : 0) + message.content.size();
+  if (end_offset <= peer_window_end_offset_) return false;
+  const std::size_t window_size = update_peer_window(now);
+  if (end_offset <= peer_window_end_offset_) return false;
+  if (!unacknowledged_.empty()) return true;
+  // The peer's buffer may have shrunk below the size of the message.
+  if (window_size >= kMinOpenWindowSize && time_left >= kMinTimeLeftForOpenWindow) return false;
   // A peer need not announce more space while half of its largest window is open (RFC 9293
-  // section 3.8.6.2), so a larger message would wait forever.
-  return end_offset <= peer_window_end_offset_ ||
-         (unacknowledged_.empty() && 2 * window_size >= max_peer_window_size_);
+  // section 3.8.6.2).
+  return 2 * window_size < max_peer_window_size_;
 }
 
-std::size_t StreamConnection::update_peer_window() {
+std::size_t StreamConnection::update_peer_window(MonotonicTime now) {
   // In this order, an acknowledgement between the two reads can only lower the offset.
   const std::uint64_t start_offset = stream_->read_acknowledged_byte_count();
   const std::size_t window_size = stream_->read_peer_window_size();
   peer_window_end_offset_ = start_offset + window_size;
+  if (now - large_peer_window_seen_at_ >= timing::kSendTimeout) max_peer_window_size_ = 0;
+  if (2 * window_size >= max_peer_window_size_) large_peer_window_seen_at_ = now;
   max_peer_window_size_ = std::max(max_peer_window_size_, window_size);
   return window_size;
 }

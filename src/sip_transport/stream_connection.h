@@ -85,9 +85,9 @@ class StreamConnection {
   [[nodiscard]] bool has_unsent_messages() const { return !unsent_.is_empty(); }
   // Returns false if the connection can take no message now. Otherwise consumes `message`.
   bool try_write_message(MonotonicTime now, OutgoingMessage& message);
-  bool has_peer_window_for(std::size_t message_size);
+  bool should_await_peer_window(MonotonicTime now, const OutgoingMessage& message);
   // Returns the size of the peer's TCP window.
-  std::size_t update_peer_window();
+  std::size_t update_peer_window(MonotonicTime now);
   void write_unsent_messages(MonotonicTime now);
   bool write_bytes(ByteView bytes);
   void write_held_byte();
@@ -113,7 +113,9 @@ class StreamConnection {
   std::uint64_t acknowledged_offset_ = 0;
   MonotonicTime last_acknowledged_at_;
   std::uint64_t peer_window_end_offset_ = 0;  // As of the latest update_peer_window().
+  // It is forgotten once no window has had half of this size for timing::kSendTimeout.
   std::size_t max_peer_window_size_ = 0;
+  MonotonicTime large_peer_window_seen_at_;
 
   net::Timer poll_timer_{loop_, [this] { poll_connection(); }};
   net::Timer reconnect_timer_{loop_, [this] { start_connect(); }};

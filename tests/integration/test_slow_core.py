@@ -30,12 +30,12 @@ class SlowCore(SipSocket):
         time.sleep(max(count_bytes() - previous_count, 0) / CORE_BYTES_PER_S)
 
 
-def limit_receive_buffers(core):
+def limit_receive_buffers(core, size=64 << 10):
     with pytest.raises(TimeoutError):
         core.receive_message(timeout_s=2)
     # The backlog must wait in the gateway.
     for connection in core._connections.values():
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
 
 
 @pytest.mark.slow
@@ -95,6 +95,29 @@ def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_clust
             time.sleep(max(due_time - time.monotonic(), 0))
             request = core.receive_message(timeout_s=0.5)
             core.send_message(request.make_response(), core.last_source)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("warmup_s, pause_s", [(0, 2.5), (12, 6)])
+def test_core_with_shrunken_buffers_gets_large_requests_after_a_pause(
+    start_cluster, warmup_s, pause_s
+):
+    request_count = 10
+    cluster = start_cluster(core_transport="tcp")
+    with (
+        SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp")) as core,
+        LibraryPhone(cluster) as phone,
+    ):
+        phone.find_serving_proxy()
+        limit_receive_buffers(core, 16 << 10)
+        # The warmup rounds use up the windows that the larger buffers have offered.
+        for read_delay_s in [0.5] * (2 * warmup_s) + [pause_s]:
+            for _ in range(request_count):
+                phone.send_message(core.make_request(body=bytes(40_000)))
+            time.sleep(read_delay_s)
+            for _ in range(request_count):
+                request = core.receive_message(timeout_s=5)
+                core.send_message(request.make_response(), core.last_source)
 
 
 @pytest.mark.slow
