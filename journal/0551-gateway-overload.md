@@ -37,6 +37,19 @@ So no queue's timeout exceeds that of the worker's own queue, or of most of its 
 At 10%, the throughput of both builds was below the load for many seconds, which is a new overload. The newer build, which has all changes of this release, delivered 6 to 13% less in three pairs of `gateway-overload.toml`. We did not
 find why; the selector and the timeouts have under 1% of its profile. Both passed `gateway-burst.toml` and `gateway-call-overload.toml`. The two full-size scenarios were not run, and remain expected failures.
 
+### The lower goodput (open)
+
+Seven later rounds ran `small/gateway-overload.toml` with four builds at once on four CPUs of a busy machine. The generator lagged in most runs, so they compare the builds only roughly.
+
+| Build | Mean messages/s from 15 to 30 s |
+|---|---|
+| 0.3.0 | 2,081 |
+| Before a timeout for each queue | 1,650 |
+| With it (e1a9261) | 1,778 |
+| 200a759 | 1,604 |
+
+So the loss precedes the new timeouts. In three valid pairs, 200a759 delivered 21 to 25% less than 0.3.0. A fourth pair under `perf` showed no loss, and similar profiles. We did not bisect further.
+
 ## The collapse
 
 It had two phases. When the timeout fell, it expired the backlog three times as fast as that had arrived, and each batch refused all of it first. A batch now refuses one request for each arrival and 128 more, besides those older than 4.75 s.

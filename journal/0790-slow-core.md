@@ -67,4 +67,7 @@ The test magnifies a reset: its core stops reading for the rest of a step when a
 **Result.** With two CPUs for each run, `[3000-200]` passed 8 of 8 without a reset; the slowest request took 2.4 to 4.4 s. With one CPU, which slows the test's core, four runs lost nothing, but took 7 to 9.5 s and failed.
 Three of those had resets, because a window that stays closed for 8.5 s still causes one.
 
+[0813](0813-shrunken-window-blocked-a-connection.md) adds a third exemption. With it, seven single runs on four CPUs passed; two on a saturated machine lost nothing, but took 7.5 and 8.2 s.
+The order test passed six of seven runs. On that saturated machine, one run reversed a single adjacent pair, which we did not trace.
+
 **Cost.** Two system calls for each window that is used up; not measured. Linux before 5.4 reports no window, so by reading, a connection there has one unacknowledged message at a time.

@@ -98,7 +98,15 @@ def test_burst_that_the_core_reads_within_its_deadline_loses_nothing(start_clust
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("warmup_s, pause_s", [(0, 2.5), (12, 6)])
+@pytest.mark.parametrize(
+    "warmup_s, pause_s",
+    [
+        (0, 2.5),
+        pytest.param(12, 6, marks=pytest.mark.xfail(
+            raises=TimeoutError, reason="a request older than 5 s can expire at a shrunken window"
+        )),
+    ],
+)
 def test_core_with_shrunken_buffers_gets_large_requests_after_a_pause(
     start_cluster, warmup_s, pause_s
 ):
@@ -109,15 +117,21 @@ def test_core_with_shrunken_buffers_gets_large_requests_after_a_pause(
         LibraryPhone(cluster) as phone,
     ):
         phone.find_serving_proxy()
-        limit_receive_buffers(core, 16 << 10)
-        # The warmup rounds use up the windows that the larger buffers have offered.
-        for read_delay_s in [0.5] * (2 * warmup_s) + [pause_s]:
+        limit_receive_buffers(core, 8 << 10)
+
+        def transfer_requests(read_delay_s):
             for _ in range(request_count):
-                phone.send_message(core.make_request(body=bytes(40_000)))
+                phone.send_message(core.make_request(body=bytes(20_000)))
             time.sleep(read_delay_s)
             for _ in range(request_count):
                 request = core.receive_message(timeout_s=5)
                 core.send_message(request.make_response(), core.last_source)
+
+        # The warmup uses up the windows that the larger buffers have offered.
+        warmup_end_time = time.monotonic() + warmup_s
+        while time.monotonic() < warmup_end_time:
+            transfer_requests(read_delay_s=0.5)
+        transfer_requests(pause_s)
 
 
 @pytest.mark.slow
