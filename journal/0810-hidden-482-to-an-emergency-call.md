@@ -8,11 +8,14 @@
 
 - a node answers no probes, or has failed in the last 42 s;
 - the worker was paused for 1.5 s in that time, so it may have missed a failure; or
-- the response arrives on TCP, and the worker has no record of the INVITE. On UDP, that is normal with several workers.
+- the worker has no record of the INVITE. On UDP, that is normal with several workers.
 
 Delaying the 482 was not built. The first call's responses can pass another gateway, so their absence shows nothing.
 
 **What remains.** In those three cases, a carrier's own 482 is still hidden: ending an emergency call that rings would be worse. `ResponseReachesCallerDuringOutageOfNode` is an expected failure.
+
+**A regression.** The last rule first applied only to TCP. A tester (a model) cut one link on UDP, and 3 of 120 ringing calls ended with 482: the core repeated that response through a gateway that had seen no failure.
+The second INVITE came from [0812](0812-emergency-call-waited-for-its-repetition.md), which now applies only to TCP.
 
 **Cost,** by reading. If a gateway that alone cannot reach a node uses another, and is lost before the phone has its acknowledgement, the next gateway uses the first node and passes the 482.
 

@@ -4,7 +4,9 @@
 
 **Cause.** The gateway moved the call only with the phone's next copy. A library sends that after 5 s, when the node answered again, but discarded emergency calls as moved.
 
-**Fix.** The gateway keeps the INVITE and moves it after 3 s, as it does a BYE, unless it has seen a CANCEL. In the tester's script, those calls now arrive after 3.1 s.
+**Fix.** On TCP, the gateway keeps the INVITE and moves it after 3 s, as it does a BYE, unless it has seen a CANCEL. In the tester's script, those calls now arrive after 3.1 s.
+
+At first it did so on UDP too, where a cut link then placed a call twice ([0810](0810-hidden-482-to-an-emergency-call.md)).
 
 **Cost.** If the CANCEL has passed another gateway in those 3 s, the copy is still sent.
 

@@ -152,8 +152,7 @@ class GatewayWorker final : private RelayOutput,
 
   // gateway_worker_downlink.cc
   void route_core_frame(const sip::Peer& source, const sip::Frame& frame);
-  bool may_have_moved_emergency_call(const sip::Peer& source, const EndpointId& endpoint,
-                                     ByteView response_content);
+  bool may_have_moved_emergency_call(const EndpointId& endpoint, ByteView response_content);
   void share_response(const EndpointId& endpoint, ByteView content);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
   bool send_on_flow(sip::FlowMessage message) override;

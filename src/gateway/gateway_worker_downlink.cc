@@ -43,8 +43,7 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
       activity_.record_invite_response(decision.invite_branch, decision.status_code);
     }
     // A carrier refuses the second node's copy of an INVITE with 482, which would end the call.
-    if (decision.status_code == 482 &&
-        may_have_moved_emergency_call(source, endpoint, decision.message)) {
+    if (decision.status_code == 482 && may_have_moved_emergency_call(endpoint, decision.message)) {
       return;
     }
     transactions_.send_message(now_, endpoint, replace_timeout_ack(std::move(decision.message)));
@@ -54,14 +53,12 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
   }
 }
 
-bool GatewayWorker::may_have_moved_emergency_call(const sip::Peer& source,
-                                                  const EndpointId& endpoint,
+bool GatewayWorker::may_have_moved_emergency_call(const EndpointId& endpoint,
                                                   ByteView response_content) {
   const sip::Message response = sip::parse_message(to_string_view(response_content));
   if (!sip::has_emergency_recipient(response) || pool_.get_node_count() == 1) return false;
-  // On TCP, a response passes another worker than its request only after a failure.
-  return pool_.has_recent_failure(now_) ||
-         (source.transport == Transport::kTcp && !transactions_.has_invite(endpoint, response));
+  // The INVITE's gateway may be the only one that has seen the failure.
+  return pool_.has_recent_failure(now_) || !transactions_.has_invite(endpoint, response);
 }
 
 // The kernel gives all of a node's datagrams to one worker, but the proxies select the worker for a

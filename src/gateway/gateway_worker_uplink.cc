@@ -214,7 +214,9 @@ void GatewayWorker::forward_request(const UplinkMessage& message, sip::UplinkDec
                                     !pool_.is_node_answering(delivery.node) ||
                                     transactions_.has_invite_changed_node(endpoint, request));
   if (auto message = start_uplink(delivery, std::move(decision.message))) {
-    if (request.method == "BYE" || sip::is_emergency_call(request)) {
+    // On UDP, a cut link looks like a failed node, while a repetition may ring through a detour.
+    if (request.method == "BYE" ||
+        (sip::is_emergency_call(request) && next_hop.peer.transport == Transport::kTcp)) {
       bye_failover_.keep_request(now_, *delivery.transaction, *message);
     } else if (request.method == "ACK" && !transactions_.has_invite(endpoint, request)) {
       bye_failover_.keep_request(now_, *delivery.transaction, *message,

@@ -159,7 +159,7 @@ class EmergencyLoopTest : public GatewayWorkerTest {
     const Bytes response = sip::make_response(sip::parse_message(last_core_message_), status, "2");
     phone_input_.clear();
     gateways_[gateway_index].worker.handle_core_frame(
-        now_, {get_node_address(0), Transport::kTcp},
+        now_, {get_node_address(0), response_transport_},
         {sip::FrameType::kMessage, to_string_view(response)});
     advance_time(100ms);
     return !phone_input_.empty();
@@ -172,6 +172,8 @@ class EmergencyLoopTest : public GatewayWorkerTest {
     advance_time(delay);
     EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
   }
+
+  Transport response_transport_ = Transport::kTcp;
 };
 
 TEST_F(EmergencyLoopTest, LoopDetectedResponseReachesCallerOfUnmovedEmergencyCall) {
@@ -182,6 +184,8 @@ TEST_F(EmergencyLoopTest, LoopDetectedResponseReachesCallerOfUnmovedEmergencyCal
 
 TEST_F(EmergencyLoopTest, ResponseIsHiddenByGatewayWithoutTheInvite) {
   EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_FALSE(send_response(1));
+  response_transport_ = Transport::kUdp;
   EXPECT_FALSE(send_response(1));
   EXPECT_TRUE(send_response(1, {486, "Busy Here"}));
 }
