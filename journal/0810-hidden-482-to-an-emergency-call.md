@@ -14,8 +14,8 @@ Delaying the 482 was not built. The first call's responses can pass another gate
 
 **What remains.** In those three cases, a carrier's own 482 is still hidden: ending an emergency call that rings would be worse. `ResponseReachesCallerDuringOutageOfNode` is an expected failure.
 
-**A regression.** The last rule first applied only to TCP. A tester (a model) cut one link on UDP, and 3 of 120 ringing calls ended with 482: the core repeated that response through a gateway that had seen no failure.
-The second INVITE came from [0812](0812-emergency-call-waited-for-its-repetition.md), which now applies only to TCP.
+**A regression.** The last rule first applied only to TCP. A tester (a model) cut one link on UDP, and 27 of 600 ringing calls ended with 482: the core repeated that response through a gateway that had seen no failure.
+The second INVITE came from [0812](0812-emergency-call-waited-for-its-repetition.md), which now applies only to TCP. With both changes, none of 480 calls got it.
 
 **Cost,** by reading. If a gateway that alone cannot reach a node uses another, and is lost before the phone has its acknowledgement, the next gateway uses the first node and passes the 482.
 
