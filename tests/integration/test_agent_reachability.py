@@ -214,8 +214,8 @@ def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(clu
         phone.address = Address(*phone.get_connection(agent.address).getsockname())
         binding = register_uri(phone, core, f"sip:phone@{phone.address};transport=tcp")
         agent.restart()
-        core.send_message(binding.make_request(core))
-        assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
+        core.send_message(request := binding.make_request(core))
+        assert phone.receive_message(like=request, timeout_s=3).start_line.startswith("MESSAGE")
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "192.168.1.5", "desk.example.test"])
@@ -240,5 +240,5 @@ def test_restarted_agent_reaches_a_dialog_whose_contact_is_a_gruu(cluster, core,
         subscribe = phone.make_request("SUBSCRIBE", headers=[f"Contact: <{gruu}>"])
         route = ", ".join(complete_transaction(phone, core, subscribe).get_elements("Record-Route"))
         agent.restart()
-        core.send_message(Binding(gruu, route).make_request(core))
-        assert phone.receive_message(timeout_s=3).start_line.startswith("MESSAGE")
+        core.send_message(request := Binding(gruu, route).make_request(core))
+        assert phone.receive_message(like=request, timeout_s=3).start_line.startswith("MESSAGE")

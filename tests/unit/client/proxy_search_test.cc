@@ -152,7 +152,7 @@ TEST(ProxySearchTest, AdmissionChecksRepeatNoAddressAlthoughDnsReordersThem) {
     // Four checks and the handshake follow the first connection.
     for (int count = 2; count <= 6 && cluster.handshake_count == 1; ++count) {
       cluster.run_until([&] { return cluster.connection_count >= count; });
-      std::ranges::rotate(addresses, addresses.begin() + 1);
+      std::rotate(addresses.begin(), addresses.begin() + 1, addresses.end());
     }
     cluster.run_for(1s);
     EXPECT_EQ(cluster.handshake_count, 2) << "survivor_index=" << survivor_index;
