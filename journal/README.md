@@ -394,7 +394,7 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0712](0712-script-outgrew-private-memory.md) The Kamailio script outgrew its private memory
 - [0713](0713-notify-gave-access-to-a-mailbox.md) A NOTIFY gave a caller access to another user's mailbox
 - [0714](0714-pushed-call-to-a-closed-port.md) A pushed call missed a UDP app that woke on a new port
-- [0715](0715-selector-reordered-requests.md) The core reorders a call's requests (open)
+- [0715](0715-selector-reordered-requests.md) The core reorders a call's requests
 - [0716](0716-resumed-peer-used-a-removed-binding.md) A resumed node relayed a request to a phone that had logged out
 - [0717](0717-short-pause-cancelled-ringing-calls.md) A core node's short pause cancelled its ringing calls
 - [0730](0730-host-restarted-drained-nodes.md) `cluster up --host` started drained nodes again
@@ -407,13 +407,13 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0737](0737-state-directory-of-another-cluster.md) A proxy used the saved map of an earlier cluster
 - [0738](0738-three-faults-of-add.md) Three faults of `add`
 - [0739](0739-correction-missed-the-stores.md) Without etcd, a concurrent `flow revoke` could stay unconfirmed
-- [0740](0740-unreachable-node-undoes-a-correction.md) An unreachable node undoes a correction of cluster time (open)
-- [0741](0741-future-record-disables-overrides.md) After a correction, restarted stores move the running nodes' time (open)
+- [0740](0740-unreachable-node-undoes-a-correction.md) An unreachable node undoes a correction of cluster time
+- [0741](0741-future-record-disables-overrides.md) After a correction, restarted stores move the running nodes' time
 - [0742](0742-early-pause-during-an-upgrade.md) During an upgrade, one store's pause set cluster time back
-- [0743](0743-drain-missed-a-restarted-proxy.md) `drain` misses a proxy that crashes and restarts (open)
-- [0744](0744-bad-sector-prevents-a-start.md) A store with a bad sector never starts (open)
-- [0745](0745-empty-stores-and-a-stale-etcd.md) Two empty stores and a stale etcd admit a revoked phone (open)
-- [0746](0746-backlog-reorders-a-call.md) A slow core's backlog reorders a call's requests (open)
+- [0743](0743-drain-missed-a-restarted-proxy.md) `drain` missed a proxy that crashed and restarted
+- [0744](0744-bad-sector-prevents-a-start.md) A store with a bad sector never starts
+- [0745](0745-empty-stores-and-a-stale-etcd.md) Two empty stores and a stale etcd admit a revoked phone
+- [0746](0746-backlog-reorders-a-call.md) A slow core's backlog reordered a call's requests
 - [0750](0750-old-requests-after-a-core-pause.md) A core node relayed old requests after a pause
 - [0751](0751-forked-message-missed-a-device.md) A MESSAGE got 200 and missed one of a user's devices
 - [0752](0752-late-response-to-a-reinvite.md) A re-INVITE for a silent phone was answered after 10 s
@@ -434,3 +434,43 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0792](0792-retry-hints-after-a-pause.md) Retry hints of 12 to 15 s after a pause
 - [0793](0793-cancels-lost-in-an-overload.md) CANCELs that an overload outlasts
 - [0794](0794-repair-is-bound-by-cpu-time.md) Late repair on overloaded survivors
+- [0800](0800-pushed-call-in-a-discarded-connection.md) A pushed call was lost with the app's old connection
+- [0801](0801-agent-kept-its-old-certificate.md) An agent kept the flow of its replaced certificate
+- [0802](0802-transfer-after-an-agent-restart.md) A transfer misses a call that rang while its agent restarted
+- [0803](0803-tcp-phone-without-a-listening-port.md) linphonec on TCP is unreachable after an agent restart
+- [0804](0804-other-sender-took-the-phones-calls.md) One request from another program took a phone's calls
+- [0805](0805-gruu-after-an-agent-restart.md) A BYE for a GRUU gets 480 after an agent restart
+- [0810](0810-hidden-482-to-an-emergency-call.md) A carrier's own 482 to an emergency call was hidden
+- [0811](0811-ack-lost-with-its-core-node.md) An answered call's ACK was lost with its core node
+- [0812](0812-emergency-call-waited-for-its-repetition.md) An emergency call waited for the phone's repetition
+- [0813](0813-shrunken-window-blocked-a-connection.md) A shrunken TCP window blocked a connection to an idle core
+- [0820](0820-six-simulator-seeds.md) Six seeds that missed a bound
+- [0821](0821-no-handshake-on-a-slow-link.md) No handshake completed with a round trip of over 1.5 s
+- [0822](0822-repeated-scans.md) A waiting request found neither TCP nor another proxy
+- [0823](0823-intermittent-alert-rate-test.md) An intermittent test of the alert rate
+- [0824](0824-search-on-a-new-network.md) The search on a new network was late
+- [0825](0825-limits-of-an-idle-phone.md) Misses that conflict with the recovery of a saturated link
+- [0826](0826-checks-in-every-round.md) Checks in every round prolonged a mass outage
+- [0830](0830-two-foreign-disks.md) Two unlabelled disks of another cluster confirm each other (open)
+- [0831](0831-late-requests-started-a-time.md) Requests that had waited in a socket started cluster time
+- [0840](0840-message-waited-for-a-silent-peer.md) A MESSAGE for an unregistered user timed out while a peer was silent
+- [0841](0841-lost-probe-refused-emergency-calls.md) One lost probe made a node refuse emergency calls
+- [0842](0842-early-timeouts-after-a-pause.md) A resumed node sent calls for reachable phones to voicemail
+- [0843](0843-starting-node-answered-404.md) A starting node answered calls to a mailbox with 404
+- [0844](0844-kamailio-defaults.md) Kamailio's defaults changed or refused valid requests
+- [0845](0845-push-without-a-caller.md) A push named no valid caller
+- [0846](0846-minority-sent-calls-to-voicemail.md) A minority's node sent calls for reachable phones to voicemail
+- [0847](0847-declined-call-waited-for-an-app.md) A declined call waited for the user's sleeping app
+- [0848](0848-refused-push-was-lost.md) A push that one relay refused was lost
+- [0850](0850-second-uri-of-a-certificate.md) Revoking a certificate's second URI does not affect it
+- [0851](0851-exclude-during-an-etcd-outage.md) `exclude` advised rebuilding etcd during a mere outage
+- [0852](0852-add-of-a-draining-store.md) `add store:N` failed for a draining store
+- [0853](0853-one-node-stopped-its-host.md) `cluster up` stopped a whole host because of one node
+- [0854](0854-refused-etcd-member.md) A refused `add control` left etcd without a quorum
+- [0855](0855-proxy-without-the-service-name.md) A proxy started with a certificate that no phone accepts
+- [0856](0856-unrelated-intermediates.md) Certificates contained another authority's intermediate
+- [0857](0857-etcd-skipped-an-authority.md) etcd skipped an authority after a byte order mark
+- [0858](0858-add-started-nothing.md) `add` on a host started nothing after an export
+- [0859](0859-store-outside-the-map.md) `status` was healthy while a store had no partitions
+- [0860](0860-emptied-state-directory.md) A replaced state directory stayed empty
+- [0861](0861-revocation-waited-for-a-lost-node.md) `flow revoke` waited for a node that was declared lost
