@@ -78,4 +78,4 @@ takes a stolen one's name. Clients of 0.3.0 and older send no update, and a gate
 now revoke before the restart. `test_owner_update_...` in `test_kamailio_registrar.py` cover the registrar.
 
 A tester (a model) found that the update revived a binding from before `flow restore`, which no serial number marks. The gateway now refuses it for a flow from the hour after a restoration.
-`test_registration_and_call_survive_agent_and_gateway_restarts` had counted the core's REGISTERs; it now requires that the registrar logs no change.
+`test_registration_and_call_survive_agent_and_gateway_restarts` allowed no REGISTER; it now requires one for each start of an agent, and that the registrar logs no change.

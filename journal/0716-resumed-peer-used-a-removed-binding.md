@@ -13,5 +13,6 @@ Comparing log positions instead would have refused a phone that had just logged 
 
 **What remains.** A node that gets a request from the caller itself uses its own bindings, so it reaches a logged-out phone until it has read the logout. A node that is cut off receives the same with and without
 a logout on the other side. Only refusing its calls, or every logout while a node is unreachable, would prevent that, and the core must survive the loss of all nodes but one.
+`test_isolated_node_relays_no_message_after_a_logout` is an expected failure.
 
 **Tests.** `test_resumed_node_relays_no_peers_request_to_a_phone_that_logged_out`. `test_peer_that_lacks_a_logout_relays_no_message_to_the_phone` was an expected failure.

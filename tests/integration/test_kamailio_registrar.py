@@ -502,7 +502,20 @@ def test_peer_that_lacks_a_logout_relays_no_message_to_the_phone(pool, user):
         pool.wait_for_hosts(user.name, [], core_indexes=[0])
         pool.gateway.send_message(request)
         message = pool.gateway.receive_message(request)
-    assert not message.data.startswith(b"MESSAGE sip:a@host ")
+    assert message.status_code == 404
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It cannot know of the logout.")
+def test_isolated_node_relays_no_message_after_a_logout(pool, user):
+    headers = ["P-Asserted-Identity: <sip:caller@sigedge.test>"]
+    request = pool.gateway.make_request("MESSAGE", f"sip:{user.name}@sigedge.test", headers)
+    user.register_contacts(0, "<sip:a@host>")
+    user.check_hosts("host")
+    with pool.cut_links(*ISOLATE_FIRST_NODE):
+        user.register_contacts(1, "<sip:a@host>;expires=0")
+        message = pool.run_transaction(0, request)
+    assert message.status_code == 404
 
 
 @pytest.mark.slow  # The request must precede the timeout of a probe.

@@ -135,13 +135,27 @@ def test_registration_and_call_survive_agent_and_gateway_restarts(start_network,
     # Every REGISTER with a Contact, and any other change of a binding, extends the log.
     log_end = network.core.run_rpc("pv.shvGet", "log_end")
     assert "value: 0" not in log_end and "value: " in log_end
-    bob.agent.restart()
+    register_count = network.core.count_requests("REGISTER")
+
+    def restart_agent(agent):
+        nonlocal register_count
+        agent.restart()
+        register_count += 1
+        wait_until(
+            lambda: network.core.count_requests("REGISTER") >= register_count,
+            "the agent has reported its certificate",
+        )
+
+    restart_agent(bob.agent)
     alice.start_call(bob)
-    for node in (alice.agent, bob.agent, network.cluster.gateways[0]):
-        node.restart()
+    for agent in (alice.agent, bob.agent):
+        restart_agent(agent)
+    time.sleep(1)  # An agent would repeat a report whose response the gateway still held.
+    network.cluster.gateways[0].restart()
     bob.answer_call(alice)
     bob.end_call(alice)
     assert network.core.run_rpc("pv.shvGet", "log_end") == log_end
+    assert network.core.count_requests("REGISTER") == register_count
 
 
 def test_message_that_kamailio_cannot_parse_leaves_the_shared_connection_open(start_cluster, ports):
