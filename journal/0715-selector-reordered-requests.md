@@ -10,7 +10,7 @@
 **Fix.** `ordering.cfg`. A request in a dialog names its predecessor. If that has not passed the selector, the request is kept, and the predecessor sends it to the selector again. Should the predecessor never
 arrive, tm's retransmission passes after 0.5 s. Several selector sockets, chosen by Call-ID, would have needed more ports on every core host.
 
-**Cost.** Up to six table operations for each request in a dialog.
+**Cost.** Up to six table operations for each request in a dialog. With the fixes of 0840 to 0848, a call with one re-INVITE took 2.02 million instructions instead of 1.97 million, in one run of each under callgrind.
 
 **Limits.** An ACK never waits. Requests that reach the node over UDP can be reversed before any script runs.
 
