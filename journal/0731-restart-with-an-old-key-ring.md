@@ -30,3 +30,6 @@ reject unknown settings. The ID also closes a further gap: a backup could bring 
 
 A tester (a model) then restored two backups in turn. The first, from before the newest key, lowered the saved ID, and the second brought that key back. The saved ID now only
 increases, and a reload checks it too (`test_two_backups_in_turn_do_not_restore_a_removed_key`). After such a restoration, nodes also reject a new key that reuses the ID.
+
+That caused a regression, which another tester (a model) found: one rolled-back distribution after `key add` made every node reject the current ring, and exit at its next start. The older ring had erased the new key's fingerprint, so the key counted as removed.
+A ring now changes only the fingerprints up to its own highest ID. The test's second case shows it.

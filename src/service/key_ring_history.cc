@@ -80,8 +80,12 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   KeyRingSummary summary = summarize_key_ring(config, ring);
   const std::optional<KeyRingSummary> saved = read_saved_summary(config);
-  // A backup from before the newest key is accepted, but must not readmit that key.
-  if (saved) summary.highest_key_id = std::max(summary.highest_key_id, saved->highest_key_id);
+  // A backup from before the newest keys is accepted, but neither removes nor readmits them.
+  if (saved) {
+    summary.fingerprints.insert(saved->fingerprints.upper_bound(summary.highest_key_id),
+                                saved->fingerprints.end());
+    summary.highest_key_id = std::max(summary.highest_key_id, saved->highest_key_id);
+  }
   if (config.state_directory.empty() || saved == summary) return;
   std::string text = fmt::format("active_key_id = {}\nhighest_key_id = {}\n", summary.active_key_id,
                                  summary.highest_key_id);

@@ -168,7 +168,8 @@ def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_
     stopped_proxy.restart()
 
 
-def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster):
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster, is_removed):
     def reload_after(*command):
         run_sigedge("key", *command, "--file", path)
         reload_count = proxy.get_metric("sigedge_reloads_total")
@@ -179,10 +180,10 @@ def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster):
     cluster = start_cluster(proxies=1)
     (proxy,), path = cluster.proxies, cluster.credential_directory / "cluster-keys.toml"
     backups = []
-    for command in (["add"], ["remove", 2]):
+    for command in (["add"], ["remove", 2] if is_removed else ["activate", 1]):
         backups.append(path.read_text())
         assert reload_after(*command) == 1
-    for backup, expected_result in zip(backups, (1, 0)):
+    for backup, expected_result in zip(backups, (1, 0 if is_removed else 1)):
         path.write_text(backup)
         assert reload_after("activate", 1) == expected_result
 
