@@ -35,3 +35,8 @@ The other store could yield only if messages said which time is the later correc
 
 **Tests.** `ProvisionalTimeTest.StoreThatWasUnreachableDoesNotUndoACorrection`, which now supplies the input, `NodesThatReconnectDuringACorrectionDoNotUndoIt`,
 `CorrectedTimeIsFinalOnAStoreThatAdoptsIt`, and `test_nodes_that_run_through_a_correction_take_the_corrected_time` on real processes.
+
+## A store without the file
+
+A tester (a model) found that a restarted store without `correct-time` cancelled the other two stores' correction. It took a running proxy's time, and they trusted any peer that they had seen starting. They now trust only
+those that were correcting (`RestartedStoreWithoutTheFileDoesNotCancelACorrection`). The cost: a store with a leftover file and a wrong clock waits until a majority of the stores has a time.

@@ -56,6 +56,8 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime rec
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
   if (!reply.status.has_cluster_time) restarted_peer_names_.insert(peer_name);
+  const bool is_correcting = !reply.status.has_cluster_time && reply.time_origin;
+  if (is_correcting) correcting_peer_names_.insert(peer_name);
   if (now - sent_at > kClockTolerance) return;
   const Duration peer_time = reply.time.time_since_epoch();
   samples_.insert_or_assign(
@@ -64,7 +66,7 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
                         .max_offset = peer_time - sent_at.time_since_epoch(),
                         .is_cluster_time = reply.status.has_cluster_time,
                         .origin = reply.status.has_cluster_time ? reply.time_origin : std::nullopt,
-                        .is_correcting = !reply.status.has_cluster_time && reply.time_origin});
+                        .is_correcting = is_correcting});
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
@@ -161,7 +163,7 @@ std::optional<TimeBound> StoreClock::update_bound(MonotonicTime now, ClusterTime
 bool StoreClock::contradicts_correction(const std::string& name, const Sample& sample) const {
   if (!is_correcting_) return false;
   if (!sample.is_cluster_time) return !sample.is_correcting;
-  return !restarted_peer_names_.contains(name) &&
+  return !correcting_peer_names_.contains(name) &&
          std::chrono::abs(sample.min_offset - offset_) > kClockTolerance;
 }
 

@@ -122,8 +122,9 @@ class StoreClock {
   MonotonicTime provisional_until_;
   bool is_final_ = false;  // It came from an earlier release, whose time has no known age.
   TimeOrigin origin_;
-  std::set<std::string> agreeing_names_;        // Nodes that had this time get no assumed origin.
-  std::set<std::string> restarted_peer_names_;  // Peers that have replied without a time.
+  std::set<std::string> agreeing_names_;         // Nodes that had this time get no assumed origin.
+  std::set<std::string> restarted_peer_names_;   // Peers that have replied without a time.
+  std::set<std::string> correcting_peer_names_;  // Those of them that had `correct-time`.
   Samples samples_;
   Samples client_samples_;
 };

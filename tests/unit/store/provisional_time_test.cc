@@ -212,6 +212,22 @@ TEST_F(ProvisionalTimeTest, CorrectionOnAMinorityDoesNotOutrankARunningProxy) {
   }
 }
 
+TEST_F(ProvisionalTimeTest, RestartedStoreWithoutTheFileDoesNotCancelACorrection) {
+  write_record_with_clock_error(-1h);
+  request_correction();
+  for (Store& store : stores) store.wall_clock_error = 0s;
+  client_connections.network_side = 1;
+  kill_store(1);
+  start_stores({0, 2});
+  run_for(1s);
+  client_connections.network_side = 0;
+  run_for(10s);
+  ASSERT_EQ(get_time_error_s(2), -3600);
+  start_stores({1});
+  run_for(90s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
 TEST_F(ProvisionalTimeTest, CorrectionFinishesWithWallClocksThatDisagree) {
   client_connections.network_side = 1;
   request_correction();
