@@ -6,7 +6,8 @@
 
 **Fix.** For 6 s after a pause of 3 s, the node answers servers' new requests and the gateways' probes with 503, so that both use another node.
 
-**Cost.** A core of one node refuses carriers' calls for those 6 s.
+**A regression.** A core of one node at first refused too, which was taken for a small cost. A tester (a model) measured it: 168 of 220 calls failed around four pauses, against none before. A carrier has no other node to try,
+so a node without peers now serves on, and keeps the original bug (`test_resumed_node_without_peers_serves_carriers`).
 
 **Limits.** A phone's call that reaches the node anyway can still time out early. A shorter pause shortens the 5.25 s in which a phone must ring by its length.
 

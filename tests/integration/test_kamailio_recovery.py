@@ -6,7 +6,7 @@ import time
 import pytest
 
 from harness.kamailio import DOMAIN, CoreNode
-from harness.kamailio_network import answer_call, end_call, get_status_code
+from harness.kamailio_network import KamailioNetwork, answer_call, end_call, get_status_code
 from harness.waiting import wait_until
 from test_kamailio_routing import pause_processes
 
@@ -116,3 +116,16 @@ def test_resumed_node_refuses_carriers_calls_until_its_timers_are_corrected(netw
     network.cores[0].wait_until_ready()
     invite = carrier.send_request("INVITE", phone.uri)
     end_call(carrier, phone, answer_call(carrier, phone, invite, phone.receive_request(invite)))
+
+
+@pytest.mark.slow  # The call must arrive within 6 s of the resumption.
+def test_resumed_node_without_peers_serves_carriers(start_cluster, ports):
+    with (
+        KamailioNetwork(start_cluster, ports, core_count=1) as network,
+        network.open_phone_factory(ports) as start_phone,
+    ):
+        phone = start_phone()
+        with pause_processes(network.cores[0]):
+            time.sleep(4)
+            invite = network.carrier.send_request("INVITE", phone.uri)
+        assert phone.receive_message(invite, timeout_s=10).start_line.startswith("INVITE ")

@@ -83,11 +83,13 @@ class UserAgent(SipSocket):
 
 
 class KamailioNetwork(contextlib.ExitStack):
-    """Two gateways with two workers each, two core nodes, and a server for each of SERVER_SETS."""
+    """Two gateways with two workers each, core nodes, and a server for each of SERVER_SETS."""
 
-    def __init__(self, start_cluster: Callable[..., Cluster], ports: PortAllocator) -> None:
+    def __init__(
+        self, start_cluster: Callable[..., Cluster], ports: PortAllocator, core_count: int = 2
+    ) -> None:
         super().__init__()
-        self.addresses = [ports.allocate_address() for _ in range(2)]
+        self.addresses = [ports.allocate_address() for _ in range(core_count)]
         pool = ",".join(map(str, self.addresses))
         self.cluster = start_cluster(gateways=2, core=pool, gateway_workers=2)
         self.voicemail, self.carrier, self.push_relay = (
@@ -100,7 +102,7 @@ class KamailioNetwork(contextlib.ExitStack):
                     list_file.write(f"{set_id} sip:{getattr(self, name).address}\n")
             with path.with_name("node.cfg").open("a") as node_file:
                 node_file.write('modparam("dispatcher", "reload_delta", 0)\n')  # Instead of 5 s.
-        self.cores = [self.start_core(index) for index in range(2)]
+        self.cores = [self.start_core(index) for index in range(core_count)]
         self.wait_for_probes()
 
     def wait_for_probes(self) -> None:
@@ -114,7 +116,7 @@ class KamailioNetwork(contextlib.ExitStack):
             nonlocal active_since
             duration_s = time.monotonic() - active_since
             counts = {core.run_rpc("dispatcher.list").count("FLAGS: AP") for core in self.cores}
-            if counts == {len(self.cluster.gateways) + 1}:
+            if counts == {len(self.cluster.gateways) + len(self.addresses) - 1}:
                 return duration_s > PROBE_TIMEOUT_S
             active_since = time.monotonic()
             return False
