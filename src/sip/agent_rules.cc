@@ -146,9 +146,12 @@ Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) 
       message.is_request() || phone.transport == Transport::kTcp || has_socket(phone);
   if (is_listening) {
     remember_socket(phone);
-    phone_sockets_.front().has_only_probed &= phone.transport == Transport::kUdp &&
-                                              message.method == "OPTIONS" &&
-                                              get_to_tag(message).empty();
+    if (PhoneSocket& socket = phone_sockets_.front(); socket.has_only_probed) {
+      const RequestKey key = make_request_key(message, message.cseq_method);
+      socket.has_only_probed = phone.transport == Transport::kUdp && message.method == "OPTIONS" &&
+                               get_to_tag(message).empty() && socket.probe_key.value_or(key) == key;
+      socket.probe_key = key;
+    }
   }
   // The Contacts of a redirection or failure name other targets, not this phone.
   if (message.status_code < 300) {

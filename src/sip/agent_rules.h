@@ -7,6 +7,7 @@
 #include "crypto/hash.h"
 #include "sip/private_calls.h"
 #include "sip/proxied_message.h"
+#include "sip/request_key.h"
 
 namespace sigedge::sip {
 
@@ -50,8 +51,9 @@ class AgentRules {
     Peer peer;
     std::string contact_host;  // Of the latest Contact from `peer`; empty if it has sent none.
     std::uint16_t contact_port = 0;
-    // It has sent only OPTIONS outside a dialog, on UDP. It may be a tool that has since exited.
+    // It has sent only one OPTIONS outside a dialog, on UDP. It may be a tool that has exited.
     bool has_only_probed = true;
+    std::optional<RequestKey> probe_key;
     std::string push_id;  // The latest pn-prid that it has registered (RFC 8599).
   };
 

@@ -219,8 +219,10 @@ def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(clu
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "192.168.1.5", "desk.example.test"])
-@pytest.mark.parametrize("method", ["OPTIONS", "REGISTER", "INFO"])
-def test_only_a_probe_leaves_the_contact_in_use_after_a_restart(cluster, core, ports, method, host):
+@pytest.mark.parametrize("methods", ["OPTIONS", "OPTIONS OPTIONS", "REGISTER", "INFO"])
+def test_only_a_probe_leaves_the_contact_in_use_after_a_restart(
+    cluster, core, ports, methods, host
+):
     agent = cluster.start_agent()
     with (
         SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
@@ -228,8 +230,9 @@ def test_only_a_probe_leaves_the_contact_in_use_after_a_restart(cluster, core, p
     ):
         binding = register_uri(phone, core, f"sip:phone@{host}:{phone.address.port}")
         agent.restart()
-        complete_transaction(sender, core, sender.make_request(method))
-        receiver = phone if method == "OPTIONS" else sender
+        for method in methods.split():
+            complete_transaction(sender, core, sender.make_request(method))
+        receiver = phone if methods == "OPTIONS" else sender
         complete_transaction(core, receiver, binding.make_request(core))
 
 
