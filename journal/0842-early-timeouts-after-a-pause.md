@@ -12,3 +12,5 @@ so a node without peers now serves on, and keeps the original bug (`test_resumed
 **Limits.** A phone's call that reaches the node anyway can still time out early. A shorter pause shortens the 5.25 s in which a phone must ring by its length.
 
 **Test.** `test_resumed_node_refuses_carriers_calls_until_its_timers_are_corrected`.
+
+**Open.** A tester (a model) saw 16 of 433 calls of phones diverted around four pauses, against 19 before the fix. `test_resumed_node_without_peers_diverts_no_call_early` is expected to fail.

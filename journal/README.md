@@ -474,3 +474,5 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0859](0859-store-outside-the-map.md) `status` was healthy while a store had no partitions
 - [0860](0860-emptied-state-directory.md) A replaced state directory stayed empty
 - [0861](0861-revocation-waited-for-a-lost-node.md) `flow revoke` waited for a node that was declared lost
+- [0806](0806-untraced-misses.md) Four rare misses, not traced
+- [0809](0809-review-of-changed-tests.md) Review of the changed tests, from bf2df18 to a47ac63

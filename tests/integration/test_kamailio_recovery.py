@@ -118,14 +118,32 @@ def test_resumed_node_refuses_carriers_calls_until_its_timers_are_corrected(netw
     end_call(carrier, phone, answer_call(carrier, phone, invite, phone.receive_request(invite)))
 
 
-@pytest.mark.slow  # The call must arrive within 6 s of the resumption.
-def test_resumed_node_without_peers_serves_carriers(start_cluster, ports):
+@pytest.fixture
+def sole_node_network(start_cluster, ports):
+    """A network with one core node, and a registered phone."""
     with (
         KamailioNetwork(start_cluster, ports, core_count=1) as network,
         network.open_phone_factory(ports) as start_phone,
     ):
-        phone = start_phone()
-        with pause_processes(network.cores[0]):
-            time.sleep(4)
-            invite = network.carrier.send_request("INVITE", phone.uri)
-        assert phone.receive_message(invite, timeout_s=10).start_line.startswith("INVITE ")
+        yield network, start_phone()
+
+
+@pytest.mark.slow  # The call must arrive within 6 s of the resumption.
+def test_resumed_node_without_peers_serves_carriers(sole_node_network):
+    network, phone = sole_node_network
+    with pause_processes(network.cores[0]):
+        time.sleep(4)
+        invite = network.carrier.send_request("INVITE", phone.uri)
+    assert phone.receive_message(invite, timeout_s=10).start_line.startswith("INVITE ")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="Kamailio's timers advance")
+def test_resumed_node_without_peers_diverts_no_call_early(sole_node_network):
+    network, phone = sole_node_network
+    with pause_processes(network.cores[0]):
+        time.sleep(8)
+    invite = network.carrier.send_request("INVITE", phone.uri)
+    phone.send_response(phone.receive_request(invite), 100)
+    with pytest.raises(TimeoutError):
+        network.voicemail.receive_message(invite, timeout_s=4.5)
