@@ -33,7 +33,12 @@ MIN_REPEATED_TIMEOUT_S = 0.7
 BACKOFF_AGE_S = 4
 MAX_ORDERING_DELAY_S = 2
 MAX_DEADLINE_DISTANCE_S = 30
-MAX_OUTGOING_MESSAGES = 16  # 1 MiB at most, which is half of a gateway's reassembly limit.
+MAX_FIRST_TRANSMISSIONS = 16  # Each lasts until its message's acknowledgement or first timeout.
+MAX_PENDING_BYTES = 1 << 20  # Half of a gateway's reassembly limit.
+MAX_PENDING_MESSAGES_WITHOUT_CREDIT = 16
+INITIAL_RETRANSMISSION_CREDIT = 2
+RETRANSMISSIONS_PER_ACK = 8
+CREDIT_POLL_INTERVAL_S = 0.25
 MAX_INCOMPLETE_MESSAGES = 64
 MAX_QUEUED_MESSAGES = 256
 MAX_REMEMBERED_MESSAGES = 65536
@@ -58,11 +63,13 @@ class _OutgoingMessage:
     frames: list[bytes]
     priority: Priority
     content_hash: int
+    charged_size: int  # Its part of MAX_PENDING_BYTES.
     missing_bitmap: int = -1  # Every bit is set until an ACK arrives.
     gateway_id: int | None = None  # None if a proxy lacks the path extension.
     copy_count: int = 0
     refusal_count: int = 0
     timeout_count: int = 0
+    age_s: float = 0  # The sum of its timeouts.
     tried_routes: set[Route] = field(default_factory=set)
     may_repair: bool = False
     wakeup: asyncio.Event = field(default_factory=asyncio.Event)
@@ -123,7 +130,10 @@ class MessageSender:
         self._gateway_ids_by_hash: dict[int, int | None] = {}
         self._core_node_ids_by_hash: dict[int, int] = {}
         self._completions_by_call_id: dict[str, asyncio.Event] = {}
-        self._semaphore = asyncio.Semaphore(MAX_OUTGOING_MESSAGES)
+        self._semaphore = asyncio.Semaphore(MAX_FIRST_TRANSMISSIONS)
+        self._message_removed = asyncio.Event()
+        self._retransmission_credit = INITIAL_RETRANSMISSION_CREDIT
+        self._probe: _OutgoingMessage | None = None  # Its retransmissions need no credit.
         self._is_closed = False
 
     def close(self) -> None:
@@ -143,12 +153,18 @@ class MessageSender:
         message_id = self._instance, next(self._message_numbers)
         deadline = self._clock.get_time() + MESSAGE_LIFETIME_S * SECOND
         try:
-            async with (
-                asyncio.timeout(MESSAGE_LIFETIME_S), self._keep_call_order(content), self._semaphore
-            ):
-                frames = _split_message(message_id, deadline, content)
-                self._messages[message_id] = _OutgoingMessage(frames, priority, content_hash)
-                await self._transmit_message(self._messages[message_id])
+            async with asyncio.timeout(MESSAGE_LIFETIME_S), self._keep_call_order(content):
+                # A message for a failed core node is never acknowledged, and must not block others.
+                async with self._semaphore:
+                    size = min(max(len(content), FRAGMENT_SIZE), MAX_MESSAGE_SIZE)
+                    await self._wait_for_capacity(size)
+                    frames = _split_message(message_id, deadline, content)
+                    message = _OutgoingMessage(frames, priority, content_hash, size)
+                    self._messages[message_id] = message
+                    while message.missing_bitmap and not message.timeout_count:
+                        await self._transmit_message(message)
+                while message.missing_bitmap:
+                    await self._transmit_message(message)
         except MessageRefusedError:
             raise
         except TimeoutError:
@@ -156,14 +172,19 @@ class MessageSender:
                 f"message {message_id[1]} was not acknowledged within {MESSAGE_LIFETIME_S} s"
             ) from None
         finally:
-            self._messages.pop(message_id, None)
+            if self._messages.pop(message_id, None) is self._probe:
+                self._probe = None
+            self._message_removed.set()
 
     def handle_ack(self, ack: Ack, flow: MessageFlow, route: Route) -> None:
+        if ack.message_id == (self._instance, 0):  # A message waits for its core node.
+            self._add_retransmission_credit()
         message = self._messages.get(ack.message_id)
         if message is None or message.missing_bitmap == 0:
             return
         message.missing_bitmap = ack.missing_bitmap
         if ack.missing_bitmap == 0:
+            self._add_retransmission_credit()
             if ack.core_node_id:
                 self._record_core_node(message.content_hash, ack.core_node_id)
             message.wakeup.set()
@@ -202,29 +223,54 @@ class MessageSender:
             if completions.get(call_id) is completion:
                 del completions[call_id]
 
+    async def _wait_for_capacity(self, size: int) -> None:
+        messages = self._messages.values()
+        while sum(message.charged_size for message in messages) + size > MAX_PENDING_BYTES:
+            self._message_removed.clear()
+            await self._message_removed.wait()
+
     async def _transmit_message(self, message: _OutgoingMessage) -> None:
-        age_s = 0.0
-        while message.missing_bitmap:
-            if self._is_closed:
-                raise ConnectionError("cannot send a message: the client is closed")
-            if 0 < message.copy_count == message.refusal_count:
-                raise MessageRefusedError(f"all {message.copy_count} copies were refused")
-            flow = self._get_flow()
-            if flow is None or not flow.table.routes:
-                await asyncio.sleep(INITIAL_MESSAGE_TIMEOUT_S)
-                continue
-            message.wakeup.clear()
-            timeout_s = _get_timeout_s(flow.table.rank_routes()[0], message.timeout_count, age_s)
-            age_s += timeout_s
-            if message.copy_count == 0:
-                self._send_first_copies(message, flow)
-            else:
-                self._retransmit_message(message, flow)
-            try:
-                async with asyncio.timeout(timeout_s):
-                    await message.wakeup.wait()
-            except TimeoutError:
-                message.timeout_count += 1
+        """Make one transmission if possible, and wait for its result or timeout."""
+        if self._is_closed:
+            raise ConnectionError("cannot send a message: the client is closed")
+        if 0 < message.copy_count == message.refusal_count:
+            raise MessageRefusedError(f"all {message.copy_count} copies were refused")
+        flow = self._get_flow()
+        if flow is None or not flow.table.routes:
+            return await asyncio.sleep(INITIAL_MESSAGE_TIMEOUT_S)
+        message.wakeup.clear()
+        timeout_s = _get_timeout_s(
+            flow.table.rank_routes()[0], message.timeout_count, message.age_s
+        )
+        is_sent = message.copy_count == 0 or self._admit_retransmission(message)
+        if not is_sent:
+            timeout_s = CREDIT_POLL_INTERVAL_S
+        elif message.copy_count == 0:
+            self._send_first_copies(message, flow)
+        else:
+            self._retransmit_message(message, flow)
+        message.age_s += timeout_s
+        try:
+            async with asyncio.timeout(timeout_s):
+                await message.wakeup.wait()
+        except TimeoutError:
+            message.timeout_count += is_sent
+
+    def _add_retransmission_credit(self) -> None:
+        credit = self._retransmission_credit + RETRANSMISSIONS_PER_ACK
+        self._retransmission_credit = min(credit, len(self._messages))
+
+    def _admit_retransmission(self, message: _OutgoingMessage) -> bool:
+        if len(self._messages) <= MAX_PENDING_MESSAGES_WITHOUT_CREDIT:
+            return True
+        if self._probe is None or message.age_s < BACKOFF_AGE_S <= self._probe.age_s:
+            self._probe = message
+        if message is self._probe:
+            return True
+        if self._retransmission_credit == 0:
+            return False
+        self._retransmission_credit -= 1
+        return True
 
     def _send_first_copies(self, message: _OutgoingMessage, flow: MessageFlow) -> None:
         overdue_count = sum(other.timeout_count > 0 for other in self._messages.values())

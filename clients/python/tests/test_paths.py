@@ -235,6 +235,62 @@ def test_message_ends_only_when_every_copy_was_refused():
     run_send(SimulatedFlow(), check_send)
 
 
+async def start_unacknowledged_sends(sender, flow, message_count, size=1):
+    """Return once each of the messages has been transmitted."""
+    expected_count = count_first_transmissions(flow) + message_count
+    tasks = [asyncio.create_task(sender.send_message(bytes(size))) for _ in range(message_count)]
+    while count_first_transmissions(flow) < expected_count:
+        await asyncio.sleep(0.01)
+        assert not any(task.done() for task in tasks)
+
+
+def count_first_transmissions(flow):
+    return sum(index == 0 and not name[-1] for _, index, *name in flow.fragments)
+
+
+@pytest.mark.parametrize("size", [1, 2000])
+def test_unacknowledged_messages_do_not_block_others(size):
+    async def check_send(sender, first_task):
+        await start_unacknowledged_sends(sender, flow, 50, size)
+        assert not first_task.done()
+
+    flow = SimulatedFlow(has_standby=False)
+    run_send(flow, check_send)
+
+
+def test_pending_messages_stay_within_one_mebibyte():
+    async def check_send(sender, _):
+        await start_unacknowledged_sends(sender, flow, 15, 65536)
+        last_send = asyncio.create_task(start_unacknowledged_sends(sender, flow, 1, 65536))
+        await asyncio.sleep(0.5)
+        assert not last_send.done()
+        sender.handle_ack(frames.Ack((5, 1), 0), flow, flow.table.routes[0])
+        await last_send
+
+    flow = SimulatedFlow(has_standby=False)
+    run_send(flow, check_send)
+
+
+@pytest.mark.parametrize("ack_number", [0, 1])
+def test_retransmissions_of_many_messages_need_credit(ack_number):
+    async def count_retransmissions(sender):
+        """Return how many of the messages that have timed out are resent at once."""
+        flow.fragments.clear()
+        sender.resend_overdue_messages()
+        await asyncio.sleep(0)
+        return len(flow.fragments)
+
+    async def check_send(sender, _):
+        await start_unacknowledged_sends(sender, flow, 50)
+        await count_retransmissions(sender)  # Spends the initial credit.
+        assert await count_retransmissions(sender) <= 2  # The probe, and its replacement.
+        sender.handle_ack(frames.Ack((5, ack_number), 0), flow, flow.table.routes[0])
+        assert 8 <= await count_retransmissions(sender) <= 10
+
+    flow = SimulatedFlow(has_standby=False)
+    run_send(flow, check_send)
+
+
 def test_unused_route_is_validated_before_the_flow_relies_on_it():
     flow = SimulatedFlow()
     for proxy_ids in ((1, 3, 2), (1, 2, 3)):
