@@ -9,6 +9,10 @@ and the bug remained for a Contact with a LAN address or a host name.
 
 **Second fix.** The evidence belonged to the socket: one that had sent only OPTIONS on UDP ranked last. A third tester (a model) showed that this loses a phone with a translated port whose keepalives are OPTIONS.
 
-**Fix.** Only a socket with a single OPTIONS transaction ranks last. That is still a guess: a tool that sends more gets the calls, and such a phone is found only by its second keepalive after the restart.
+**Third fix.** Only a socket with a single OPTIONS transaction ranked last. Such a phone was then found only by its second keepalive after the restart, where 0.3.0 needed one.
 
-**Test.** The OPTIONS cases of `test_only_a_probe_leaves_the_contact_in_use_after_a_restart`.
+**Fix.** No header distinguishes the two cases, but a response does. The ranking stays, and that socket also gets the request's retransmissions. Once it responds, it is a phone's socket.
+
+**Cost.** Such a phone gets its first request 0.5 s late. A tool that keeps its socket open sees the requests to which the phone does not respond within 0.5 s. A tool that sends two OPTIONS from one socket still gets the calls, as in 0.3.0.
+
+**Test.** The OPTIONS cases of `test_only_a_probe_leaves_the_contact_in_use_after_a_restart`, and `test_one_options_locates_a_phone_with_a_translated_port_after_a_restart`.

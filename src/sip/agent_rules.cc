@@ -294,7 +294,13 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
     request.add_record_route({}, sent_by_ + parameter, phone->transport);
   }
   request.add_via(phone->transport, sent_by_);
-  return {request.forward_message(), *phone};
+  PhoneDecision decision{request.forward_message(), *phone};
+  // The sender of a single OPTIONS may also be a phone whose Contact has a translated port.
+  if (socket == phone_sockets_.end() && !phone_sockets_.empty() &&
+      phone->transport == Transport::kUdp && phone != phone_sockets_.front().peer) {
+    decision.alternative_phone = phone_sockets_.front().peer;
+  }
+  return decision;
 }
 
 PhoneDecision AgentRules::route_downlink_response(ProxiedMessage& response) const {

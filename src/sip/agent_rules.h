@@ -22,6 +22,9 @@ struct AgentOptions {
 
 struct PhoneDecision : Decision {
   Peer phone;  // Where the phone receives: this message, or else the responses to it.
+  // Also gets the retransmissions of a request, because only a response shows which of the two UDP
+  // sockets is the phone's.
+  std::optional<Peer> alternative_phone;
 };
 
 // The phone-facing half of the stateless proxy; docs/sip.md lists its rules. It remembers only the

@@ -27,6 +27,16 @@ def core(cluster):
         yield core
 
 
+@pytest.fixture
+def agent_with_sockets(cluster, ports):
+    agent = cluster.start_agent()
+    with (
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as first_socket,
+        SipSocket(ports.allocate_address(), Peer(agent.address)) as second_socket,
+    ):
+        yield agent, first_socket, second_socket
+
+
 @pytest.mark.parametrize(
     ("host", "keepalive"),
     [
@@ -59,26 +69,22 @@ def test_udp_phone_gets_requests_after_an_agent_restart(cluster, core, ports, ho
 
 @pytest.mark.parametrize("method, header", [("REGISTER", "Path"), ("SUBSCRIBE", "Record-Route")])
 def test_restarted_agent_uses_only_the_port_that_its_phone_named(
-    cluster, core, ports, method, header
+    agent_with_sockets, core, method, header
 ):
-    agent = cluster.start_agent()
-    with (
-        SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
-        SipSocket(ports.allocate_address(), Peer(agent.address)) as other_service,
-    ):
-        uri = f"sip:phone@desk.example.test:{phone.address.port}"
-        sent_request = phone.make_request(method, headers=[f"Contact: <{uri}>"])
-        received_request = complete_transaction(phone, core, sent_request)
-        agent.restart()
-        target = received_request.get_value("Contact").strip("<>")
-        route = ", ".join(received_request.get_elements(header))
-        for port in (other_service.address.port, phone.address.port):
-            binding = Binding(target.replace(f":{phone.address.port}", f":{port}"), route)
-            request = binding.make_request(core)
-            core.send_message(request)
-        assert phone.receive_message(like=request, timeout_s=10).start_line.split()[1] == uri
-        with pytest.raises(TimeoutError):
-            other_service.receive_message(timeout_s=0.2)
+    agent, phone, other_service = agent_with_sockets
+    uri = f"sip:phone@desk.example.test:{phone.address.port}"
+    sent_request = phone.make_request(method, headers=[f"Contact: <{uri}>"])
+    received_request = complete_transaction(phone, core, sent_request)
+    agent.restart()
+    target = received_request.get_value("Contact").strip("<>")
+    route = ", ".join(received_request.get_elements(header))
+    for port in (other_service.address.port, phone.address.port):
+        binding = Binding(target.replace(f":{phone.address.port}", f":{port}"), route)
+        request = binding.make_request(core)
+        core.send_message(request)
+    assert phone.receive_message(like=request, timeout_s=10).start_line.split()[1] == uri
+    with pytest.raises(TimeoutError):
+        other_service.receive_message(timeout_s=0.2)
 
 
 def test_tcp_phone_connects_from_the_port_to_which_the_agent_is_connected(cluster, core, ports):
@@ -221,19 +227,28 @@ def test_restarted_agent_reaches_a_tcp_phone_whose_contact_has_a_source_port(clu
 @pytest.mark.parametrize("host", ["127.0.0.1", "192.168.1.5", "desk.example.test"])
 @pytest.mark.parametrize("methods", ["OPTIONS", "OPTIONS OPTIONS", "REGISTER", "INFO"])
 def test_only_a_probe_leaves_the_contact_in_use_after_a_restart(
-    cluster, core, ports, methods, host
+    agent_with_sockets, core, methods, host
+):
+    agent, phone, sender = agent_with_sockets
+    binding = register_uri(phone, core, f"sip:phone@{host}:{phone.address.port}")
+    agent.restart()
+    for method in methods.split():
+        complete_transaction(sender, core, sender.make_request(method))
+    receiver = phone if methods == "OPTIONS" else sender
+    complete_transaction(core, receiver, binding.make_request(core))
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "203.0.113.5"])
+@pytest.mark.parametrize("method", ["INVITE", "MESSAGE"])
+def test_one_options_locates_a_phone_with_a_translated_port_after_a_restart(
+    cluster, core, ports, host, method
 ):
     agent = cluster.start_agent()
-    with (
-        SipSocket(ports.allocate_address(), Peer(agent.address)) as phone,
-        SipSocket(ports.allocate_address(), Peer(agent.address)) as sender,
-    ):
-        binding = register_uri(phone, core, f"sip:phone@{host}:{phone.address.port}")
+    with SipSocket(ports.allocate_address(), Peer(agent.address)) as phone:
+        binding = register_uri(phone, core, f"sip:phone@{host}:{ports.allocate_address().port}")
         agent.restart()
-        for method in methods.split():
-            complete_transaction(sender, core, sender.make_request(method))
-        receiver = phone if methods == "OPTIONS" else sender
-        complete_transaction(core, receiver, binding.make_request(core))
+        complete_transaction(phone, core, phone.make_request("OPTIONS"))
+        complete_transaction(core, phone, binding.make_request(core, method))
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a GRUU names no port")
