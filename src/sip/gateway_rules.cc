@@ -143,6 +143,10 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
     endpoint_secret = select_endpoint_secret(endpoint, message);
     proxied.set_sender_id(endpoint_secret);
   }
+  const bool is_owner_update =
+      message.method == "REGISTER" &&
+      contains_ignoring_case(message.get_tokens(HeaderType::kProxyRequire), kOwnerUpdateOption);
+  if (is_owner_update) proxied.reset_max_forwards();
   if (auto rejection = proxied.validate_message()) return {std::move(*rejection)};
   if (const std::string_view error = find_phone_syntax_error(message); !error.empty()) {
     return {proxied.answer_message(Outcome::kMalformed, {400, error})};
@@ -167,7 +171,7 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
                         : "");
     editor.add_header(HeaderType::kPath,
                       {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
-    if (contains_ignoring_case(message.get_tokens(HeaderType::kProxyRequire), kOwnerUpdateOption)) {
+    if (is_owner_update) {
       if (!core_supports_owner_updates_) {
         return {proxied.answer_message(Outcome::kLocal, kBadExtension,
                                        fmt::format("Unsupported: {}\r\n", kOwnerUpdateOption))};

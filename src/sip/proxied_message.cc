@@ -81,6 +81,10 @@ void ProxiedMessage::set_sender_id(ByteView sender_id) {
   if (message_.is_request()) transaction_hash_ = hash_transaction(message_, sender_id);
 }
 
+void ProxiedMessage::reset_max_forwards() {
+  if (message_.max_forwards == 0U) message_.max_forwards = parse_decimal(kDefaultMaxForwards);
+}
+
 std::optional<Decision> ProxiedMessage::validate_message() {
   if (frame_type_ == FrameType::kOversized && message_.status_code < 200) {
     return answer_message(Outcome::kTooLarge, kMessageTooLarge);

@@ -58,6 +58,9 @@ class ProxiedMessage {
 
   // Replaces the constructor's `sender_id`. Call it before validate_message().
   void set_sender_id(ByteView sender_id);
+  // Replaces a Max-Forwards of 0 with the default, for a request that is addressed to this proxy
+  // and that it passes on. Call it before validate_message().
+  void reset_max_forwards();
 
   // Returns a decision if the message must not be forwarded. Otherwise updates Max-Forwards and
   // Content-Length. Call it before any other edit.

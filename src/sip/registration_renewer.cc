@@ -93,8 +93,8 @@ std::string make_query_template(std::string_view address, std::string_view heade
   const std::optional<Uri> uri = parse_uri(address);
   std::string text;
   append_parts(text, {"REGISTER sip:", uri ? uri->host_port.host : "renewal.invalid",
-                      " SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\nMax-Forwards: 70\r\n",
-                      "From: <", address, ">;tag=renewal\r\nTo: <", address, ">\r\n", header_lines,
+                      " SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\n", "From: <", address,
+                      ">;tag=renewal\r\nTo: <", address, ">\r\n", header_lines,
                       "Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"});
   return text;
 }
@@ -184,7 +184,7 @@ void RegistrationRenewer::record_flow_loss() {
 }
 
 void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query) {
-  const std::string text = make_query_template(query.address_of_record, "");
+  const std::string text = make_query_template(query.address_of_record, "Max-Forwards: 70\r\n");
   const Message request = parse_message(text);
   if (!request.is_valid()) return;
   Registration& registration = registrations_[get_address_of_record(request)];
@@ -195,8 +195,9 @@ void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query
 }
 
 void RegistrationRenewer::request_owner_update(MonotonicTime now) {
+  // A gateway of release 0.1.0 ignores Proxy-Require, but forwards nothing with Max-Forwards 0.
   std::string header;
-  append_parts(header, {"Proxy-Require: ", kOwnerUpdateOption, kCrlf});
+  append_parts(header, {"Max-Forwards: 0\r\nProxy-Require: ", kOwnerUpdateOption, kCrlf});
   const std::string text = make_query_template("sip:owner@renewal.invalid", header);
   registrations_[get_address_of_record(parse_message(text))] = {
       .request = text, .is_own_contact = [](const Uri&) { return false; }};

@@ -23,9 +23,10 @@ SIP_URI = re.compile(r"sips?:(?:([^@]*)@)?(\[[^\]]*\]|[^:;?]*)(?::([0-9]+))?([^?
 # Group 1 is text in which ";expires" would not be a header parameter.
 EXPIRES_PARAMETER = re.compile(r'("(?:\\.|[^"\\])*"|<[^>]*>)|;\s*expires\s*=[^;]*', re.I | re.S)
 BRANCH_PARAMETER = re.compile(r";\s*branch\s*=[^;,]*|$", re.I)
+# A gateway of release 0.1.0 ignores Proxy-Require, but forwards nothing with Max-Forwards 0.
 OWNER_UPDATE = (
     b"REGISTER sip:renewal.invalid SIP/2.0\r\nVia: SIP/2.0/TCP renewal.invalid\r\n"
-    b"Max-Forwards: 70\r\nFrom: <sip:owner@renewal.invalid>;tag=renewal\r\n"
+    b"Max-Forwards: 0\r\nFrom: <sip:owner@renewal.invalid>;tag=renewal\r\n"
     b"To: <sip:owner@renewal.invalid>\r\nProxy-Require: sigedge-owner\r\n"
     b"Call-ID: renewal\r\nCSeq: 1 REGISTER\r\nContent-Length: 0\r\n\r\n"
 )

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "sip/gateway_rules.h"
+#include "sip/registration_renewer.h"
 #include "unit/sip/rules_helpers.h"
 
 namespace sigedge::sip {
@@ -68,6 +69,21 @@ TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertifi
       Revocations{.revoked_until = {{"alice@example.net", ClusterTime(8h)}}}));
   EXPECT_THAT(route_request(ClusterTime(9h - 1s)), testing::StartsWith("SIP/2.0 403 "));
   EXPECT_THAT(route_request(), testing::StartsWith("REGISTER "));
+}
+
+TEST(BindingOwnerTest, OwnerUpdateEndsAtAProxyThatIgnoresProxyRequire) {
+  RegistrationRenewer renewer;
+  renewer.request_owner_update({});
+  const std::string request = copy_text(renewer.take_due_requests({}).at(0));
+  const auto rejection = ProxiedMessage({FrameType::kMessage, request}).validate_message();
+  EXPECT_EQ(rejection.value_or(Decision{}).outcome, Outcome::kTooManyHops);
+
+  GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
+  rules.enable_owner_updates();
+  const UplinkDecision decision = rules.route_uplink(EndpointId{{1}}, "sip:alice@example.net",
+                                                     request, {.created_at = ClusterTime(9h)});
+  EXPECT_TRUE(decision.is_forwarded());
+  EXPECT_THAT(copy_text(decision.message), testing::HasSubstr("\r\nMax-Forwards: 69\r\n"));
 }
 
 }  // namespace
