@@ -10,6 +10,8 @@ waited up to 10 s; 17 of 57 took over 5 s. The agent and the Java client had no 
 **Fix.** A message counts against the 16 only until its first timeout. The limit that protects the gateway's reassembly is now counted in bytes: 1 MiB, as before. While more than 16 messages are pending,
 retransmissions need the credit that the protocol prescribes, as in the C++ client.
 
+**Result.** With 25 calls, the last CANCEL came after 22 to 24 s, and now after 14 s. With 20, 25 or 80 calls, no emergency call waits 1 s.
+
 **Rejected.** A limit in bytes alone would let an application send a burst of 900 small messages, which the window of 16 has so far paced.
 
 **Cost.** During an outage, the client makes 16 first transmissions per timeout, where it made 16 in 10 s.
