@@ -9,8 +9,12 @@
 **A regression.** A core of one node at first refused too, which was taken for a small cost. A tester (a model) measured it: 168 of 220 calls failed around four pauses, against none before. A carrier has no other node to try,
 so a node without peers now serves on, and keeps the original bug (`test_resumed_node_without_peers_serves_carriers`).
 
-**Limits.** A phone's call that reaches the node anyway can still time out early. A shorter pause shortens the 5.25 s in which a phone must ring by its length.
+**Phones' calls.** A tester (a model) saw 16 of 433 of them diverted around four pauses, against 19 before the fix, since a phone's call is never refused.
 
-**Test.** `test_resumed_node_refuses_carriers_calls_until_its_timers_are_corrected`.
+**Second fix.** In those 6 s, a call to a phone gets 32 s more for each of its timeouts. After a longer pause, the node discards it anyway. A script cannot read the tick counter, so it cannot tell whether the pause has been added yet.
 
-**Open.** A tester (a model) saw 16 of 433 calls of phones diverted around four pauses, against 19 before the fix. `test_resumed_node_without_peers_diverts_no_call_early` is expected to fail.
+**Cost.** If such a call reaches a phone that never rings or answers, or no gateway responds, it goes to voicemail up to 32 s late. A gateway's timeout still ends a call for an unreachable phone.
+
+**Limit.** A pause of under 3 s shortens the 5.25 s in which a phone must ring by its length.
+
+**Tests.** The four `test_resumed_node_` cases of `test_kamailio_recovery.py`. `test_resumed_node_without_peers_diverts_no_call_early` failed before the second fix.

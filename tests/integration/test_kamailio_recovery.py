@@ -6,7 +6,9 @@ import time
 import pytest
 
 from harness.kamailio import DOMAIN, CoreNode
-from harness.kamailio_network import KamailioNetwork, answer_call, end_call, get_status_code
+from harness.kamailio_network import (
+    KamailioNetwork, answer_call, cancel_call, end_call, get_status_code
+)
 from harness.waiting import wait_until
 from test_kamailio_routing import pause_processes
 
@@ -55,20 +57,46 @@ def test_call_to_a_carrier_that_stays_silent_gets_503(network, start_phone):
         assert time.monotonic() - start_time < 20
 
 
-def test_silent_carrier_gets_no_call_after_its_removal(network, start_phone, ports):
-    def replace_address(old_address, new_address):
-        for core in network.cores:
-            path = core.directory / "dispatcher.list"
-            path.write_text(path.read_text().replace(str(old_address), str(new_address)))
-            core.run_rpc("dispatcher.reload")
-            core.run_rpc("dispatcher.set_state", "i", 5, "all")
+def replace_carrier_address(cores, old_address, new_address, state="i"):
+    for core in cores:
+        path = core.directory / "dispatcher.list"
+        path.write_text(path.read_text().replace(str(old_address), str(new_address)))
+        core.run_rpc("dispatcher.reload")
+        core.run_rpc("dispatcher.set_state", state, 5, "all")
 
+
+def check_emergency_calls(phone, carrier):
+    for uri in ("urn:service:sos", "tel:911"):
+        invite = phone.send_request("INVITE", uri)
+        received_invite = carrier.receive_message(invite, timeout_s=10)
+        assert phone.uri in received_invite.get_value("P-Asserted-Identity")
+        assert b"Sigedge-" not in received_invite.data
+        end_call(phone, carrier, answer_call(phone, carrier, invite, received_invite))
+    invite = phone.send_request("INVITE", "urn:service:sos")
+    received_invite = carrier.receive_request(invite)
+    carrier.send_response(received_invite, 180)
+    phone.receive_response(invite, 180)
+    cancel_call(phone, carrier, invite, received_invite)
+
+
+def test_emergency_call_reaches_a_carrier_that_one_node_cannot_reach(network, start_phone, ports):
+    phone, carrier, silent_address = start_phone(), network.carrier, ports.allocate_address()
+    for core in network.cores:
+        replace_carrier_address([core], carrier.address, silent_address)
+        try:
+            network.wait_for_probes()
+            check_emergency_calls(phone, carrier)
+        finally:
+            replace_carrier_address([core], silent_address, carrier.address, "a")
+
+
+def test_silent_carrier_gets_no_call_after_its_removal(network, start_phone, ports):
     phone, carrier, other_address = start_phone(), network.carrier, ports.allocate_address()
     with deactivate_server(network, 5):
-        replace_address(carrier.address, other_address)
+        replace_carrier_address(network.cores, carrier.address, other_address)
         invite = phone.send_request("INVITE", "urn:service:sos")
         status_code = phone.receive_response(invite).status_code
-        replace_address(other_address, carrier.address)
+        replace_carrier_address(network.cores, other_address, carrier.address)
     assert status_code == 503
     with pytest.raises(TimeoutError):
         carrier.receive_message(invite, timeout_s=0.5)
@@ -138,7 +166,6 @@ def test_resumed_node_without_peers_serves_carriers(sole_node_network):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="Kamailio's timers advance")
 def test_resumed_node_without_peers_diverts_no_call_early(sole_node_network):
     network, phone = sole_node_network
     with pause_processes(network.cores[0]):
@@ -147,3 +174,13 @@ def test_resumed_node_without_peers_diverts_no_call_early(sole_node_network):
     phone.send_response(phone.receive_request(invite), 100)
     with pytest.raises(TimeoutError):
         network.voicemail.receive_message(invite, timeout_s=4.5)
+
+
+@pytest.mark.slow
+def test_resumed_node_without_peers_diverts_a_call_for_an_unreachable_phone(sole_node_network):
+    network, phone = sole_node_network
+    with pause_processes(phone.agent):
+        with pause_processes(network.cores[0]):
+            time.sleep(4)
+        invite = network.carrier.send_request("INVITE", phone.uri)
+        assert network.voicemail.receive_message(invite, timeout_s=12).get_value("Diversion")
