@@ -14,6 +14,10 @@ Delaying the 482 was not built. The first call's responses can pass another gate
 
 **What remains.** In those three cases, a carrier's own 482 is still hidden: ending an emergency call that rings would be worse. `ResponseReachesCallerDuringOutageOfNode` is an expected failure.
 
+**No rule in the gateway can fix that.** Take two runs with a failed node, in which a gateway forwards one INVITE and gets 482. In one, the carrier refuses the call. In the other, the phone sent an earlier copy through
+a gateway that has since died, the call rings, and its responses pass a third. This gateway's input is the same in both, and it must pass the 482 in the first and hide it in the second. Only the phone sees all responses, so a fix
+needs a new rule in every client, and a way to tell the gateway of it. That was not built.
+
 **A regression.** The last rule first applied only to TCP. A tester (a model) cut one link on UDP, and 27 of 600 ringing calls ended with 482: the core repeated that response through a gateway that had seen no failure.
 The second INVITE came from [0812](0812-emergency-call-waited-for-its-repetition.md), which now applies only to TCP. With both changes, none of 480 calls got it.
 

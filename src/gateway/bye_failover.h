@@ -46,7 +46,10 @@ class ByeFailover {
       }
       const std::optional<SocketAddress> node =
           transactions.find_node_of_unanswered_request(entry.key);
-      if (node && !pool.is_node_answering(*node)) {
+      // A node that has resumed from a pause answers probes, but discards emergency calls.
+      if (node && (!pool.is_node_answering(*node) ||
+                   (entry.is_emergency_call() && pool.has_recent_failure(now) &&
+                    pool.select_node(entry.key.endpoint) != *node))) {
         failed_entries_.push_back(std::move(entry));
       } else {
         release_bytes(entry);
@@ -55,7 +58,7 @@ class ByeFailover {
     std::erase_if(failed_entries_, [&](const Entry& entry) {
       const auto first_node = transactions.find_node_of_unanswered_request(entry.key);
       if (now < entry.message.deadline && first_node) {
-        const SocketAddress node = pool.is_node_answering(*first_node)
+        const SocketAddress node = !entry.is_emergency_call() && pool.is_node_answering(*first_node)
                                        ? *first_node
                                        : pool.select_node(entry.key.endpoint);
         if (!pool.is_node_answering(node)) return false;
@@ -72,6 +75,10 @@ class ByeFailover {
     sip::TransactionKey key;
     CoreMessage message;
     std::optional<SentAck> ack;
+
+    [[nodiscard]] bool is_emergency_call() const {
+      return to_string_view(message.content).starts_with("INVITE ");
+    }
   };
 
   void release_bytes(const Entry& entry) {

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness.kamailio_network import answer_call, get_status_code
+from harness.library_phone import LibraryPhone
 from harness.sip_socket import Peer
 from test_kamailio_routing import pause_processes
 
@@ -43,6 +44,26 @@ def test_carrier_gets_a_bye_from_one_node_if_the_dialogs_node_is_paused(network,
         if message.get_value("CSeq") == "2 BYE"
         and str(core.address) in str(message.get_values("Via"))
     ]
+
+
+@pytest.mark.slow  # The calls must precede the timeout of a probe.
+@pytest.mark.parametrize("core_index", [0, 1])
+def test_emergency_call_that_a_resumed_node_discards_needs_no_repetition(network, core_index):
+    time.sleep(8)  # A node that an earlier test has paused gets its phones back after 7 s.
+    with LibraryPhone(network.cluster, instance="emergency") as phone:
+        phone.find_serving_proxy()
+        invite = phone.make_request("INVITE", "urn:service:sos", ["Contact: <sip:phone.invalid>"])
+        invite = invite.replace_text("sip:caller@sigedge.test", "sip:anonymous@anonymous.invalid")
+        with pause_processes(network.cores[core_index]):
+            time.sleep(0.9)
+            phone.send_message(invite)
+            time.sleep(2.4)
+        # The library repeats the INVITE 5 s after its first send.
+        received_invite = network.carrier.receive_message(invite, timeout_s=2)
+        network.carrier.send_response(received_invite, 486)
+        later_messages = receive_until_silence(network.carrier)
+    expected_via = received_invite.get_values("Via")[0]
+    assert {message.get_values("Via")[0] for message in later_messages} == {expected_via}
 
 
 @pytest.mark.slow

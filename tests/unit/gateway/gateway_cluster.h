@@ -36,7 +36,7 @@ class GatewayCluster : public TrunkOutput {
     Gateway(GatewayCluster& fixture, TrunkId trunk_id)
         : test(fixture),
           index(trunk_id),
-          worker(test.now_, {.id = {index + 1}, .sip = {"edge.example.net"}}, test.key_ring_,
+          worker(test.now_, {.id = {index + 1}, .sip = test.sip_options_}, test.key_ring_,
                  get_system_random(), metrics, *this) {}
 
     bool send_trunk_message(TrunkId /*trunk_id*/, ByteView message) override {
@@ -203,6 +203,7 @@ class GatewayCluster : public TrunkOutput {
  protected:
   const std::shared_ptr<const KeyRing> key_ring_ = sip::make_key_ring({1});
   const EndpointId endpoint_ = make_endpoint_id("alice", {});
+  sip::GatewayOptions sip_options_{"edge.example.net"};
   MonotonicTime now_{1h};
   std::vector<std::function<void()>> tasks_;
   proxy::GatewayTrunks proxy_{*this, [](const proxy::FragmentOutcome&) {}};

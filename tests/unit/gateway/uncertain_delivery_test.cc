@@ -141,6 +141,38 @@ TEST_F(UncertainDeliveryTest, EmergencyCallLeavesFailedNodeWithoutRepetition) {
                                                          "INVITE from gateway 0 at node 1"));
 }
 
+TEST_F(UncertainDeliveryTest, UnansweredEmergencyCallLeavesNodeThatHasResumed) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  fail_node(gateways_[0].worker.get_core_pool().select_node(endpoint_));
+  advance_time(500ms);
+  gateways_[0].cut_nodes.clear();
+  advance_time(1400ms);
+  ASSERT_THAT(gateways_[0].worker.get_core_pool().list_failed_nodes(), IsEmpty());
+  EXPECT_THAT(core_input_, SizeIs(1));
+  advance_time(300ms);
+  EXPECT_THAT(core_input_, testing::UnorderedElementsAre("INVITE from gateway 0 at node 0",
+                                                         "INVITE from gateway 0 at node 1"));
+}
+
+TEST_F(UncertainDeliveryTest, UnansweredEmergencyCallIsNotResentWithoutFailure) {
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  advance_time(10s);
+  EXPECT_THAT(core_input_, SizeIs(1));
+}
+
+// A cut link looks like a failed node, while the phone's repetition may ring through a detour.
+TEST_F(GatewayWorkerTest, EmergencyCallOnUdpLeavesFailedNodeOnlyWithRepetition) {
+  sip_options_.core_transport = Transport::kUdp;
+  start_gateways(1);
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  gateways_[0].cut_nodes = {gateways_[0].worker.get_core_pool().select_node(endpoint_)};
+  advance_time(5s);
+  EXPECT_THAT(core_input_, SizeIs(1));
+  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+  EXPECT_THAT(core_input_, testing::UnorderedElementsAre("INVITE from gateway 0 at node 0",
+                                                         "INVITE from gateway 0 at node 1"));
+}
+
 TEST_F(UncertainDeliveryTest, CancelledEmergencyCallIsNotResent) {
   EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
   EXPECT_TRUE(send_from_phone(make_emergency_request("CANCEL")));
