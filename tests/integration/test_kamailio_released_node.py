@@ -1,0 +1,79 @@
+"""Known issues of a core in which one node has release 0.3.0. Run scripts/test-upgrade."""
+
+import shutil
+
+import pytest
+
+from harness.kamailio import DOMAIN
+from harness.kamailio_network import get_status_code
+from harness.kamailio_pool import CorePool
+from harness.releases import RELEASED_TREE, require_release
+from harness.waiting import wait_until
+from test_kamailio_registrar import User
+from test_kamailio_routing import pause_processes
+
+RELEASED_INDEX = 1
+
+pytestmark = [pytest.mark.slow, require_release(min_version=(0, 3))]
+
+
+def expect_timeout(reason):
+    return pytest.mark.xfail(strict=True, raises=TimeoutError, reason=reason)
+
+
+def install_released_scripts(core):
+    for path in RELEASED_TREE.glob("deploy/kamailio/*.cfg"):
+        shutil.copy(path, core.directory)
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory, module_ports):
+    with CorePool(tmp_path_factory.mktemp("plan"), module_ports) as started_pool:
+        install_released_scripts(started_pool.cores[RELEASED_INDEX])
+        started_pool.restart_core(RELEASED_INDEX)
+        started_pool.cores[RELEASED_INDEX].wait_until_ready()
+        yield started_pool
+
+
+@pytest.mark.parametrize(
+    "user_size", [400, pytest.param(600, marks=expect_timeout("0.3.0 stores at most 512 bytes"))]
+)
+def test_long_contact_replaces_a_binding_on_every_node(pool, user_size):
+    user = User(pool)
+    user.register_contacts(0, "<sip:a@old>")
+    pool.wait_for_hosts(user.name, ["old"])
+    user.register_contacts(0, f"<sip:{'a' * user_size}@new>")
+    pool.wait_for_hosts(user.name, ["new"])
+
+
+@pytest.mark.parametrize(
+    "core_index", [0, pytest.param(RELEASED_INDEX, marks=expect_timeout("0.3.0 lacks the report"))]
+)
+def test_reported_certificate_becomes_the_owner_of_a_binding(pool, core_index):
+    user = User(pool)
+    user.register_contacts(0, "<sip:a@host>")
+    pool.wait_for_hosts(user.name, ["host"])
+    user.update_owner(core_index, "b1")
+    aor = f"{user.name}@{DOMAIN}"
+    wait_until(
+        lambda: ";owner=1.b1." in pool.cores[2].run_rpc("ul.lookup", "location", aor),
+        "the binding on core:2 has the owner b1",
+        timeout_s=10,
+    )
+
+
+@pytest.fixture
+def released_core(network):
+    network.cores[RELEASED_INDEX].stop()
+    install_released_scripts(network.cores[RELEASED_INDEX])
+    network.cores[RELEASED_INDEX] = network.start_core(RELEASED_INDEX)
+    network.wait_for_probes()
+    yield network.cores[RELEASED_INDEX]
+    network.wait_for_probes()  # Kamailio can miss a SIGTERM that directly follows SIGCONT.
+
+
+@expect_timeout("0.3.0 would relay a query, so it gets the request itself")
+def test_message_for_an_unregistered_user_gets_404_while_the_node_is_silent(network, released_core):
+    with pause_processes(released_core):
+        message = network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")
+        assert get_status_code(network.carrier, message) == 404
