@@ -29,10 +29,6 @@ A configuration key without a number would stay in force at a later start with a
 
 **What remains.** A restart without the file is the second history above. That includes a later restart of every corrected store and proxy, while the unreachable node still runs.
 
-The same tester stopped a corrected store and its proxy before the unreachable ones returned. Stores and proxies were then split evenly, and took the earlier time, which was the wrong one
-(expected failure: `CorrectionSurvivesAnEvenSplitWithTheUnreachableStore`). No fix was built. A corrected store that refused to yield would keep two times running until the third store returns.
-The other store could yield only if messages said which time is the later correction.
-
 **Tests.** `ProvisionalTimeTest.StoreThatWasUnreachableDoesNotUndoACorrection`, which now supplies the input, `NodesThatReconnectDuringACorrectionDoNotUndoIt`,
 `CorrectedTimeIsFinalOnAStoreThatAdoptsIt`, and `test_nodes_that_run_through_a_correction_take_the_corrected_time` on real processes.
 
@@ -40,3 +36,19 @@ The other store could yield only if messages said which time is the later correc
 
 A tester (a model) found that a restarted store without `correct-time` cancelled the other two stores' correction. It took a running proxy's time, and they trusted any peer that they had seen starting. They now trust only
 those that were correcting (`RestartedStoreWithoutTheFileDoesNotCancelACorrection`). The cost: a store with a leftover file and a wrong clock waits until a majority of the stores has a time.
+
+## An even split
+
+A tester (a model) stopped a corrected store and its proxy before the unreachable ones returned. Stores and proxies were then split evenly, and took the earlier time, which was the wrong one.
+
+**Cause.** A store forgot that its time was a correction as soon as a majority had confirmed it.
+
+**Fix.** A correction is pending until every store agrees, and status replies say so. A store that agrees with such a peer becomes pending too, so one restart loses nothing.
+Without a majority, a pending store keeps its time, and the others take it if the proxies are evenly split. Two pending corrections that disagree cancel each other.
+
+**Rejected.** Breaking the tie by each store's wall clock: the unreachable store's is still wrong, so both would keep their times. Following a pending peer regardless of the proxies: one store's key could then move the time whenever another store is down.
+
+**Cost.** A 5-byte extension while a correction is pending. If most running proxies have missed the correction, the stores keep two times, and expire nothing, until a second corrected store runs.
+A thief with the keys of a store and of half the running proxies can, while a second store is down, move the time forward as well as back.
+
+**Tests.** `CorrectionSurvivesAnEvenSplitWithTheUnreachableStore`, which now checks both stores, and the three cases after it.

@@ -52,6 +52,12 @@ auto tie_fields(T& value) {
 }
 
 constexpr std::uint8_t kTimeOriginExtension = 1;
+constexpr std::uint8_t kPendingCorrectionExtension = 2;
+
+struct Extensions {
+  std::optional<ClusterTime> time_origin;
+  bool has_pending_correction = false;
+};
 
 // Returns null unless `message` is a status request or reply.
 template <typename Message>
@@ -68,6 +74,11 @@ class MessageEncoder {
     writer_.write_u8(kTimeOriginExtension);
     writer_.write_u32(sizeof(std::uint64_t));
     writer_.write_time(origin);
+  }
+
+  void write_pending_correction() {
+    writer_.write_u8(kPendingCorrectionExtension);
+    writer_.write_u32(0);
   }
 
   void write_value(bool value) { writer_.write_u8(value ? 1 : 0); }
@@ -134,17 +145,18 @@ class MessageDecoder {
   explicit MessageDecoder(ByteView input) : reader_(input) {}
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
-  // Returns the time origin, and skips the others.
-  std::optional<ClusterTime> read_extensions() {
-    std::optional<ClusterTime> time_origin;
+  // Skips unknown types.
+  Extensions read_extensions() {
+    Extensions extensions;
     while (reader_.is_valid() && reader_.has_remaining()) {
       const std::uint8_t type = reader_.read_u8();
       ByteReader value(reader_.read_bytes(reader_.read_u32()));
+      extensions.has_pending_correction |= type == kPendingCorrectionExtension;
       if (type != kTimeOriginExtension) continue;
-      time_origin = value.read_time();
+      extensions.time_origin = value.read_time();
       if (!value.is_complete()) reader_.set_failed();
     }
-    return time_origin;
+    return extensions;
   }
 
   void read_value(bool& value) { value = read_at_most(1) != 0; }
@@ -233,6 +245,10 @@ Bytes encode_message(const Message& message) {
   encoder.write_value(message);
   if (const auto* status = find_status(message); status != nullptr && status->time_origin)
     encoder.write_time_origin(*status->time_origin);
+  if constexpr (std::same_as<Message, Reply>) {
+    const auto* status = find_status(message);
+    if (status != nullptr && status->has_pending_correction) encoder.write_pending_correction();
+  }
   return encoded;
 }
 
@@ -241,8 +257,12 @@ std::optional<Message> decode_message(ByteView encoded) {
   MessageDecoder decoder(encoded);
   Message message;
   decoder.read_value(message);
-  const std::optional<ClusterTime> time_origin = decoder.read_extensions();
-  if (auto* status = find_status(message)) status->time_origin = time_origin;
+  const Extensions extensions = decoder.read_extensions();
+  if (auto* status = find_status(message)) {
+    status->time_origin = extensions.time_origin;
+    if constexpr (std::same_as<Message, Reply>)
+      status->has_pending_correction = extensions.has_pending_correction;
+  }
   if (!decoder.is_complete()) return std::nullopt;
   return message;
 }

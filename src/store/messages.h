@@ -110,6 +110,7 @@ struct StatusReply {
   ClusterTime time;
   std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
   std::optional<ClusterTime> time_origin;   // Only if the request had one.
+  bool has_pending_correction = false;  // An extension under the same condition: see StoreClock.
 };
 
 enum class Outcome : std::uint8_t {

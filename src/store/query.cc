@@ -81,7 +81,8 @@ StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot
   return {.status = snapshot.status,
           .time = ClusterTime(now.time_since_epoch() + snapshot.clock_offset),
           .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr,
-          .time_origin = request.time_origin ? snapshot.time_origin : std::nullopt};
+          .time_origin = request.time_origin ? snapshot.time_origin : std::nullopt,
+          .has_pending_correction = request.time_origin && snapshot.has_pending_correction};
 }
 
 }  // namespace sigedge::store

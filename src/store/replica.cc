@@ -73,6 +73,7 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
     clock_.add_client_sample(now, *status);
     snapshot_.clock_offset = clock_.get_offset();
     snapshot_.time_origin = clock_.find_origin();
+    snapshot_.has_pending_correction = clock_.has_pending_correction();
     send_reply(make_status_reply(now, snapshot_, *status, request.map_version));
   }
 }
@@ -242,6 +243,7 @@ void Replica::advance_state(MonotonicTime now) {
   snapshot_.complete = progress.complete;
   snapshot_.clock_offset = clock_.get_offset();
   snapshot_.time_origin = clock_.find_origin();
+  snapshot_.has_pending_correction = clock_.has_pending_correction();
   snapshot_.needs_client_time = clock_.needs_client_samples(now);
   snapshot_.is_time_confirmed = clock_.is_confirmed();
   if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;

@@ -66,7 +66,9 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
                         .max_offset = peer_time - sent_at.time_since_epoch(),
                         .is_cluster_time = reply.status.has_cluster_time,
                         .origin = reply.status.has_cluster_time ? reply.time_origin : std::nullopt,
-                        .is_correcting = is_correcting});
+                        .is_correcting = is_correcting,
+                        .has_pending_correction =
+                            reply.status.has_cluster_time && reply.has_pending_correction});
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
@@ -131,6 +133,7 @@ void StoreClock::update_time(MonotonicTime now) {
       try_start(now);
     }
     if (!has_cluster_time_) return;
+    if (is_correcting_) corrected_offset_ = offset_;
     const bool is_from_running_node =
         has_established_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
           return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
@@ -147,6 +150,7 @@ void StoreClock::update_time(MonotonicTime now) {
   for (const auto& [name, sample] : client_samples_)
     try_override(now, name, sample, /*is_client=*/true);
   update_confirmation(now);
+  update_pending_correction();
   is_correcting_ &= !is_confirmed();
 }
 
@@ -275,13 +279,41 @@ void StoreClock::follow_majority(MonotonicTime now) {
     if (now - unconfirmed_since_.value_or(now) >= kClientSampleLifetime) {
       // No majority agrees, and every running proxy has reported its time.
       if (const auto clients = list_offsets(client_samples_, true); !clients.empty()) {
-        offset_ = get_medians(clients).first;
+        const auto [lower_median, upper_median] = get_medians(clients);
+        // A peer's correction only breaks a tie, so a store's key cannot outvote the proxies.
+        const std::optional<Duration> corrected = find_corrected_offset();
+        const bool is_upper_corrected =
+            corrected && std::chrono::abs(*corrected - upper_median) <= kClockTolerance;
+        if (!corrected || !has_pending_correction())
+          offset_ = is_upper_corrected ? upper_median : lower_median;
       } else if (offsets.size() == count_stores()) {
         offset_ = lower;
       }
     }
     offset_ = std::clamp(offset_, lower, upper);
   }
+}
+
+std::optional<Duration> StoreClock::find_corrected_offset() const {
+  std::optional<Duration> offset = has_pending_correction() ? std::optional(offset_) : std::nullopt;
+  for (const auto& [name, sample] : samples_) {
+    if (!sample.has_pending_correction) continue;
+    if (!offset) offset = sample.min_offset;
+    if (std::chrono::abs(sample.min_offset - *offset) > kClockTolerance) return std::nullopt;
+  }
+  return offset;
+}
+
+void StoreClock::update_pending_correction() {
+  std::size_t agreeing_count = 1;
+  for (const auto& [name, sample] : samples_) {
+    if (!sample.is_cluster_time || std::chrono::abs(sample.min_offset - offset_) > kClockTolerance)
+      continue;
+    ++agreeing_count;
+    // A store that has restarted since the correction learns of it from a peer.
+    if (sample.has_pending_correction) corrected_offset_ = offset_;
+  }
+  if (agreeing_count == count_stores()) corrected_offset_.reset();
 }
 
 void StoreClock::update_confirmation(MonotonicTime now) {

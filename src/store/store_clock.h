@@ -20,6 +20,8 @@ namespace sigedge::store {
 // - A provisional time yields before the reply to the older one's request, so it gains no follower.
 // - A correction ignores every running time that differs from the wall clock, until it is
 // confirmed. It needs a majority of correcting stores, and its time is never provisional.
+// - A correction is pending until every store agrees with it. Its stores follow no proxies
+// meanwhile.
 class StoreClock {
  public:
   // `record_time` is the newest record's creation time, or 0 without records. `links` must outlive
@@ -50,6 +52,9 @@ class StoreClock {
     if (is_correcting_ && !has_cluster_time_) return kUnknownTimeOrigin;
     return origin_.find_origin(offset_);
   }
+  [[nodiscard]] bool has_pending_correction() const {
+    return corrected_offset_ && std::chrono::abs(*corrected_offset_ - offset_) <= kClockTolerance;
+  }
   // Says why there is no cluster time yet.
   [[nodiscard]] Error describe_wait() const;
   // From the monotonic clock. Before has_cluster_time(), it leads to the wall clock's time.
@@ -67,6 +72,7 @@ class StoreClock {
     std::optional<ClusterTime> origin;  // Releases up to 0.3.0 send none.
     MonotonicTime first_received_at;    // Of a client's successive samples that agree.
     bool is_correcting = false;
+    bool has_pending_correction = false;
   };
   using Samples = std::map<std::string, Sample>;  // By node name.
 
@@ -75,6 +81,9 @@ class StoreClock {
   void adopt_peer_time(const std::vector<Duration>& peer_offsets);
   void try_start(MonotonicTime now);
   void follow_majority(MonotonicTime now);
+  // Returns nothing if no store has a pending correction, or if two such stores disagree.
+  [[nodiscard]] std::optional<Duration> find_corrected_offset() const;
+  void update_pending_correction();
   // Replaces a provisional time with that of `sample`, if its age is greater.
   void try_override(MonotonicTime now, const std::string& name, const Sample& sample,
                     bool is_client);
@@ -117,6 +126,7 @@ class StoreClock {
   Duration max_client_offset_;
   bool had_records_;
   bool is_correcting_;
+  std::optional<Duration> corrected_offset_;  // Of a correction that some store has not taken.
   bool has_cluster_time_ = false;
   // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
   MonotonicTime provisional_until_;

@@ -45,6 +45,35 @@ class ProvisionalTimeTest : public testing::Test, public TestCluster {
     EXPECT_EQ(get_time_error_s(2), wall_clock_error / 1s);
   }
 
+  // Leaves store 2 running and cut off, with a time that is wrong by `wall_clock_error`.
+  void correct_time_without_last_store(Duration wall_clock_error) {
+    restart_all_stores(wall_clock_error);
+    request_correction();
+    stores[0].wall_clock_error = stores[1].wall_clock_error = 0s;
+    stores[2].connections.network_side = 1;
+    start_stores({0, 1});
+    run_for(10s);
+    EXPECT_EQ(get_time_error_s(0), 0);
+  }
+
+  // Kills store 0 or 1, and runs the other two with one proxy for each of `proxy_time_errors`.
+  void reconnect_last_store(std::size_t killed_index,
+                            const std::vector<Duration>& proxy_time_errors) {
+    kill_store(killed_index);
+    stores[2].connections.network_side = 0;
+    for (int round = 0; round < 10; ++round) {
+      for (const std::size_t index : {1 - killed_index, std::size_t{2}}) {
+        stores[index].unsent_replies.try_emplace(0);
+        for (std::size_t proxy = 0; proxy < proxy_time_errors.size(); ++proxy) {
+          const StatusRequest request{get_true_time() + proxy_time_errors[proxy],
+                                      "proxy:" + std::to_string(proxy)};
+          stores[index].replica->handle_request(now, 0, {1, now, request});
+        }
+      }
+      run_for(5s);
+    }
+  }
+
   void write_record_with_clock_error(Duration wall_clock_error) {
     for (Store& store : stores) store.wall_clock_error = wall_clock_error;
     start_stores({0, 1, 2});
@@ -241,22 +270,40 @@ TEST_F(ProvisionalTimeTest, CorrectionFinishesWithWallClocksThatDisagree) {
   for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
-// Expected to fail: an even split of the stores and of the proxies ends at the earlier time.
 TEST_F(ProvisionalTimeTest, CorrectionSurvivesAnEvenSplitWithTheUnreachableStore) {
-  restart_all_stores(-1h);
-  request_correction();
-  stores[0].wall_clock_error = stores[1].wall_clock_error = 0s;
-  stores[2].connections.network_side = 1;
-  start_stores({0, 1});
-  run_for(10s);
-  ASSERT_EQ(get_time_error_s(0), 0);
-  kill_store(1);
-  stores[2].connections.network_side = 0;
-  for (int round = 0; round < 4; ++round) {
-    deliver_status_request({get_true_time(), "proxy:0"});
-    deliver_status_request({get_true_time() - 1h, "proxy:2"});
+  for (const Duration error : {-1h, 10h}) {
+    correct_time_without_last_store(error);
+    reconnect_last_store(/*killed_index=*/1, {0s, error});
+    for (const std::size_t index : {0, 2}) EXPECT_EQ(get_time_error_s(index), 0);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "-3600");
+}
+
+TEST_F(ProvisionalTimeTest, CorrectionSurvivesOnAStoreThatHasRestartedSince) {
+  correct_time_without_last_store(-1h);
+  start_stores({1});
+  run_for(10s);
+  reconnect_last_store(/*killed_index=*/0, {0s, -1h});
+  for (const std::size_t index : {1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+TEST_F(ProvisionalTimeTest, CorrectionOutlastsProxiesThatMissedIt) {
+  for (const Duration error : {-1h, 10h}) {
+    correct_time_without_last_store(error);
+    reconnect_last_store(/*killed_index=*/1, {error});
+    EXPECT_EQ(get_time_error_s(0), 0);
+    // One store's claim does not outvote the proxies.
+    EXPECT_EQ(get_time_error_s(2), error / 1s);
+    start_stores({1});
+    run_for(20s);
+    for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+  }
+}
+
+TEST_F(ProvisionalTimeTest, CorrectionThatEveryStoreHasTakenDoesNotOpposeTheNext) {
+  for (Store& store : stores) store.disk.state.time.is_correction = true;
+  correct_time_without_last_store(-1h);
+  reconnect_last_store(/*killed_index=*/1, {0s, -1h});
+  for (const std::size_t index : {0, 2}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
 TEST_F(ProvisionalTimeTest, CorrectedTimeIsFinalOnAStoreThatAdoptsIt) {
