@@ -33,3 +33,15 @@ increases, and a reload checks it too (`test_two_backups_in_turn_do_not_restore_
 
 That caused a regression, which another tester (a model) found: one rolled-back distribution after `key add` made every node reject the current ring, and exit at its next start. The older ring had erased the new key's fingerprint, so the key counted as removed.
 A ring now changes only the fingerprints up to its own highest ID. The test's second case shows it.
+
+## A new key with a known ID
+
+The rejection of a reused ID was a regression too, which a tester (a model) found. After `key add`, a restored plan and a second `key add`, every node rejected the ring and exited at its next start.
+
+**Cause.** The saved ID stood for "this key was removed", but a restored plan gives that ID to another key.
+
+**Fix.** A node saves the fingerprints of the keys that a ring has removed or retired, and rejects those. The saved ID is again that of the last accepted ring, so a restoration frees the later IDs.
+
+**Cost.** After an older ring, a node accepts a removed key whose removal it did not see while it held that key. A node that has not loaded the restored ring still rejects the new key, because the old one may be active elsewhere.
+
+**Test.** `test_rotation_continues_from_a_restored_key_ring`.

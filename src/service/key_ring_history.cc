@@ -26,6 +26,9 @@ std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
     for (const ConfigValue& key : root["key"].read_array(1, KeyRing::kMaxKeyCount))
       summary.fingerprints[key["id"].read_integer<KeyId>(0, kMaxKeyId)] =
           key["fingerprint"].read_string();
+    for (const ConfigValue& key : root["removed_key"].read_array())
+      summary.removed_fingerprints.emplace(key["id"].read_integer<KeyId>(0, kMaxKeyId),
+                                           key["fingerprint"].read_string());
   });
   if (result) return summary;
   log_warning("saved key fingerprints ignored", {{"error", result.error()}});
@@ -56,7 +59,10 @@ Result<> check_replacement_key_ring(const NodeConfig& config, const KeyRingSumma
   }
   for (const auto& [key_id, fingerprint] : summary.fingerprints) {
     const auto known = previous.fingerprints.lower_bound(key_id);
-    if (known == previous.fingerprints.end() && key_id > previous.highest_key_id) break;
+    if (known == previous.fingerprints.end() && key_id > previous.highest_key_id &&
+        !previous.removed_fingerprints.contains({key_id, fingerprint})) {
+      continue;
+    }
     if (known == previous.fingerprints.end() || known->first != key_id) {
       return make_error("cannot load {}: key {} has been retired or removed, expected a later ring",
                         config.key_ring_path, key_id);
@@ -80,17 +86,25 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   KeyRingSummary summary = summarize_key_ring(config, ring);
   const std::optional<KeyRingSummary> saved = read_saved_summary(config);
-  // A backup from before the newest keys is accepted, but neither removes nor readmits them.
   if (saved) {
-    summary.fingerprints.insert(saved->fingerprints.upper_bound(summary.highest_key_id),
-                                saved->fingerprints.end());
-    summary.highest_key_id = std::max(summary.highest_key_id, saved->highest_key_id);
+    summary.removed_fingerprints = saved->removed_fingerprints;
+    // A backup from before the newest keys does not remove them, and frees their IDs.
+    for (const auto& [key_id, fingerprint] : saved->fingerprints) {
+      if (key_id <= summary.highest_key_id && !summary.fingerprints.contains(key_id))
+        summary.removed_fingerprints.emplace(key_id, fingerprint);
+    }
+    // A key below every loaded one is rejected by its ID.
+    std::erase_if(summary.removed_fingerprints, [&](const auto& entry) {
+      return entry.first < summary.fingerprints.begin()->first;
+    });
   }
   if (config.state_directory.empty() || saved == summary) return;
   std::string text = fmt::format("active_key_id = {}\nhighest_key_id = {}\n", summary.active_key_id,
                                  summary.highest_key_id);
   for (const auto& [key_id, fingerprint] : summary.fingerprints)
     text += fmt::format("\n[[key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
+  for (const auto& [key_id, fingerprint] : summary.removed_fingerprints)
+    text += fmt::format("\n[[removed_key]]\nid = {}\nfingerprint = \"{}\"\n", key_id, fingerprint);
   const Result<> written =
       net::write_file_atomically(get_history_path(config), text, 0600, net::IfExists::kReplace);
   if (!written) log_error("cannot save key fingerprints", {{"error", written.error()}});

@@ -168,24 +168,49 @@ def test_node_starts_after_a_key_rotation_was_undone_while_it_was_stopped(start_
     stopped_proxy.restart()
 
 
+def reload_after(cluster, *command):
+    """Run a `key` command, and return whether the proxy and the gateway accept its ring."""
+    run_sigedge("key", *command, "--file", cluster.credential_directory / "cluster-keys.toml")
+    results = set()
+    for node in cluster.proxies + cluster.gateways:
+        reload_count = node.get_metric("sigedge_reloads_total")
+        node.send_signal(signal.SIGHUP)
+        wait_until(lambda: node.get_metric("sigedge_reloads_total") > reload_count, "a reload")
+        results.add(node.get_metric("sigedge_last_reload_successful"))
+    (result,) = results
+    return result
+
+
+@pytest.mark.parametrize("is_removed", [True, False])
+def test_rotation_continues_from_a_restored_key_ring(start_cluster, is_removed):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / "cluster-keys.toml"
+    first_ring = path.read_text()
+    assert reload_after(cluster, "add") == 1
+    second_ring = path.read_text()
+    if is_removed:
+        assert reload_after(cluster, "remove", 2) == 1
+    path.write_text(first_ring)
+    for command in (["activate", 1], ["add"], ["activate", 2]):
+        assert reload_after(cluster, *command) == 1
+    for node in cluster.proxies + cluster.gateways:
+        node.restart()
+        assert node.get_metric("sigedge_active_key_id") == 2
+    path.write_text(second_ring)
+    assert reload_after(cluster, "activate", 2) == 0
+
+
 @pytest.mark.parametrize("is_removed", [True, False])
 def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster, is_removed):
-    def reload_after(*command):
-        run_sigedge("key", *command, "--file", path)
-        reload_count = proxy.get_metric("sigedge_reloads_total")
-        proxy.send_signal(signal.SIGHUP)
-        wait_until(lambda: proxy.get_metric("sigedge_reloads_total") > reload_count, "a reload")
-        return proxy.get_metric("sigedge_last_reload_successful")
-
     cluster = start_cluster(proxies=1)
-    (proxy,), path = cluster.proxies, cluster.credential_directory / "cluster-keys.toml"
+    path = cluster.credential_directory / "cluster-keys.toml"
     backups = []
     for command in (["add"], ["remove", 2] if is_removed else ["activate", 1]):
         backups.append(path.read_text())
-        assert reload_after(*command) == 1
+        assert reload_after(cluster, *command) == 1
     for backup, expected_result in zip(backups, (1, 0 if is_removed else 1)):
         path.write_text(backup)
-        assert reload_after("activate", 1) == expected_result
+        assert reload_after(cluster, "activate", 1) == expected_result
 
 
 def test_backup_does_not_restore_the_newest_key_after_its_removal(start_cluster):
