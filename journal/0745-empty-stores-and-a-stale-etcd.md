@@ -22,6 +22,6 @@ The stores serve running proxies as before. `cluster init` can take 2 s longer w
 
 **Limit.** A state directory from a backup counts as kept, and a command vouches only for its own copy of the plan. [0623](0623-restart-without-etcd-and-one-zone.md) shows that no node can recognize a backup.
 A tester (a model) showed it: `cluster init` from a plan that preceded the revocation let the phone in. Every reachable file then equals that of a cluster without the revocation.
-The first test has this case as an expected failure.
+[0930](0930-revocation-with-two-copies.md) closes this case for one lost or restored zone.
 
 **Tests.** `test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it` and `test_new_cluster_serves_with_two_of_three_stores`.

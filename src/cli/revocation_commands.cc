@@ -35,7 +35,17 @@ Result<> update_revocations(const cluster::Plan& plan, const control::Revocation
   if (!admin) return admin.error();
   if (Result<> written = admin->control.update_revocation(change); !written) return written;
   const auto confirmation = confirm_records(plan, *admin, options);
-  return confirmation ? Result<>() : confirmation.error();
+  if (!confirmation) return confirmation.error();
+  // A starting store reads three of etcd and the zones. If two of those lack a revocation, the
+  // third is its only copy. The loss of a restoration admits nobody.
+  if (change.revoked_until != ClusterTime::max() || confirmation->etcd_result ||
+      !confirmation->has_stopped_store) {
+    return {};
+  }
+  return Error{
+      "every running node enforces the revocation, but it is not confirmed by etcd or the stopped "
+      "stores, so one lost or restored state_directory could undo it; start either of them, and "
+      "repeat this command"};
 }
 
 Result<> update_certificate_revocation(const cluster::Plan& plan,

@@ -157,6 +157,7 @@ class ConfirmationPoller {
       if (std::ranges::count(stopped_names, store.name) == 0) continue;
       stopped_domains.insert(control::get_failure_domain(store, stores_));
     }
+    confirmation_.has_stopped_store = !stopped_domains.empty();
     if (stopped_domains.size() > 1) {
       failures.push_back(
           fmt::format("enough stores (stopped: {})", fmt::join(stopped_domains, ", ")));

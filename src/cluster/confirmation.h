@@ -16,6 +16,7 @@ struct Confirmation {
   std::vector<std::string> stopped_names;
   Result<> etcd_result;            // After an error, the nodes have received the records directly.
   bool has_etcd_answered = false;  // If so, an error in `etcd_result` is not an outage.
+  bool has_stopped_store = false;
 };
 
 // Waits until every planned or registered proxy, gateway and store has applied and saved the

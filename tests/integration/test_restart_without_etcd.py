@@ -5,6 +5,7 @@ import pytest
 from harness.processes import run_sigedge
 from harness.waiting import wait_until
 from test_redundant_delivery import restart_together
+from test_revocation_merging import revoke_without_etcd_and_a_zone
 
 
 def restart_without_etcd_and_first_zone(cluster):
@@ -41,7 +42,7 @@ def test_revocation_needs_no_store_that_is_up_to_date(start_cluster):
     problem = "the exclusion of proxy:1 is unfinished; repeat `sigedge exclude proxy:1`"
     problems = cluster.list_problems()
     restart_together(cluster.stores[1:])
-    cluster.run_admin_command("flow", "revoke", "alice")
+    revoke_without_etcd_and_a_zone(cluster)
     probe = ("probe", "--config", config_path)
     cluster.run_admin_command("exclude", "proxy:1")
     # A proxy gives only retry hints until the stores are writable.

@@ -12,6 +12,7 @@ from cryptography import x509
 
 from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
+from test_redundant_delivery import restart_together
 
 ADMINISTRATOR_COUNT = 3
 
@@ -25,6 +26,21 @@ def copy_plan(cluster, directory):
 
 def assert_denied(config_path):
     assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
+
+
+def revoke_without_etcd_and_a_zone(cluster):
+    result = cluster.run_admin_command("flow", "revoke", "alice", expected_status=1)
+    assert "every running node enforces the revocation, but it is not confirmed" in result.stderr
+
+
+def assert_never_granted(proxy, config_path):
+    probe = ("probe", "--config", config_path)
+    wait_until(
+        lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr
+        or proxy.get_metric("sigedge_handshakes_total", result="established"),
+        "a denial or a grant",
+    )
+    assert proxy.get_metric("sigedge_handshakes_total", result="established") == 0
 
 
 def replace_setting(node, key, value):
@@ -117,7 +133,7 @@ def test_starting_store_does_not_rely_on_an_etcd_that_missed_a_revocation(start_
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
     for node in (etcd, proxy, stores[0]):
         node.kill()
-    cluster.run_admin_command("flow", "revoke", "alice")
+    revoke_without_etcd_and_a_zone(cluster)
 
     # No node that has the revocation can write it back to etcd.
     informed_nodes = [*stores[1:], *cluster.gateways]
@@ -165,7 +181,7 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
     [
         (1, False),
         (2, False),
-        pytest.param(1, True, marks=pytest.mark.xfail(
+        pytest.param(2, True, marks=pytest.mark.xfail(
             strict=True, raises=AssertionError, reason="no reachable copy has the revocation"
         )),
     ],
@@ -179,7 +195,10 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
     for node in (etcd, proxy, *stores[empty_store_count:2]):
         node.kill()
-    cluster.run_admin_command("flow", "revoke", "alice")
+    if empty_store_count == 1:
+        revoke_without_etcd_and_a_zone(cluster)
+    else:
+        cluster.run_admin_command("flow", "revoke", "alice")
     for node in (*stores, *cluster.gateways):
         node.kill()
     for index, store in enumerate(stores[:empty_store_count]):
@@ -200,10 +219,42 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
         time.sleep(1)
     assert all(store.is_ready() for store in stores[:2])
     run_sigedge("cluster", "init", "--dir", tmp_path if restores_plan else cluster.directory)
-    probe = ("probe", "--config", config_path)
+    assert_never_granted(proxy, config_path)
+
+
+@pytest.mark.parametrize(
+    "returning_name, restored_count",
+    [
+        ("control:0", 1),
+        ("store:1", 1),
+        pytest.param("store:1", 2, marks=pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="no reachable copy has the revocation"
+        )),
+    ],
+)
+def test_confirmed_revocation_survives_a_restored_state_directory(
+    start_cluster, returning_name, restored_count
+):
+    cluster = start_cluster(proxies=1)
+    (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    paths = [cluster.directory / f"data/state/store-{index}/admin-records" for index in (0, 1)]
     wait_until(
-        lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr
-        or proxy.get_metric("sigedge_handshakes_total", result="established"),
-        "a denial or a grant",
+        lambda: all(path.exists() and b"incomplete" not in path.read_bytes() for path in paths),
+        "the stores have saved complete records",
     )
-    assert proxy.get_metric("sigedge_handshakes_total", result="established") == 0
+    backups = {path: path.read_bytes() for path in paths[:restored_count]}
+    for node in (etcd, proxy, stores[1]):
+        node.kill()
+    revoke_without_etcd_and_a_zone(cluster)
+    cluster.nodes[returning_name].restart()
+    cluster.run_admin_command("flow", "revoke", "alice", "--timeout-s", 60)
+
+    for node in cluster.nodes.values():
+        node.kill()
+    for path, contents in backups.items():
+        path.write_bytes(contents)
+    etcd.restart()
+    restart_together(stores[:2])
+    proxy.restart()
+    assert_never_granted(proxy, config_path)
