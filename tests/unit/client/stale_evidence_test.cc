@@ -25,16 +25,20 @@ class StaleEvidenceTest : public testing::Test, public FakeCluster {
     run_for(3s);
     has_tcp = true;
   }
+
+  void connect_with_three_open_routes() {
+    connect_phone();
+    const int initial_count = proxies[0].keepalive_count;
+    run_until([&] { return proxies[0].keepalive_count > initial_count; });
+    send_route_list({0, 2, 1});
+    run_for(2s);
+    send_route_list({0, 1, 2});
+    run_for(2s);
+  }
 };
 
 TEST_F(StaleEvidenceTest, ValidatesAnUnusedRouteBeforeRelyingOnIt) {
-  connect_phone();
-  const int initial_count = proxies[0].keepalive_count;
-  run_until([&] { return proxies[0].keepalive_count > initial_count; });
-  send_route_list({0, 2, 1});
-  run_for(2s);
-  send_route_list({0, 1, 2});
-  run_for(2s);
+  connect_with_three_open_routes();
   ASSERT_EQ(get_status().answering_route_count, 3);
 
   restart_proxy(proxies[2]);
@@ -121,13 +125,7 @@ TEST_F(StaleEvidenceTest, DelayedReplyDoesNotCompleteALaterValidation) {
 }
 
 TEST_F(StaleEvidenceTest, OpenThirdRouteDoesNotDelayTheSearchOnANewNetwork) {
-  connect_phone();
-  const int initial_count = proxies[0].keepalive_count;
-  run_until([&] { return proxies[0].keepalive_count > initial_count; });
-  send_route_list({0, 2, 1});
-  run_for(2s);
-  send_route_list({0, 1, 2});
-  run_for(2s);
+  connect_with_three_open_routes();
   has_ipv4 = false;
   notify_network_change();
   run_for(12s);
