@@ -15,6 +15,7 @@
 #include "cluster/core_files.h"
 #include "cluster/etcd_members.h"
 #include "cluster/operations.h"
+#include "cluster/plan_file.h"
 #include "cluster/redundancy.h"
 #include "cluster/upgrade.h"
 #include "net/file.h"
@@ -177,9 +178,19 @@ void print_nodes(const std::vector<const Node*>& nodes) {
   print_table(table);
 }
 
+bool has_controlling_terminal() {
+  return static_cast<bool>(
+      net::FileDescriptor(::open("/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)));
+}
+
 Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options) {
   const sigset_t stop_signals = make_signal_set({SIGINT, SIGTERM});
-  const sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGUSR1, SIGCHLD});
+  sigset_t signals = make_signal_set({SIGINT, SIGTERM, SIGUSR1, SIGCHLD});
+  // A blocked signal is queued even if it is ignored, as SIGHUP is under nohup.
+  struct sigaction hangup_action {};
+  ::sigaction(SIGHUP, nullptr, &hangup_action);
+  if (hangup_action.sa_handler != SIG_IGN) sigaddset(&signals, SIGHUP);
+  const bool had_terminal = has_controlling_terminal();
   ::sigprocmask(SIG_BLOCK, &signals, nullptr);
   bool is_stopping = false;
   options.is_cancelled = [&] {
@@ -226,6 +237,14 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
     const int signal_number =
         ::sigtimedwait(&signals, nullptr, start_result ? nullptr : &kStartPollInterval);
     is_stopping = signal_number == SIGINT || signal_number == SIGTERM;
+    if (signal_number == SIGHUP) {
+      is_stopping = had_terminal && !has_controlling_terminal();
+      if (!is_stopping) {
+        options.report_warning(
+            fmt::format("SIGHUP ignored; to reload a node, send it to its PID in {}",
+                        cluster::kProcessListFileName));
+      }
+    }
     if (signal_number == SIGUSR1) {
       const Result<> started = supervisor.start_added_nodes();
       if (!started) fmt::print(stderr, "{}\n", started.error().message);
@@ -311,11 +330,13 @@ Result<> add_member(Plan& plan, const MembershipArguments& arguments) {
     host = *resolved;
     host->zone_index = arguments.zone_index;
   }
-  const Result<cluster::ActivatedNode> activated =
-      cluster::activate_node(plan, arguments.target, host, [](const std::string& key) {
+  const Result<cluster::ActivatedNode> activated = cluster::activate_node(
+      plan, arguments.target, host,
+      [](const std::string& key) {
         fmt::print(stderr, "Warning: {} differs among the role's nodes, and was not copied.\n",
                    key);
-      });
+      },
+      [&](const Node& node) { return cluster::check_node_name_unused(plan, node); });
   if (!activated) return activated.error();
   const Node& node = activated->node;
   print_nodes({&node});

@@ -27,7 +27,7 @@ Result<> plan_cluster(const std::string& directory, const PlanArguments& argumen
 // Plans a cluster on this machine's loopback interface, and runs it.
 Result<> run_local_cluster(const std::string& directory, const PlanArguments& arguments,
                            const cluster::SupervisorOptions& options);
-// Returns on SIGINT or SIGTERM.
+// Returns on SIGINT or SIGTERM, or when its terminal hangs up.
 Result<> run_planned_cluster(cluster::Plan plan, const cluster::SupervisorOptions& options);
 // Replaces this process with the node's.
 Result<> execute_node(const cluster::Plan& plan, const std::string& name,

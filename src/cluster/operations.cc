@@ -1,6 +1,7 @@
 #include "cluster/operations.h"
 
 #include "cluster/exclusion.h"
+#include "cluster/plan_file.h"
 #include "cluster/polling.h"
 #include "cluster/supervisor.h"
 #include "net/clock.h"
@@ -147,6 +148,27 @@ Result<> drain_process(control::ControlAdmin& control, const Plan& plan, const N
 }
 
 }  // namespace
+
+Result<> check_node_name_unused(const Plan& plan, const Node& node) {
+  if (node.role == Role::kControl ||
+      !std::filesystem::exists(plan.directory / kInitializedFileName))
+    return {};
+  Result<AdminConnection> admin = open_admin_connection(plan);
+  if (!admin) return {};
+  const Result<std::vector<control::NodeRecord>> records = admin->control.read_nodes();
+  if (!records) return {};
+  for (const control::NodeRecord& record : *records) {
+    const SocketAddress& address = record.admin_address;
+    const bool has_same_ip = address.ip.is_wildcard() || address.ip == node.admin_address.ip;
+    if (record.get_name() != node.name || (has_same_ip && address.port == node.admin_address.port))
+      continue;
+    return make_error(
+        "the cluster has another {} with admin address {}, so this plan is outdated; use the "
+        "current plan, repeat that node's `add` command, or stop that node",
+        node.name, to_string(address));
+  }
+  return {};
+}
 
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options) {
   options.report_progress(fmt::format("Waiting for {} on host {}", node.name, node.host_name));

@@ -20,6 +20,10 @@ struct OperationOptions {
   std::function<bool()> is_cancelled = [] { return false; };
 };
 
+// Fails if a node at another address is registered with the name of `node`, which is new in `plan`.
+// Succeeds if etcd cannot be read, because a node can be planned while the cluster is stopped.
+Result<> check_node_name_unused(const Plan& plan, const Node& node);
+
 // Waits until the started `node` is ready. A store then receives its share of the partitions.
 Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& options = {});
 

@@ -162,11 +162,11 @@ struct ActivatedNode {
 // Makes `target`, ROLE or ROLE:INDEX, an active node of `plan`, and writes the files that it lacks.
 // ROLE selects a joining node, or else the first spare, or else a new node, on `host` if that is
 // given. It inherits the edits in the files of its role; `report_differing_key` receives each other
-// key.
+// key. If `check_new_node` rejects a new node, no file changes.
 Result<ActivatedNode> activate_node(
     Plan& plan, std::string_view target, const std::optional<Host>& host,
-    const std::function<void(const std::string&)>& report_differing_key = [](const std::string&) {
-    });
+    const std::function<void(const std::string&)>& report_differing_key,
+    const std::function<Result<>(const Node&)>& check_new_node);
 // Call it once the node `name` is ready. An etcd member can then also found a new etcd cluster.
 Result<> finish_join(Plan& plan, const std::string& name);
 // Makes the node `name` a spare.

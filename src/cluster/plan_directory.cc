@@ -161,7 +161,8 @@ Result<> check_supplied_credential(const Plan& plan, const Node& node) {
 }
 
 Result<> append_new_node(Plan& plan, Role role, std::string_view target,
-                         const std::optional<Host>& host) {
+                         const std::optional<Host>& host,
+                         const std::function<Result<>(const Node&)>& check_new_node) {
   const std::string name = make_node_name(role, std::ranges::count(plan.nodes, role, &Node::role));
   if (target != name && target != to_string(role)) {
     return make_error("node is {}, expected a planned node or {}", quote_text(target), name);
@@ -176,6 +177,7 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
   }
   Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
+  if (result) result = check_new_node(plan.nodes.back());
   if (!result) return result;
   const Node& node = plan.nodes.back();
   if (!fs::exists(plan.get_credential_path("node-ca.key"))) {
@@ -386,7 +388,8 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
 
 Result<ActivatedNode> activate_node(
     Plan& plan, std::string_view target, const std::optional<Host>& host,
-    const std::function<void(const std::string&)>& report_differing_key) {
+    const std::function<void(const std::string&)>& report_differing_key,
+    const std::function<Result<>(const Node&)>& check_new_node) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
   if (!role)
     return make_error("node is {}, expected a proxy, store, gateway or control",
@@ -402,7 +405,8 @@ Result<ActivatedNode> activate_node(
       if (Result<> joined = check_etcd_members_joined(plan); !joined) return joined;
     }
     if (node == plan.nodes.end()) {
-      if (Result<> added = append_new_node(plan, *role, target, host); !added) return added;
+      if (Result<> added = append_new_node(plan, *role, target, host, check_new_node); !added)
+        return added;
       node = std::prev(plan.nodes.end());
     }
     if (node->is_excluded) {

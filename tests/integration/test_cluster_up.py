@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import Cluster
-from harness.processes import run_sigedge
+from harness.processes import SIGEDGE, ChildProcess, run_sigedge
 from harness.sip_socket import Peer, SipSocket
 from harness.takeover import count_handshakes
 from harness.traffic import RegisteredPhone
@@ -70,6 +71,33 @@ def test_no_child_outlives_cluster_up(cluster, signal_number):
     assert cluster.supervisor.wait(timeout=15) == expected_status
     for node in cluster.nodes.values():
         node.wait_for_exit(timeout_s=10)
+
+
+def test_sighup_leaves_the_cluster_running(start_cluster):
+    cluster = start_cluster(proxies=1)
+    is_ignored = signal.getsignal(signal.SIGHUP) == signal.SIG_IGN  # As under nohup.
+    cluster.supervisor.send_signal(signal.SIGHUP)
+    if not is_ignored:
+        cluster.supervisor.wait_for_log("SIGHUP ignored")
+    cluster.run_admin_command("add", "proxy")
+    cluster.assert_healthy()
+
+
+def test_closing_the_terminal_stops_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    cluster.supervisor.stop()
+    master, slave = os.openpty()
+    command = [
+        "env", "--default-signal=HUP", "sh", "-c", 'exec setsid --ctty "$@" <"$0"',
+        os.ttyname(slave), SIGEDGE, "cluster", "up", "--dir", cluster.directory,
+    ]
+    with ChildProcess(command, tmp_path / "terminal.log") as supervisor:
+        supervisor.wait_for_log("is ready")
+        supervisor.send_signal(signal.SIGHUP)
+        supervisor.wait_for_log("SIGHUP ignored")
+        os.close(slave)
+        os.close(master)
+        assert supervisor.wait(timeout=15) == 0
 
 
 def test_flow_survives_running_the_same_cluster_again(cluster, ports):

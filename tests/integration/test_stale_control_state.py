@@ -119,6 +119,20 @@ def test_restored_plan_does_not_readdress_a_store_that_it_lacks(start_cluster, t
     cluster.wait_until_healthy()
 
 
+@pytest.mark.parametrize("role", ["proxy", "gateway", "store"])
+def test_restored_plan_does_not_reuse_the_name_of_a_running_node(start_cluster, tmp_path, role):
+    cluster = start_cluster(proxies=1)
+    backups = [back_up_plan(cluster, tmp_path / name) for name in ("different", "same")]
+    cluster.run_admin_command("add", role)
+    # This node takes the ports of the running one.
+    run_sigedge("add", "gateway" if role == "proxy" else "proxy", "--no-wait", "--dir", backups[0])
+    files = {path: path.read_bytes() for path in backups[0].rglob("*") if path.is_file()}
+    result = run_sigedge("add", role, "--no-wait", "--dir", backups[0], expected_status=1)
+    assert f"the cluster has another {role}:" in result.stderr
+    assert files == {path: path.read_bytes() for path in backups[0].rglob("*") if path.is_file()}
+    run_sigedge("add", role, "--no-wait", "--dir", backups[1])
+
+
 def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
     def count_known_proxies():
         return cluster.proxies[0].get_metric("sigedge_known_proxies")
