@@ -14,6 +14,8 @@
 #include "cluster/config_files.h"
 #include "cluster/core_files.h"
 #include "cluster/etcd_members.h"
+#include "cluster/exclusion.h"
+#include "cluster/initial_map.h"
 #include "cluster/operations.h"
 #include "cluster/plan_file.h"
 #include "cluster/redundancy.h"
@@ -312,12 +314,21 @@ Result<> execute_node(const Plan& plan, const std::string& name,
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
 }
 
+Result<> initialize_planned_cluster(Plan& plan, bool is_map_lost) {
+  if (Result<> result = cluster::initialize_cluster(plan, is_map_lost); !result) return result;
+  const Result<std::set<std::string>> names = cluster::read_excluded_names(plan);
+  if (!names) return names.error();
+  if (const Result<> adopted = cluster::adopt_exclusions(plan, *names); !adopted)
+    fmt::print(stderr, "Warning: {}\n", adopted.error().message);
+  return {};
+}
+
 Result<> upgrade_cluster(Plan& plan) {
   const Result<bool> has_changed = cluster::upgrade_plan(plan);
   if (!has_changed) return has_changed.error();
-  fmt::print("{}\n", *has_changed
-                         ? "The plan is upgraded. Export it, and restart the nodes one at a time."
-                         : "The plan is up to date.");
+  fmt::print("{}\n", *has_changed ? "The plan is upgraded. Export it, and restart the nodes one at "
+                                    "a time. For the core, see kamailio.md#upgrading."
+                                  : "The plan is up to date.");
   return {};
 }
 

@@ -12,7 +12,6 @@
 #include "cli/node_commands.h"
 #include "cli/revocation_commands.h"
 #include "cli/status_command.h"
-#include "cluster/initial_map.h"
 #include "cluster/operations.h"
 #include "crypto/aead_support.h"
 #include "service/version.h"
@@ -343,7 +342,7 @@ void CommandLine::add_cluster_commands() {
                   "An etcd member's certificate and key, instead of the plan's files");
   add_plan_command(
       group, {"init", "Publish or recover the partition map, and revocations that etcd lacks"},
-      [this](cluster::Plan& source) { return cluster::initialize_cluster(source, is_map_lost_); })
+      [this](cluster::Plan& source) { return initialize_planned_cluster(source, is_map_lost_); })
       .add_flag("--lost", is_map_lost_, "Every store of the cluster has lost its disk");
   add_plan_command(group, {"upgrade", "Update the files of an earlier release's plan"},
                    upgrade_cluster);

@@ -1,5 +1,7 @@
 #include "cluster/exclusion.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -87,6 +89,19 @@ Result<> exclude_planned_node(Plan& plan, const std::string& name) {
     }
     return write_excluded_certificates(plan);
   });
+}
+
+Result<> adopt_exclusions(Plan& plan, const std::set<std::string>& names) {
+  std::vector<std::string> failures;
+  for (const std::string& name : names) {
+    if (const auto node = plan.find_node(name); node && (*node)->is_excluded) continue;
+    if (const Result<> result = exclude_planned_node(plan, name); !result) {
+      failures.push_back(fmt::format("{} lacks {}, which another copy of the plan excluded: {}",
+                                     kNodeRevocationListFileName, name, result.error().message));
+    }
+  }
+  if (failures.empty()) return {};
+  return make_error("{}", fmt::join(failures, "; "));
 }
 
 Result<std::set<std::string>> read_excluded_names(const Plan& plan) {

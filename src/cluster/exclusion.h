@@ -13,8 +13,12 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 // lists every known certificate of the node in the file that etcd checks. It contacts no node.
 Result<> exclude_planned_node(Plan& plan, const std::string& name);
 
+// Calls exclude_planned_node() for each of `names` that the plan does not yet exclude. The error
+// names those that failed.
+Result<> adopt_exclusions(Plan& plan, const std::set<std::string>& names);
+
 // Returns the nodes that the plan or its copy of the administrator's records excludes. After the
-// restoration of a backup, `sigedge cluster init` updates only the latter.
+// restoration of a backup, the latter can have more.
 Result<std::set<std::string>> read_excluded_names(const Plan& plan);
 // Returns the nodes that the plan excludes, but its copy of the records does not.
 std::vector<std::string> list_unsigned_exclusions(const Plan& plan);

@@ -288,6 +288,9 @@ Result<> update_plan(Plan& plan, const std::function<Result<>()>& change) {
 }
 
 Result<> renew_node_credentials(const Plan& plan) {
+  // A certificate and its key are two files, which an export or another renewal must not mix.
+  const Result<net::FileDescriptor> lock = service::lock_directory(plan.directory);
+  if (!lock) return lock.error();
   const Result<Authority> authority = Authority::load(plan.get_credential_path("node-ca"));
   if (!authority) return authority.error();
   const Result<std::set<std::string>> excluded_names = read_excluded_names(plan);
@@ -338,6 +341,8 @@ Result<Plan> create_plan(const PlanOptions& options, const fs::path& directory) 
 
 Result<> export_plan(const Plan& plan, std::string_view host_name,
                      const fs::path& output_directory) {
+  const Result<net::FileDescriptor> lock = service::lock_directory(plan.directory);
+  if (!lock) return lock.error();
   const Result<std::vector<const Node*>> nodes = plan.find_host_nodes(host_name);
   if (!nodes) return nodes.error();
   if (Result<> checked = check_export_directory(plan, host_name, output_directory); !checked)

@@ -14,6 +14,7 @@ from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_command, run_sigedge
 from harness.takeover import find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
+from test_revocation_merging import revoke_without_etcd_and_a_zone
 
 IDENTITY = "sip:alice@sigedge.test"
 REVOCATION_DELAY_S = 2
@@ -240,7 +241,7 @@ def test_nodes_that_were_stopped_apply_a_revocation_without_etcd(start_cluster):
         node.kill()
     assert "not confirmed by enough stores" in read_revocation_error()
     stores[1].restart()
-    assert "without etcd" in cluster.run_admin_command("flow", "revoke", IDENTITY).stderr
+    revoke_without_etcd_and_a_zone(cluster, IDENTITY)
     digest = stores[1].get_metric(DIGEST_METRIC)
 
     # The store that has missed the revocation is the first to answer.

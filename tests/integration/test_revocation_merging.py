@@ -28,8 +28,9 @@ def assert_denied(config_path):
     assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
 
 
-def revoke_without_etcd_and_a_zone(cluster):
-    result = cluster.run_admin_command("flow", "revoke", "alice", expected_status=1)
+def revoke_without_etcd_and_a_zone(cluster, identity="alice"):
+    result = cluster.run_admin_command("flow", "revoke", identity, expected_status=1)
+    assert "without etcd" in result.stderr
     assert "every running node enforces the revocation, but it is not confirmed" in result.stderr
 
 
@@ -244,7 +245,7 @@ def test_confirmed_revocation_survives_a_restored_state_directory(
         "the stores have saved complete records",
     )
     backups = {path: path.read_bytes() for path in paths[:restored_count]}
-    for node in (etcd, proxy, stores[1]):
+    for node in (etcd, proxy, *cluster.gateways, stores[1]):
         node.kill()
     revoke_without_etcd_and_a_zone(cluster)
     cluster.nodes[returning_name].restart()
@@ -256,5 +257,5 @@ def test_confirmed_revocation_survives_a_restored_state_directory(
         path.write_bytes(contents)
     etcd.restart()
     restart_together(stores[:2])
-    proxy.restart()
+    restart_together([*cluster.gateways, proxy])
     assert_never_granted(proxy, config_path)

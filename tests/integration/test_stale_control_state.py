@@ -1,18 +1,23 @@
 """Old copies of the plan and of nodes' state, and answers that do not come from a node."""
 
 import contextlib
+import fcntl
 import json
+import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
+from cryptography import x509
 
 from harness.cluster import Cluster
 from harness.etcd import read_etcd_entry, run_etcdctl
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
-from harness.processes import run_command, run_sigedge
+from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.waiting import wait_until
+from test_revocation_merging import revoke_without_etcd_and_a_zone
 
 
 def back_up_plan(cluster, directory):
@@ -62,7 +67,7 @@ def test_two_stores_that_lack_a_revocation_start_no_proxy(start_cluster):
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
     for node in (cluster.nodes["control:0"], proxy, stores[0]):
         node.kill()
-    cluster.run_admin_command("flow", "revoke", "alice")
+    revoke_without_etcd_and_a_zone(cluster)
     for store in stores[1:]:
         store.kill()
     (cluster.directory / "data/state/store-1/admin-records").unlink()
@@ -131,6 +136,38 @@ def test_restored_plan_does_not_reuse_the_name_of_a_running_node(start_cluster, 
     assert f"the cluster has another {role}:" in result.stderr
     assert files == {path: path.read_bytes() for path in backups[0].rglob("*") if path.is_file()}
     run_sigedge("add", role, "--no-wait", "--dir", backups[1])
+
+
+def test_restored_plan_adopts_later_exclusions(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=2)
+    backup = back_up_plan(cluster, tmp_path / "backup")
+    cluster.run_admin_command("add", "gateway")
+    for name in ("gateway:1", "proxy:1"):
+        cluster.run_admin_command("exclude", name, "--timeout-s", 60)
+    result = run_sigedge("cluster", "init", "--dir", backup)
+    assert "node-ca.crl lacks gateway:1" in result.stderr  # The backup has no such node.
+    revocation_list = x509.load_der_x509_crl((backup / "credentials/node-ca.crl").read_bytes())
+    certificate = x509.load_pem_x509_certificate((backup / "credentials/proxy-1.crt").read_bytes())
+    assert [entry.serial_number for entry in revocation_list] == [certificate.serial_number]
+    run_sigedge("flow", "revoke", "alice", "--dir", backup, "--timeout-s", 60)
+    result = run_sigedge("add", "proxy:1", "--no-wait", "--dir", backup, expected_status=1)
+    assert "has not been excluded" in result.stderr
+
+
+@pytest.mark.parametrize("is_export", [False, True])
+def test_command_that_handles_certificates_waits_for_the_plan(tmp_path, is_export):
+    directory = tmp_path / "plan"
+    run_sigedge("cluster", "plan", "--dir", directory, "--hosts", "edge0=127.0.0.1",
+                "--core", "127.0.0.1:5060")
+    export = ["cluster", "export", "--host", "edge0", "--out", tmp_path / "export"]
+    command = [SIGEDGE, *(export if is_export else ["cert", "renew"]), "--dir", directory]
+    lock = os.open(directory, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    with ChildProcess(command, tmp_path / "command.log") as process:
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(timeout=2)
+        os.close(lock)
+        assert process.wait(timeout=60) == 0
 
 
 def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
