@@ -1,5 +1,5 @@
-/* TCP_MAXSEG for org.sigedge.Stream. Java has neither that option nor a public accessor of a
- * channel's descriptor, so the socket is identified by its local port. */
+/* TCP_MAXSEG and TCP_USER_TIMEOUT for org.sigedge.Stream. Java has neither these options nor a
+ * public accessor of a channel's descriptor, so the socket is identified by its local port. */
 #include <jni.h>
 
 #ifndef _WIN32
@@ -22,15 +22,19 @@ static int get_local_port(int descriptor) {
 }
 #endif
 
-/* Does nothing on Windows, which cannot set the option. */
-JNIEXPORT void JNICALL Java_org_sigedge_Stream_setMaxSegmentSize(JNIEnv* env, jclass type,
-                                                                 jint local_port, jint size) {
+/* A `size` of 0 keeps the default. Does nothing on Windows, which has neither option. */
+JNIEXPORT void JNICALL Java_org_sigedge_Stream_setTcpOptions(JNIEnv* env, jclass type,
+                                                             jint local_port, jint size,
+                                                             jint timeout_ms) {
 #ifndef _WIN32
   const long descriptor_limit = sysconf(_SC_OPEN_MAX);
   for (int descriptor = 0; descriptor < descriptor_limit; ++descriptor) {
     /* This fails for a UDP socket with the same port. */
     if (get_local_port(descriptor) == local_port &&
         setsockopt(descriptor, IPPROTO_TCP, TCP_MAXSEG, &size, sizeof size) == 0) {
+#ifdef TCP_USER_TIMEOUT
+      setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof timeout_ms);
+#endif
       return;
     }
   }

@@ -131,7 +131,8 @@ typedef enum sigedge_event_type {
   /* Close `stream_id` if it is open. */
   SIGEDGE_EVENT_CLOSE_STREAM = 11,
   /* Optional: resolve the proxies' names and "ipv4only.arpa" again, and pass the results to
-     sigedge_session_set_proxies() and sigedge_session_set_nat64_address(). */
+     sigedge_session_set_proxies() and sigedge_session_set_nat64_address(). A lookup can fail
+     just after a network change, so repeat it, at most once a second, after IPv4 sends fail. */
   SIGEDGE_EVENT_RESOLVE_NAMES = 12,
   /* Optional: replace the UDP sockets, because their source ports may be blocked. */
   SIGEDGE_EVENT_REPLACE_UDP_SOCKETS = 13

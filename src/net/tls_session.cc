@@ -215,8 +215,9 @@ std::string_view describe_certificate_alert(int alert) {
     case SSL_AD_CERTIFICATE_EXPIRED:
       return "it has expired";
     case SSL_AD_UNKNOWN_CA:
-    case SSL_AD_DECRYPT_ERROR:  // The issuer has the name of a trusted authority, but another key.
       return "the peer does not trust its authority";
+    case SSL_AD_DECRYPT_ERROR:  // A wrong signature, in the certificate or in the handshake.
+      return "the peer does not trust its authority, or the private key is not the certificate's";
     case SSL_AD_BAD_CERTIFICATE:
       return "it has the wrong role or is not yet valid";
     case SSL_AD_UNSUPPORTED_CERTIFICATE:

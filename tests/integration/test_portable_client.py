@@ -55,6 +55,13 @@ def find_serving_proxy(cluster, bridge, transport):
             return proxy
 
 
+def list_client_addresses(proxies):
+    """Return the local address of each established TCP connection to one of `proxies`."""
+    lines = run_command("ss", "-Htn", "state", "established").stdout.splitlines()
+    suffixes = tuple(f":{proxy.address.port}" for proxy in proxies)
+    return {line.split()[2] for line in lines if line.split()[3].endswith(suffixes)}
+
+
 def make_dialog_request(invite, method, sequence_number):
     request = invite.replace_text("INVITE sip:", f"{method} sip:")
     request = request.replace_text("CSeq: 1 INVITE", f"CSeq: {sequence_number} {method}")
@@ -112,10 +119,46 @@ def test_large_request_crosses_a_path_that_drops_large_packets(
         complete_transaction(phone, core, phone.make_request().pad_to_size(3000))
 
 
+@pytest.mark.slow
+@run_in_network_namespace
+def test_dead_standby_connection_is_replaced(start_cluster, ports, bridge_command):
+    cluster = start_cluster(core_transport="tcp")
+    udp_rules = [f"udp dport {proxy.address.port}" for proxy in cluster.proxies]
+    drop_packets(*udp_rules)
+    with open_bridge(cluster, ports, bridge_command) as (core, phone, bridge):
+        primary = wait_until(
+            lambda: find_serving_proxy(cluster, bridge, "TCP"), "two routes answer", 180
+        )
+        others = [proxy for proxy in cluster.proxies if proxy is not primary]
+        addresses = wait_until(
+            lambda: list_client_addresses(others), "the standby has a connection"
+        )
+        drop_packets(*udp_rules, *(f"tcp sport {address.split(':')[-1]}" for address in addresses))
+        # The next keepalive stalls. Without TCP_USER_TIMEOUT, the connection lasts over 60 s.
+        wait_until(
+            lambda: not addresses & list_client_addresses(others), "the connection is closed", 40
+        )
+        complete_transaction(phone, core, phone.make_request())
+
+
 def test_session_refuses_a_host_name(cluster):
     config = make_phone_config(cluster) | {"proxies": "localhost:7400"}
     command = [BINARY_DIRECTORY / "session_bridge", *config.values(), 0, 0]
     assert "expected IPV4:PORT" in run_command(*command, expected_status=1).stderr
+
+
+def write_signature(key, digest, digest_size, output):
+    algorithm = ec.ECDSA(utils.Prehashed(hashes.SHA256()))
+    signature = key.sign(ctypes.string_at(digest, digest_size), algorithm)
+    ctypes.memmove(output, signature, len(signature))
+    return len(signature)
+
+
+def test_wrong_key_of_a_keystore_is_named_as_a_cause(cluster):
+    key = ec.generate_private_key(ec.SECP256R1())
+    sign_digest = SignFunction(lambda *arguments: write_signature(key, *arguments[:3]))
+    with LibraryPhone(cluster, key=None, sign=sign_digest) as phone:
+        assert "private key is not the certificate's" in phone.receive_error()[1]
 
 
 def test_handshake_is_signed_by_the_application_once_its_keystore_is_unlocked(cluster, core):
@@ -124,12 +167,7 @@ def test_handshake_is_signed_by_the_application_once_its_keystore_is_unlocked(cl
 
     @SignFunction
     def sign_digest(digest, digest_size, output, _sign_data):
-        if is_locked:
-            return 0
-        algorithm = ec.ECDSA(utils.Prehashed(hashes.SHA256()))
-        signature = key.sign(ctypes.string_at(digest, digest_size), algorithm)
-        ctypes.memmove(output, signature, len(signature))
-        return len(signature)
+        return 0 if is_locked else write_signature(key, digest, digest_size, output)
 
     with pytest.raises(ValueError, match="key and sign are set"):
         LibraryPhone(cluster, sign=sign_digest)
@@ -166,3 +204,44 @@ def test_java_listener_does_not_block_other_threads(cluster):
     program = REPOSITORY_ROOT / "tests/integration/programs/SendDuringEvent.java"
     result = run_command(*get_bridge_command("java")[:-1], program, *config.values())
     assert result.stdout.count("sent message") == 1
+
+
+def make_java_case_command(cluster, case_name):
+    config = make_phone_config(cluster)
+    key = serialization.load_pem_private_key(config["key"].read_bytes(), None)
+    config["key"] = cluster.directory / "phone.der"
+    config["key"].write_bytes(key.private_bytes(
+        serialization.Encoding.DER, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    ))
+    program = REPOSITORY_ROOT / "tests/integration/programs/EventLoopCases.java"
+    return [*get_bridge_command("java")[:-1], program, case_name, *config.values()]
+
+
+@pytest.mark.slow
+def test_java_event_loop_ends_on_an_interrupt(cluster):
+    result = run_command(*make_java_case_command(cluster, "interrupt"), expected_status=1)
+    assert "InterruptedIOException" in result.stderr
+
+
+@pytest.mark.slow
+def test_java_client_that_never_ran_is_freed_by_close(cluster):
+    result = run_command(*make_java_case_command(cluster, "close"))
+    assert int(re.search(r"leaked descriptors: (-?\d+)", result.stdout)[1]) < 10
+
+
+@pytest.mark.slow
+@run_in_network_namespace
+def test_java_client_repeats_lookups_while_ipv4_has_no_route(start_cluster):
+    cluster = start_cluster(core_transport="tcp")
+    command = make_java_case_command(cluster, "events")
+    with ChildProcess(command, cluster.directory / "java.log") as client:
+        wait_until(lambda: "CONNECTED" in client.read_log(), "the client is connected")
+        assert "RESOLVE_NAMES" not in client.read_log()
+        start_time = time.monotonic()
+        configure_network("ip rule add priority 10 lookup local")
+        for proxy in cluster.proxies:
+            configure_network(f"ip rule add priority 5 dport {proxy.address.port} unreachable")
+        configure_network("ip rule delete priority 0")
+        # The session's own next event follows its silence timeout of 60 s.
+        wait_until(lambda: client.read_log().count("RESOLVE_NAMES") >= 3, "lookups recur", 30)
+        assert client.read_log().count("RESOLVE_NAMES") <= time.monotonic() - start_time + 1

@@ -1,6 +1,9 @@
 package org.sigedge;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.Inet4Address;
 import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -18,6 +21,8 @@ import java.util.function.LongSupplier;
  * may call the other methods. They can throw IllegalStateException once it is closed.
  */
 public final class Client {
+  private static final long MIN_LOOKUP_INTERVAL_US = 1_000_000;
+
   private final LongSupplier nanosecondClock;
   private final long startTimeNs;
   private final Selector selector;
@@ -26,6 +31,9 @@ public final class Client {
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
   private DatagramChannel udpChannel;
   private long handle;
+  private boolean hasIpv4Error; // Since the latest RESOLVE_NAMES event.
+  private long nextLookupTimeUs;
+  private boolean isStarted;
   private boolean isClosed;
   private boolean isFinished; // The events that closing caused have been performed too.
 
@@ -47,10 +55,17 @@ public final class Client {
    * Runs until {@link #close} or a CLIENT_FAILED event, and then frees the client. A message is
    * acknowledged after `listener` has returned. The listener runs without a lock, so another
    * thread's {@link #close} does not wait for it, and one more event can follow that call.
+   * An interrupt of this thread frees the client too, and throws InterruptedIOException.
    */
   public void runEventLoop(Consumer<Event> listener) throws IOException {
+    if (!startEventLoop()) return;
     try {
-      for (long timeoutMs; (timeoutMs = runIteration(listener)) > 0; ) selector.select(timeoutMs);
+      for (long timeoutMs; (timeoutMs = runIteration(listener)) > 0; ) {
+        selector.select(timeoutMs);
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("the event loop's thread was interrupted");
+        }
+      }
     } finally {
       releaseResources();
     }
@@ -99,8 +114,20 @@ public final class Client {
 
   /** Releases the flow, and makes {@link #runEventLoop} return. */
   public synchronized void close() {
-    if (!isClosed) Session.closeFlow(startUpdate());
+    if (isClosed) return;
+    Session.closeFlow(startUpdate());
     isClosed = true;
+    try {
+      if (!isStarted) releaseResources();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Returns false if the client is already freed. */
+  private synchronized boolean startEventLoop() {
+    isStarted = true;
+    return handle != 0;
   }
 
   private long readTime() {
@@ -148,12 +175,22 @@ public final class Client {
       if (!performEvent(event)) return event;
     }
     isFinished = isClosed;
-    return null;
+    return takeLookupEvent();
+  }
+
+  /** The session cannot see that IPv4 still has no route, as after a failed lookup for NAT64. */
+  private Event takeLookupEvent() throws IOException {
+    if (isClosed || !hasIpv4Error || readTime() < nextLookupTimeUs) return null;
+    Event event = Event.createResolveNames();
+    performEvent(event);
+    return event;
   }
 
   private synchronized long computeTimeoutMs() {
     if (isClosed) return isFinished ? 0 : 1;
-    return Math.max((Session.getDeadline(handle) - readTime()) / 1000, 0) + 1;
+    long deadlineUs = Session.getDeadline(handle);
+    if (hasIpv4Error) deadlineUs = Math.min(deadlineUs, nextLookupTimeUs);
+    return Math.max((deadlineUs - readTime()) / 1000, 0) + 1;
   }
 
   private void receiveDatagram() throws IOException {
@@ -187,6 +224,10 @@ public final class Client {
       case CLOSE_STREAM:
         performStreamEvent(event);
         break;
+      case RESOLVE_NAMES:
+        hasIpv4Error = false;
+        nextLookupTimeUs = readTime() + MIN_LOOKUP_INTERVAL_US;
+        return isClosed;
       default:
         if (isClosed) break;
         isClosed = event.type == Event.Type.CLIENT_FAILED;
@@ -204,6 +245,7 @@ public final class Client {
       udpChannel.send(ByteBuffer.wrap(event.message), event.destination);
     } catch (IOException | UnsupportedAddressTypeException error) {
       // The session treats it as a lost datagram.
+      hasIpv4Error |= event.destination.getAddress() instanceof Inet4Address;
     }
   }
 
@@ -223,6 +265,8 @@ public final class Client {
         streams.remove(event.streamId).channel.close();
       }
     } catch (IOException | UnsupportedAddressTypeException error) {
+      hasIpv4Error |= event.type == Event.Type.OPEN_STREAM
+          && event.destination.getAddress() instanceof Inet4Address;
       reportStreamError(event.streamId, error);
     }
   }

@@ -35,4 +35,8 @@ public final class Event {
     this.stallTimeoutMs = stallTimeoutMs;
     this.maxSegmentSize = maxSegmentSize;
   }
+
+  static Event createResolveNames() throws UnknownHostException {
+    return new Event(Type.RESOLVE_NAMES.ordinal(), new byte[0], 0, null, 0, 0, new byte[4], 0, 0, 0);
+  }
 }

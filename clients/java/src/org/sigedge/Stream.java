@@ -27,10 +27,8 @@ final class Stream {
     stallTimeoutUs = event.stallTimeoutMs * 1000L;
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
-      if (event.maxSegmentSize > 0) {
-        InetSocketAddress address = (InetSocketAddress) channel.bind(null).getLocalAddress();
-        setMaxSegmentSize(address.getPort(), event.maxSegmentSize);
-      }
+      InetSocketAddress address = (InetSocketAddress) channel.bind(null).getLocalAddress();
+      setTcpOptions(address.getPort(), event.maxSegmentSize, event.stallTimeoutMs);
       channel.connect(event.destination);
       key = channel.register(selector, SelectionKey.OP_CONNECT, this);
     } catch (IOException | RuntimeException error) {
@@ -40,7 +38,7 @@ final class Stream {
   }
 
   /**
-   * Java has no TCP_USER_TIMEOUT, so this detects a stall from writes without a reply. An
+   * Only Linux has TCP_USER_TIMEOUT, so this also detects a stall from writes without a reply. An
    * acknowledgement gets none, and therefore only writes while `isInterrupted` count.
    */
   void writeData(long nowUs, byte[] data, boolean isInterrupted) throws IOException {
@@ -69,5 +67,5 @@ final class Stream {
     return size;
   }
 
-  private static native void setMaxSegmentSize(int localPort, int size);
+  private static native void setTcpOptions(int localPort, int maxSegmentSize, int timeoutMs);
 }
