@@ -260,7 +260,8 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
   if (list != nullptr && is_trusted) {
     // Two proxies whose views differ can alternate their lists, which is no change.
     const std::uint32_t digest = list->routes.membership_digest;
-    const bool is_new_view = std::exchange(route.membership_digest, digest) != digest;
+    const bool is_new_view =
+        std::exchange(membership_digests_by_proxy_[sender_id], digest) != digest;
     if (apply_route_list(list->routes) && is_new_view) paths_.record_change(now, Change::kRoute);
   }
   for (const Frame& frame : frames) {

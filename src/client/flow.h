@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/result.h"
 #include "client/path_model.h"
 #include "protocol/datagram.h"
@@ -106,6 +108,8 @@ class Flow final : private PathOutput {
   bool is_retired_ = false;
   std::optional<Nat64Prefix> inferred_nat64_prefix_;
   std::uint32_t membership_digest_ = 0;
+  // Of each proxy's latest route list. They outlive the routes, which another list can remove.
+  std::map<ProxyId, std::uint32_t> membership_digests_by_proxy_;
   // Of the latest keepalive to a configured address. The sequence number is 0 once it is answered.
   std::uint32_t discovery_sequence_number_ = 0;
   std::uint16_t discovery_address_index_;

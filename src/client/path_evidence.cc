@@ -243,6 +243,11 @@ std::size_t PathModel::count_answering_paths() const {
   return std::ranges::count_if(routes_, &Path::is_answering, &Route::path);
 }
 
+bool PathModel::is_in_use(const Route& route) const {
+  return std::ranges::any_of(get_ranking().in_use,
+                             [&](std::uint8_t index) { return &routes_[index] == &route; });
+}
+
 bool PathModel::is_trusted(const Route& route) const {
   const Path& path = route.path;
   if (path.is_minority()) {
@@ -344,6 +349,8 @@ void PathModel::record_challenge(MonotonicTime now, Route& route,
   // Until the proxy has validated the new address, each challenge reports the same change.
   const bool is_repeated = route.path.validation == Path::Validation::kNewAddress;
   route.path.require_validation(Path::Validation::kNewAddress);
+  // Without keepalives, the NAT mapping of an unused path expires although the others persist.
+  if (!is_in_use(route) && count_answering_paths() >= path_count_) return;
   request_validations();
   if (carrier_.transport == Transport::kTcp) return;
   size_check_.request = std::min(size_check_.request, Priority::kRoutine);

@@ -149,6 +149,7 @@ class PathModel {
   void record_size_timeout();
   void change_carrier(Carrier carrier);
   void request_validations();
+  [[nodiscard]] bool is_in_use(const Route& route) const;
   [[nodiscard]] Duration get_round_period() const;
   [[nodiscard]] bool is_silence_long(MonotonicTime time) const;
 

@@ -26,7 +26,12 @@ ProxyId find_other_proxy(const RouteTable& routes, const PathRanking& ranking, c
     if (other.path.has_failed || count++ == ranking.in_use.size()) break;
     if (&other != &route) return other.entry.proxy_id;
   }
-  return {};
+  // If the cluster has yet to notice a failure, only this report causes the alert with a new list.
+  const bool needs_alert = std::ranges::any_of(routes, [&](const Route& other) {
+    return other.entry.proxy_id == route.path.reported_proxy_id && other.is_listed &&
+           other.path.has_failed && other.path.unanswered_count == Path::kTimeoutsBeforeFailure;
+  });
+  return needs_alert ? route.path.reported_proxy_id : ProxyId{};
 }
 
 }  // namespace
@@ -139,7 +144,7 @@ void PathModel::serve_path(const Pass& pass, std::uint8_t index) {
   Route& route = routes_[index];
   Path& path = route.path;
   if (path.is_close_due) {
-    if (path.is_open && !path.has_failed && budget_.try_spend(Priority::kSuspicion)) {
+    if (path.is_open && !path.has_failed && budget_.try_spend(Priority::kRoutine)) {
       pass.output.send_close(route);
     }
     // Beside a minority's path, an untried one would be opened again at once.

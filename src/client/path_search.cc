@@ -199,10 +199,8 @@ bool PathModel::should_contact_running_proxy() const {
 }
 
 void PathModel::record_running_route(Route& route) {
-  const RouteIndexes in_use = get_ranking().in_use;
-  const bool is_in_use =
-      std::ranges::any_of(in_use, [&](std::uint8_t index) { return &routes_[index] == &route; });
-  if (!is_in_use && should_contact_running_proxy()) route.path.request_keepalive(Priority::kRepair);
+  if (!is_in_use(route) && should_contact_running_proxy())
+    route.path.request_keepalive(Priority::kRepair);
 }
 
 void PathModel::record_unlisted_proxy(MonotonicTime now) {

@@ -85,11 +85,16 @@ void RouteTable::remove_unused_routes() {
   if (removed_count != 0) routes_.shrink_to_fit();
 }
 
+// Among equal routes, the last has been unlisted longest. The first probably belongs to a proxy
+// that is draining, and still sends messages and route lists.
 void RouteTable::limit_unlisted_routes() {
   while (std::count_if(begin(), end(), is_unlisted) > kMaxUnlistedRouteCount) {
-    routes_.erase(
-        std::ranges::min_element(std::find_if(begin(), end(), is_unlisted), end(), {},
-                                 [](const Route& route) { return route.path.is_answering(); }));
+    const auto removed = std::ranges::min_element(
+        routes_.rbegin(), std::reverse_iterator(std::find_if(begin(), end(), is_unlisted)), {},
+        [](const Route& route) {
+          return std::pair(route.path.is_answering(), route.path.is_responsive());
+        });
+    routes_.erase(std::next(removed).base());
   }
 }
 

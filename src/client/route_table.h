@@ -18,7 +18,6 @@ struct Route {
   bool is_clock_behind = false;     // In its latest reply, compared with the flow's clock.
   // 1 + the index of the configured address that reaches this proxy instead of entry.address, or 0.
   std::uint16_t configured_address_number = 0;
-  std::uint32_t membership_digest = 0;  // Of the latest route list from this proxy.
   Path path;
 
   // The state of entry.epoch.

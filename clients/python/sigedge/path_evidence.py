@@ -20,13 +20,12 @@ from sigedge.frames import (
     find_frame,
 )
 from sigedge.path_schedule import MIN_OUTAGE_SPAN_S, PathSchedule
-from sigedge.route import Route
+from sigedge.route import FAILURE_TIMEOUT_COUNT, Route
 from sigedge.route_table import RouteTable
 from sigedge.wire import RouteList, is_ipv6_address
 
 # Other frames can be unprompted, so they do not show that the client's datagrams arrive.
 REPLY_FRAMES = (Ack, KeepaliveReply, PathChallenge, Refusal, Unavailable)
-FAILURE_TIMEOUT_COUNT = 3
 OUTAGE_TIMEOUT_COUNT = 9
 MIN_OUTAGE_DURATION_S = 60
 
@@ -55,6 +54,8 @@ class EvidenceRecorder:
         self._schedule = schedule
         self._idle_start_time: float | None = None  # None after a timeout or a network change.
         self._other_carrier_challenge: tuple[Route, bytes] | None = None
+        # Of each proxy's latest route list. They outlive the routes, which another list can remove.
+        self._membership_digests: dict[int, int] = {}
 
     def get_next_deadline(self) -> float:
         search = self._schedule.search
@@ -238,7 +239,12 @@ class EvidenceRecorder:
             evidence.rebinding_echo = route.highest_echo
             evidence.answered_token = None
         evidence.needs_validation = True
-        if challenge.address_changed:
+        # Without keepalives, the NAT mapping of an unused route expires, but no other.
+        is_unused = all(
+            other is not route and other.evidence.is_answering
+            for other in self._table.get_used_routes()
+        )
+        if challenge.address_changed and not is_unused:
             for other in self._table.routes:
                 other.evidence.needs_validation = True
             if self._idle_start_time is not None and not evidence.has_new_address:
@@ -250,8 +256,9 @@ class EvidenceRecorder:
         is_trusted = bool(route_list or alert) and self._table.is_trusted(route)
         if route_list and is_trusted:
             # Two proxies whose views differ can alternate their lists, which is no change.
-            is_new_view = route.membership_digest != route_list.membership_digest
-            route.membership_digest = route_list.membership_digest
+            digest = route_list.membership_digest
+            is_new_view = self._membership_digests.get(route.proxy_id) != digest
+            self._membership_digests[route.proxy_id] = digest
             if self._table.apply_route_list(route_list) and is_new_view:
                 self._record_route_change(now)
         if alternates := find_frame(frames, AlternateRoutes):

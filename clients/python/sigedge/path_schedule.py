@@ -17,7 +17,7 @@ from sigedge.frames import (
     encode_policy_request,
 )
 from sigedge.interval import AdaptiveInterval
-from sigedge.route import MIN_KEEPALIVE_TIMEOUT_S, Evidence, Rank, Route
+from sigedge.route import FAILURE_TIMEOUT_COUNT, MIN_KEEPALIVE_TIMEOUT_S, Evidence, Rank, Route
 from sigedge.route_table import RouteTable
 from sigedge.wire import Address
 
@@ -224,7 +224,7 @@ class PathSchedule:
         may_close = all(route.evidence.is_answering for route in used_routes)
         for index, route in enumerate(routes):
             if index > last_index:
-                if may_close and route.evidence.is_open and self.budget.spend_token(REPAIR_BUDGET):
+                if may_close and route.evidence.is_open and self.budget.spend_token(RETRY_BUDGET):
                     self.close_route(route)
             elif _accepts_keepalive(route) and self.budget.spend_token(IMPROVEMENT_BUDGET):
                 self._send_keepalive(now, route)
@@ -295,7 +295,15 @@ class PathSchedule:
 
     def _get_other_proxy_id(self, route: Route) -> int:
         routes = (other for other in self._table.get_used_routes() if other is not route)
-        return next((other.proxy_id for other in routes if not other.evidence.has_failed), 0)
+        # If the cluster has yet to notice a failure, only its report causes an alert with a list.
+        reported = self._table.find_route(route.evidence.reported_proxy_id)
+        default_id = 0
+        if reported and reported.is_listed and reported.evidence.has_failed:
+            has_timed_out = reported.evidence.timeout_count >= FAILURE_TIMEOUT_COUNT
+            default_id = reported.proxy_id if has_timed_out else 0
+        return next(
+            (other.proxy_id for other in routes if not other.evidence.has_failed), default_id
+        )
 
     def _needs_report(self, route: Route) -> bool:
         evidence = route.evidence

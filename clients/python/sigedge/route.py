@@ -12,6 +12,7 @@ INITIAL_MESSAGE_TIMEOUT_S = 0.25
 MAX_MESSAGE_TIMEOUT_S = 1.0
 MIN_KEEPALIVE_TIMEOUT_S = 0.75
 MAX_ROUND_TRIP_S = 4.0
+FAILURE_TIMEOUT_COUNT = 3
 
 
 class Rank(IntEnum):
@@ -87,7 +88,6 @@ class Route:
         self.is_listed = False
         self.has_accepted_datagram = False
         self.highest_echo = 0
-        self.membership_digest = 0  # Of the latest route list from this proxy.
         self.round_trip_s: float | None = None
         self.evidence = Evidence()
 

@@ -106,5 +106,34 @@ TEST_F(ControlBudgetTest, ReplayedPromptsLeaveEnoughForAnAddressChange) {
   EXPECT_TRUE(can_reach_phone(proxies[0]) && can_reach_phone(proxies[1]));
 }
 
+TEST_F(ControlBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsNothing) {
+  const auto send_list = [&](int sender_index, const std::vector<int>& indexes) {
+    listed_indexes = indexes;
+    send_unprompted(proxies[sender_index], {RoutesFrame{make_route_list(IpVersion::kIpv4)}});
+  };
+  const auto run_cycle = [&] {
+    send_list(1, {1, 2});
+    for (int second = 0; second < 120; ++second) {
+      // Each MTU probe spends what the budget has.
+      send_unprompted(proxies[1], {LossNoticeFrame{}});
+      run_for(1s);
+    }
+    send_list(2, {0, 1});
+    ASSERT_LT(run_until([&] { return can_reach_phone(proxies[0]); }), 2min);
+    run_for(1s);
+    send_list(0, {0, 1, 2});
+    run_for(1s);
+    proxies[0].validated_path.reset();
+  };
+  run_cycle();
+  constexpr int kCycleCount = 20;
+  const int initial_count = datagram_count;
+  const ClusterTime start = get_cluster_time();
+  for (int count = 0; count < kCycleCount; ++count) run_cycle();
+  // Each cycle has the challenge of one new route.
+  EXPECT_LE(datagram_count - initial_count,
+            2.5 * ((get_cluster_time() - start) / 30s) + 10 + kCycleCount);
+}
+
 }  // namespace
 }  // namespace sigedge::client
