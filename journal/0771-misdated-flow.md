@@ -9,3 +9,6 @@
 **Cost.** Up to four datagrams; a tester (a model) showed that one did not outlast a gap of 2 s. If two clients of one endpoint run and all four are lost, this proxy serves the older one until the newer one's next datagram.
 
 **Test.** `MisdatedFlowTest`, whose first case was an expected failure.
+
+**Open.** P8 lists no cause for the three repeated challenges: `SilentNewestFlowGetsNoUnpromptedDatagram` is an expected failure. An idle client sends nothing for an interval, so only a datagram
+that it did not ask for tells it from a dead one within P2's 5 s, and one does not outlast a radio gap. No proxy can meet both. A running client gets a repetition only after a loss.

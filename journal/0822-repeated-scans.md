@@ -12,6 +12,7 @@ because two of those timed out. The count now ends once no message has waited fo
 We tried a keepalive on TCP in its place, but that emptied the budget, and `CongestionTest.EndsAfterSurgeOfMessages` failed.
 
 **A bug of the fix,** found by a tester (a model). An INVITE is repeated 5.5 s after its first send has failed, so its every scan was a first one. The 4 s are now 6 s: `RepeatedInviteGetsTheSecondScan`.
+That left 0.5 s for late timers, so they are now 8 s, and the test has both delays.
 A call still fails if it needs the third scan, or over about five addresses of the second.
 
 **Cost.** A phone whose request is repeated during an outage makes one connection attempt every 10 s, and one to each unlisted address.

@@ -7,7 +7,7 @@ against 0, 9, 1 and 0 before. Our own runs of that length had three proxies, for
 
 **Fix.** We undid it, because it harmed more phones than it helped. `IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress` and the seed are expected failures.
 
-**Two more seeds stay open,** in `test_strict_simulation.py`.
+**Two more seeds stayed open.** Entries 0922 and 0923 later fixed them, and 7022130.
 
 - 9020077 no longer repeats an address, but still checks two dead ones first. It reaches TCP 88 s after the last fault, which is too late for the last request before the limit.
 - In 9120605, a phone notices a crash before the cluster does. Its next route is isolated from phones, and one keepalive there is its last attempt within the bound.

@@ -404,11 +404,19 @@ SocketAddress Client::select_handshake_address() {
   if (handshake_reason_ == HandshakeReason::kSilence && !has_failed(admitted_address_))
     return admitted_address_;
   const std::vector<SocketAddress> addresses = list_handshake_addresses();
+  std::optional<SocketAddress> drained_address;
   for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
     const SocketAddress& address =
         addresses[(handshake_failure_count_ + offset) % addresses.size()];
-    if (!has_failed(address)) return address;
+    if (has_failed(address)) continue;
+    // A check that times out delays the next by up to several rounds.
+    if (handshake_reason_ != HandshakeReason::kAdmissionCheck ||
+        !get_newest_flow()->is_drained_address(address)) {
+      return address;
+    }
+    if (!drained_address) drained_address = address;
   }
+  if (drained_address) return *drained_address;
   failed_addresses_.clear();
   return addresses[handshake_failure_count_ % addresses.size()];
 }

@@ -262,7 +262,12 @@ void Flow::handle_frames(MonotonicTime now, Route& route, Carrier carrier,
     const std::uint32_t digest = list->routes.membership_digest;
     const bool is_new_view =
         std::exchange(membership_digests_by_proxy_[sender_id], digest) != digest;
-    if (apply_route_list(list->routes) && is_new_view) paths_.record_change(now, Change::kRoute);
+    // Nor does a list that keeps the active routes call for a datagram, if those answer.
+    const ProxyIdList settled_ids = paths_.list_settled_proxies();
+    if (apply_route_list(list->routes) && is_new_view &&
+        (settled_ids.empty() || settled_ids != paths_.list_settled_proxies())) {
+      paths_.record_change(now, Change::kRoute);
+    }
   }
   for (const Frame& frame : frames) {
     if (const auto* alert = std::get_if<RouteAlertFrame>(&frame)) {
@@ -369,6 +374,13 @@ const SocketAddress& Flow::get_configured_address(std::size_t index) const {
 bool Flow::is_route_address(const SocketAddress& address) const {
   return std::ranges::any_of(routes_,
                              [&](const Route& route) { return route.entry.address == address; });
+}
+
+bool Flow::is_drained_address(const SocketAddress& address) const {
+  return std::ranges::any_of(routes_, [&](const Route& route) {
+    return !route.is_listed && route.path.is_unavailable &&
+           get_address(route, get_ip_version(address)) == address;
+  });
 }
 
 // A route with an address in only one IP version uses it under either carrier.

@@ -52,6 +52,8 @@ class Flow final : private PathOutput {
   [[nodiscard]] const FlowId& get_id() const { return id_; }
   [[nodiscard]] const RouteTable& get_route_table() const { return routes_; }
   [[nodiscard]] ClusterTime get_cluster_time(MonotonicTime now) const;
+  // Returns whether the proxy at `address` has become unavailable and unlisted.
+  [[nodiscard]] bool is_drained_address(const SocketAddress& address) const;
   [[nodiscard]] bool is_expired(MonotonicTime now) const;
   [[nodiscard]] bool is_connected() const { return paths_.count_answering_paths() != 0; }
   // Returns whether a proxy has sent a RenewFrame.

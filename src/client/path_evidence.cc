@@ -243,6 +243,14 @@ std::size_t PathModel::count_answering_paths() const {
   return std::ranges::count_if(routes_, &Path::is_answering, &Route::path);
 }
 
+ProxyIdList PathModel::list_settled_proxies() const {
+  ProxyIdList proxy_ids;
+  for (const std::uint8_t index : get_ranking().active) {
+    if (routes_[index].path.is_answering()) proxy_ids.push_back(routes_[index].entry.proxy_id);
+  }
+  return proxy_ids.size() == path_count_ ? proxy_ids : ProxyIdList{};
+}
+
 bool PathModel::is_in_use(const Route& route) const {
   return std::ranges::any_of(get_ranking().in_use,
                              [&](std::uint8_t index) { return &routes_[index] == &route; });

@@ -88,6 +88,8 @@ class PathModel {
   [[nodiscard]] const AdaptiveInterval& get_interval() const { return interval_; }
   [[nodiscard]] Carrier get_carrier() const { return carrier_; }
   [[nodiscard]] std::size_t count_answering_paths() const;
+  // Returns the active routes' proxies, or nothing unless there are enough and all of them answer.
+  [[nodiscard]] ProxyIdList list_settled_proxies() const;
   [[nodiscard]] bool has_connected() const { return has_connected_; }
   // Returns whether route lists and alerts from `route` prevail over the other proxies' view.
   [[nodiscard]] bool is_trusted(const Route& route) const;

@@ -16,8 +16,9 @@ constexpr int kNewNetworkAttemptCount = 3;
 constexpr std::size_t kRepairAttemptCount = 3;
 // By then, the search has tried the routes and the other transport.
 constexpr Duration kScanDelay = 2500ms;
-// SIP repeats an INVITE 5.5 s after its first send has timed out, and the scans then continue.
-constexpr Duration kMaxRepetitionDelay = 6s;
+// SIP repeats an INVITE 5.5 s after its first send has timed out, plus the lateness of five timers.
+// The scans then continue.
+constexpr Duration kMaxRepetitionDelay = 8s;
 // The proxy may have to read the flow's record first.
 constexpr Duration kDiscoveryTimeout = timing::kStoreOperationTimeout;
 

@@ -16,6 +16,7 @@ REASONS_BY_SCENARIO = {
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
+    "radio-gaps/gaps-gateway-drain": "the checker credits no challenge after a return to UDP",
     "calls/zone-kill": "the checker reports phones that exceed P8",
     "takeover/successive-faults": "repair takes 12 s after a crash, and phones exceed P8",
     "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",

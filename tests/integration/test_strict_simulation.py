@@ -43,9 +43,7 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
     "seed",
     [
         31423, 60573, 7003838, 7009026, 7098253, 9044578, 9060992, 9076609,
-        9120605, 11034959, 11039850, 11041024,
-        pytest.param(7022130, marks=expect_miss("admission checks of dead addresses back off")),
-        pytest.param(9020077, marks=expect_miss("an idle phone reaches TCP after 88 s")),
+        7022130, 9020077, 9120605, 11034959, 11039850, 11041024,
     ],
 )
 def test_seed_meets_its_bounds(seed):

@@ -259,8 +259,12 @@ class EvidenceRecorder:
             digest = route_list.membership_digest
             is_new_view = self._membership_digests.get(route.proxy_id) != digest
             self._membership_digests[route.proxy_id] = digest
+            # Nor does a list that keeps the active routes call for a datagram, if those answer.
+            active_routes = self._table.get_active_routes()
+            is_settled = all(other.evidence.is_answering for other in active_routes)
             if self._table.apply_route_list(route_list) and is_new_view:
-                self._record_route_change(now)
+                if not is_settled or active_routes != self._table.get_active_routes():
+                    self._record_route_change(now)
         if alternates := find_frame(frames, AlternateRoutes):
             for entry in alternates.route_list.entries:
                 if listed_route := self._table.find_route(entry.proxy_id):

@@ -31,3 +31,10 @@ def test_unchanged_list_of_a_proxy_that_was_removed_and_listed_again_adds_no_bud
     token_count = flow.schedule.budget.token_count
     flow.receive_frames(1, make_route_list(1, 2, 3))
     assert flow.schedule.budget.token_count == token_count
+
+
+def test_list_that_changes_only_the_unused_route_adds_no_budget():
+    flow = SimulatedFlow()
+    token_count = flow.schedule.budget.token_count
+    flow.receive_frames(1, make_route_list(1, 2, 4))
+    assert flow.schedule.budget.token_count == token_count

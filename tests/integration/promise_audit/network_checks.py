@@ -2,6 +2,7 @@
 
 import bisect
 import collections
+import dataclasses
 import math
 from collections.abc import Callable, Iterator
 
@@ -34,6 +35,8 @@ MAX_NOTICES_PER_CAUSE = 5
 # Datagram sizes that follow from the frames of docs/protocol.md.
 UPLINK_ACK_SIZE = 80
 MAX_KEEPALIVE_SIZE = 90
+CLOSE_SIZE = 56
+PATH_RESPONSE_SIZES = (83, 90)
 MTU_PROBE_SIZE = 1200
 MIN_FULL_FRAGMENT_SIZE = 1186
 MAX_NOTICE_SIZE = 300
@@ -128,6 +131,33 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
             excess = bisect.bisect_left(times, end_time) - index - limit
             periods.append((excess, start_time, end_time))
     return max(periods)
+
+
+def remove_unbudgeted_datagrams(link: AccessRecord) -> AccessRecord:
+    """Omit the flow's final CLOSEs, and the first answer on each new route or transport."""
+    uplink_packets = [packet for packet in link.packets if not packet.is_downlink]
+    while uplink_packets and uplink_packets[-1].size == CLOSE_SIZE:
+        uplink_packets.pop()
+    packets = []
+    is_tcp_by_proxy: dict[str, bool] = {}  # Of the latest answer on an open route.
+    for packet in uplink_packets:
+        if packet.size == CLOSE_SIZE:
+            is_tcp_by_proxy.pop(packet.proxy_ip, None)
+        if packet.size in PATH_RESPONSE_SIZES:
+            if is_tcp_by_proxy.get(packet.proxy_ip) != packet.is_tcp:
+                is_tcp_by_proxy[packet.proxy_ip] = packet.is_tcp
+                # An acknowledgement's size keeps the classification of its neighbours.
+                packet = packet._replace(size=UPLINK_ACK_SIZE)
+        packets.append(packet)
+    return dataclasses.replace(link, packets=packets)
+
+
+def has_only_unbudgeted_excess(record: NetworkRecord) -> bool:
+    """Return whether check_control_rate fails, but not after remove_unbudgeted_datagrams."""
+    links = {uri: remove_unbudgeted_datagrams(link) for uri, link in record.links.items()}
+    return any(check_control_rate(record)) and not any(
+        check_control_rate(dataclasses.replace(record, links=links))
+    )
 
 
 def precedes_large_fragment(link: AccessRecord, index: int) -> bool:

@@ -135,5 +135,13 @@ TEST_F(ControlBudgetTest, UnchangedListOfAProxyThatWasRemovedAndListedAgainAddsN
             2.5 * ((get_cluster_time() - start) / 30s) + 10 + kCycleCount);
 }
 
+TEST_F(ControlBudgetTest, HoldsWhileOnlyTheUnusedRouteOfTheListChanges) {
+  expect_bounded_rate([&] {
+    listed_indexes[2] = listed_indexes[2] == 2 ? 3 : 2;
+    send_unprompted(proxies[0],
+                    {RoutesFrame{make_route_list(IpVersion::kIpv4)}, LossNoticeFrame{}});
+  });
+}
+
 }  // namespace
 }  // namespace sigedge::client

@@ -1,5 +1,6 @@
 #include "client/flow.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulator/seeded_random.h"
@@ -83,24 +84,34 @@ TEST(FlowTest, DerivesKeysForDiscoveredProxyThatClaimsTheZeroEpoch) {
                             buffer));
 }
 
-TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
+// The search of a silent flow reaches all three routes within 9 s, and ends with a budget of 2.
+std::size_t count_closes(Duration silence, void (Flow::*close_routes)()) {
   const ClientOptions options{.proxy_addresses = {{.port = 1}}};
   FlowGrant grant{.expires_at = ClusterTime(6h), .keepalive = {.interval = 1h}};
   for (const std::uint8_t number : {1, 2, 3}) {
     grant.routes.entries.push_back({ProxyId{number}, {.port = number}, Epoch{{number}}});
   }
-  for (const bool is_silent : {false, true}) {
-    simulator::SeededRandom random(1);
-    TransportRecorder output;
-    Flow flow({}, grant, {}, options, random, output);
-    // The search reaches all routes within 9 s, and ends with a budget of 2.
-    for (MonotonicTime now; now < MonotonicTime(is_silent ? 300s : 9s); now += 100ms) {
-      flow.send_due_datagrams(now, false);
-    }
-    output.datagrams.clear();
-    flow.close_routes_within_budget();
-    EXPECT_EQ(output.datagrams.size(), is_silent ? 2 : 3);
+  simulator::SeededRandom random(1);
+  TransportRecorder output;
+  Flow flow({}, grant, {}, options, random, output);
+  for (MonotonicTime now; now < MonotonicTime(silence); now += 100ms) {
+    flow.send_due_datagrams(now, false);
   }
+  output.datagrams.clear();
+  (flow.*close_routes)();
+  return output.datagrams.size();
+}
+
+TEST(FlowTest, ClosesOfAReplacedFlowStayWithinItsBudget) {
+  EXPECT_EQ(count_closes(9s, &Flow::close_routes_within_budget), 3);
+  EXPECT_EQ(count_closes(300s, &Flow::close_routes_within_budget), 2);
+}
+
+// Expected to fail: without each CLOSE, calls would wait for a phone that has ended its flow.
+TEST(FlowTest, FinalClosesStayWithinTheBudget) {
+  EXPECT_EQ(count_closes(9s, &Flow::close_routes), 3);
+  const std::size_t close_count = count_closes(300s, &Flow::close_routes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(close_count, 2), "close_count");
 }
 
 // Returns how many keepalives a flow spends on prompts under an epoch that is no route's.

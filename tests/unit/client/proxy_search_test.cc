@@ -51,15 +51,17 @@ TEST(ProxySearchTest, RepeatedRequestReachesAConfiguredProxyAfterAllListedOnesHa
 }
 
 TEST(ProxySearchTest, RepeatedInviteGetsTheSecondScan) {
-  FakeCluster cluster;
-  cluster.connect_phone();
-  cluster.run_for(5min);
-  cluster.has_ipv4 = cluster.refuses_connections = false;
-  ASSERT_EQ(cluster.send_message(), kSendTimeout);
-  cluster.run_for(5500ms);
-  cluster.has_ipv4 = true;
-  cluster.max_uplink_size = 0;
-  EXPECT_LT(cluster.send_message(), kSendTimeout);
+  for (const Duration delay : {5500ms, 7500ms}) {
+    FakeCluster cluster;
+    cluster.connect_phone();
+    cluster.run_for(5min);
+    cluster.has_ipv4 = cluster.refuses_connections = false;
+    ASSERT_EQ(cluster.send_message(), kSendTimeout);
+    cluster.run_for(delay);
+    cluster.has_ipv4 = true;
+    cluster.max_uplink_size = 0;
+    EXPECT_LT(cluster.send_message(), kSendTimeout) << "delay_ms=" << delay / 1ms;
+  }
 }
 
 TEST(ProxySearchTest, PhoneWithoutARecordHandshakesAfterItsRoundTripHasGrown) {
@@ -139,6 +141,31 @@ TEST(ProxySearchTest, IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddres
   }
   EXPECT_LT(max_delay, 8min);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_delay, 90s + 30s * int{kProxyCount - 1}), "max_delay");
+}
+
+TEST(ProxySearchTest, AdmissionChecksTryDrainedProxiesLast) {
+  for (int rotation = 0; rotation < 3; ++rotation) {
+    for (const bool is_listed_proxy_running : {true, false}) {
+      FakeCluster cluster;
+      std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
+      addresses.pop_back();
+      std::ranges::rotate(addresses, addresses.begin() + rotation);
+      cluster.connect_phone();
+      cluster.refuses_connections = false;
+      for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
+      cluster.listed_indexes = {2};
+      const RoutesFrame list{cluster.make_route_list(IpVersion::kIpv4)};
+      for (const int index : {0, 1})
+        cluster.send_unprompted(cluster.proxies[index], {list, UnavailableFrame{}});
+      FakeCluster::restart_proxy(cluster.proxies[is_listed_proxy_running ? 2 : 0]);
+
+      cluster.run_until([&] { return cluster.handshake_count == 2; }, 10min);
+      EXPECT_EQ(cluster.handshake_count, 2) << "rotation=" << rotation;
+      // The first handshake, the checks and the second handshake.
+      EXPECT_LE(cluster.connection_count, is_listed_proxy_running ? 3 : 5)
+          << "rotation=" << rotation;
+    }
+  }
 }
 
 TEST(ProxySearchTest, AdmissionChecksRepeatNoAddressAlthoughDnsReordersThem) {

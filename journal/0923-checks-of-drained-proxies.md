@@ -1,0 +1,11 @@
+# Admission checks went to drained proxies first
+
+**Found by** simulator seeds 7022130 and 9020077 (0820, 0826).
+
+**Cause.** In both, an idle phone checked proxies that had told it of their drain, before the one that was still listed. Each timeout delayed the next check by up to two rounds.
+
+**Fix,** in C++. An unlisted, unavailable route's address comes last. Unlike the fix that 0826 undid, this adds no check.
+
+**Tests:** the seeds, and `AdmissionChecksTryDrainedProxiesLast`.
+
+**Open.** Addresses that died without a notice still cost that delay: `IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress`. The Python client keeps its order.
