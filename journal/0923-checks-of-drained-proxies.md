@@ -6,6 +6,6 @@
 
 **Fix,** in C++. An unlisted, unavailable route's address comes last. Unlike the fix that 0826 undid, this adds no check.
 
-**Tests:** the seeds, and `AdmissionChecksTryDrainedProxiesLast`.
+**Tests,** seen to fail first: the seeds, and `AdmissionChecksTryDrainedProxiesLast`.
 
 **Open.** Addresses that died without a notice still cost that delay: `IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress`. The Python client keeps its order.
