@@ -6,8 +6,11 @@
 
 **Cause.** An Abseil table whose growth has failed cannot be destroyed, so the whole client was leaked.
 
-**Fix.** The contents are in standard maps, which are reachable without a damaged table, so they are now freed. The index tables and the client object still leak. Ending that needs other
-containers in the gateway's message path, which was not tried.
+**Fix.** The contents are in standard maps, which are reachable without a damaged table, so they are now freed. The index tables and the client object still leak.
+
+**Attempt, not kept.** With standard containers in `src/messaging` and `FairPool`, a failed client can be destroyed, and `test_client_that_ran_out_of_memory_frees_every_block` passes at all 232 points of failure.
+But gateways use the same tables for every message. In a microbenchmark on a busy machine, an insertion and a lookup took 325 to 347 ns instead of 176 to 257 ns, and a standard table cannot be prefetched.
+The effect on a gateway's capacity was not measured, so the leak stays, and the test is still expected to fail.
 
 **Test.** `exhaust_memory.cc` now sends 60 kB and counts the blocks of that size. It fails on 0.3.0. Its first version counted all *larger* blocks too, and reported
 one that was no message.
