@@ -68,6 +68,13 @@ Result<> check_store_name_unused(control::ControlAdmin& control, const Node& nod
       to_string((*map)->nodes[*index].address));
 }
 
+Result<> record_map_entry(Plan plan, const std::string& name) {
+  return update_plan(plan, [&]() -> Result<> {
+    for (Node& node : plan.nodes) node.has_entered_map = node.has_entered_map || node.name == name;
+    return {};
+  });
+}
+
 Result<> wait_for_moves(control::ControlAdmin& control, const OperationOptions& options) {
   return store::wait_for_rebalance(
       control, options.timeout,
@@ -177,8 +184,10 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
     Result<AdminConnection> admin = open_admin_connection(plan);
     if (!admin) return admin.error();
     result = wait_for_lease_change(admin->control, node, /*previous_lease=*/{}, options);
-    if (result && node.is_joining) result = check_store_name_unused(admin->control, node);
+    const bool is_new = node.is_joining && !node.has_entered_map;
+    if (result && is_new) result = check_store_name_unused(admin->control, node);
     if (result) result = store::add_store(admin->control, make_store_node(node));
+    if (result && is_new) result = record_map_entry(plan, node.name);
     if (result) result = remove_excluded_stores(plan, admin->control);
     if (result) result = wait_for_moves(admin->control, options);
   }

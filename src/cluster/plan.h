@@ -89,6 +89,7 @@ struct Node {
   bool is_spare = false;
   bool is_excluded = false;          // By `sigedge exclude`. It is then a spare for ever.
   bool is_joining = false;           // Added, and not yet seen ready by `sigedge add`.
+  bool has_entered_map = false;      // `sigedge add` has put this store into the partition map.
   std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
   // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
   SocketAddress address;

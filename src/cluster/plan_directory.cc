@@ -432,6 +432,7 @@ Result<ActivatedNode> activate_node(
     // A command that names the node may share it with the holder of the lock.
     if (auto locked = try_lock_node(plan, *node)) lock = *std::move(locked);
     node->is_joining = node->is_joining || !was_active;
+    node->has_entered_map = node->has_entered_map && was_active;
     // A host's export lacks the files of the role's other nodes.
     if (!was_active && *role != Role::kControl &&
         fs::exists(plan.get_credential_path("admin.key"))) {

@@ -68,8 +68,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, contr
                                    service_name, core_transport, gateway_name, standby_keepalive,
                                    keepalive_interval, flow_lifetime, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, index, zone_index, host_name, is_spare,
-                                   is_excluded, is_joining, activation_count, address,
-                                   admin_address, peer_address)
+                                   is_excluded, is_joining, has_entered_map, activation_count,
+                                   address, admin_address, peer_address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, options, nodes, cluster_id)
 
 namespace {
@@ -103,6 +103,7 @@ void add_default_members(nlohmann::json& document) {
   for (nlohmann::json& node : document.at("nodes")) {
     node.emplace("is_excluded", false);
     node.emplace("is_joining", false);
+    node.emplace("has_entered_map", false);
     if (node["zone_index"].is_null())
       node["zone_index"] = node.at("index").get<std::size_t>() % zone_count;
   }

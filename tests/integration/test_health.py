@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.network_namespace import drop_packets, run_in_network_namespace
-from harness.processes import SIGEDGE, run_command
+from harness.processes import SIGEDGE, ChildProcess, run_command
 from harness.sip_socket import Peer, SipSocket
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -49,6 +49,21 @@ def test_changed_store_address_is_reported_and_corrected_by_add(small_cluster, m
         cluster.run_admin_command("add", store.name)
     cluster.wait_until_healthy()
     cluster.start_agent()
+
+
+def test_store_address_can_change_after_an_interrupted_add(start_cluster, ports, tmp_path):
+    cluster = start_cluster(proxies=1)
+    command = [SIGEDGE, "add", "store", "--dir", cluster.directory]
+    with ChildProcess(command, tmp_path / "add.log") as process:
+        wait_until(lambda: "moves remaining" in process.read_log(), "the moves have begun")
+    cluster.load_nodes()
+    cluster.wait_until_healthy()
+    store, address = cluster.nodes["store:3"], ports.allocate_address()
+    for path in (store.config_path, cluster.directory / "plan.json"):
+        path.write_text(path.read_text().replace(f'"{store.address}"', f'"{address}"'))
+    store.restart(wait=False)
+    cluster.run_admin_command("add", "store:3")
+    cluster.wait_until_healthy()
 
 
 def test_status_reports_each_node_that_cannot_save_state(small_cluster):
