@@ -1,10 +1,10 @@
 # A node that was cut off from the carriers refused emergency calls
 
-**Found by** a tester (a model), as a lead. A test then listed a silent carrier on one of two nodes, and that node's phones reached no carrier.
+**Found by** a tester (a model), who cut one of three nodes off from the carriers for 40 s. 76 of 76 emergency calls of its phones got 503, as did their other calls to a carrier, and 4 of 4 BYEs were lost.
 
 **Cause.** The node still answered the gateways' probes, so it kept its phones, and it tried only its own links to the carriers.
 
-**Fix.** If no carrier answers its probes, a node offers a phone's emergency INVITE to each live peer, as it does a request for a user without a binding. After their 503 or silence, it tries the carrier that
+**Fix.** If no carrier answers its probes, a node offers a phone's new call to each live peer, as it does a request for a user without a binding. After their 503 or silence, it tries the carrier that
 fell silent last ([0841](0841-lost-probe-refused-emergency-calls.md)). Only the node that reaches the carrier stays in the dialog's route.
 
 | Not built | Reason |
@@ -14,6 +14,7 @@ fell silent last ([0841](0841-lost-probe-refused-emergency-calls.md)). Only the 
 
 **Cost.** For 32 s after all carriers have fallen silent, the 503 takes 4 s for each node instead of 4 s.
 
-**What remains,** by reading. A call still fails in the 2.5 s before the probes time out, and if the carriers are listed without probes. Other calls to a carrier, and an emergency MESSAGE, still get 503.
+**What remains.** An established call's BYE still goes only from the dialog's node. A detour through a peer was not tried.
+By reading, a new call also fails in the 2.5 s before the probes time out, or if the carriers are listed without probes, and a MESSAGE gets 503.
 
-**Test.** `test_emergency_call_reaches_a_carrier_that_one_node_cannot_reach`.
+**Tests.** `test_call_reaches_a_carrier_that_one_node_cannot_reach`. `test_bye_reaches_a_carrier_that_the_dialogs_node_cannot_reach` is an expected failure.

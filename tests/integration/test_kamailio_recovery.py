@@ -65,8 +65,8 @@ def replace_carrier_address(cores, old_address, new_address, state="i"):
         core.run_rpc("dispatcher.set_state", state, 5, "all")
 
 
-def check_emergency_calls(phone, carrier):
-    for uri in ("urn:service:sos", "tel:911"):
+def check_outbound_calls(phone, carrier):
+    for uri in ("urn:service:sos", "tel:911", f"sip:+15550100@{DOMAIN}"):
         invite = phone.send_request("INVITE", uri)
         received_invite = carrier.receive_message(invite, timeout_s=10)
         assert phone.uri in received_invite.get_value("P-Asserted-Identity")
@@ -79,15 +79,34 @@ def check_emergency_calls(phone, carrier):
     cancel_call(phone, carrier, invite, received_invite)
 
 
-def test_emergency_call_reaches_a_carrier_that_one_node_cannot_reach(network, start_phone, ports):
+def test_call_reaches_a_carrier_that_one_node_cannot_reach(network, start_phone, ports):
     phone, carrier, silent_address = start_phone(), network.carrier, ports.allocate_address()
     for core in network.cores:
         replace_carrier_address([core], carrier.address, silent_address)
         try:
             network.wait_for_probes()
-            check_emergency_calls(phone, carrier)
+            check_outbound_calls(phone, carrier)
         finally:
             replace_carrier_address([core], silent_address, carrier.address, "a")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only new calls try a peer")
+def test_bye_reaches_a_carrier_that_the_dialogs_node_cannot_reach(network, start_phone):
+    phone, carrier = start_phone(), network.carrier
+    invite = phone.send_request("INVITE", "urn:service:sos")
+    received_invite = carrier.receive_request(invite)
+    dialog_node_port = carrier.last_source.address.port
+    answer = answer_call(phone, carrier, invite, received_invite)
+    deadline = time.monotonic() + 10
+    bye = phone.send_in_dialog("BYE", answer)
+    with contextlib.suppress(TimeoutError):
+        # The carrier ignores the dialog's node, as if its datagrams were lost.
+        while carrier.receive_message(bye, timeout_s=deadline - time.monotonic()):
+            if carrier.last_source.address.port != dialog_node_port:
+                return
+    carrier.send_response(carrier.receive_request(bye), 200)
+    pytest.fail("no other node has relayed the BYE")
 
 
 def test_silent_carrier_gets_no_call_after_its_removal(network, start_phone, ports):
