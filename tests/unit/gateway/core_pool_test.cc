@@ -189,5 +189,16 @@ TEST(DrainPolicyTest, WaitsForEachKindOfWorkAndThenForTheIdleTime) {
   EXPECT_EQ(get_later_state(), DrainState::kTimedOut);
 }
 
+TEST(DrainPolicyTest, IgnoresProvisionalResponseAfterFinalOne) {
+  const MonotonicTime now{1h};
+  WorkerActivity activity;
+  activity.record_invite_response("branch", 486);
+  activity.update_last_busy_time(now, {});
+  activity.record_invite_response("branch", 180);
+  EXPECT_LT(activity.update_last_busy_time(now, {}), now);
+  activity.record_invite_response("other branch", 180);
+  EXPECT_EQ(activity.update_last_busy_time(now, {}), now);
+}
+
 }  // namespace
 }  // namespace sigedge::gateway
