@@ -4,7 +4,7 @@
 
 **Cause.** The node still answered the gateways' probes, so it kept its phones, and it tried only its own links to the carriers.
 
-**Fix.** If no carrier answers its probes, a node offers a phone's new call to each live peer, as it does a request for a user without a binding. After their 503 or silence, it tries the carrier that
+**Fix.** If no carrier answers its probes, a node offers a phone's new call to each live peer, as it does a request for a user without a binding. If none has an available carrier, it tries the carrier that
 fell silent last ([0841](0841-lost-probe-refused-emergency-calls.md)). Only the node that reaches the carrier stays in the dialog's route.
 
 | Not built | Reason |
@@ -12,7 +12,10 @@ fell silent last ([0841](0841-lost-probe-refused-emergency-calls.md)). Only the 
 | 503 to the gateways' probes | If the carriers fail, every node would refuse |
 | Asking a peer after a carrier's timeout | The transaction already has this node's Record-Route |
 
-**Cost.** For 32 s after all carriers have fallen silent, the 503 takes 4 s for each node instead of 4 s.
+**A regression.** At first each peer also tried its silent carrier. A tester (a model) paused the carrier for 10 s: it then read 16 of 94 calls twice, and their callers got 482 instead of 503.
+Now only the first node tries it (`test_call_to_a_carrier_that_stays_silent_gets_503`).
+
+**Cost.** While no carrier is available, each call takes a round trip to every peer.
 
 **What remains.** An established call's BYE still goes only from the dialog's node. A detour through a peer was not tried.
 By reading, a new call also fails in the 2.5 s before the probes time out, or if the carriers are listed without probes, and a MESSAGE gets 503.

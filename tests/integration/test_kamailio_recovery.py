@@ -38,6 +38,16 @@ def deactivate_server(network, set_id):
             core.run_rpc("dispatcher.set_state", "a", set_id, "all")
 
 
+def list_sources(server, request, duration_s):
+    """Return the source of each message in the call of `request`, which gets no response."""
+    sources, deadline = [], time.monotonic() + duration_s
+    with contextlib.suppress(TimeoutError):
+        while True:
+            server.receive_message(request, timeout_s=deadline - time.monotonic())
+            sources.append(server.last_source)
+    return sources
+
+
 def test_calls_reach_servers_whose_last_probe_was_lost(network, start_phone):
     phone = start_phone()
     cases = [(network.carrier, "urn:service:sos"), (network.voicemail, f"sip:nobody@{DOMAIN}")]
@@ -55,6 +65,24 @@ def test_call_to_a_carrier_that_stays_silent_gets_503(network, start_phone):
         start_time = time.monotonic()
         assert phone.receive_response(invite).status_code == 503
         assert time.monotonic() - start_time < 20
+    assert len(set(list_sources(network.carrier, invite, duration_s=0.5))) == 1
+
+
+@pytest.mark.parametrize("status_code", [100, 180])
+def test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond(
+    network, start_phone, status_code
+):
+    phone, carrier = start_phone(), network.carrier
+    with deactivate_server(network, 5):
+        invite = phone.send_request("INVITE", "urn:service:sos")
+        received_invite = carrier.receive_request(invite)
+        carrier.send_response(received_invite, status_code)
+        phone.send_message(cancel := invite.replace_text("INVITE", "CANCEL"))
+        carrier.receive_request(cancel)
+        list_sources(carrier, cancel, duration_s=5)
+        carrier.send_response(carrier.receive_request(cancel), 200)
+        carrier.send_response(received_invite, 487)
+        assert phone.receive_response(invite).status_code == 487
 
 
 def replace_carrier_address(cores, old_address, new_address, state="i"):
@@ -96,17 +124,12 @@ def test_bye_reaches_a_carrier_that_the_dialogs_node_cannot_reach(network, start
     phone, carrier = start_phone(), network.carrier
     invite = phone.send_request("INVITE", "urn:service:sos")
     received_invite = carrier.receive_request(invite)
-    dialog_node_port = carrier.last_source.address.port
-    answer = answer_call(phone, carrier, invite, received_invite)
-    deadline = time.monotonic() + 10
-    bye = phone.send_in_dialog("BYE", answer)
-    with contextlib.suppress(TimeoutError):
-        # The carrier ignores the dialog's node, as if its datagrams were lost.
-        while carrier.receive_message(bye, timeout_s=deadline - time.monotonic()):
-            if carrier.last_source.address.port != dialog_node_port:
-                return
-    carrier.send_response(carrier.receive_request(bye), 200)
-    pytest.fail("no other node has relayed the BYE")
+    dialog_node = carrier.last_source
+    bye = phone.send_in_dialog("BYE", answer_call(phone, carrier, invite, received_invite))
+    # The carrier does not respond, as if the datagrams of the dialog's node were lost.
+    if set(list_sources(carrier, bye, duration_s=10)) == {dialog_node}:
+        carrier.send_response(carrier.receive_request(bye), 200)
+        pytest.fail("no other node has relayed the BYE")
 
 
 def test_silent_carrier_gets_no_call_after_its_removal(network, start_phone, ports):
