@@ -251,7 +251,8 @@ TcpStream::TcpStream(EventLoop& loop, const SocketAddress& remote_address,
     : state_(std::make_shared<State>(loop, std::move(callbacks), options)) {
   state_->phase = State::Phase::kConnecting;
   state_->remote_address = remote_address;
-  Result<FileDescriptor> socket = connect_tcp_socket(remote_address, options.source_ip);
+  Result<FileDescriptor> socket = connect_tcp_socket(
+      remote_address, options.source_ip, {.max_segment_size = options.max_segment_size});
   if (!socket) {
     state_->schedule_connect_failure(loop, {}, socket.error());
     return;
@@ -292,6 +293,12 @@ void TcpStream::reset_on_destruction(bool is_enabled) {
 
 void TcpStream::set_user_timeout(Duration timeout) {
   set_socket_option(state_->socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
+void TcpStream::set_keepalive_time(Duration idle_time) {
+  set_socket_option(state_->socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(state_->socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time / 1s));
+  set_socket_option(state_->socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
 std::size_t TcpStream::read_peer_window_size() const {

@@ -40,6 +40,7 @@ struct TcpStreamOptions {
   // For outgoing connections only.
   Duration connect_timeout = 3s;
   std::optional<IpAddress> source_ip;
+  int max_segment_size = 0;  // As in TcpConnectOptions.
   // Acknowledgements, including that of the SYN, share a segment with the next data. For a protocol
   // in which the client sends first and the two sides alternate.
   bool delays_acknowledgements = false;
@@ -80,6 +81,8 @@ class TcpStream {
   void reset_on_destruction(bool is_enabled = true);
   // The kernel ends the connection once a byte has been unacknowledged for `timeout`.
   void set_user_timeout(Duration timeout);
+  // The kernel probes the peer after `idle_time` without input, and then every second.
+  void set_keepalive_time(Duration idle_time);
   // While reading is paused, neither input nor a closed connection is reported.
   void set_read_paused(bool is_paused);
 

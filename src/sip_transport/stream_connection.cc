@@ -1,7 +1,5 @@
 #include "sip_transport/stream_connection.h"
 
-#include <netinet/tcp.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -18,23 +16,28 @@ constexpr std::size_t kSendWindowSize = std::size_t{128} << 10;
 constexpr Duration kMinTimeLeftForClosedWindow = timing::kSendTimeout - timing::kCoreStallTimeout;
 constexpr Duration kMinTimeLeftForOpenWindow = timing::kSendTimeout / 2;
 constexpr std::size_t kMinOpenWindowSize = 4096;
+// Linux sends a segment that exceeds the peer's window only when its persist timer expires, which
+// takes seconds after a stall. On loopback, a segment could otherwise have 64 KiB.
+constexpr int kMaxSegmentSize = kMinOpenWindowSize;
 constexpr Duration kMinPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 20ms;
 constexpr Duration kMinConnectInterval = 200ms;
+constexpr Duration kKeepaliveTime = 4s;
 constexpr Duration kCloseTimeout = 2s;
 
 net::TcpStreamOptions make_stream_options(const ConnectOptions& options) {
   // kSendWindowSize is the limit, so that the stream never refuses the held byte.
-  return {.max_queued_bytes = SIZE_MAX, .source_ip = options.source_ip};
+  return {.max_queued_bytes = SIZE_MAX,
+          .source_ip = options.source_ip,
+          .max_segment_size = kMaxSegmentSize};
 }
 
-// Ends a connection after 10 s without contact. The peer's kernel would otherwise deliver its old
-// requests when a long partition heals.
-void enable_keepalives(const net::FileDescriptor& socket) {
-  net::set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 4);
-  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  net::set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 6);
+// Ends a connection after timing::kSendTimeout without contact, even while this process is paused.
+// Either kernel would otherwise deliver its old messages when a long partition heals. The
+// keepalives also reveal a connection that the peer has closed during an outage.
+void set_contact_timeouts(net::TcpStream& stream) {
+  stream.set_user_timeout(timing::kSendTimeout);
+  stream.set_keepalive_time(kKeepaliveTime);
 }
 
 }  // namespace
@@ -45,9 +48,8 @@ StreamConnection::StreamConnection(net::EventLoop& loop, const SocketAddress& re
       remote_address_(remote_address),
       callbacks_(std::move(callbacks)),
       is_open_(true) {
-  enable_keepalives(socket);
   stream_.emplace(loop_, std::move(socket), make_stream_callbacks(), make_stream_options(options_));
-  stream_->set_user_timeout(timing::kSendTimeout);
+  set_contact_timeouts(*stream_);
   update_peer_window(net::read_monotonic_time());
 }
 
@@ -106,8 +108,7 @@ void StreamConnection::handle_connect() {
   service::log_debug("SIP connection opened", {{"peer", remote_address_}});
   is_open_ = true;
   has_failed_to_connect_ = false;
-  // While this process is paused, only the kernel can stop retransmitting an expired message.
-  stream_->set_user_timeout(timing::kSendTimeout);
+  set_contact_timeouts(*stream_);
   max_peer_window_size_ = 0;
   update_peer_window(net::read_monotonic_time());
   write_unsent_messages(net::read_monotonic_time());

@@ -1,6 +1,7 @@
 """What a gateway's sockets deliver after an outage, a pause or a kill."""
 
 import contextlib
+import socket
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from harness.waiting import wait_until
 
 # Exceeds the time after which a gateway avoids a connection that TCP is retransmitting on.
 STALL_DURATION_S = 3
+TCP_REPAIR = 19  # A socket with this option closes without sending a segment.
 
 
 @contextlib.contextmanager
@@ -58,6 +60,19 @@ def test_response_avoids_a_connection_in_retransmission_backoff(start_cluster, p
         time.sleep(STALL_DURATION_S)
         phone.send_message(responses[1], phone.last_source)
         assert core.receive_message(like=request, timeout_s=5).status_code == 200
+
+
+@pytest.mark.slow  # The gateway's probes would also find every connection, in about 25 s.
+def test_gateway_replaces_connections_that_the_core_has_closed_silently(start_cluster, ports):
+    with connect_phone_and_core(start_cluster, ports) as (_, _, core):
+        with pytest.raises(TimeoutError):
+            core.receive_message(timeout_s=1)
+        for connection in core._connections.values():
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        core.close_connections()
+        with pytest.raises(TimeoutError):
+            core.receive_message(timeout_s=6)
+        assert len(core._connections) == 12
 
 
 @pytest.mark.parametrize("fault, outage_s, wait_s", [("kill", 0, 7), ("pause", 13, 14)])
