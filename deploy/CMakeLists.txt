@@ -26,6 +26,8 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME sigedge.co
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME sigedge.conf COMPONENT server)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 00-sigedge.conf COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/README.md TYPE DOC
+        COMPONENT server)
 install(DIRECTORY grafana prometheus wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/sigedge
         COMPONENT server)
 

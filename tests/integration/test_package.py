@@ -36,6 +36,8 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
     assert "rocksdb" in dependencies["sigedge"] and "rocksdb" not in dependencies["libsigedge0"]
     for name in ("sigedge.h", "sigedge.pc", "libsigedge.so", "libsigedge.so.0", "runbook.md"):
         assert any(path.exists() for path in root.rglob(name)), f"no package has {name}"
+    for name in ("CHANGELOG.md", "README.md"):
+        assert (root / "usr/share/doc/sigedge" / name).exists(), f"the package lacks {name}"
 
     units = list(root.glob("**/systemd/system/sigedge-*@.service"))
     assert len(units) == 4
