@@ -11,3 +11,5 @@ Found by a tester (a model). SIGHUP reloads a node, and `cluster up` is the same
 **Cost.** A script that stopped `cluster up` with SIGHUP must send SIGTERM.
 
 **Tests.** `test_sighup_leaves_the_cluster_running` and `test_closing_the_terminal_stops_the_cluster`.
+
+**Regression.** A tester (a model) followed the new advice, and signalled every listed PID. That ended each etcd member, which has no handler. `cluster up` now starts etcd with SIGHUP ignored, and the first test signals every node.

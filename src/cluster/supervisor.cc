@@ -268,6 +268,8 @@ Result<> Supervisor::start_node(const Node& node) {
     if (Result<> prepared = prepare_directories(); !prepared) return prepared;
   }
   Command command = options_.get_command_prefix ? options_.get_command_prefix(node) : Command{};
+  // SIGHUP reloads the other nodes, but would end etcd, which reads its files for each connection.
+  if (node.role == Role::kControl) command.insert(command.end(), {"env", "--ignore-signal=HUP"});
   command.insert(command.end(), {"setpriv", "--pdeathsig", "KILL"});
   std::ranges::move(make_command(node), std::back_inserter(command));
   const Result<pid_t> pid = spawn_process(std::move(command), get_log_path(node));

@@ -79,7 +79,10 @@ def test_sighup_leaves_the_cluster_running(start_cluster):
     cluster.supervisor.send_signal(signal.SIGHUP)
     if not is_ignored:
         cluster.supervisor.wait_for_log("SIGHUP ignored")
+    for node in cluster.nodes.values():
+        node.send_signal(signal.SIGHUP)
     cluster.run_admin_command("add", "proxy")
+    assert all(node.is_ready() for node in cluster.nodes.values())
     cluster.assert_healthy()
 
 

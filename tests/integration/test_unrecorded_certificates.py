@@ -1,4 +1,4 @@
-"""etcd should reject an excluded node's certificate that 0.2.0 replaced without a record."""
+"""etcd should reject an excluded node's certificate of which the plan has no record."""
 
 import json
 import shutil
@@ -7,7 +7,8 @@ from http.client import HTTPException, HTTPSConnection
 
 import pytest
 
-from harness.processes import SIGEDGE
+from harness.processes import SIGEDGE, run_sigedge
+from test_stale_control_state import back_up_plan
 
 
 def fetch_version_status(address, cluster, credential_prefix):
@@ -26,17 +27,23 @@ def fetch_version_status(address, cluster, credential_prefix):
     raises=pytest.fail.Exception,
     reason="etcd rejects only serial numbers, and this one is unknown",
 )
-def test_exclusion_rejects_an_unrecorded_certificate(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_plan_restored", [False, True])
+def test_exclusion_rejects_an_unrecorded_certificate(start_cluster, tmp_path, is_plan_restored):
     cluster = start_cluster(proxies=1, etcd_members=3)
     credentials, plan_path = cluster.credential_directory, cluster.directory / "plan.json"
+    plan, source_directory = json.loads(plan_path.read_text()), cluster.directory
+    if is_plan_restored:
+        # The cluster's directory stands for a backup from before this renewal.
+        source_directory = back_up_plan(cluster, tmp_path / "later")
+        run_sigedge("cert", "renew", "--dir", source_directory)
     for suffix in (".crt", ".key"):
-        shutil.copy(credentials / f"control-2{suffix}", tmp_path)
-    # Leave the plan as release 0.2.0 would.
-    cluster.run_admin_command("cert", "renew")
-    (credentials / "node-ca.issued").unlink()
-    plan = json.loads(plan_path.read_text())
-    released_keys = ("options", "nodes", "cluster_id", "admin_public_key")
-    plan_path.write_text(json.dumps({key: plan[key] for key in released_keys}))
+        shutil.copy(source_directory / f"credentials/control-2{suffix}", tmp_path)
+    if not is_plan_restored:
+        # Leave the plan as release 0.2.0 would.
+        cluster.run_admin_command("cert", "renew")
+        (credentials / "node-ca.issued").unlink()
+        released_keys = ("options", "nodes", "cluster_id", "admin_public_key")
+        plan_path.write_text(json.dumps({key: plan[key] for key in released_keys}))
 
     cluster.run_admin_command("exclude", "control:2")
     cluster.nodes.pop("control:2").close()
