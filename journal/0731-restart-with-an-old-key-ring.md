@@ -45,3 +45,7 @@ The rejection of a reused ID was a regression too, which a tester (a model) foun
 **Cost.** After an older ring, a node accepts a removed key whose removal it did not see while it held that key. A node that has not loaded the restored ring still rejects the new key, because the old one may be active elsewhere.
 
 **Test.** `test_rotation_continues_from_a_restored_key_ring`.
+
+A tester (a model) then showed the first cost: a proxy that was stopped during `key add` and `key remove` loaded that key after two backups in turn, while the other nodes rejected it and `status` failed.
+Such a node cannot tell the removed key from a new one with its ID. Rejecting both would bring the regression back for it, and that needs only one restoration, so this stays open
+(expected failure: `test_two_backups_do_not_restore_a_key_that_a_node_never_held`). A fix would put removed keys' fingerprints into the ring's file.

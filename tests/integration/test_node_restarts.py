@@ -213,6 +213,23 @@ def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster, is_remo
         assert reload_after(cluster, "activate", 1) == expected_result
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="the node has no fingerprint of that key"
+)
+def test_two_backups_do_not_restore_a_key_that_a_node_never_held(start_cluster):
+    cluster = start_cluster(proxies=1)
+    path = cluster.credential_directory / "cluster-keys.toml"
+    first_ring = path.read_text()
+    run_sigedge("key", "add", "--file", path)
+    second_ring = path.read_text()
+    assert reload_after(cluster, "remove", 2) == 1
+    path.write_text(first_ring)
+    assert reload_after(cluster, "activate", 1) == 1
+    path.write_text(second_ring)
+    if reload_after(cluster, "activate", 1) == 1:
+        pytest.fail("the nodes have loaded the removed key 2")
+
+
 def test_backup_does_not_restore_the_newest_key_after_its_removal(start_cluster):
     cluster = start_cluster(proxies=1)
     path = cluster.credential_directory / "cluster-keys.toml"
