@@ -44,11 +44,15 @@ A tester (a model) stopped a corrected store and its proxy before the unreachabl
 **Cause.** A store forgot that its time was a correction as soon as a majority had confirmed it.
 
 **Fix.** A correction is pending until every store agrees, and status replies say so. A store that agrees with such a peer becomes pending too, so one restart loses nothing.
-Without a majority, a pending store keeps its time, and the others take it if the proxies are evenly split. Two pending corrections that disagree cancel each other.
+Without a majority, a pending store does not move forward, and all stores take its time if the proxies are evenly split. Two pending corrections that disagree cancel each other.
 
 **Rejected.** Breaking the tie by each store's wall clock: the unreachable store's is still wrong, so both would keep their times. Following a pending peer regardless of the proxies: one store's key could then move the time whenever another store is down.
 
-**Cost.** A 5-byte extension while a correction is pending. If most running proxies have missed the correction, the stores keep two times, and expire nothing, until a second corrected store runs.
+**Cost.** A 5-byte extension while a correction is pending. If most running proxies are ahead of the correction, the stores keep two times, and expire nothing, until a second corrected store runs.
 A thief with the keys of a store and of half the running proxies can, while a second store is down, move the time forward as well as back.
 
-**Tests.** `CorrectionSurvivesAnEvenSplitWithTheUnreachableStore`, which now checks both stores, and the three cases after it.
+**Tests.** `CorrectionSurvivesAnEvenSplitWithTheUnreachableStore`, which now checks both stores, and the five cases after it.
+
+**Regression.** At first a pending store followed no proxies at all. A tester (a model) left most proxies 2 h behind: two times then ran for as long as the third store was down, and no message was delivered.
+A tie with a store of 0.3.0, which ignores the extension, lasted too. In both cases the pending store now goes back as before, which undoes the correction but deletes no record
+(expected failure in `StoresAgreeIfMostProxiesAreBehindACorrection`). With proxies ahead, the tester's messages passed.

@@ -280,12 +280,17 @@ void StoreClock::follow_majority(MonotonicTime now) {
       // No majority agrees, and every running proxy has reported its time.
       if (const auto clients = list_offsets(client_samples_, true); !clients.empty()) {
         const auto [lower_median, upper_median] = get_medians(clients);
-        // A peer's correction only breaks a tie, so a store's key cannot outvote the proxies.
+        // A correction only breaks a tie, so a store's key cannot outvote the proxies. A store that
+        // sends no origin is of an earlier release, and always takes the lower median.
         const std::optional<Duration> corrected = find_corrected_offset();
         const bool is_upper_corrected =
-            corrected && std::chrono::abs(*corrected - upper_median) <= kClockTolerance;
-        if (!corrected || !has_pending_correction())
-          offset_ = is_upper_corrected ? upper_median : lower_median;
+            corrected && std::chrono::abs(*corrected - upper_median) <= kClockTolerance &&
+            std::ranges::all_of(samples_, [](const auto& entry) {
+              return !entry.second.is_cluster_time || entry.second.origin;
+            });
+        const Duration median = is_upper_corrected ? upper_median : lower_median;
+        // A later time would expire the records that the corrected one has dated.
+        offset_ = corrected && has_pending_correction() ? std::min(offset_, median) : median;
       } else if (offsets.size() == count_stores()) {
         offset_ = lower;
       }

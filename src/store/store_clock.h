@@ -20,8 +20,8 @@ namespace sigedge::store {
 // - A provisional time yields before the reply to the older one's request, so it gains no follower.
 // - A correction ignores every running time that differs from the wall clock, until it is
 // confirmed. It needs a majority of correcting stores, and its time is never provisional.
-// - A correction is pending until every store agrees with it. Its stores follow no proxies
-// meanwhile.
+// - A correction is pending until every store agrees with it. Meanwhile it breaks a tie among the
+// proxies, and its stores follow none to a later time.
 class StoreClock {
  public:
   // `record_time` is the newest record's creation time, or 0 without records. `links` must outlive

@@ -286,17 +286,30 @@ TEST_F(ProvisionalTimeTest, CorrectionSurvivesOnAStoreThatHasRestartedSince) {
   for (const std::size_t index : {1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
-TEST_F(ProvisionalTimeTest, CorrectionOutlastsProxiesThatMissedIt) {
-  for (const Duration error : {-1h, 10h}) {
-    correct_time_without_last_store(error);
-    reconnect_last_store(/*killed_index=*/1, {error});
-    EXPECT_EQ(get_time_error_s(0), 0);
-    // One store's claim does not outvote the proxies.
-    EXPECT_EQ(get_time_error_s(2), error / 1s);
-    start_stores({1});
-    run_for(20s);
-    for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
-  }
+TEST_F(ProvisionalTimeTest, CorrectionOutlastsProxiesThatAreAhead) {
+  correct_time_without_last_store(10h);
+  reconnect_last_store(/*killed_index=*/1, {10h});
+  EXPECT_EQ(get_time_error_s(0), 0);
+  // One store's claim does not outvote the proxies.
+  EXPECT_EQ(get_time_error_s(2), 10h / 1s);
+  start_stores({1});
+  run_for(20s);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_time_error_s(index), 0);
+}
+
+TEST_F(ProvisionalTimeTest, StoresAgreeIfMostProxiesAreBehindACorrection) {
+  correct_time_without_last_store(-1h);
+  reconnect_last_store(/*killed_index=*/1, {0s, -1h, -1h});
+  EXPECT_EQ(get_time_error_s(0), get_time_error_s(2));
+  // Expected to fail: they agree on the uncorrected time.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "-3600");
+}
+
+TEST_F(ProvisionalTimeTest, CorrectionBreaksNoTieWithAnEarlierRelease) {
+  correct_time_without_last_store(-1h);
+  for (Store& store : stores) store.connections.has_extensions = false;
+  reconnect_last_store(/*killed_index=*/1, {0s, -1h});
+  EXPECT_EQ(get_time_error_s(0), get_time_error_s(2));
 }
 
 TEST_F(ProvisionalTimeTest, CorrectionThatEveryStoreHasTakenDoesNotOpposeTheNext) {
