@@ -4,8 +4,10 @@ Found by a tester (a model). After `cluster init` on a plan from before `exclude
 
 **Cause.** `cluster init` updated the plan's records, but only `exclude` marked the nodes in `plan.json` and wrote the list.
 
-**Fix.** Both commands now do that. `cluster init` warns of an excluded node that the plan lacks, or that is the plan's only one of its role.
+**Fix.** `cluster init` now marks the nodes, and says to copy the list from an etcd host. It warns of an excluded node that the plan lacks, or that is the plan's only one of its role.
 
-**Limit.** The list has only the certificates that the backup knows, so back the plan up after `cert renew`.
+**Regression.** The first version also wrote the list. A tester (a model) restored a plan from before `cert renew`: that list lacked the stolen certificate, and an export replaced the hosts' complete one with it.
+
+**Limit.** The next `exclude` still writes such a list ([0936](0936-certificate-issued-after-a-backup.md)).
 
 **Test.** `test_restored_plan_adopts_later_exclusions`.

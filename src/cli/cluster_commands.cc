@@ -318,8 +318,16 @@ Result<> initialize_planned_cluster(Plan& plan, bool is_map_lost) {
   if (Result<> result = cluster::initialize_cluster(plan, is_map_lost); !result) return result;
   const Result<std::set<std::string>> names = cluster::read_excluded_names(plan);
   if (!names) return names.error();
-  if (const Result<> adopted = cluster::adopt_exclusions(plan, *names); !adopted)
-    fmt::print(stderr, "Warning: {}\n", adopted.error().message);
+  for (const std::string& name : *names) {
+    if (const auto node = plan.find_node(name); node && (*node)->is_excluded) continue;
+    if (const Result<> adopted = cluster::adopt_exclusion(plan, name); !adopted)
+      fmt::print(stderr, "Warning: cannot mark {} as excluded: {}\n", name,
+                 adopted.error().message);
+    fmt::print(stderr,
+               "Warning: the plan's {} lacks {}; copy that file from an etcd host before the next "
+               "export.\n",
+               cluster::kNodeRevocationListFileName, name);
+  }
   return {};
 }
 

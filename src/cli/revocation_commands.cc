@@ -148,9 +148,14 @@ Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& argument
   const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);
   if (!confirmation) return confirmation.error();
   // The list that etcd checks must also have the nodes that another copy of the plan has excluded.
-  const Result<> adopted =
-      cluster::adopt_exclusions(plan, admin->control.get_records().get_excluded_names());
-  if (!adopted) return make_error("{} is excluded, but {}", node.name, adopted.error().message);
+  for (const std::string& name : admin->control.get_records().get_excluded_names()) {
+    if (const auto planned = plan.find_node(name); planned && (*planned)->is_excluded) continue;
+    if (const Result<> result = cluster::exclude_planned_node(plan, name); !result) {
+      return make_error(
+          "{} is excluded, but {} lacks {}, which another copy of the plan excluded: {}", node.name,
+          cluster::kNodeRevocationListFileName, name, result.error().message);
+    }
+  }
   const bool is_etcd_usable = static_cast<bool>(confirmation->etcd_result);
   if (node.role == cluster::Role::kStore && is_etcd_usable) {
     Result<> result = store::supersede_store_maps(admin->control);

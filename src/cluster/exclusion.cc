@@ -1,7 +1,5 @@
 #include "cluster/exclusion.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <set>
 
@@ -64,6 +62,23 @@ Result<> write_excluded_certificates(const Plan& plan) {
                                     0644, net::IfExists::kReplace);
 }
 
+Result<> mark_node_excluded(Plan& plan, const std::string& name) {
+  const Result<const Node*> target = plan.find_node(name);
+  if (!target) return target.error();
+  const Role role = (*target)->role;
+  if (!(*target)->is_spare && plan.get_addresses(role).size() == 1) {
+    return make_error("cannot exclude {0}: it is the only {1}, expected another {1} in the plan",
+                      name, to_string(role));
+  }
+  if (!plan.admin_public_key) {
+    return Error{"the plan has no admin_public_key; run `sigedge cluster upgrade` first"};
+  }
+  for (Node& node : plan.nodes) {
+    if (node.name == name) node.is_spare = node.is_excluded = true;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> record_issued_certificates(const std::filesystem::path& authority_prefix,
@@ -74,34 +89,13 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 
 Result<> exclude_planned_node(Plan& plan, const std::string& name) {
   return update_plan(plan, [&]() -> Result<> {
-    const Result<const Node*> target = plan.find_node(name);
-    if (!target) return target.error();
-    const Role role = (*target)->role;
-    if (!(*target)->is_spare && plan.get_addresses(role).size() == 1) {
-      return make_error("cannot exclude {0}: it is the only {1}, expected another {1} in the plan",
-                        name, to_string(role));
-    }
-    if (!plan.admin_public_key) {
-      return Error{"the plan has no admin_public_key; run `sigedge cluster upgrade` first"};
-    }
-    for (Node& node : plan.nodes) {
-      if (node.name == name) node.is_spare = node.is_excluded = true;
-    }
-    return write_excluded_certificates(plan);
+    const Result<> marked = mark_node_excluded(plan, name);
+    return marked ? write_excluded_certificates(plan) : marked;
   });
 }
 
-Result<> adopt_exclusions(Plan& plan, const std::set<std::string>& names) {
-  std::vector<std::string> failures;
-  for (const std::string& name : names) {
-    if (const auto node = plan.find_node(name); node && (*node)->is_excluded) continue;
-    if (const Result<> result = exclude_planned_node(plan, name); !result) {
-      failures.push_back(fmt::format("{} lacks {}, which another copy of the plan excluded: {}",
-                                     kNodeRevocationListFileName, name, result.error().message));
-    }
-  }
-  if (failures.empty()) return {};
-  return make_error("{}", fmt::join(failures, "; "));
+Result<> adopt_exclusion(Plan& plan, const std::string& name) {
+  return update_plan(plan, [&] { return mark_node_excluded(plan, name); });
 }
 
 Result<std::set<std::string>> read_excluded_names(const Plan& plan) {

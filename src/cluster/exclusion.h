@@ -13,9 +13,9 @@ Result<> record_issued_certificates(const std::filesystem::path& authority_prefi
 // lists every known certificate of the node in the file that etcd checks. It contacts no node.
 Result<> exclude_planned_node(Plan& plan, const std::string& name);
 
-// Calls exclude_planned_node() for each of `names` that the plan does not yet exclude. The error
-// names those that failed.
-Result<> adopt_exclusions(Plan& plan, const std::set<std::string>& names);
+// As exclude_planned_node(), but writes no list. That of a plan from a backup could lack later
+// certificates, and an export would replace the etcd hosts' complete one with it.
+Result<> adopt_exclusion(Plan& plan, const std::string& name);
 
 // Returns the nodes that the plan or its copy of the administrator's records excludes. After the
 // restoration of a backup, the latter can have more.

@@ -10,7 +10,6 @@ import subprocess
 import time
 
 import pytest
-from cryptography import x509
 
 from harness.cluster import Cluster
 from harness.etcd import read_etcd_entry, run_etcdctl
@@ -142,13 +141,20 @@ def test_restored_plan_adopts_later_exclusions(start_cluster, tmp_path):
     cluster = start_cluster(proxies=2)
     backup = back_up_plan(cluster, tmp_path / "backup")
     cluster.run_admin_command("add", "gateway")
+    cluster.run_admin_command("cert", "renew")
     for name in ("gateway:1", "proxy:1"):
         cluster.run_admin_command("exclude", name, "--timeout-s", 60)
     result = run_sigedge("cluster", "init", "--dir", backup)
-    assert "node-ca.crl lacks gateway:1" in result.stderr  # The backup has no such node.
-    revocation_list = x509.load_der_x509_crl((backup / "credentials/node-ca.crl").read_bytes())
-    certificate = x509.load_pem_x509_certificate((backup / "credentials/proxy-1.crt").read_bytes())
-    assert [entry.serial_number for entry in revocation_list] == [certificate.serial_number]
+    assert "cannot mark gateway:1 as excluded" in result.stderr  # The backup has no such node.
+    assert "node-ca.crl lacks proxy:1" in result.stderr
+    # An export into the hosts' files keeps their list, which has the renewed certificate.
+    list_path = cluster.credential_directory / "node-ca.crl"
+    host_directory = tmp_path / "host"
+    for directory in (cluster.directory, backup):
+        run_sigedge(
+            "cluster", "export", "--dir", directory, "--host", "localhost", "--out", host_directory
+        )
+        assert (host_directory / "credentials/node-ca.crl").read_bytes() == list_path.read_bytes()
     run_sigedge("flow", "revoke", "alice", "--dir", backup, "--timeout-s", 60)
     result = run_sigedge("add", "proxy:1", "--no-wait", "--dir", backup, expected_status=1)
     assert "has not been excluded" in result.stderr
