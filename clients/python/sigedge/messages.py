@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from sigedge.clock import SECOND, ClusterClock
+from sigedge.clock import SECOND, ClusterClock, get_local_time
 from sigedge.frames import (
     FRAGMENT_SIZE,
     Ack,
@@ -33,9 +33,8 @@ MIN_REPEATED_TIMEOUT_S = 0.7
 BACKOFF_AGE_S = 4
 MAX_ORDERING_DELAY_S = 2
 MAX_DEADLINE_DISTANCE_S = 30
-MAX_FIRST_TRANSMISSIONS = 16  # Each lasts until its message's acknowledgement or first timeout.
+SEND_SLOT_COUNT = 16
 MAX_PENDING_BYTES = 1 << 20  # Half of a gateway's reassembly limit.
-MAX_PENDING_MESSAGES_WITHOUT_CREDIT = 16
 INITIAL_RETRANSMISSION_CREDIT = 2
 RETRANSMISSIONS_PER_ACK = 8
 CREDIT_POLL_INTERVAL_S = 0.25
@@ -72,6 +71,7 @@ class _OutgoingMessage:
     age_s: float = 0  # The sum of its timeouts.
     tried_routes: set[Route] = field(default_factory=set)
     may_repair: bool = False
+    has_slot: bool = True
     wakeup: asyncio.Event = field(default_factory=asyncio.Event)
 
     def send_copy(
@@ -130,7 +130,8 @@ class MessageSender:
         self._gateway_ids_by_hash: dict[int, int | None] = {}
         self._core_node_ids_by_hash: dict[int, int] = {}
         self._completions_by_call_id: dict[str, asyncio.Event] = {}
-        self._semaphore = asyncio.Semaphore(MAX_FIRST_TRANSMISSIONS)
+        self._semaphore = asyncio.Semaphore(SEND_SLOT_COUNT)
+        self._core_failure_end_time = 0
         self._message_removed = asyncio.Event()
         self._retransmission_credit = INITIAL_RETRANSMISSION_CREDIT
         self._probe: _OutgoingMessage | None = None  # Its retransmissions need no credit.
@@ -154,17 +155,17 @@ class MessageSender:
         deadline = self._clock.get_time() + MESSAGE_LIFETIME_S * SECOND
         try:
             async with asyncio.timeout(MESSAGE_LIFETIME_S), self._keep_call_order(content):
-                # A message for a failed core node is never acknowledged, and must not block others.
-                async with self._semaphore:
-                    size = min(max(len(content), FRAGMENT_SIZE), MAX_MESSAGE_SIZE)
+                size = min(max(len(content), FRAGMENT_SIZE), MAX_MESSAGE_SIZE)
+                frames = _split_message(message_id, deadline, content)
+                message = _OutgoingMessage(frames, priority, content_hash, size)
+                await self._semaphore.acquire()
+                try:
                     await self._wait_for_capacity(size)
-                    frames = _split_message(message_id, deadline, content)
-                    message = _OutgoingMessage(frames, priority, content_hash, size)
                     self._messages[message_id] = message
-                    while message.missing_bitmap and not message.timeout_count:
+                    while message.missing_bitmap:
                         await self._transmit_message(message)
-                while message.missing_bitmap:
-                    await self._transmit_message(message)
+                finally:
+                    self._release_slot(message)
         except MessageRefusedError:
             raise
         except TimeoutError:
@@ -179,6 +180,8 @@ class MessageSender:
     def handle_ack(self, ack: Ack, flow: MessageFlow, route: Route) -> None:
         if ack.message_id == (self._instance, 0):  # A message waits for its core node.
             self._add_retransmission_credit()
+            self._core_failure_end_time = get_local_time() + MESSAGE_LIFETIME_S * SECOND
+            self._release_overdue_slots()
         message = self._messages.get(ack.message_id)
         if message is None or message.missing_bitmap == 0:
             return
@@ -255,13 +258,29 @@ class MessageSender:
                 await message.wakeup.wait()
         except TimeoutError:
             message.timeout_count += is_sent
+            self._release_overdue_slots()
+
+    def _release_slot(self, message: _OutgoingMessage) -> None:
+        if message.has_slot:
+            message.has_slot = False
+            self._semaphore.release()
+
+    def _release_overdue_slots(self) -> None:
+        """A message for a failed core node is never acknowledged, and must not block others.
+
+        Any other timeout suggests loss or congestion, which more pending messages would worsen.
+        """
+        if get_local_time() < self._core_failure_end_time:
+            for message in self._messages.values():
+                if message.timeout_count:
+                    self._release_slot(message)
 
     def _add_retransmission_credit(self) -> None:
         credit = self._retransmission_credit + RETRANSMISSIONS_PER_ACK
         self._retransmission_credit = min(credit, len(self._messages))
 
     def _admit_retransmission(self, message: _OutgoingMessage) -> bool:
-        if len(self._messages) <= MAX_PENDING_MESSAGES_WITHOUT_CREDIT:
+        if message.has_slot or len(self._messages) <= SEND_SLOT_COUNT:
             return True
         if self._probe is None or message.age_s < BACKOFF_AGE_S <= self._probe.age_s:
             self._probe = message

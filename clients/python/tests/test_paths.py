@@ -236,7 +236,8 @@ def test_message_ends_only_when_every_copy_was_refused():
 
 
 async def start_unacknowledged_sends(sender, flow, message_count, size=1):
-    """Return once each of the messages has been transmitted."""
+    """Report a failed core node, and return once each of the messages has been transmitted."""
+    sender.handle_ack(frames.Ack((5, 0), 0), flow, flow.table.routes[0])
     expected_count = count_first_transmissions(flow) + message_count
     tasks = [asyncio.create_task(sender.send_message(bytes(size))) for _ in range(message_count)]
     while count_first_transmissions(flow) < expected_count:
@@ -253,6 +254,18 @@ def test_unacknowledged_messages_do_not_block_others(size):
     async def check_send(sender, first_task):
         await start_unacknowledged_sends(sender, flow, 50, size)
         assert not first_task.done()
+
+    flow = SimulatedFlow(has_standby=False)
+    run_send(flow, check_send)
+
+
+def test_timeouts_alone_admit_no_more_than_16_messages():
+    async def check_send(sender, _):
+        for _ in range(30):
+            asyncio.create_task(sender.send_message(b"x"))
+        while len(flow.fragments) < 3 * 16:
+            await asyncio.sleep(0.01)
+        assert count_first_transmissions(flow) == 16
 
     flow = SimulatedFlow(has_standby=False)
     run_send(flow, check_send)
