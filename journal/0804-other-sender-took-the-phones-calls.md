@@ -11,7 +11,10 @@ and the bug remained for a Contact with a LAN address or a host name.
 
 **Third fix.** Only a socket with a single OPTIONS transaction ranked last. Such a phone was then found only by its second keepalive after the restart, where 0.3.0 needed one.
 
-**Fix.** No header distinguishes the two cases, but a response does. The ranking stays, and that socket also gets the request's retransmissions. Once it responds, it is a phone's socket.
+**Fix.** No header distinguishes the two cases, but a response does. The ranking stays, and that socket also gets the request's retransmissions. Once it rings or answers a call, it is a phone's socket.
+
+At first, any response counted. A fourth tester (a model) showed that a monitor's 405 then failed a slow phone's request, and gave the monitor all later calls. The copy now has a parameter in its Via, and the agent drops a refusal of it.
+So a translated phone that refuses a request without ringing still causes 480 until its second keepalive. `test_tool_that_answers_a_retransmission_does_not_replace_the_phone` covers the monitor.
 
 **Cost.** Such a phone gets its first request 0.5 s late. A tool that keeps its socket open sees the requests to which the phone does not respond within 0.5 s. A tool that sends two OPTIONS from one socket still gets the calls, as in 0.3.0.
 

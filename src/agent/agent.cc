@@ -193,8 +193,8 @@ std::optional<std::uint64_t> Agent::send_on_flow(Bytes message) {
 
 void Agent::send_to_phone(ByteView message) {
   sip::PhoneDecision decision = rules_.route_downlink(to_string_view(message));
-  if (decision.is_forwarded() && decision.alternative_phone) {
-    transport_.send_message(*decision.alternative_phone, decision.message);
+  if (decision.alternative_phone) {
+    transport_.send_message(*decision.alternative_phone, std::move(decision.alternative_message));
   }
   apply_downlink_decision(std::move(decision));
 }

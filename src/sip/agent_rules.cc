@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxPhoneSocketCount = 1024;
 // In the agent's Record-Route toward the phone. It returns in the callee's requests.
 constexpr std::string_view kProcessParameter = "process";
+// In the agent's Via of a PhoneDecision::alternative_message.
+constexpr std::string_view kAlternativeParameter = "alternative";
 // Stands for the agent in an anonymous call, which its address would link to the phone's others.
 constexpr std::string_view kAnonymousHost = "agent.invalid";
 
@@ -81,6 +83,10 @@ PhoneDecision AgentRules::route_uplink(const Peer& source, const Frame& frame) {
   if (!is_listen_address(message.top_via.sent_by) || !proxied.remove_top_via()) {
     return {{Outcome::kInvalidRoute}, phone};
   }
+  if (is_unconfirmed_response(phone, message) &&
+      (message.status_code == 100 || message.status_code >= 300)) {
+    return {{Outcome::kLocal}, phone};
+  }
   const std::string_view route =
       parse_name_address(message.get_value(HeaderType::kRecordRoute)).uri;
   if (private_calls_.record_sent_message(message) != nullptr || is_privacy_requested(message) ||
@@ -142,8 +148,10 @@ Decision AgentRules::route_uplink_request(const Peer& phone, ProxiedMessage& req
 Decision AgentRules::forward_uplink(const Peer& phone, ProxiedMessage& proxied) {
   const Message& message = proxied.get_message();
   // Only a request's Via shows whether a phone listens on the UDP port from which it sends.
-  const bool is_listening =
-      message.is_request() || phone.transport == Transport::kTcp || has_socket(phone);
+  // A tool may accept an OPTIONS or a MESSAGE, but only a phone rings or answers a call.
+  const bool is_listening = message.is_request() || phone.transport == Transport::kTcp ||
+                            (has_socket(phone) && (message.cseq_method == "INVITE" ||
+                                                   !is_unconfirmed_response(phone, message)));
   if (is_listening) {
     remember_socket(phone);
     if (PhoneSocket& socket = phone_sockets_.front(); socket.has_only_probed) {
@@ -228,6 +236,12 @@ bool AgentRules::remove_own_routes(RouteSet& routes) const {
   return predates_process;
 }
 
+bool AgentRules::is_unconfirmed_response(const Peer& source, const Message& response) const {
+  if (!find_parameter(response.top_via.parameters, kAlternativeParameter)) return false;
+  const auto socket = std::ranges::find(phone_sockets_, source, &PhoneSocket::peer);
+  return socket != phone_sockets_.end() && socket->has_only_probed;
+}
+
 bool AgentRules::has_socket(const Peer& peer) const {
   return std::ranges::find(phone_sockets_, peer, &PhoneSocket::peer) != phone_sockets_.end();
 }
@@ -296,9 +310,13 @@ PhoneDecision AgentRules::route_downlink_request(ProxiedMessage& request) const 
   request.add_via(phone->transport, sent_by_);
   PhoneDecision decision{request.forward_message(), *phone};
   // The sender of a single OPTIONS may also be a phone whose Contact has a translated port.
-  if (socket == phone_sockets_.end() && !phone_sockets_.empty() &&
+  if (decision.is_forwarded() && socket == phone_sockets_.end() && !phone_sockets_.empty() &&
       phone->transport == Transport::kUdp && phone != phone_sockets_.front().peer) {
     decision.alternative_phone = phone_sockets_.front().peer;
+    const Message forwarded_request = parse_message(to_string_view(decision.message));
+    MessageEditor editor(forwarded_request);
+    editor.insert_after(forwarded_request.top_via.text, {";", kAlternativeParameter});
+    decision.alternative_message = editor.apply_edits();
   }
   return decision;
 }

@@ -25,6 +25,7 @@ struct PhoneDecision : Decision {
   // Also gets the retransmissions of a request, because only a response shows which of the two UDP
   // sockets is the phone's.
   std::optional<Peer> alternative_phone;
+  Bytes alternative_message;  // Its Via has a parameter that identifies the responses.
 };
 
 // The phone-facing half of the stateless proxy; docs/sip.md lists its rules. It remembers only the
@@ -68,6 +69,8 @@ class AgentRules {
   [[nodiscard]] bool names_other_process(const Uri& own_uri) const;
   // Returns whether one of them is the Record-Route that an earlier process gave to a callee.
   bool remove_own_routes(RouteSet& routes) const;
+  // Whether `response` may be a tool's, to a request that the phone has also received.
+  [[nodiscard]] bool is_unconfirmed_response(const Peer& source, const Message& response) const;
   [[nodiscard]] bool has_socket(const Peer& peer) const;
   [[nodiscard]] bool is_own_uri(std::string_view text) const;
   [[nodiscard]] bool is_listen_address(const HostPort& host_port) const;

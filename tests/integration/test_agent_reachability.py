@@ -251,6 +251,42 @@ def test_one_options_locates_a_phone_with_a_translated_port_after_a_restart(
         complete_transaction(core, phone, binding.make_request(core, method))
 
 
+@pytest.mark.parametrize(
+    "method, tool_status_code, expected_status_code",
+    [("INVITE", 405, 202), ("MESSAGE", 405, 202), ("MESSAGE", 200, 200)],
+)
+def test_tool_that_answers_a_retransmission_does_not_replace_the_phone(
+    agent_with_sockets, core, method, tool_status_code, expected_status_code
+):
+    agent, phone, tool = agent_with_sockets
+    binding = register_uri(phone, core, f"sip:phone@{phone.address}")
+    agent.restart()
+    complete_transaction(tool, core, tool.make_request("OPTIONS"))
+    core.send_message(request := binding.make_request(core, method))
+    tool.send_message(tool.receive_message(like=request).make_response(tool_status_code))
+    if tool_status_code >= 300:
+        phone.send_message(phone.receive_message(like=request).make_response(202))
+    assert core.receive_final_message(request).status_code == expected_status_code
+    complete_transaction(core, phone, binding.make_request(core))
+
+
+@pytest.mark.parametrize("status_code", [200, 486])
+def test_phone_with_a_translated_port_is_confirmed_by_ringing(
+    agent_with_sockets, core, status_code
+):
+    agent, phone, unused_socket = agent_with_sockets
+    binding = register_uri(phone, core, f"sip:phone@{unused_socket.address}")
+    agent.restart()
+    complete_transaction(phone, core, phone.make_request("OPTIONS"))
+    core.send_message(invite := binding.make_request(core, "INVITE"))
+    received_invite = phone.receive_message(like=invite)
+    for code in (180, status_code):
+        phone.send_message(received_invite.make_response(code))
+    assert core.receive_final_message(invite).status_code == status_code
+    core.send_message(ack := binding.make_request(core, "ACK"))
+    phone.receive_message(like=ack)
+
+
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a GRUU names no port")
 def test_restarted_agent_reaches_a_dialog_whose_contact_is_a_gruu(cluster, core, ports):
     agent, gruu = cluster.start_agent(), "sip:phone@example.test;gr=1"
