@@ -6,4 +6,6 @@
 
 **Fix.** A provisional response restores 32 s, as a phone's already did. For a call to a carrier, a 100 does too. This also covers the 1.5 s of a call that passes a peer.
 
+**What remains.** A CANCEL that precedes the carrier's first response is still repeated for only 4 s. The test's first version did not order the two, and failed in 4 of 12 runs.
+
 **Test.** `test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond`.

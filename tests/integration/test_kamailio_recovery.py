@@ -77,6 +77,10 @@ def test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond(
         invite = phone.send_request("INVITE", "urn:service:sos")
         received_invite = carrier.receive_request(invite)
         carrier.send_response(received_invite, status_code)
+        # One process reads the node's socket, so it has then handled that response.
+        probe = carrier.make_request("OPTIONS", f"sip:{DOMAIN}")
+        carrier.send_message(probe, carrier.last_source)
+        carrier.receive_response(probe)
         phone.send_message(cancel := invite.replace_text("INVITE", "CANCEL"))
         carrier.receive_request(cancel)
         list_sources(carrier, cancel, duration_s=5)
