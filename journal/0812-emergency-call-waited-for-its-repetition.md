@@ -11,13 +11,13 @@ At first it did so on UDP too, where a cut link then placed a call twice ([0810]
 **Cost.** If the CANCEL has passed another gateway in those 3 s, the copy is still sent.
 
 **A node that answered again** before those 3 s had passed kept the call, and discarded it. When packets were also dropped during the pause of 3.2 s, three of four calls still took 7.5 to 8.3 s.
-After any recent failure, an INVITE without a response now also moves if the gateway prefers another node by then, as it does for 7 s after a node's recovery.
+After a recent failure, an INVITE without a response now also moves if its node answers probes with 503, as a resumed one does.
 The first version also repeated it to the same node, which `UnansweredEmergencyCallLeavesItsFailedNode` refused.
 
-**Cost.** If a node has relayed the call, but its 100 is lost or 3 s late just after a failure, the carrier gets the call twice.
+**A regression.** At first the 503 was not required. A tester (a model) dropped a node's outgoing packets for 2 s: its responses waited for TCP, and the carrier got 16 of 600 calls twice.
 
 **What remains,** by reading. The call still waits for the phone's repetition on UDP, and if all nodes were paused together, since each then discards it.
 
 **Tests.** `EmergencyCallLeavesFailedNodeWithoutRepetition` and `CancelledEmergencyCallIsNotResent`. In `UnansweredEmergencyCallLeavesItsFailedNode`, the node now fails after those 3 s, so that it still covers the phone's copy.
-`UnansweredEmergencyCallLeavesNodeThatHasResumed` and `test_emergency_call_that_a_resumed_node_discards_needs_no_repetition` cover the resumed node, and
+`InterruptedEmergencyCallTest` and `test_emergency_call_that_a_resumed_node_discards_needs_no_repetition` cover the resumed node, and
 `EmergencyCallOnUdpLeavesFailedNodeOnlyWithRepetition` covers UDP.

@@ -46,10 +46,11 @@ class ByeFailover {
       }
       const std::optional<SocketAddress> node =
           transactions.find_node_of_unanswered_request(entry.key);
-      // A node that has resumed from a pause answers probes, but discards emergency calls.
-      if (node && (!pool.is_node_answering(*node) ||
-                   (entry.is_emergency_call() && pool.has_recent_failure(now) &&
-                    pool.select_node(entry.key.endpoint) != *node))) {
+      // A node that has resumed from a pause answers probes with 503, and discards emergency calls.
+      if (node &&
+          (!pool.is_node_answering(*node) ||
+           (entry.is_emergency_call() && pool.has_recent_failure(now) &&
+            pool.is_node_refusing(*node) && pool.select_node(entry.key.endpoint) != *node))) {
         failed_entries_.push_back(std::move(entry));
       } else {
         release_bytes(entry);

@@ -188,6 +188,11 @@ bool CorePool::is_node_answering(const SocketAddress& address) const {
   return node != nullptr && is_answering(node->state);
 }
 
+bool CorePool::is_node_refusing(const SocketAddress& address) const {
+  const Node* node = find_node(address);
+  return node != nullptr && node->state == CoreNodeState::kRefusing;
+}
+
 bool CorePool::may_node_be_running(const SocketAddress& address) const {
   const Node* node = find_node(address);
   return node != nullptr && !node->has_refused_connection;

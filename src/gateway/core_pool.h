@@ -100,6 +100,7 @@ class CorePool {
   [[nodiscard]] bool has_recent_failure(MonotonicTime now) const;
   [[nodiscard]] bool has_node(const SocketAddress& address) const;
   [[nodiscard]] bool is_node_answering(const SocketAddress& address) const;
+  [[nodiscard]] bool is_node_refusing(const SocketAddress& address) const;
   // False if the node refuses connections, or has left the pool.
   [[nodiscard]] bool may_node_be_running(const SocketAddress& address) const;
   // A node may have discarded its input, as after a pause, while it answered no probe.

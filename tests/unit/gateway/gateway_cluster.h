@@ -188,7 +188,11 @@ class GatewayCluster : public TrunkOutput {
       gateway.worker.complete_delivery(now_, message.id, DeliveryOutcome::kDelivered);
     const sip::Message parsed = sip::parse_message(to_string_view(message.content));
     if (message.is_probe) {
-      const Bytes response = sip::make_response(parsed, {200, "OK"}, "2");
+      const Bytes response = sip::make_response(parsed,
+                                                node.address == refusing_node_
+                                                    ? sip::Status{503, "Service Unavailable"}
+                                                    : sip::Status{200, "OK"},
+                                                "2");
       return gateway.worker.handle_core_frame(now_, node,
                                               {sip::FrameType::kMessage, to_string_view(response)});
     }
@@ -208,7 +212,8 @@ class GatewayCluster : public TrunkOutput {
   std::vector<std::function<void()>> tasks_;
   proxy::GatewayTrunks proxy_{*this, [](const proxy::FragmentOutcome&) {}};
   std::deque<Gateway> gateways_;
-  std::uint32_t proxy_count_ = 1;  // The others have no trunk.
+  std::uint32_t proxy_count_ = 1;               // The others have no trunk.
+  std::optional<SocketAddress> refusing_node_;  // It answers probes with 503.
   bool names_gateway_ = true;
   std::uint64_t message_count_ = 0;
   std::uint64_t acknowledged_number_ = 0;

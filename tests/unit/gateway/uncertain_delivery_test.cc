@@ -141,17 +141,33 @@ TEST_F(UncertainDeliveryTest, EmergencyCallLeavesFailedNodeWithoutRepetition) {
                                                          "INVITE from gateway 0 at node 1"));
 }
 
-TEST_F(UncertainDeliveryTest, UnansweredEmergencyCallLeavesNodeThatHasResumed) {
-  EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
-  fail_node(gateways_[0].worker.get_core_pool().select_node(endpoint_));
-  advance_time(500ms);
-  gateways_[0].cut_nodes.clear();
-  advance_time(1400ms);
-  ASSERT_THAT(gateways_[0].worker.get_core_pool().list_failed_nodes(), IsEmpty());
-  EXPECT_THAT(core_input_, SizeIs(1));
-  advance_time(300ms);
+class InterruptedEmergencyCallTest : public UncertainDeliveryTest {
+ protected:
+  // The call's node fails, and answers probes again before kMinByeFailoverDelay has passed.
+  void interrupt_call(bool is_node_refusing) {
+    const CorePool& pool = gateways_[0].worker.get_core_pool();
+    const SocketAddress node = pool.select_node(endpoint_);
+    EXPECT_TRUE(send_from_phone(make_emergency_request("INVITE")));
+    fail_node(node);
+    advance_time(500ms);
+    gateways_[0].cut_nodes.clear();
+    if (is_node_refusing) refusing_node_ = node;
+    advance_time(1400ms);
+    ASSERT_THAT(pool.list_failed_nodes(), IsEmpty());
+    EXPECT_THAT(core_input_, SizeIs(1));
+    advance_time(300ms);
+  }
+};
+
+TEST_F(InterruptedEmergencyCallTest, LeavesNodeThatHasResumed) {
+  interrupt_call(/*is_node_refusing=*/true);
   EXPECT_THAT(core_input_, testing::UnorderedElementsAre("INVITE from gateway 0 at node 0",
                                                          "INVITE from gateway 0 at node 1"));
+}
+
+TEST_F(InterruptedEmergencyCallTest, StaysOnNodeThatIsAvailableAgain) {
+  interrupt_call(/*is_node_refusing=*/false);
+  EXPECT_THAT(core_input_, SizeIs(1));
 }
 
 TEST_F(UncertainDeliveryTest, UnansweredEmergencyCallIsNotResentWithoutFailure) {
