@@ -16,6 +16,8 @@ The first version also repeated it to the same node, which `UnansweredEmergencyC
 
 **A regression.** At first the 503 was not required. A tester (a model) dropped a node's outgoing packets for 2 s: its responses waited for TCP, and the carrier got 16 of 600 calls twice.
 
+**Cost.** A node that is frozen with its network can have relayed a call whose 100 is still late. After freezes of 3.3 s, the carrier got 7 of 120 calls twice, against 5 of 240 before.
+
 **What remains,** by reading. The call still waits for the phone's repetition on UDP, and if all nodes were paused together, since each then discards it.
 
 **Tests.** `EmergencyCallLeavesFailedNodeWithoutRepetition` and `CancelledEmergencyCallIsNotResent`. In `UnansweredEmergencyCallLeavesItsFailedNode`, the node now fails after those 3 s, so that it still covers the phone's copy.

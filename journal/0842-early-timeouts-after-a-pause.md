@@ -15,6 +15,9 @@ so a node without peers now serves on, and keeps the original bug (`test_resumed
 
 **Cost.** If such a call reaches a phone that never rings or answers, or no gateway responds, it goes to voicemail up to 32 s late. A gateway's timeout still ends a call for an unreachable phone.
 
+**Open.** The 4 s in which a carrier must respond can still end early. A tester (a model) saw 8 of 240 emergency calls of a sole node reach the second carrier too. Extending that timeout as well would
+delay such a call by up to 32 s if the first carrier is down, which is worse. `test_resumed_node_without_peers_waits_4_s_for_a_carrier` is expected to fail.
+
 **Limit.** A pause of under 3 s shortens the 5.25 s in which a phone must ring by its length.
 
-**Tests.** The four `test_resumed_node_` cases of `test_kamailio_recovery.py`. `test_resumed_node_without_peers_diverts_no_call_early` failed before the second fix.
+**Tests.** The `test_resumed_node_` cases of `test_kamailio_recovery.py`. `test_resumed_node_without_peers_diverts_no_call_early` failed before the second fix.

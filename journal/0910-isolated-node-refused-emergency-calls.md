@@ -15,6 +15,9 @@ fell silent last ([0841](0841-lost-probe-refused-emergency-calls.md)). Only the 
 **A regression.** At first each peer also tried its silent carrier. A tester (a model) paused the carrier for 10 s: it then read 16 of 94 calls twice, and their callers got 482 instead of 503.
 Now only the first node tries it (`test_call_to_a_carrier_that_stays_silent_gets_503`).
 
+**Another.** That repair took any peer's 503 as final, but a node of 0.3.0 sends one without trying a carrier. The same tester counted 151 refused emergency calls in three outages, against 70 before.
+Now only the reason phrase of a failed attempt is final (`test_emergency_call_tries_a_silent_carrier_after_the_nodes_503`).
+
 **Cost.** While no carrier is available, each call takes a round trip to every peer.
 
 **What remains.** An established call's BYE still goes only from the dialog's node. A detour through a peer was not tried.

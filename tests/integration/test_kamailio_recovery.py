@@ -118,6 +118,9 @@ def test_call_reaches_a_carrier_that_one_node_cannot_reach(network, start_phone,
         try:
             network.wait_for_probes()
             check_outbound_calls(phone, carrier)
+            invite = phone.send_request("INVITE", "urn:service:sos")
+            carrier.send_response(carrier.receive_request(invite), 503)
+            assert phone.receive_response(invite).status_code == 503
         finally:
             replace_carrier_address([core], silent_address, carrier.address, "a")
 
@@ -230,3 +233,18 @@ def test_resumed_node_without_peers_diverts_a_call_for_an_unreachable_phone(sole
             time.sleep(4)
         invite = network.carrier.send_request("INVITE", phone.uri)
         assert network.voicemail.receive_message(invite, timeout_s=12).get_value("Diversion")
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="Kamailio's timers advance")
+def test_resumed_node_without_peers_waits_4_s_for_a_carrier(sole_node_network):
+    network, phone = sole_node_network
+    with deactivate_server(network, 5):
+        with pause_processes(network.cores[0]):
+            time.sleep(6)
+        invite = phone.send_request("INVITE", "urn:service:sos")
+        network.carrier.receive_request(invite)
+        start_time = time.monotonic()
+        assert phone.receive_response(invite).status_code == 503
+        if (wait_s := time.monotonic() - start_time) < 3.5:
+            pytest.fail(f"wait_s={wait_s:.1f}, expected 4")

@@ -1,6 +1,7 @@
-"""Known issues of a core in which one node has release 0.3.0. Run scripts/test-upgrade."""
+"""A core in which one node has release 0.3.0. Run scripts/test-upgrade."""
 
 import shutil
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from harness.kamailio_network import get_status_code
 from harness.kamailio_pool import CorePool
 from harness.releases import RELEASED_TREE, require_release
 from harness.waiting import wait_until
+from test_kamailio_recovery import deactivate_server
 from test_kamailio_registrar import User
 from test_kamailio_routing import pause_processes
 
@@ -77,3 +79,16 @@ def test_message_for_an_unregistered_user_gets_404_while_the_node_is_silent(netw
     with pause_processes(released_core):
         message = network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")
         assert get_status_code(network.carrier, message) == 404
+
+
+def test_emergency_call_tries_a_silent_carrier_after_the_nodes_503(
+    network, released_core, start_phone
+):
+    released_core.run_rpc("cfg.set", "sigedge", "maintenance", 1)
+    time.sleep(2)  # The gateways then prefer the other node.
+    phone = start_phone()
+    with deactivate_server(network, 5):
+        invite = phone.send_request("INVITE", "urn:service:sos")
+        network.carrier.send_response(network.carrier.receive_message(invite, timeout_s=5), 486)
+        assert phone.receive_response(invite).status_code == 486
+    released_core.run_rpc("cfg.set", "sigedge", "maintenance", 0)
