@@ -1,12 +1,11 @@
 // The share per identity of everything that phones have in common. docs/fairness.md lists the uses.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <deque>
 #include <string_view>
 
+#include "base/hash_map.h"
 #include "base/rate_limiter.h"
 #include "base/time.h"
 
@@ -47,7 +46,7 @@ class FairPool {
  private:
   ShareLimits limits_;
   std::size_t total_usage_ = 0;
-  absl::flat_hash_map<IdentityHash, std::size_t> usage_by_identity_;  // No value is 0.
+  HashMap<IdentityHash, std::size_t> usage_by_identity_;  // No value is 0.
 };
 
 // A FairPool that is released in the order of acquisition, such as a stream's send buffer.

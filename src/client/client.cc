@@ -182,10 +182,6 @@ void Client::close_flow() {
   }
 }
 
-void Client::erase_keys() {
-  for (std::unique_ptr<Flow>* flow : {&current_flow_, &next_flow_, &previous_flow_}) flow->reset();
-}
-
 void Client::prefetch_flow() const {
   if (current_flow_) prefetch_memory(current_flow_.get(), sizeof(Flow));
 }

@@ -54,12 +54,6 @@ class Client final : private SenderLink {
 
   // Tells the proxies to release the flow. The Client must not be used afterwards.
   void close_flow();
-  // For a Client that will not be destroyed. It must not be used after these two.
-  void erase_keys();
-  void free_message_contents() {
-    sender_.free_contents();
-    receiver_.free_contents();
-  }
 
   // For a caller with millions of clients. Calling these in successive passes over a batch of
   // clients overlaps their cache misses.

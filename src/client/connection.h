@@ -48,8 +48,7 @@ class Connection {
   // Tells the proxies to release the flow, and abandons unacknowledged messages. Afterwards the
   // Connection may only be destroyed.
   void close_flow();
-  // Like close_flow(), but sends and allocates nothing, and is safe after an exception. It leaks
-  // the Client's index tables.
+  // Like close_flow(), but sends and allocates nothing, and is safe after an exception.
   void abandon_flow();
 
   // Returns the number that on_send_complete will report. Without a flow, the message is queued.

@@ -221,13 +221,7 @@ void Session::close_flow() {
   client_->close_flow();
 }
 
-void Session::abandon_flow() {
-  // Abseil's containers cannot be destroyed after one of their allocations has failed.
-  if (Client* const client = client_.release()) {
-    client->erase_keys();
-    client->free_message_contents();
-  }
-}
+void Session::abandon_flow() { client_.reset(); }
 
 std::optional<SessionEvent> Session::take_event() {
   if (!is_closed_) {

@@ -68,8 +68,8 @@ class Session final : private ClientOutput {
   // Tells the proxies to release the flow. Afterwards only take_event() may be called, and it
   // returns no event for the application.
   void close_flow();
-  // Sends and allocates nothing, and is safe after an exception. It leaks the Client's index
-  // tables. Afterwards the Session may only be destroyed.
+  // Sends and allocates nothing, and is safe after an exception. Afterwards the Session may only be
+  // destroyed.
   void abandon_flow();
 
   // A message precedes the datagram that acknowledges it (P5).

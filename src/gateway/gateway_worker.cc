@@ -133,10 +133,9 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
   now_ = now;
   serve_queued_requests();
   send_ready_requests();
-  drain_queue(
-      queued_confirmations_,
-      [&](const Confirmation& entry) { relay_.prefetch_delivery(entry.key); },
-      [&](const Confirmation& entry) { relay_.confirm_delivery(now, entry.key, entry.core_node); });
+  for (const Confirmation& entry : std::exchange(queued_confirmations_, {})) {
+    relay_.confirm_delivery(now, entry.key, entry.core_node);
+  }
   for (const MessageKey& key : std::exchange(queued_cancellations_, {})) {
     relay_.cancel_delivery(key);
   }

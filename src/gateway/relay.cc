@@ -101,13 +101,7 @@ void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
 void Relay::prefetch_for_trunk_message(ByteView message) const {
   const TrunkMessage decoded = decode_trunk_message(message).value_or(TrunkMessage());
   const auto* relayed = find_relayed_frame(decoded);
-  if (relayed == nullptr) return;
-  prefetch_endpoint(relayed->endpoint);
-  ByteReader reader(relayed->frame);
-  const FrameList frames = read_frames(reader);
-  if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    prefetch_delivery({relayed->endpoint, fragment->message_id, fragment->deadline});
-  }
+  if (relayed != nullptr) prefetch_endpoint(relayed->endpoint);
 }
 
 void Relay::handle_timeout(MonotonicTime now) {

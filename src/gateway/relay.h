@@ -96,9 +96,8 @@ class Relay final : private SenderLink {
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
 
   // These start to load what a later call needs into the cache, so that the cache misses of a batch
-  // overlap: for send_message(), confirm_delivery() and handle_trunk_message().
+  // overlap: for send_message() and handle_trunk_message().
   void prefetch_endpoint(const EndpointId& endpoint) const { locator_.prefetch_state(endpoint); }
-  void prefetch_delivery(const MessageKey& key) const { receiver_.prefetch_entry(key); }
   void prefetch_for_trunk_message(ByteView message) const;
 
   void handle_timeout(MonotonicTime now);

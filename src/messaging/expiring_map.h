@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <utility>
 
+#include "base/hash_map.h"
 #include "base/time.h"
 
 namespace sigedge {
@@ -45,8 +44,8 @@ class ExpiringMap {
 
  private:
   Duration min_lifetime_;
-  absl::flat_hash_map<Key, Value> older_entries_;
-  absl::flat_hash_map<Key, Value> newer_entries_;
+  HashMap<Key, Value> older_entries_;
+  HashMap<Key, Value> newer_entries_;
   MonotonicTime next_rotation_at_;
 };
 

@@ -97,12 +97,6 @@ void MessageReceiver::forget_expired(ClusterTime now) {
   if (buckets_.empty()) pools_.reset();
 }
 
-void MessageReceiver::prefetch_entry(const MessageKey& key) const {
-  const auto bucket = buckets_.find(get_bucket_end(key.deadline));
-  if (bucket == buckets_.end()) return;
-  bucket->second.complete_messages.prefetch(PeerMessageId{key.peer, key.id});
-}
-
 FragmentResult MessageReceiver::reassemble_message(Bucket& bucket, const PeerMessageId& id,
                                                    const FragmentFrame& fragment,
                                                    std::string_view identity) {

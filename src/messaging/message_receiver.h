@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <memory>
 #include <optional>
@@ -9,6 +7,7 @@
 #include <vector>
 
 #include "base/fair_pool.h"
+#include "base/hash_map.h"
 #include "messaging/forgotten_messages.h"
 #include "messaging/message_types.h"
 #include "protocol/frames.h"
@@ -60,19 +59,12 @@ class MessageReceiver {
   // Forgets a complete message that the caller has discarded, so that a later copy completes it.
   void cancel_delivery(const MessageKey& key);
 
-  // As MessageSender::free_contents(), for incomplete messages.
-  void free_contents() {
-    for (auto& [end, bucket] : buckets_) bucket.reassemblies.clear();
-  }
-
   void forget_expired(ClusterTime now);
   // The cluster time has stepped back to `now`: accepts the messages that are sent from now on.
   // Requires that no copy of a message that was dated by the previous time is still on its way.
   void handle_clock_correction(ClusterTime now) {
     forgotten_messages_.limit_common_deadline(now + timing::kSendTimeout);
   }
-  // Starts to load the entry of `key` into the cache.
-  void prefetch_entry(const MessageKey& key) const;
 
  private:
   using PeerMessageId = std::pair<EndpointId, MessageId>;
@@ -92,7 +84,7 @@ class MessageReceiver {
   // The messages whose deadlines are in one short interval. A bucket is freed as a whole, and is
   // small enough that its growth does not stall the caller.
   struct Bucket {
-    absl::flat_hash_map<PeerMessageId, CompleteMessage> complete_messages;
+    HashMap<PeerMessageId, CompleteMessage> complete_messages;
     std::map<PeerMessageId, Reassembly> reassemblies;
     std::vector<IdentityHash> charged_identities;  // One for each unit held in Pools::messages.
   };

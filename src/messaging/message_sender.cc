@@ -437,7 +437,7 @@ void MessageSender::finish_message(PendingMessage& message, SendOutcome outcome)
   if (message.has_timed_out && message.has_rtt_estimate) --peer->second.timed_out_count;
   peer->second.messages.erase(number);
   if (peer->second.messages.empty()) peers_.erase(peer);
-  if (peers_.empty()) peers_ = {};  // An idle sender holds no memory.
+  if (peers_.empty()) peers_ = decltype(peers_)();  // An idle sender holds no memory.
 }
 
 }  // namespace sigedge

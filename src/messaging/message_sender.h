@@ -1,13 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
-
 #include <map>
 #include <optional>
 #include <set>
 
+#include "base/hash_map.h"
 #include "base/result.h"
 #include "messaging/message_types.h"
 #include "messaging/rtt_estimator.h"
@@ -130,13 +127,6 @@ class MessageSender {
     return timers_.empty() ? kNoDeadline : timers_.begin()->first.first;
   }
 
-  // Frees the content of the pending messages, for a sender with one peer that cannot be destroyed
-  // because an allocation has failed. The sender must not be used afterwards.
-  void free_contents() {
-    if (peers_.empty()) return;  // With one peer, only an empty table can have failed to grow.
-    for (auto& [number, message] : peers_.begin()->second.messages) message.content = Bytes();
-  }
-
   [[nodiscard]] std::uint64_t get_instance() const { return instance_; }
   [[nodiscard]] std::size_t get_pending_count() const { return timers_.size(); }
   [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }
@@ -182,7 +172,7 @@ class MessageSender {
     std::map<std::uint64_t, PendingMessage> messages;
     // Each message's number under each of its `current_proxies`. Only skip_route() needs this
     // index, and builds it.
-    std::optional<absl::btree_set<std::pair<ProxyId, std::uint64_t>>> copies;
+    std::optional<std::set<std::pair<ProxyId, std::uint64_t>>> copies;
     std::set<std::pair<std::uint64_t, std::uint64_t>> ordered_messages;  // Ordering key and number.
     std::size_t timed_out_count = 0;
     std::uint64_t probe_number = 0;  // Of the message whose retransmissions need no credit.
@@ -217,9 +207,9 @@ class MessageSender {
   std::uint64_t last_number_ = 0;
   std::uint64_t retransmission_count_ = 0;
   std::uint64_t second_copy_count_ = 0;
-  absl::flat_hash_map<EndpointId, PeerMessages> peers_;
+  HashMap<EndpointId, PeerMessages> peers_;
   // One entry per message, by its `timeout_at` and number.
-  absl::btree_map<std::pair<MonotonicTime, std::uint64_t>, PendingMessage*> timers_;
+  std::map<std::pair<MonotonicTime, std::uint64_t>, PendingMessage*> timers_;
 };
 
 }  // namespace sigedge

@@ -208,7 +208,6 @@ def run_exhaust_memory(cluster, tmp_path):
     return map(int, run_command(program, *make_phone_config(cluster).values()).stdout.split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed client leaks its tables")
 def test_client_that_ran_out_of_memory_frees_every_block(cluster, core, tmp_path):
     _, leaked_block_count = run_exhaust_memory(cluster, tmp_path)
     assert leaked_block_count < 10  # Static objects of the process may remain.
