@@ -149,7 +149,7 @@ TEST(ProxySearchTest, AdmissionChecksTryDrainedProxiesLast) {
       FakeCluster cluster;
       std::vector<SocketAddress>& addresses = cluster.options.proxy_addresses;
       addresses.pop_back();
-      std::ranges::rotate(addresses, addresses.begin() + rotation);
+      std::rotate(addresses.begin(), addresses.begin() + rotation, addresses.end());
       cluster.connect_phone();
       cluster.refuses_connections = false;
       for (FakeCluster::Proxy& proxy : cluster.proxies) proxy.is_running = proxy.has_record = false;
