@@ -56,3 +56,6 @@ A thief with the keys of a store and of half the running proxies can, while a se
 **Regression.** At first a pending store followed no proxies at all. A tester (a model) left most proxies 2 h behind: two times then ran for as long as the third store was down, and no message was delivered.
 A tie with a store of 0.3.0, which ignores the extension, lasted too. In both cases the pending store now goes back as before, which undoes the correction but deletes no record
 (expected failure in `StoresAgreeIfMostProxiesAreBehindACorrection`). With proxies ahead, the tester's messages passed.
+
+**Open, and older than this fix.** If the unreachable store runs 0.3.0 with a time that is ahead, it follows only a majority, and the corrected store does not go forward. In the tester's run, no message was delivered while the third store was down.
+Going forward would delete records, and that release cannot change. No test shows it, because it needs that release.
