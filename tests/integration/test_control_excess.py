@@ -17,6 +17,7 @@ ANSWER_SIZE = 83
         ([KEEPALIVE_SIZE], False),
         ([ANSWER_SIZE, ANSWER_SIZE], False),
         ([CLOSE_SIZE, ANSWER_SIZE], False),
+        ([CLOSE_SIZE, CLOSE_SIZE], False),
     ],
 )
 def test_only_final_closes_and_first_answers_are_an_expected_excess(sizes, is_expected):

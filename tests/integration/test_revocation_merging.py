@@ -16,6 +16,10 @@ from test_redundant_delivery import restart_together
 
 ADMINISTRATOR_COUNT = 3
 
+EXPECT_GRANT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no reachable copy has the revocation"
+)
+
 
 def copy_plan(cluster, directory):
     for name in ("credentials", "config"):
@@ -41,7 +45,8 @@ def assert_never_granted(proxy, config_path):
         or proxy.get_metric("sigedge_handshakes_total", result="established"),
         "a denial or a grant",
     )
-    assert proxy.get_metric("sigedge_handshakes_total", result="established") == 0
+    if proxy.get_metric("sigedge_handshakes_total", result="established"):
+        pytest.fail("the proxy has admitted the revoked phone")
 
 
 def replace_setting(node, key, value):
@@ -182,9 +187,8 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
     [
         (1, False),
         (2, False),
-        pytest.param(2, True, marks=pytest.mark.xfail(
-            strict=True, raises=AssertionError, reason="no reachable copy has the revocation"
-        )),
+        pytest.param(1, True, marks=EXPECT_GRANT),
+        pytest.param(2, True, marks=EXPECT_GRANT),
     ],
 )
 def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
@@ -228,9 +232,7 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
     [
         ("control:0", 1),
         ("store:1", 1),
-        pytest.param("store:1", 2, marks=pytest.mark.xfail(
-            strict=True, raises=AssertionError, reason="no reachable copy has the revocation"
-        )),
+        pytest.param("store:1", 2, marks=EXPECT_GRANT),
     ],
 )
 def test_confirmed_revocation_survives_a_restored_state_directory(

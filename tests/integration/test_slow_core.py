@@ -6,6 +6,7 @@ import itertools
 import re
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +16,7 @@ from harness.sip_socket import Peer, SipSocket
 
 FLOODING_PHONE_COUNT = 100
 CORE_BYTES_PER_S = 800_000
+SATURATED_WAIT_RATIO = 0.1
 
 
 class SlowCore(SipSocket):
@@ -30,6 +32,22 @@ class SlowCore(SipSocket):
         time.sleep(max(count_bytes() - previous_count, 0) / CORE_BYTES_PER_S)
 
 
+@pytest.fixture
+def is_cpu_saturated():
+    """A function that returns whether the test's thread has often waited for a CPU."""
+
+    def read_wait_time_s():
+        return int(Path("/proc/thread-self/schedstat").read_text().split()[1]) / 1e9
+
+    def check_saturation():
+        wait_ratio = (read_wait_time_s() - initial_wait_time_s) / (time.monotonic() - start_time)
+        print(f"wait_ratio={wait_ratio:.3f}")
+        return wait_ratio > SATURATED_WAIT_RATIO
+
+    start_time, initial_wait_time_s = time.monotonic(), read_wait_time_s()
+    return check_saturation
+
+
 def set_receive_buffer_size(core, size):
     for connection in core._connections.values():
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size)
@@ -43,11 +61,10 @@ def limit_receive_buffers(core, size=64 << 10):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=False, raises=pytest.fail.Exception, reason="saturated CPUs slow the core further"
-)
 @pytest.mark.parametrize("size, batch_size", [(64_000, 10), (3_000, 200)])
-def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, size, batch_size):
+def test_ordinary_requests_pass_the_backlog_of_many_identities(
+    start_cluster, is_cpu_saturated, size, batch_size
+):
     cluster = start_cluster(core_transport="tcp")
     with contextlib.ExitStack() as cleanup:
         core = SlowCore(cluster.core_address, Peer(cluster.gateways[0].address, "tcp"))
@@ -79,8 +96,9 @@ def test_ordinary_requests_pass_the_backlog_of_many_identities(start_cluster, si
 
         print(f"missing_count={len(send_times)}, max_delay_s={max(delays_s):.2f}")
         assert not send_times
-        if max(delays_s) >= 5:
-            pytest.fail(f"max_delay_s={max(delays_s):.2f}, expected less than 5")
+        if is_cpu_saturated() and max(delays_s) >= 5:
+            pytest.xfail("saturated CPUs slow the core further")
+        assert max(delays_s) < 5
 
 
 @pytest.mark.slow
@@ -145,10 +163,7 @@ def test_core_with_shrunken_buffers_gets_large_requests_after_a_pause(
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=False, raises=pytest.fail.Exception, reason="saturated CPUs can swap adjacent requests"
-)
-def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster):
+def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster, is_cpu_saturated):
     cluster = start_cluster(core_transport="tcp")
     with (
         SipSocket(cluster.core_address, Peer(cluster.gateways[0].address, "tcp")) as core,
@@ -178,6 +193,6 @@ def test_backlog_keeps_the_order_of_a_calls_requests(start_cluster):
         for pair in itertools.pairwise(numbers)
         if pair[0] > pair[1]
     ]
-    assert not [pair for pair in reversed_pairs if pair[0] > pair[1] + 1]
-    if reversed_pairs:
-        pytest.fail(f"reversed adjacent CSeq numbers: {reversed_pairs}")
+    if is_cpu_saturated() and [first - second for first, second in reversed_pairs] == [1]:
+        pytest.xfail("saturated CPUs can swap two adjacent requests")
+    assert not reversed_pairs

@@ -134,10 +134,13 @@ def compute_control_excess(record: NetworkRecord, link: AccessRecord) -> tuple[f
 
 
 def remove_unbudgeted_datagrams(link: AccessRecord) -> AccessRecord:
-    """Omit the flow's final CLOSEs, and the first answer on each new route or transport."""
+    """Omit each route's final CLOSE, and the first answer on each new route or transport."""
     uplink_packets = [packet for packet in link.packets if not packet.is_downlink]
+    open_ips = {packet.proxy_ip for packet in uplink_packets}
     while uplink_packets and uplink_packets[-1].size == CLOSE_SIZE:
-        uplink_packets.pop()
+        if uplink_packets[-1].proxy_ip not in open_ips:
+            break
+        open_ips.remove(uplink_packets.pop().proxy_ip)
     packets = []
     is_tcp_by_proxy: dict[str, bool] = {}  # Of the latest answer on an open route.
     for packet in uplink_packets:
