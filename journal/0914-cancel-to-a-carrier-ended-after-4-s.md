@@ -8,4 +8,4 @@
 
 **What remains.** A CANCEL that precedes the carrier's first response is still repeated for only 4 s. The test's first version did not order the two, and failed in 4 of 12 runs.
 
-**Test.** `test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond`.
+**Test.** `test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond`, whose last case is an expected failure.

@@ -68,20 +68,35 @@ def test_call_to_a_carrier_that_stays_silent_gets_503(network, start_phone):
     assert len(set(list_sources(network.carrier, invite, duration_s=0.5))) == 1
 
 
-@pytest.mark.parametrize("status_code", [100, 180])
+@pytest.mark.parametrize(
+    "status_code, is_cancel_first",
+    [
+        (100, False),
+        (180, False),
+        pytest.param(180, True, marks=[
+            pytest.mark.slow,
+            pytest.mark.xfail(strict=True, raises=TimeoutError, reason="its timer starts earlier"),
+        ]),
+    ],
+)
 def test_cancel_is_repeated_for_longer_than_a_server_may_take_to_respond(
-    network, start_phone, status_code
+    network, start_phone, status_code, is_cancel_first
 ):
     phone, carrier = start_phone(), network.carrier
     with deactivate_server(network, 5):
         invite = phone.send_request("INVITE", "urn:service:sos")
         received_invite = carrier.receive_request(invite)
+        cancel = invite.replace_text("INVITE", "CANCEL")
+        if is_cancel_first:
+            phone.send_message(cancel)
+            phone.receive_response(cancel)
         carrier.send_response(received_invite, status_code)
-        # One process reads the node's socket, so it has then handled that response.
-        probe = carrier.make_request("OPTIONS", f"sip:{DOMAIN}")
-        carrier.send_message(probe, carrier.last_source)
-        carrier.receive_response(probe)
-        phone.send_message(cancel := invite.replace_text("INVITE", "CANCEL"))
+        if not is_cancel_first:
+            # One process reads the node's socket, so it has then handled that response.
+            probe = carrier.make_request("OPTIONS", f"sip:{DOMAIN}")
+            carrier.send_message(probe, carrier.last_source)
+            carrier.receive_response(probe)
+            phone.send_message(cancel)
         carrier.receive_request(cancel)
         list_sources(carrier, cancel, duration_s=5)
         carrier.send_response(carrier.receive_request(cancel), 200)
