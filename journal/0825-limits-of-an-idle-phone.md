@@ -11,3 +11,7 @@ These stay open, each with an expected failure. We analysed them, and built no f
 | `network-long-outage` | It failed 5 of 5 runs before 0820 and 4 of 4 after, with 0 to 6 needless handshakes. One earlier run lost four messages, and no later one any. |
 
 The runs shared a busy machine. A version of 0821 that let every fourth admission check wait 5 s lost 18 messages in its one run of `network-long-outage`.
+
+**A later attempt for six proxies.** We let the first scan wait 3 s instead of about 0.8 s. Two runs still had 2 and 24 late timeouts, and the second recovered late, so we dropped it.
+In runs side by side, 006aafc's client and the one with 0920 to 0924 varied alike: from no late timeout to over 20, with a duplicated message in the slowest runs.
+`network-outage-10x-messages` had one such timeout in a run of 006aafc, and is now an expected failure too.

@@ -126,6 +126,12 @@ void PathModel::record_alert(Route* notifier, ProxyId lost_id, bool has_failed) 
   if (lost == nullptr || !lost->path.was_contacted()) return;
   lost->path.has_failed |= has_failed;
   lost->path.require_validation(Path::Validation::kPending);
+  // A repeated alert can cross the report of a replacement, which answers and ranks higher.
+  const ProxyIdList settled_ids = list_settled_proxies();
+  if (!lost->path.has_failed && !settled_ids.empty() &&
+      std::ranges::count(settled_ids, lost_id) == 0) {
+    return;
+  }
   // One keepalive restores the path if the alert was false, or if its proxy has returned.
   if (lost->is_listed && (notifier != nullptr || lost->path.has_failed)) {
     lost->path.request_keepalive(has_failed ? Priority::kRoutine : Priority::kRepair);

@@ -12,6 +12,7 @@ SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
     "congestion/network-long-outage": "the link can need over 15 s, and a few phones handshake",
     "congestion/network-outage-six-proxies": "scans time out over 5 s after the outage",
+    "congestion/network-outage-10x-messages": "a scan can time out over 5 s after the outage",
     "congestion/keepalive-overload": "phones whose listed proxies are all dead need up to 40 s",
     "congestion/limited/worker-outage": "phones that answer a challenge on TCP exceed P8",
     "congestion/gateway-outage": "the throughput can fall below the load for several seconds",

@@ -36,5 +36,21 @@ TEST_F(RouteReplacementTest, ReportsAFailedRouteUntilAListReplacesIt) {
   EXPECT_EQ(proxies[0].reported_proxy, ProxyTag{});
 }
 
+TEST_F(RouteReplacementTest, RepeatedAlertCausesNoKeepaliveToAReplacedRoute) {
+  connect_phone();
+  const int periodic_count = proxies[0].keepalive_count;
+  run_until([&] { return proxies[0].keepalive_count > periodic_count; });
+  listed_indexes = {0, 2, 1};
+  const FrameList alert{RoutesFrame{make_route_list(IpVersion::kIpv4)},
+                        RouteAlertFrame{proxies[1].id}};
+  send_unprompted(proxies[0], alert);
+  run_for(2s);
+  ASSERT_TRUE(can_reach_phone(proxies[2]));
+  const int initial_count = proxies[1].keepalive_count;
+  send_unprompted(proxies[0], alert);
+  run_for(2s);
+  EXPECT_EQ(proxies[1].keepalive_count, initial_count);
+}
+
 }  // namespace
 }  // namespace sigedge::client
