@@ -9,3 +9,6 @@
 **Tests,** seen to fail first: the seeds, and `AdmissionChecksTryDrainedProxiesLast`.
 
 **Open.** Addresses that died without a notice still cost that delay: `IdlePhoneWithoutARecordNeedsOneIntervalForEachSilentAddress`. The Python client keeps its order.
+
+Seed 9076609 passed at 006aafc, and now shows that delay. Its phone checks the same three dead addresses in the same order. But the changes to another phone's datagrams have shifted the
+random numbers, so one pause is a round longer, and it recovers over 240 s after the last fault instead of 222 s. It is an expected failure.
