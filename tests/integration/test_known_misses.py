@@ -23,6 +23,11 @@ REASONS_BY_SCENARIO = {
     "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",
     "takeover/overloaded-takeover": "repair takes over 100 s, and phones exceed P8",
 }
+# In these scenarios, a violation without this prefix is not the expected failure.
+VIOLATION_PREFIXES_BY_SCENARIO = {
+    "congestion/network-outage-10x-messages": "P6: without a fault, a handshake got neither",
+    "radio-gaps/gaps-gateway-drain": "P8: a phone sent too many",
+}
 
 pytestmark = pytest.mark.slow
 
@@ -31,8 +36,8 @@ class MissedBoundError(Exception):
     """Unlike a failure of the set-up, this is the expected failure."""
 
 
-def expect_miss(reason):
-    return pytest.mark.xfail(strict=False, raises=MissedBoundError, reason=reason)
+def expect_miss(reason, is_strict=False):
+    return pytest.mark.xfail(strict=is_strict, raises=MissedBoundError, reason=reason)
 
 
 @pytest.mark.parametrize(
@@ -56,6 +61,8 @@ def test_scenario_meets_its_bounds(tmp_path, name):
     report = json.loads(report_path.read_text())
     if report["invalid_reasons"]:
         pytest.skip(f"the run is invalid on this machine: {report['invalid_reasons']}")
+    expected_prefix = VIOLATION_PREFIXES_BY_SCENARIO.get(name, "")
+    assert not [text for text in report["violations"] if not text.startswith(expected_prefix)]
     if not report["passed"]:
         raise MissedBoundError(report["violations"])
 

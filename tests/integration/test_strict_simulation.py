@@ -44,7 +44,9 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
     [
         31423, 60573, 7003838, 7009026, 7098253, 9044578, 9060992,
         7022130, 9020077, 9120605, 11034959, 11039850, 11041024,
-        pytest.param(9076609, marks=expect_miss("admission checks of dead addresses back off")),
+        pytest.param(9076609, marks=expect_miss(
+            "admission checks of dead addresses back off", is_strict=True
+        )),
     ],
 )
 def test_seed_meets_its_bounds(seed):
