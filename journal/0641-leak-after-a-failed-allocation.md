@@ -6,11 +6,13 @@
 
 **Cause.** An Abseil table whose growth has failed cannot be destroyed, so the whole client was leaked.
 
-**Fix.** The contents are in standard maps, which are reachable without a damaged table, so they are now freed. The index tables and the client object still leak.
+**First fix.** The contents are in standard maps, which are reachable without a damaged table, so they were freed. The index tables and the client object still leaked.
 
-**Attempt, not kept.** With standard containers in `src/messaging` and `FairPool`, a failed client can be destroyed, and `test_client_that_ran_out_of_memory_frees_every_block` passes at all 232 points of failure.
-But gateways use the same tables for every message. In a microbenchmark on a busy machine, an insertion and a lookup took 325 to 347 ns instead of 176 to 257 ns, and a standard table cannot be prefetched.
-The effect on a gateway's capacity was not measured, so the leak stays, and the test is still expected to fail.
+**Second fix.** `src/messaging` and `FairPool` use standard containers, so a failed client is simply destroyed, and `test_client_that_ran_out_of_memory_frees_every_block` passes at every point of failure.
+We first rejected this, because gateways use the same tables for every message: in a microbenchmark on a busy machine, an insertion and a lookup took 325 to 347 ns instead of 176 to 257 ns, and a standard table cannot be prefetched.
+
+**Cost.** `benchmarks/gateway-rate` at 50,000 messages/s for 20 s, four alternating runs on 32 idle cores: the gateway used 19.34 to 19.57 µs of CPU time per message, instead of 19.16 to 19.27. Its memory was 290 to 294 MB, instead of 286 to 293.
+Both builds kept the gateway almost always busy, and batches grow with the load, so this may understate the cost. Its capacity was not measured again.
 
 **Test.** `exhaust_memory.cc` now sends 60 kB and counts the blocks of that size. It fails on 0.3.0. Its first version counted all *larger* blocks too, and reported
 one that was no message.

@@ -44,18 +44,20 @@ void ProxyResolver::request_refresh(bool discovers_nat64) {
 
 void ProxyResolver::start_lookup() {
   is_requested_ = false;
-  std::packaged_task task(
+  const auto task = std::make_shared<std::packaged_task<Refresh()>>(
       [names = names_, discovers_nat64 = std::exchange(discovers_nat64_, false)] {
         const Result<Addresses> addresses = ProxyResolver(names).resolve_names();
         return Refresh{addresses ? *addresses : Addresses{},
                        discovers_nat64 ? discover_nat64_prefix() : std::nullopt};
       });
-  refresh_ = task.get_future();
+  // Destroyed before `task`, whose destructor would otherwise allocate an error for it.
+  std::future<Refresh> refresh = task->get_future();
   try {
     // A lookup cannot be cancelled, and closing a connection must not wait for it.
-    std::thread(std::move(task)).detach();
+    std::thread([task] { (*task)(); }).detach();
+    refresh_ = std::move(refresh);
   } catch (const std::system_error&) {
-    refresh_ = {};  // The known addresses stay in use, and the next failure starts another refresh.
+    // The known addresses stay in use, and the next failure starts another refresh.
   }
 }
 

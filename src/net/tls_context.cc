@@ -27,7 +27,7 @@ Result<std::vector<CertificatePointer>> parse_certificates(std::string_view pem,
   const auto input = open_pem(pem);
   std::vector<CertificatePointer> certificates;
   while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, refuse_passphrase, nullptr)) {
-    certificates.emplace_back(certificate);
+    certificates.push_back(CertificatePointer(certificate));
   }
   const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
   const std::string cause = take_openssl_error();

@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <exception>
 
 #include "base/byte_io.h"
 #include "net/buffer.h"
@@ -20,6 +21,7 @@ struct SessionData {
   Bytes output;
   CertificateInfo peer;
   std::optional<Error> verification_error;
+  std::exception_ptr verification_exception;
 };
 
 SessionData& get_session_data(BIO* bio) { return *static_cast<SessionData*>(BIO_get_data(bio)); }
@@ -103,10 +105,7 @@ Result<CertificateInfo> verify_unexcluded_peer(const TlsContext::Credentials& cr
   return result ? peer : result.error();
 }
 
-int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
-  const auto* const ssl =
-      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
-  SessionData& session = get_session_data(SSL_get_rbio(ssl));
+int record_peer_certificate(SessionData& session, X509_STORE_CTX* store) {
   Result<CertificateInfo> peer =
       verify_unexcluded_peer(*session.credentials, store, session.options);
   if (peer) {
@@ -118,6 +117,19 @@ int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
     X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
   }
   return 0;
+}
+
+int handle_peer_certificate(X509_STORE_CTX* store, void* /*argument*/) {
+  const auto* const ssl =
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  SessionData& session = get_session_data(SSL_get_rbio(ssl));
+  try {
+    return record_peer_certificate(session, store);
+  } catch (...) {
+    // Unwinding through OpenSSL would leak its objects.
+    session.verification_exception = std::current_exception();
+    return 0;
+  }
 }
 
 // Returns the protocols in order of preference, in the format of RFC 7301 section 3.1.
@@ -238,7 +250,12 @@ void install_session_callbacks(SSL_CTX& native_context) {
 
 struct TlsSession::State {
   Result<> advance_handshake() {
-    if (const int status = SSL_do_handshake(ssl.get()); status != 1) return check_status(status);
+    const int status = SSL_do_handshake(ssl.get());
+    if (data.verification_exception) {
+      ERR_clear_error();
+      std::rethrow_exception(data.verification_exception);
+    }
+    if (status != 1) return check_status(status);
     const std::string_view alpn = get_selected_alpn(ssl.get());
     if (alpn != data.options.alpn && std::ranges::count(data.options.fallback_alpns, alpn) == 0) {
       return make_error("peer negotiated no ALPN protocol, expected \"{}\"", data.options.alpn);

@@ -199,22 +199,27 @@ def test_client_that_was_opened_before_daemonizing_belongs_to_the_child(cluster)
     phone.close()
 
 
-def run_exhaust_memory(cluster, tmp_path):
+def run_exhaust_memory(cluster, tmp_path, host="127.0.0.1"):
     program = tmp_path / "exhaust_memory"
     run_command(
         "c++", REPOSITORY_ROOT / "tests/integration/programs/exhaust_memory.cc", "-o", program,
         f"-I{REPOSITORY_ROOT / 'include'}", LIBRARY_PATH, f"-Wl,-rpath,{LIBRARY_PATH.parent}",
+        "-lcrypto",
     )
-    return map(int, run_command(program, *make_phone_config(cluster).values()).stdout.split())
+    config = make_phone_config(cluster)
+    config["proxies"] = config["proxies"].replace("127.0.0.1", host)
+    return map(int, run_command(program, *config.values()).stdout.split())
 
 
 def test_client_that_ran_out_of_memory_frees_every_block(cluster, core, tmp_path):
-    _, leaked_block_count = run_exhaust_memory(cluster, tmp_path)
+    _, leaked_block_count, openssl_block_count = run_exhaust_memory(cluster, tmp_path)
     assert leaked_block_count < 10  # Static objects of the process may remain.
+    assert openssl_block_count < 30  # A certificate has more.
 
 
-def test_host_survives_exhausted_memory_at_every_allocation(cluster, core, tmp_path):
-    failure_count, _ = run_exhaust_memory(cluster, tmp_path)
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_host_survives_exhausted_memory_at_every_allocation(cluster, core, tmp_path, host):
+    failure_count, _, _ = run_exhaust_memory(cluster, tmp_path, host)
     print(f"{failure_count} clients ran out of memory")
     assert failure_count > 50
 

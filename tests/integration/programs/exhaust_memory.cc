@@ -1,13 +1,16 @@
 // Opens a client, sends a message and closes it, with memory exhausted from the first allocation
 // on, then from the second, and so on, until the message is acknowledged. Fails if a closed client
-// still holds the message. Prints the number of failed clients, and of blocks that were not freed.
+// still holds the message. Prints the number of failed clients, and of the C++ and OpenSSL blocks
+// that were not freed.
 //
 //   exhaust_memory PROXIES SERVICE_NAME CERTIFICATE KEY AUTHORITY
 
 #include <malloc.h>
+#include <openssl/crypto.h>
 #include <poll.h>
 #include <sigedge/sigedge.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <new>
@@ -16,12 +19,32 @@ namespace {
 
 constexpr char kMessage[60'000] = "x";
 
-long available_allocation_count = 0;
-long block_count = 0;
+thread_local long available_allocation_count = 0;
+std::atomic<long> block_count = 0;
+long openssl_block_count = 0;
 long message_block_count = 0;
 
 bool has_message_size(void* block) {
   return malloc_usable_size(block) / 1000 == sizeof kMessage / 1000;
+}
+
+void* reallocate_for_openssl(void* block, std::size_t size, const char* /*file*/, int /*line*/) {
+  openssl_block_count += (size != 0) - (block != nullptr);
+  if (size != 0) return std::realloc(block, size);
+  std::free(block);
+  return nullptr;
+}
+
+void count_openssl_blocks() {
+  const int is_set = CRYPTO_set_mem_functions(
+      [](std::size_t size, const char* file, int line) {
+        return reallocate_for_openssl(nullptr, size, file, line);
+      },
+      reallocate_for_openssl,
+      [](void* block, const char* file, int line) {
+        reallocate_for_openssl(block, 0, file, line);
+      });
+  if (is_set != 1) std::abort();
 }
 
 struct Outcome {
@@ -39,6 +62,7 @@ Outcome run_client(const sigedge_config& config) {
   Outcome outcome;
   sigedge_client* const client = sigedge_open(&config, handle_event, &outcome, nullptr, 0);
   if (client == nullptr) return outcome;
+  sigedge_notify_network_change(client);  // Starts a lookup if a proxy has a host name.
   sigedge_send(client, kMessage, sizeof kMessage, nullptr);
   pollfd descriptor{sigedge_get_fd(client), POLLIN, 0};
   while (!outcome.is_acknowledged && !outcome.has_failed) {
@@ -69,11 +93,14 @@ void operator delete(void* block) noexcept {
 
 int main(int /*argc*/, char** argv) {
   const sigedge_config config{sizeof config, argv[1], argv[2], argv[3], argv[4], argv[5], "test"};
+  count_openssl_blocks();
+  run_client(config);  // Fills OpenSSL's caches.
+  openssl_block_count = 0;
   long limit = 0;
   do {
     available_allocation_count = ++limit;
   } while (!run_client(config).is_acknowledged);
-  std::printf("%ld %ld\n", limit - 1, block_count);
+  std::printf("%ld %ld %ld\n", limit - 1, block_count.load(), openssl_block_count);
   if (message_block_count == 0) return EXIT_SUCCESS;
   std::printf("%ld messages have leaked, expected 0\n", message_block_count);
   return EXIT_FAILURE;
