@@ -41,14 +41,18 @@ def test_request_waits_for_its_lost_predecessor(start_cluster, ports, tmp_path, 
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="a request waits only 2 s for its predecessor")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a request waits only 2 s for its predecessor"
+)
 @run_in_network_namespace
 def test_request_does_not_overtake_a_predecessor_that_stays_lost(start_cluster, ports, tmp_path):
     cluster = start_cluster(core_transport="tcp")
     with open_tcp_core(cluster) as core, PhoneFactory(cluster, ports, tmp_path) as factory:
         phone, _ = factory.open_phone("library", core)
         request = make_dialog_request(phone)
-        drop_packets("udp length > 1100")
+        # Otherwise the first request arrives on TCP within 2 s.
+        tcp_rules = [f"tcp dport {proxy.address.port}" for proxy in cluster.proxies]
+        drop_packets("udp length > 1100", *tcp_rules)
         phone.send_message(request.pad_to_size(2000))
         phone.send_message(request.replace_text("1 INFO", "2 INFO"))
         assert core.receive_message(like=request).get_value("CSeq") == "1 INFO"

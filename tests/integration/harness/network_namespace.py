@@ -12,6 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, ParamSpec
 
+import pytest
+
 from harness.ports import Address
 from harness.processes import REPOSITORY_ROOT, run_command
 
@@ -87,6 +89,7 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
     """Run `test` in a second pytest process, which shares no network or mount with other tests.
 
     Its fixtures are set up in both processes, so use `start_cluster` instead of `cluster`.
+    An xfail mark needs `raises`, or it also hides that the test has passed in the second process.
     """
 
     @functools.wraps(test)
@@ -99,8 +102,15 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
              test_id, "--quiet", "--capture=no", "-m", "", "-p", "no:cacheprovider"],
             cwd=REPOSITORY_ROOT,
             env={**os.environ, NAMESPACE_VARIABLE: "1"},
+            stdout=subprocess.PIPE,
+            text=True,
+            errors="replace",
         )
-        assert result.returncode == 0, "the test failed in its namespace; see the captured output"
+        print(result.stdout)
+        if result.returncode != 0:
+            pytest.fail("the test failed in its namespace; see the captured output")
+        if "1 xfailed" in result.stdout.splitlines()[-1]:
+            pytest.xfail("the test failed as expected in its namespace")
 
     return run_test
 
