@@ -141,6 +141,49 @@ def test_dead_standby_connection_is_replaced(start_cluster, ports, bridge_comman
         complete_transaction(phone, core, phone.make_request())
 
 
+class LateRecoveryError(Exception):
+    """Unlike a failure of the set-up, this is the expected failure."""
+
+
+def count_sent_bytes(proxy):
+    output = run_command("ss", "-Htni", "dport", f":{proxy.address.port}").stdout
+    return sum(map(int, re.findall(r"bytes_sent:(\d+)", output)))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=LateRecoveryError, reason="it waits for the next round")
+@run_in_network_namespace
+def test_idle_phone_reconnects_after_gaps_at_two_keepalives(start_cluster, ports, bridge_command):
+    cluster = start_cluster(core_transport="tcp")
+    udp_rules = [f"udp dport {proxy.address.port}" for proxy in cluster.proxies]
+    tcp_rules = [
+        f"tcp {field} {proxy.address.port}"
+        for proxy in cluster.proxies for field in ("sport", "dport")
+    ]
+    drop_packets(*udp_rules)
+    with open_bridge(cluster, ports, bridge_command) as (_, _, bridge):
+        proxy = wait_until(
+            lambda: find_serving_proxy(cluster, bridge, "TCP"), "two routes answer", 180
+        )
+        time.sleep(20)  # Until the last probe of the path's size.
+        byte_count = count_sent_bytes(proxy)
+        wait_until(lambda: count_sent_bytes(proxy) > byte_count, "a keepalive is sent", 35)
+        keepalive_time = time.monotonic()
+        delays_s = []
+        for round_number in (1, 2):
+            time.sleep(max(keepalive_time + 29.4 * round_number - 3 - time.monotonic(), 0))
+            drop_packets(*udp_rules, *tcp_rules)
+            time.sleep(12)
+            assert not list_client_addresses(cluster.proxies), "the gap missed the keepalives"
+            drop_packets(*udp_rules)
+            end_time = time.monotonic()
+            wait_until(lambda: list_client_addresses(cluster.proxies), "the phone reconnects", 40)
+            delays_s.append(time.monotonic() - end_time)
+        assert delays_s[0] < 5
+        if delays_s[1] >= 5:
+            raise LateRecoveryError(delays_s)
+
+
 def test_session_refuses_a_host_name(cluster):
     config = make_phone_config(cluster) | {"proxies": "localhost:7400"}
     command = [BINARY_DIRECTORY / "session_bridge", *config.values(), 0, 0]
