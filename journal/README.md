@@ -474,5 +474,34 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0859](0859-store-outside-the-map.md) `status` was healthy while a store had no partitions
 - [0860](0860-emptied-state-directory.md) A replaced state directory stayed empty
 - [0861](0861-revocation-waited-for-a-lost-node.md) `flow revoke` waited for a node that was declared lost
-- [0806](0806-untraced-misses.md) Four rare misses, not traced
+- [0806](0806-untraced-misses.md) Four rare misses, not traced at first
 - [0809](0809-review-of-changed-tests.md) Review of the changed tests, from bf2df18 to a47ac63
+- [0900](0900-java-kept-a-dead-connection.md) Java kept a dead TCP connection
+- [0901](0901-java-looked-up-nat64-once.md) Java looked up the NAT64 prefix only once
+- [0902](0902-java-interrupt-and-close.md) Java's loop spun after an interrupt, and close() leaked
+- [0903](0903-wrong-key-blamed-the-authority.md) A wrong private key was reported as an untrusted authority
+- [0904](0904-package-lacked-the-changelog.md) The package lacked the upgrade steps
+- [0905](0905-two-gaps-on-tcp.md) An idle phone on TCP was unreachable after two radio gaps
+- [0906](0906-expected-failure-that-passed.md) An expected failure had never shown its bug
+- [0907](0907-abort-at-the-start-of-a-lookup.md) Exhausted memory at the start of a lookup aborted the host
+- [0909](0909-review-of-changed-tests.md) Review of the changed tests, from 006aafc to 1bf984a
+- [0910](0910-isolated-node-refused-emergency-calls.md) A node that was cut off from the carriers refused emergency calls
+- [0911](0911-migration-omitted-three-rules.md) The migration guide omitted three rules for the core
+- [0912](0912-late-180-prolonged-a-drain.md) A 180 after the final response prolonged a drain
+- [0913](0913-half-open-connections-after-an-outage.md) Requests were lost on half-open connections after an outage
+- [0914](0914-cancel-to-a-carrier-ended-after-4-s.md) A CANCEL to a carrier was given up after 4 s
+- [0920](0920-removed-route-of-a-draining-proxy.md) A phone removed the wrong unlisted route
+- [0921](0921-late-returns-after-a-surge.md) Control datagrams stayed 12% high after a long surge
+- [0922](0922-failed-route-got-no-alert.md) A phone that noticed a failure first got no new list
+- [0923](0923-checks-of-drained-proxies.md) Admission checks went to drained proxies first
+- [0924](0924-p8-in-radio-gaps.md) P8 in the network audit and in radio gaps
+- [0925](0925-repeated-alert-emptied-the-budget.md) A repeated alert helped to empty the budget
+- [0930](0930-revocation-with-two-copies.md) A revocation was confirmed with too few copies
+- [0931](0931-sighup-ended-cluster-up.md) SIGHUP ended `cluster up` and killed its nodes
+- [0932](0932-restored-plan-reused-a-name.md) `add` from a restored plan reused a running node's name
+- [0933](0933-restored-plan-ignored-an-exclusion.md) A restored plan ignored the exclusions that it had fetched
+- [0934](0934-renewal-without-a-lock.md) A concurrent `cert renew` left a key with another certificate
+- [0935](0935-address-change-after-an-interrupted-add.md) An interrupted `add` blocked a store's later change of address
+- [0936](0936-certificate-issued-after-a-backup.md) `exclude` from a restored plan omits a later certificate (open)
+- [0950](0950-owner-update-passed-an-old-gateway.md) A gateway of 0.1.0 passed the owner update to the core
+- [0951](0951-unacknowledged-messages-blocked-a-python-client.md) Messages for a failed core node blocked a Python client
