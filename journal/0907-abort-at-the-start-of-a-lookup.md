@@ -7,6 +7,7 @@
 **Fix.** The future stays a local variable until the thread has started, and is destroyed before the task. The library has no other promise or task.
 
 The same tester found that 13 points of failure leaked 4 to 9 kB of OpenSSL's objects, which the test did not count. Eleven unwound through OpenSSL from the verification callback, which now saves the exception until `SSL_do_handshake` has returned. Two lost a raw certificate pointer in `emplace_back`.
+The test's first limit, 30 blocks, hid three more, which another tester found: a decoded name's buffer. The limit is now 0.
 
 **Cost.** One allocation for each lookup.
 

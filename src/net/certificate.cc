@@ -21,12 +21,13 @@ constexpr std::array<std::string_view, 5> kRoleNames = {"proxy", "store", "gatew
                                                         "admin"};
 constexpr const char* kNodeUriPrefix = "sigedge://";
 
+void free_openssl_buffer(unsigned char* buffer) { OPENSSL_free(buffer); }
+
 std::string decode_asn1_string(const ASN1_STRING* string) {
   unsigned char* utf8 = nullptr;
   const int size = ASN1_STRING_to_UTF8(&utf8, string);
-  std::string text(to_string_view(ByteView(utf8, std::max(size, 0))));
-  OPENSSL_free(utf8);
-  return text;
+  const OpensslPointer<unsigned char, free_openssl_buffer> owner(utf8);
+  return std::string(to_string_view(ByteView(utf8, std::max(size, 0))));
 }
 
 // `type` is GEN_URI or GEN_DNS.

@@ -214,7 +214,7 @@ def run_exhaust_memory(cluster, tmp_path, host="127.0.0.1"):
 def test_client_that_ran_out_of_memory_frees_every_block(cluster, core, tmp_path):
     _, leaked_block_count, openssl_block_count = run_exhaust_memory(cluster, tmp_path)
     assert leaked_block_count < 10  # Static objects of the process may remain.
-    assert openssl_block_count < 30  # A certificate has more.
+    assert openssl_block_count == 0
 
 
 @pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
