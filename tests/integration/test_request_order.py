@@ -40,9 +40,13 @@ def test_request_waits_for_its_lost_predecessor(start_cluster, ports, tmp_path, 
             assert core.receive_message(like=request).get_value("CSeq") == "2 INFO"
 
 
+class WrongOrderError(Exception):
+    """Unlike a failure of the set-up, this is the expected failure."""
+
+
 @pytest.mark.slow
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request waits only 2 s for its predecessor"
+    strict=True, raises=WrongOrderError, reason="a request waits only 2 s for its predecessor"
 )
 @run_in_network_namespace
 def test_request_does_not_overtake_a_predecessor_that_stays_lost(start_cluster, ports, tmp_path):
@@ -55,4 +59,5 @@ def test_request_does_not_overtake_a_predecessor_that_stays_lost(start_cluster, 
         drop_packets("udp length > 1100", *tcp_rules)
         phone.send_message(request.pad_to_size(2000))
         phone.send_message(request.replace_text("1 INFO", "2 INFO"))
-        assert core.receive_message(like=request).get_value("CSeq") == "1 INFO"
+        if core.receive_message(like=request).get_value("CSeq") != "1 INFO":
+            raise WrongOrderError

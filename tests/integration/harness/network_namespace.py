@@ -109,8 +109,12 @@ def run_in_network_namespace(test: Callable[Parameters, None]) -> Callable[Param
         print(result.stdout)
         if result.returncode != 0:
             pytest.fail("the test failed in its namespace; see the captured output")
-        if "1 xfailed" in result.stdout.splitlines()[-1]:
+        summary = result.stdout.splitlines()[-1]
+        if "1 skipped" in summary:
+            pytest.skip("the test was skipped in its namespace")
+        if "1 xfailed" in summary:
             pytest.xfail("the test failed as expected in its namespace")
+            pytest.fail("the test failed in its namespace")  # Only with --runxfail.
 
     return run_test
 
