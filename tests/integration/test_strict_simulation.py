@@ -47,6 +47,16 @@ def test_seeds_pass_the_strict_check(check_name, profile, seed_count):
         pytest.param(9076609, marks=expect_miss(
             "admission checks of dead addresses back off", is_strict=True
         )),
+        *(
+            pytest.param(seed, marks=expect_miss(reason, is_strict=True))
+            for seed, reason in {
+                13019458: "a downlink message misses its deadline after congestion",
+                13033015: "a phone exceeds P8 by one datagram",
+                13046428: "a repair needs over 35 s",
+                13073950: "a repair needs over 35 s",
+                13083117: "a proxy's challenge counts as unprompted",
+            }.items()
+        ),
     ],
 )
 def test_seed_meets_its_bounds(seed):
