@@ -505,3 +505,4 @@ updated when the code changes; the [manual](../README.md#documentation) describe
 - [0936](0936-certificate-issued-after-a-backup.md) `exclude` from a restored plan omits a later certificate (open)
 - [0950](0950-owner-update-passed-an-old-gateway.md) A gateway of 0.1.0 passed the owner update to the core
 - [0951](0951-unacknowledged-messages-blocked-a-python-client.md) Messages for a failed core node blocked a Python client
+- [0908](0908-final-checks-of-release-0.4.0.md) Final checks of release 0.4.0

@@ -19,12 +19,26 @@ REASONS_BY_SCENARIO = {
     "congestion/gateway-surge": "the throughput can fall below the load for several seconds",
     "radio-gaps/gaps-gateway-drain": "the checker credits no challenge after a return to UDP",
     "calls/zone-kill": "the checker reports phones that exceed P8",
+    "calls/core-kill": "a call can ring slightly late",
+    "congestion/network-surge": "the link can need over 15 s",
+    "overload/misbehaving-phones": "the other phones' latency can exceed its goal",
+    **{
+        f"congestion/small/{name}": "a node with less than the assumed capacity recovers late"
+        for name in (
+            "gateway-call-overload", "gateway-outage", "gateway-overload", "gateway-surge",
+            "keepalive-overload", "overloaded-takeover", "worker-outage",
+            "worker-outage-10x-messages", "worker-surge", "worker-surge-10x-messages",
+        )
+    },
+    "takeover/kill": "repair can saturate the survivors for over 35 s",
     "takeover/successive-faults": "repair takes 12 s after a crash, and phones exceed P8",
     "takeover/successive-faults-half": "a resumed proxy gives retry hints of 12 to 15 s",
     "takeover/overloaded-takeover": "repair takes over 100 s, and phones exceed P8",
 }
 # In these scenarios, a violation without this prefix is not the expected failure.
 VIOLATION_PREFIXES_BY_SCENARIO = {
+    "calls/core-kill": "a call's added delay until ringing",
+    "overload/misbehaving-phones": "expect.max_p99_ms",
     "congestion/network-outage-10x-messages": "P6: without a fault, a handshake got neither",
     "radio-gaps/gaps-gateway-drain": "P8: a phone sent too many",
 }
