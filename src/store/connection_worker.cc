@@ -22,7 +22,7 @@ ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_co
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn,
-               .fallback_alpns = {kStoreAlpnWithoutExtensions, control::kRecordAlpn},
+               .fallback_alpns = {control::kRecordAlpn},
                .extra_roles_by_alpn = {{control::kRecordAlpn, net::NodeRole::kGateway}}},
       admin_records_(std::move(admin_records)),
       storage_(storage),

@@ -14,8 +14,6 @@
 namespace sigedge::store {
 
 inline constexpr const char* kStoreAlpn = "sigedge-store/2";
-// A peer that selects this version drops every message that has an extension.
-inline constexpr const char* kStoreAlpnWithoutExtensions = "sigedge-store/1";
 
 inline constexpr Duration kOperationTimeout = timing::kStoreOperationTimeout;
 // Requests find a failed store sooner than heartbeats would, so an idle client asks rarely.
@@ -78,7 +76,7 @@ struct FetchRequest {
   std::vector<FlowId> known_flow_ids;  // In order.
 };
 
-// Asks for the version of the map on the store's disk. Releases up to 0.3.0 do not reply.
+// Asks for the version of the map on the store's disk.
 struct SavedMapRequest {
   static constexpr std::uint8_t kTag = 6;
 };

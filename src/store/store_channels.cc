@@ -10,8 +10,7 @@ net::ChannelOptions make_store_channel_options(std::shared_ptr<const net::TlsCon
           .peer_roles = {net::NodeRole::kStore},
           // Without the name, one store's key could answer for every replica.
           .peer_name = store.name,
-          .alpn = kStoreAlpn,
-          .fallback_alpns = {kStoreAlpnWithoutExtensions}};
+          .alpn = kStoreAlpn};
 }
 
 StoreChannels::StoreChannels(net::EventLoop& loop,
@@ -43,11 +42,6 @@ void StoreChannels::close_connection(const StoreNode& store) { channels_.erase(s
 
 void StoreChannels::send_request(const StoreNode& store, ByteView message) {
   if (!channels_.at(store.name).send_message(message)) ++drop_count_;
-}
-
-bool StoreChannels::accepts_extensions(const StoreNode& store) const {
-  const auto channel = channels_.find(store.name);
-  return channel != channels_.end() && channel->second.get_alpn() == kStoreAlpn;
 }
 
 }  // namespace sigedge::store

@@ -23,7 +23,6 @@ class StoreChannels final : public LinkOutput {
   void open_connection(const StoreNode& store) override;
   void close_connection(const StoreNode& store) override;
   void send_request(const StoreNode& store, ByteView message) override;
-  [[nodiscard]] bool accepts_extensions(const StoreNode& store) const override;
 
   // Counts the requests that a full send queue dropped.
   [[nodiscard]] std::uint64_t get_drop_count() const { return drop_count_; }

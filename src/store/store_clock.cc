@@ -55,7 +55,6 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime rec
 
 void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name,
                                  MonotonicTime sent_at, const StatusReply& reply) {
-  if (!reply.status.has_cluster_time) restarted_peer_names_.insert(peer_name);
   const bool is_correcting = !reply.status.has_cluster_time && reply.time_origin;
   if (is_correcting) correcting_peer_names_.insert(peer_name);
   if (now - sent_at > kClockTolerance) return;
@@ -72,11 +71,7 @@ void StoreClock::add_peer_sample(MonotonicTime now, const std::string& peer_name
 }
 
 void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& request) {
-  if (!request.cluster_time) {
-    // A client without a time takes it from the replies, so it has no older time of its own.
-    if (is_overridable(now) && !request.is_from_store) agreeing_names_.insert(request.client_name);
-    return;
-  }
+  if (!request.cluster_time) return;
   const Duration offset = request.cluster_time->time_since_epoch() - now.time_since_epoch();
   const Sample sample{
       now, offset, offset, true,
@@ -84,7 +79,7 @@ void StoreClock::add_client_sample(MonotonicTime now, const StatusRequest& reque
   // A store has one vote, in its replies.
   if (!request.is_from_store) save_client_sample(request.client_name, sample);
   // The requester would follow a wrong time in the reply at once.
-  try_override(now, request.client_name, sample, /*is_client=*/!request.is_from_store);
+  try_override(now, sample, /*is_client=*/!request.is_from_store);
 }
 
 void StoreClock::save_client_sample(const std::string& name, Sample sample) {
@@ -119,13 +114,10 @@ void StoreClock::update_time(MonotonicTime now) {
 
   if (!has_cluster_time_) {
     bool has_running_peer = false;
-    bool has_established_peer = false;
     for (NodeIndex node = 0; node < links_.get_node_count(); ++node) {
       if (links_.get_link(node).state == LinkState::kUnknown) return;
       if (!links_.get_link(node).status.has_cluster_time) continue;
       has_running_peer = true;
-      // A peer that started with this store may have taken its time from the wall clocks.
-      has_established_peer |= !restarted_peer_names_.contains(map.nodes[node].name);
     }
     if (const auto peer_offsets = list_offsets(samples_, true); !peer_offsets.empty()) {
       adopt_peer_time(peer_offsets);
@@ -134,11 +126,7 @@ void StoreClock::update_time(MonotonicTime now) {
     }
     if (!has_cluster_time_) return;
     if (is_correcting_) corrected_offset_ = offset_;
-    const bool is_from_running_node =
-        has_established_peer || std::ranges::any_of(client_samples_, [&](const auto& entry) {
-          return std::chrono::abs(entry.second.min_offset - offset_) <= kClockTolerance;
-        });
-    is_final_ = !update_origin(now) && is_from_running_node;
+    update_origin(now);
     provisional_until_ = now + kMaxProvisionalTime - (get_time(now) - *find_origin());
   }
   if (list_store_offsets().size() == count_stores()) {
@@ -146,9 +134,8 @@ void StoreClock::update_time(MonotonicTime now) {
   }
   follow_majority(now);
   update_origin(now);
-  for (const auto& [name, sample] : samples_) try_override(now, name, sample, /*is_client=*/false);
-  for (const auto& [name, sample] : client_samples_)
-    try_override(now, name, sample, /*is_client=*/true);
+  for (const auto& [name, sample] : samples_) try_override(now, sample, /*is_client=*/false);
+  for (const auto& [name, sample] : client_samples_) try_override(now, sample, /*is_client=*/true);
   update_confirmation(now);
   update_pending_correction();
   is_correcting_ &= !is_confirmed();
@@ -177,19 +164,14 @@ bool StoreClock::may_expire_records(MonotonicTime now) const {
   return is_confirmed() && (now >= provisional_until_ || !may_have_jumped);
 }
 
-void StoreClock::try_override(MonotonicTime now, const std::string& name, const Sample& sample,
-                              bool is_client) {
+void StoreClock::try_override(MonotonicTime now, const Sample& sample, bool is_client) {
   const Duration offset = sample.min_offset;
   if (!is_overridable(now) || !sample.is_cluster_time || offset < min_offset_ - kClockTolerance ||
       (is_client && offset > max_client_offset_)) {
     return;
   }
-  if (std::chrono::abs(offset - offset_) <= kClockTolerance) {
-    if (!sample.origin) agreeing_names_.insert(name);
-    return;
-  }
-  const std::optional<ClusterTime> origin =
-      sample.origin ? sample.origin : assume_origin(now, name, offset, is_client);
+  if (std::chrono::abs(offset - offset_) <= kClockTolerance) return;
+  const std::optional<ClusterTime> origin = sample.origin;
   // Nodes that started with this store have its time too, so their number proves nothing.
   if (!origin || (offset - offset_) - (*origin - *find_origin()) <= 0s) return;
   offset_ = offset;
@@ -199,20 +181,6 @@ void StoreClock::try_override(MonotonicTime now, const std::string& name, const 
   for (auto& [name, peer] : samples_) {
     if (std::chrono::abs(peer.min_offset - offset_) > kClockTolerance) peer.is_cluster_time = false;
   }
-}
-
-// The earliest time that the records allow expires none of them too soon. A proxy's later time,
-// which `max_client_offset_` limits, stems from neither a late message nor a frozen machine.
-std::optional<ClusterTime> StoreClock::assume_origin(MonotonicTime now, const std::string& name,
-                                                     Duration offset, bool is_client) const {
-  const auto is_bound_between = [&](Duration bound) {
-    return offset_ < bound - kClockTolerance && bound - kClockTolerance <= offset;
-  };
-  const bool is_plausible = offset < offset_ - kMaxClientFreeze ||
-                            (is_client && offset > offset_) || is_bound_between(min_offset_) ||
-                            is_bound_between(record_offset_);
-  if (!is_plausible || agreeing_names_.contains(name)) return std::nullopt;
-  return ClusterTime(now.time_since_epoch() + offset - kMaxProvisionalTime);
 }
 
 bool StoreClock::update_origin(MonotonicTime now) {
@@ -280,14 +248,10 @@ void StoreClock::follow_majority(MonotonicTime now) {
       // No majority agrees, and every running proxy has reported its time.
       if (const auto clients = list_offsets(client_samples_, true); !clients.empty()) {
         const auto [lower_median, upper_median] = get_medians(clients);
-        // A correction only breaks a tie, so a store's key cannot outvote the proxies. A store that
-        // sends no origin is of an earlier release, and always takes the lower median.
+        // A correction only breaks a tie, so a store's key cannot outvote the proxies.
         const std::optional<Duration> corrected = find_corrected_offset();
         const bool is_upper_corrected =
-            corrected && std::chrono::abs(*corrected - upper_median) <= kClockTolerance &&
-            std::ranges::all_of(samples_, [](const auto& entry) {
-              return !entry.second.is_cluster_time || entry.second.origin;
-            });
+            corrected && std::chrono::abs(*corrected - upper_median) <= kClockTolerance;
         const Duration median = is_upper_corrected ? upper_median : lower_median;
         // A later time would expire the records that the corrected one has dated.
         offset_ = corrected && has_pending_correction() ? std::min(offset_, median) : median;

@@ -69,8 +69,8 @@ class StoreClock {
     Duration min_offset;
     Duration max_offset;
     bool is_cluster_time;
-    std::optional<ClusterTime> origin;  // Releases up to 0.3.0 send none.
-    MonotonicTime first_received_at;    // Of a client's successive samples that agree.
+    std::optional<ClusterTime> origin;
+    MonotonicTime first_received_at;  // Of a client's successive samples that agree.
     bool is_correcting = false;
     bool has_pending_correction = false;
   };
@@ -85,17 +85,11 @@ class StoreClock {
   [[nodiscard]] std::optional<Duration> find_corrected_offset() const;
   void update_pending_correction();
   // Replaces a provisional time with that of `sample`, if its age is greater.
-  void try_override(MonotonicTime now, const std::string& name, const Sample& sample,
-                    bool is_client);
-  // For a node that sends no origin. Returns nothing unless its time counts as the older one.
-  [[nodiscard]] std::optional<ClusterTime> assume_origin(MonotonicTime now, const std::string& name,
-                                                         Duration offset, bool is_client) const;
+  void try_override(MonotonicTime now, const Sample& sample, bool is_client);
   // Returns false if no origin is known for the time, which then starts one.
   bool update_origin(MonotonicTime now);
   void update_confirmation(MonotonicTime now);
-  [[nodiscard]] bool is_overridable(MonotonicTime now) const {
-    return now < provisional_until_ && !is_final_;
-  }
+  [[nodiscard]] bool is_overridable(MonotonicTime now) const { return now < provisional_until_; }
   // Whether this store and the peers with an accepted sample are a quorum of every partition.
   [[nodiscard]] bool has_every_quorum(
       const std::function<bool(const Sample&)>& accept_sample) const;
@@ -130,11 +124,8 @@ class StoreClock {
   bool has_cluster_time_ = false;
   // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
   MonotonicTime provisional_until_;
-  bool is_final_ = false;  // It came from an earlier release, whose time has no known age.
   TimeOrigin origin_;
-  std::set<std::string> agreeing_names_;         // Nodes that had this time get no assumed origin.
-  std::set<std::string> restarted_peer_names_;   // Peers that have replied without a time.
-  std::set<std::string> correcting_peer_names_;  // Those of them that had `correct-time`.
+  std::set<std::string> correcting_peer_names_;  // Peers that started with `correct-time`.
   Samples samples_;
   Samples client_samples_;
 };

@@ -140,8 +140,7 @@ void StoreLinks::request_status(MonotonicTime now, NodeIndex node) {
   links_[node].status_requested_at = now;
   links_[node].is_status_pending = true;
   StatusRequest request{observer_.get_cluster_time(now)};
-  if (output_.accepts_extensions(map_->nodes[node]))
-    request.time_origin = observer_.find_time_origin(now).value_or(kUnknownTimeOrigin);
+  request.time_origin = observer_.find_time_origin(now).value_or(kUnknownTimeOrigin);
   send_request(now, node, std::move(request));
 }
 

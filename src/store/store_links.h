@@ -18,8 +18,6 @@ class LinkOutput {
   virtual void close_connection(const StoreNode& store) = 0;
   // May drop `message`.
   virtual void send_request(const StoreNode& store, ByteView message) = 0;
-  // Whether the open connection to `store` carries messages with extensions.
-  [[nodiscard]] virtual bool accepts_extensions(const StoreNode& /*store*/) const { return true; }
 };
 
 // The owner of a StoreLinks.

@@ -83,18 +83,6 @@ class ProvisionalTimeTest : public testing::Test, public TestCluster {
   }
 };
 
-TEST_F(ProvisionalTimeTest, LateFirstTimeFromAnEarlierReleaseIsIgnored) {
-  start_stores({0, 1});
-  ASSERT_TRUE(wait_until_ready());
-  deliver_status_request({std::nullopt, "proxy:0"});
-  const StatusRequest late_request{get_true_time(), "proxy:0"};
-  stores[0].is_paused = true;
-  run_for(70s);
-  stores[0].is_paused = false;
-  deliver_status_request(late_request);
-  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
-}
-
 TEST_F(ProvisionalTimeTest, StartingStoreIgnoresLateRequestsOfProxiesThatHaveEnded) {
   client_connections.network_side = 1;
   for (const bool has_running_peers : {false, true}) {
@@ -139,42 +127,6 @@ TEST_F(ProvisionalTimeTest, StartingStoreWithASlowClockIgnoresLateRequests) {
   for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
 }
 
-TEST_F(ProvisionalTimeTest, EarlierReleaseOverridesAStoreThatHadNoTimeToGiveIt) {
-  client_connections.network_side = 1;
-  stores[0].wall_clock_error = stores[1].wall_clock_error = 10h;
-  start_stores({0});
-  deliver_status_request({std::nullopt, "proxy:0"});
-  start_stores({1});
-  run_for(5s);
-  ASSERT_EQ(get_time_error_s(0), 10h / 1s);
-  deliver_status_request({get_true_time(), "proxy:0"});
-  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_time_error_s(index), 0);
-}
-
-TEST_F(ProvisionalTimeTest, NewTimeFromAnEarlierReleaseIsProvisional) {
-  client_connections.network_side = 1;
-  for (Store& store : stores) {
-    store.wall_clock_error = 10h;
-    store.connections.has_extensions = false;
-  }
-  start_stores({0, 1});
-  run_for(10s);
-  ASSERT_EQ(get_time_error_s(1), 10h / 1s);
-  kill_store(0);
-  deliver_status_request({get_true_time(), "store:2", true, get_true_time() - 1min}, 1);
-  EXPECT_EQ(get_time_error_s(1), 0);
-}
-
-TEST_F(ProvisionalTimeTest, TimeFromARunningEarlierReleaseIsFinal) {
-  for (Store& store : stores) store.connections.has_extensions = false;
-  restart_all_stores(0s);
-  start_stores({0});
-  run_for(5s);
-  for (const std::size_t index : {1, 2}) kill_store(index);
-  deliver_status_request({get_true_time() + 45s, "store:2", true, get_true_time() - 1min});
-  EXPECT_EQ(get_time_error_s(0), 0);
-}
-
 TEST_F(ProvisionalTimeTest, StoreThatWasFrozenBeforeTheNewestRecordDoesNotUndoACorrection) {
   const ClusterTime frozen_time = get_true_time() + 7h;
   write_record_with_clock_error(10h);
@@ -186,22 +138,6 @@ TEST_F(ProvisionalTimeTest, StoreThatWasFrozenBeforeTheNewestRecordDoesNotUndoAC
                           .is_from_store = true,
                           .time_origin = frozen_time - 1h});
   EXPECT_EQ(get_time_error_s(0), 0);
-}
-
-// Expected to fail: a store that starts after the others cannot see that their time is new.
-TEST_F(ProvisionalTimeTest, NewTimeFromAnEarlierReleaseIsProvisionalOnALateStore) {
-  client_connections.network_side = 1;
-  for (Store& store : stores) {
-    store.wall_clock_error = 10h;
-    store.connections.has_extensions = false;
-  }
-  start_stores({1, 2});
-  run_for(5s);
-  start_stores({0});
-  run_for(5s);
-  for (const std::size_t index : {1, 2}) kill_store(index);
-  deliver_status_request({get_true_time(), "proxy:0", false, get_true_time() - 1min});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "36000");
 }
 
 TEST_F(ProvisionalTimeTest, StoreThatWasUnreachableDoesNotUndoACorrection) {
@@ -303,13 +239,6 @@ TEST_F(ProvisionalTimeTest, StoresAgreeIfMostProxiesAreBehindACorrection) {
   EXPECT_EQ(get_time_error_s(0), get_time_error_s(2));
   // Expected to fail: they agree on the uncorrected time.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_time_error_s(0), 0), "-3600");
-}
-
-TEST_F(ProvisionalTimeTest, CorrectionBreaksNoTieWithAnEarlierRelease) {
-  correct_time_without_last_store(-1h);
-  for (Store& store : stores) store.connections.has_extensions = false;
-  reconnect_last_store(/*killed_index=*/1, {0s, -1h});
-  EXPECT_EQ(get_time_error_s(0), get_time_error_s(2));
 }
 
 TEST_F(ProvisionalTimeTest, CorrectionThatEveryStoreHasTakenDoesNotOpposeTheNext) {

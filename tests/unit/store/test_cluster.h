@@ -24,14 +24,10 @@ class TestCluster {
     std::map<std::size_t, Connection> by_store;
     int network_side = 0;     // No packet passes between processes on different sides.
     bool is_blocked = false;  // Only the connections of other processes to this one work.
-    bool has_extensions = true;
 
     void open_connection(const StoreNode& store) override;
     void close_connection(const StoreNode& store) override;
     void send_request(const StoreNode& store, ByteView message) override;
-    [[nodiscard]] bool accepts_extensions(const StoreNode& /*store*/) const override {
-      return has_extensions;
-    }
   };
 
   struct Store final : ReplicaOutput {

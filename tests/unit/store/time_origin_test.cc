@@ -1,5 +1,4 @@
 // A running store keeps its time, and the others return to it, whatever their wall clocks show.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -74,60 +73,6 @@ TEST(TimeOriginTest, MajorityThatRestartsWithASmallClockErrorYields) {
       EXPECT_LT(get_time_error(cluster, index), 50ms) << error / 1s;
     EXPECT_LT(get_client_time_error(cluster), 50ms) << error / 1s;
   }
-}
-
-TEST(TimeOriginTest, EarlierReleaseOverridesOnlyATimeThatItNeverHad) {
-  TestCluster cluster;
-  cluster.client_connections.network_side = 1;
-  cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = 10h;
-  cluster.start_stores({0, 1});
-  cluster.run_for(5s);
-  // The last request has waited in a socket.
-  for (const Duration delay : {0s, 0s, 70s}) {
-    deliver_request(cluster, 0,
-                    {1, cluster.now, StatusRequest{cluster.get_true_time() - delay, "proxy:0"}});
-    cluster.run_for(5s);
-    for (const std::size_t index : {0, 1}) EXPECT_LT(get_time_error(cluster, index), 50ms);
-  }
-}
-
-TEST(TimeOriginTest, LateRequestOfAnEarlierReleaseDoesNotSetTheTimeBack) {
-  TestCluster cluster;
-  cluster.start_stores({0, 1});
-  ASSERT_TRUE(cluster.wait_until_ready());
-  for (const Duration delay : {0s, 70s}) {
-    deliver_request(cluster, 0,
-                    {1, cluster.now, StatusRequest{cluster.get_true_time() - delay, "proxy:0"}});
-    cluster.run_for(5s);
-    EXPECT_LT(get_time_error(cluster, 0), 50ms);
-  }
-}
-
-// Returns the time error of two stores that start alone, after 30 s of requests without an origin.
-Duration measure_error_with_earlier_proxies(Duration wall_clock_error) {
-  TestCluster cluster;
-  cluster.client_connections.network_side = 1;
-  cluster.stores[0].wall_clock_error = cluster.stores[1].wall_clock_error = wall_clock_error;
-  cluster.start_stores({0, 1});
-  cluster.run_for(5s);
-  for (int round = 0; round < 30; ++round) {
-    for (const char* name : {"proxy:0", "proxy:1"}) {
-      const Request request{1, cluster.now, StatusRequest{cluster.get_true_time(), name}};
-      for (const std::size_t index : {0, 1}) deliver_request(cluster, index, request);
-    }
-    cluster.run_for(1s);
-  }
-  return get_time_error(cluster, 0);
-}
-
-TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsBehind) {
-  for (const Duration error : {-300s, -45s})
-    EXPECT_LT(measure_error_with_earlier_proxies(error), 2s);
-}
-
-// Expected to fail: proxies that took this time and were frozen for 45 s send the same requests.
-TEST(TimeOriginTest, EarlierReleaseCorrectsAMajorityThatIsUnderAMinuteAhead) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_with_earlier_proxies(45s), 2s), "measure_error");
 }
 
 class RandomClockFaultTest : public testing::TestWithParam<unsigned> {};
