@@ -12,10 +12,6 @@ std::string make_member_file_name(net::NodeRole role) {
 
 }  // namespace
 
-bool has_saved_members(const std::string& state_directory, net::NodeRole role) {
-  return StateFiles(state_directory).read_values(make_member_file_name(role)).has_value();
-}
-
 MemberWatch::MemberWatch(net::EventLoop& loop, PrefixMirror& mirror, StateFiles& files,
                          AdminRecordWatch& records, const ValueVerifier& verifier,
                          const service::ControlConfig& config, net::NodeRole role,

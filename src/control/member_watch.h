@@ -5,9 +5,6 @@
 
 namespace sigedge::control {
 
-// Returns whether an earlier process has saved members of `role`, as releases from 0.2.0 do.
-bool has_saved_members(const std::string& state_directory, net::NodeRole role);
-
 // Feeds a MemberTracker with the verified registrations of one role, and saves its members.
 class MemberWatch {
  public:

@@ -60,8 +60,9 @@ json encode_member(const Member& member) {
                            {"draining", proxy.is_draining}};
                  },
                  [](const GatewayMember& gateway) -> json {
+                   // A gateway of release 0.4.0 issues private tokens only if all have version 3.
                    return {{"addresses", encode_addresses(gateway.trunk_addresses)},
-                           {"sip_token_version", gateway.sip_token_version}};
+                           {"sip_token_version", 3}};
                  },
                  [](const StoreRegistration& store) -> json {
                    return {{"zone", store.zone}, {"address", to_string(store.address)}};
@@ -77,12 +78,7 @@ Member decode_member(const json& object) {
                        object.at("draining")};
   }
   if (role == net::NodeRole::kGateway) {
-    GatewayMember gateway{object.at("name"), decode_addresses(object.at("addresses"))};
-    if (object.contains("sip_token_version")) {
-      gateway.sip_token_version = std::min<std::uint32_t>(
-          decode_integer<std::uint32_t>(object, "sip_token_version"), UINT8_MAX);
-    }
-    return gateway;
+    return GatewayMember{object.at("name"), decode_addresses(object.at("addresses"))};
   }
   if (role == net::NodeRole::kStore) {
     return StoreRegistration{object.at("name"), object.at("zone"),

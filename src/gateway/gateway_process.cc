@@ -166,7 +166,7 @@ class GatewayProcess {
   }
 
   void register_gateway() {
-    GatewayMember member{.name = config_.node.name, .sip_token_version = sip::kTokenVersion};
+    GatewayMember member{.name = config_.node.name};
     for (std::size_t index = 0; index < config_.worker_count; ++index) {
       member.trunk_addresses.push_back(add_to_port(config_.trunk_advertised_address, index));
     }
@@ -238,10 +238,7 @@ class GatewayProcess {
 Result<> run_gateway(const GatewayConfig& config) {
   const auto node = service::Node::create(config.node);
   if (!node) return node.error();
-  GatewayConfig process_config = config;
-  process_config.sip.may_replace_legacy_gateway =
-      !control::has_saved_members(config.node.state_directory, net::NodeRole::kGateway);
-  GatewayProcess process(process_config, **node);
+  GatewayProcess process(config, **node);
   if (Result<> result = process.start_services(); !result) return result;
   return (*node)->run();
 }

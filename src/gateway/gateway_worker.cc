@@ -61,9 +61,6 @@ void GatewayWorker::set_gateways(std::span<const GatewayMember> gateways) {
   has_other_gateway_ = std::ranges::any_of(gateways, [&](const GatewayMember& gateway) {
     return gateway.name != options_.gateway_name;
   });
-  std::uint8_t version = sip::kTokenVersion;
-  for (const auto& gateway : gateways) version = std::min(version, gateway.sip_token_version);
-  rules_.set_token_version(version);
 }
 
 void GatewayWorker::start_drain(MonotonicTime now) {
@@ -158,10 +155,6 @@ bool GatewayWorker::send_trunk_message(TrunkId trunk_id, ByteView message) {
 }
 
 void GatewayWorker::close_trunk(TrunkId trunk_id) { output_.close_trunk(trunk_id); }
-
-TrunkVersion GatewayWorker::get_trunk_version(TrunkId trunk_id) const {
-  return output_.get_trunk_version(trunk_id);
-}
 
 std::size_t GatewayWorker::get_queued_byte_count(TrunkId trunk_id) const {
   return output_.get_queued_byte_count(trunk_id);

@@ -168,7 +168,6 @@ class GatewayWorker final : private RelayOutput,
   // gateway_worker.cc
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId trunk_id) const override;
   [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
   void open_connections(const SocketAddress& node) override;
   void close_connections(const SocketAddress& node) override;

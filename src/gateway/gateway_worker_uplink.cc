@@ -29,7 +29,7 @@ sip::HostPort get_dialog_next_hop(const sip::Message& request,
   return sip::parse_uri(request.request_uri).value_or(sip::Uri{}).host_port;
 }
 
-// A phone of release 0.2.0 does not mark its second copy, which arrives before this time.
+// A copy that arrives before this time is not the result of a timeout.
 MonotonicTime compute_first_timeout(MonotonicTime deadline) {
   return deadline - timing::kSendTimeout + timing::kMaxRetransmissionTimeout;
 }
@@ -59,8 +59,7 @@ void GatewayWorker::deliver_message(const UplinkMessage& message) {
     return queued_cancellations_.push_back(message.key);
   }
   const std::string_view text = to_string_view(message.content);
-  // A new flow's first message precedes path validation, which its retransmission follows. A proxy
-  // of version 1 reports neither field.
+  // A new flow's first message precedes path validation, which its retransmission follows.
   if (message.flow_created_at && !message.phone_address && rules_.needs_phone_address(text)) {
     return queued_cancellations_.push_back(message.key);
   }

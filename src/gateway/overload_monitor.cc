@@ -14,7 +14,7 @@ constexpr std::size_t kBacklogRefusalsPerBatch = 2 * kMinCoreRequestsPerBatch;
 // A proxy's refusal costs the worker nothing, and unlike one of the core's requests, a phone's has
 // not caused any work yet.
 constexpr std::size_t kCoreRequestsPerUplinkMessage = 8;
-// Phones can thus be called during an uplink burst through proxies of 0.2.0, which have no window.
+// Phones can thus be called during an uplink burst.
 constexpr std::size_t kUplinkMessagesPerDelayedCoreRequest = 16;
 constexpr Duration kMinOverloadDuration = 250ms;
 

@@ -11,8 +11,6 @@ namespace {
 
 // A proxy that is running reconnects within this time: the backoff of its channel and a handshake.
 constexpr Duration kReconnectTime = 1s;
-// For proxies of version 1, which report none.
-constexpr ClusterSummary kAssumedCluster{.keepalive_interval = 30s};
 
 }  // namespace
 
@@ -49,12 +47,8 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   trunk.revocations = {status.revocation_version, status.revocation_digest};
   compare_revocations(trunk);
   trunk.is_busy = status.is_busy;
-  trunk.live_trunk_count = status.live_trunk_count;
-  min_live_trunk_count_ =
-      std::min(min_live_trunk_count_, status.live_trunk_count.value_or(UINT32_MAX));
-  max_live_trunk_count_ = std::max(max_live_trunk_count_, status.live_trunk_count.value_or(0));
-  if (status.cluster) cluster_ = status.cluster;
-  trunk.proxy_count = status.cluster.value_or(kAssumedCluster).proxy_count;
+  cluster_ = status.cluster;
+  trunk.proxy_count = status.cluster.proxy_count;
   max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
   if (!std::exchange(trunk.is_identified, true)) send_live_proxies(trunk);
 
@@ -96,24 +90,20 @@ void ProxyTrunks::close_all_trunks(MonotonicTime now) {
 }
 
 void ProxyTrunks::remove_expired(MonotonicTime now) {
-  min_live_trunk_count_ = UINT32_MAX;
-  max_live_trunk_count_ = max_proxy_count_ = 0;
+  max_proxy_count_ = 0;
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     auto& [trunk_id, trunk] = *next++;
     const Duration silence = now - trunk.last_heard_at;
-    // A proxy of version 1 reports no trunk count, and sends half as many heartbeats.
-    trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap * (trunk.live_trunk_count ? 1 : 2);
+    trunk.is_unresponsive = silence > timing::kMaxHeartbeatGap;
     if (silence > timing::kTrunkSilenceTimeout) {
       close_trunk(now, trunk_id);
-    } else if (trunk.live_trunk_count) {
-      min_live_trunk_count_ = std::min(min_live_trunk_count_, *trunk.live_trunk_count);
-      max_live_trunk_count_ = std::max(max_live_trunk_count_, *trunk.live_trunk_count);
+    } else {
       max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
     }
   }
   zone_count_ = count_responsive_zones();
-  const Duration settling_time = timing::compute_membership_settling_time(
-      cluster_.value_or(kAssumedCluster).keepalive_interval);
+  const Duration settling_time =
+      timing::compute_membership_settling_time(cluster_.keepalive_interval);
   const auto has_settled = [&](const auto& loss) {
     return now - loss.second.lost_at > settling_time;
   };
@@ -183,20 +173,6 @@ void ProxyTrunks::answer_delayed_heartbeats(const GatewayStatus& status) {
   }
 }
 
-bool ProxyTrunks::lacks_gateways(TrunkId trunk_id) const {
-  return min_live_trunk_count_ < max_live_trunk_count_ &&
-         trunks_.at(trunk_id).live_trunk_count.value_or(UINT32_MAX) < max_live_trunk_count_;
-}
-
-bool ProxyTrunks::reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
-                                        const EndpointId& endpoint, TrunkId trunk_id) const {
-  // A proxy that failed together with the missing gateway has been silent for longer than this.
-  constexpr Duration kMaxSilence = timing::kPauseThreshold * 7 / 8;
-  const Trunk* trunk = find_trunk(proxy_id, endpoint);
-  return trunk != nullptr && now - trunk->last_heard_at <= kMaxSilence &&
-         trunk->live_trunk_count > trunks_.at(trunk_id).live_trunk_count;
-}
-
 void ProxyTrunks::set_detours(TrunkId trunk_id, std::vector<Detour> detours) {
   trunks_.at(trunk_id).detours = std::move(detours);
 }
@@ -212,7 +188,7 @@ std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const Endpoi
 bool ProxyTrunks::is_minority() const {
   const std::size_t count = std::ranges::count_if(
       proxies_, [](const auto& entry) { return entry.second.is_responsive(); });
-  return cluster_ && 2 * count < cluster_->proxy_count;
+  return 2 * count < cluster_.proxy_count;
 }
 
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {
@@ -229,7 +205,6 @@ std::vector<ProxyId> ProxyTrunks::list_proxies() const {
 }
 
 RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& endpoint) {
-  const ClusterSummary cluster = cluster_.value_or(kAssumedCluster);
   const std::size_t known_count =
       proxies_.size() + std::ranges::count_if(losses_, [&](const auto& loss) {
         return !proxies_.contains(loss.first);
@@ -247,11 +222,7 @@ RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& e
     losses.is_reconnecting |= loss != losses_.end() && now < loss->second.reconnect_deadline;
   }
   losses.is_reconnecting |= losses.has_missing_trunk && now < reconnect_deadline_;
-  // Proxies of version 1 do not report how many have yet to connect.
-  const bool may_lack_proxies =
-      !cluster_ && now < reconnect_deadline_ +
-                             timing::compute_membership_settling_time(cluster.keepalive_interval);
-  losses.may_lack_routes = may_lack_proxies || loss_count >= cluster.active_route_count;
+  losses.may_lack_routes = loss_count >= cluster_.active_route_count;
   return losses;
 }
 

@@ -62,12 +62,6 @@ class ProxyTrunks {
   // is behind a backlog, and the proxy would close the trunk for lack of an answer.
   void answer_delayed_heartbeats(const GatewayStatus& status);
 
-  // Returns whether some proxy worker reaches more gateway workers than that of `trunk_id` does.
-  [[nodiscard]] bool lacks_gateways(TrunkId trunk_id) const;
-  // Returns whether `proxy_id` is such a worker for `endpoint`, and has been heard recently.
-  [[nodiscard]] bool reaches_more_gateways(MonotonicTime now, ProxyId proxy_id,
-                                           const EndpointId& endpoint, TrunkId trunk_id) const;
-
   // Identifies a node's Revocations.
   struct RevocationState {
     std::optional<std::uint64_t> version;
@@ -96,8 +90,7 @@ class ProxyTrunks {
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
   RouteLosses get_route_losses(MonotonicTime now, const EndpointId& endpoint);
 
-  // Returns false only if the proxies have reported that phones keep no standby.
-  [[nodiscard]] bool has_standby() const { return !cluster_ || cluster_->active_route_count > 1; }
+  [[nodiscard]] bool has_standby() const { return cluster_.active_route_count > 1; }
   [[nodiscard]] std::size_t get_proxy_count() const { return proxies_.size(); }
   // Of the proxies whose heartbeats arrive. Empty from a new proxy until remove_expired().
   [[nodiscard]] std::optional<std::uint16_t> get_zone_count() const { return zone_count_; }
@@ -114,8 +107,7 @@ class ProxyTrunks {
     bool is_busy = false;
     MonotonicTime last_answered_at;
     std::vector<Detour> detours;
-    std::optional<std::uint32_t> live_trunk_count;  // From the latest ProxyStatus.
-    std::uint32_t proxy_count = 0;                  // From the latest ProxyStatus.
+    std::uint32_t proxy_count = 0;  // From the latest ProxyStatus.
     RevocationState revocations;
     std::uint64_t revocation_version =
         0;  // The gateway's, when the proxy last had its revocations.
@@ -148,13 +140,11 @@ class ProxyTrunks {
   // Rebuilt on first use after a change. The second also has the proxies in `losses_`.
   std::optional<Placement> placement_;
   std::optional<Placement> recent_placement_;
-  std::optional<ClusterSummary> cluster_;
+  ClusterSummary cluster_;  // From the latest ProxyStatus.
   std::optional<std::uint16_t> zone_count_;
   MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().
-  // Bounds of Trunk::live_trunk_count, which remove_expired() makes exact.
-  std::uint32_t min_live_trunk_count_ = UINT32_MAX;
-  std::uint32_t max_live_trunk_count_ = 0;
-  std::uint32_t max_proxy_count_ = 0;  // The same for Trunk::proxy_count.
+  std::uint32_t max_proxy_count_ =
+      0;  // A bound of Trunk::proxy_count; remove_expired() updates it.
   RevocationState revocations_{.version = 0};
   std::uint64_t revocation_version_ = 0;
   std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.

@@ -82,8 +82,7 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
     return trunks_.close_trunk(now, trunk_id);
   }
-  if (find_relayed_frame(*decoded) != nullptr)
-    return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
+  if (find_relayed_frame(*decoded) != nullptr) return handle_relayed_frame(*proxy_id, *decoded);
   std::visit(
       Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
                  [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
@@ -287,7 +286,7 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   receiver_.handle_clock_correction(clock_.get_time(now_));
 }
 
-void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message) {
+void Relay::handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message) {
   const RelayedFrame& relayed = *find_relayed_frame(message);
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
@@ -298,14 +297,10 @@ void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const Trunk
   learn_identity(relayed.endpoint, relayed.identity);
   if (is_revoked(relayed)) {
     locator_.get_state(now_, relayed.endpoint).erase_holder(proxy_id);
-  } else if (!std::holds_alternative<RedirectedFrame>(message)) {
+  } else {
     locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    if (std::holds_alternative<RelayedFrame>(message) &&
-        try_redirect(trunk_id, relayed, *fragment)) {
-      return;
-    }
     handle_fragment(proxy_id, message, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);

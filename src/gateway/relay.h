@@ -24,7 +24,7 @@ struct UplinkMessage {
   std::string_view identity;  // From the phone's certificate.
   ByteView content;
   Duration time_to_deadline{};
-  // Of the flow that carried the latest fragment. A proxy of version 1 does not report it.
+  // Of the flow that carried the latest fragment.
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Also absent before the proxy has validated one.
   std::optional<std::uint32_t> certificate_tag;
@@ -56,7 +56,6 @@ struct RelayStatistics {
   std::size_t pending_send_count = 0;
   std::uint64_t retransmission_count = 0;
   std::uint64_t second_copy_count = 0;
-  std::uint64_t redirected_fragment_count = 0;
   std::uint64_t diverted_fragment_count = 0;
   std::uint64_t detoured_message_count = 0;
   std::uint64_t duplicate_fragment_count = 0;
@@ -140,8 +139,7 @@ class Relay final : private SenderLink {
   void answer_probe(TrunkId trunk_id, const DelayProbe& probe);
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
   // Requires find_relayed_frame(message).
-  void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
-  bool try_redirect(TrunkId trunk_id, const RelayedFrame& relayed, const FragmentFrame& fragment);
+  void handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message);
   bool admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                const FragmentFrame& fragment);
   void handle_fragment(ProxyId proxy_id, const TrunkMessage& message,

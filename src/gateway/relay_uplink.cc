@@ -1,6 +1,4 @@
 // The part of Relay that decides which gateway delivers a phone's message, and reassembles it.
-#include <span>
-
 #include "gateway/relay.h"
 #include "protocol/limits.h"
 
@@ -36,31 +34,7 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
   }
 }
 
-// A proxy that lacks a trunk may have selected another gateway than the phone's other proxy does
-// for the other copy. The proxy with more trunks then selects for both
-// (journal/0153-one-cut-trunk.md).
-bool Relay::try_redirect(TrunkId trunk_id, const RelayedFrame& relayed,
-                         const FragmentFrame& fragment) {
-  const EndpointId& endpoint = relayed.endpoint;
-  if (relayed.is_named || !trunks_.lacks_gateways(trunk_id) || !trunks_.has_standby() ||
-      receiver_.is_complete({endpoint, fragment.message_id, fragment.deadline})) {
-    return false;
-  }
-  const ProxyIdList proxies =
-      locator_.list_candidates(endpoint, locator_.get_state(now_, endpoint));
-  for (const ProxyId proxy_id :
-       std::span(proxies).first(std::min<std::size_t>(proxies.size(), 2))) {
-    if (!trunks_.reaches_more_gateways(now_, proxy_id, endpoint, trunk_id)) continue;
-    trunks_.send_message(proxy_id, endpoint, RedirectedFrame{relayed},
-                         hash_identity(relayed.identity));
-    ++statistics_.redirected_fragment_count;
-    return true;
-  }
-  return false;
-}
-
-// Once two proxies have diverted the last fragment, the named gateway can complete neither copy. A
-// phone that names none shows by a retransmission that no other gateway has acknowledged it.
+// Once two proxies have diverted the last fragment, the named gateway can complete neither copy.
 bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                     const FragmentFrame& fragment) {
   ++statistics_.diverted_fragment_count;
@@ -70,7 +44,7 @@ bool Relay::admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relaye
   }
   const PeerMessageId id{relayed.endpoint, fragment.message_id};
   if (const ProxyId* first_proxy_id = diversions_.find_value(id)) {
-    return *first_proxy_id != proxy_id || !relayed.is_named;
+    return *first_proxy_id != proxy_id;
   }
   diversions_.set_value(id, proxy_id);
   return false;
@@ -85,7 +59,7 @@ void Relay::handle_fragment(ProxyId proxy_id, const TrunkMessage& message,
   const FragmentResult result = receiver_.receive_fragment(cluster_time, relayed.endpoint, proxy_id,
                                                            fragment, relayed.identity);
   // The phone would send the missing fragments without the other copy that a diversion needs.
-  if (result.ack && (result.ack->missing_fragments == 0 || !is_diverted || !relayed.is_named)) {
+  if (result.ack && (result.ack->missing_fragments == 0 || !is_diverted)) {
     send_frame(relayed.endpoint, proxy_id, *result.ack);
   }
   // A message for an unreachable core node times out on every route. Acknowledging number 0, which

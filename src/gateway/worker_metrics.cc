@@ -34,9 +34,6 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       second_copy_count(
           registry.add_counter("sigedge_gateway_second_copies_total",
                                "Messages that were also sent on a phone's second route.")),
-      redirected_fragment_count(registry.add_counter(
-          "sigedge_gateway_redirected_fragments_total",
-          "Fragments passed on to a gateway to which their proxy has no trunk.")),
       diverted_fragment_count(
           registry.add_counter("sigedge_gateway_diverted_fragments_total",
                                "Fragments whose other copy may have gone to another gateway.")),
@@ -52,7 +49,6 @@ void WorkerMetrics::publish_statistics(const RelayStatistics& statistics) {
   pending_send_count.set_value(statistics.pending_send_count);
   retransmission_count.set_total(statistics.retransmission_count);
   second_copy_count.set_total(statistics.second_copy_count);
-  redirected_fragment_count.set_total(statistics.redirected_fragment_count);
   diverted_fragment_count.set_total(statistics.diverted_fragment_count);
   detoured_message_count.set_total(statistics.detoured_message_count);
   duplicate_fragment_count.set_total(statistics.duplicate_fragment_count);

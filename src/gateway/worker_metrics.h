@@ -22,7 +22,6 @@ struct WorkerMetrics {
   service::Gauge& pending_send_count;
   service::Counter& retransmission_count;
   service::Counter& second_copy_count;
-  service::Counter& redirected_fragment_count;
   service::Counter& diverted_fragment_count;
   service::Counter& detoured_message_count;
   service::Counter& duplicate_fragment_count;

@@ -34,8 +34,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
       trunks_(loop, std::move(trunk_listener),
               {.tls_context = context.node.get_tls_context(),
                .peer_roles = {net::NodeRole::kProxy},
-               .alpn = std::string(kTrunkVersion2Alpn),
-               .fallback_alpns = {std::string(kTrunkVersion1Alpn)},
+               .alpn = std::string(kTrunkAlpn),
                .max_message_size = kMaxTrunkMessageSize,
                .max_queued_bytes = kMaxTrunkQueueSize},
               make_trunk_callbacks()),
@@ -87,10 +86,6 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
 void WorkerRuntime::close_trunk(TrunkId trunk_id) {
   service::log_warning("closed a silent or invalid trunk", {{"trunk", trunk_id}});
   trunks_.close_channel(trunk_id);
-}
-
-TrunkVersion WorkerRuntime::get_trunk_version(TrunkId trunk_id) const {
-  return to_trunk_version(trunks_.get_alpn(trunk_id));
 }
 
 std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {

@@ -58,7 +58,6 @@ class WorkerRuntime final : private GatewayWorkerOutput {
  private:
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId trunk_id) const override;
   [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override;
 
   void maintain_connections(const SocketAddress& node, std::size_t count) override;

@@ -19,7 +19,7 @@ struct ChannelOptions {
   std::shared_ptr<const TlsContext> tls_context;
   std::vector<NodeRole> peer_roles;  // The roles that the peer may have. Must not be empty.
   std::string peer_name;             // If not empty, the name in the peer's certificate.
-  std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/1".
+  std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/2".
   // Older versions, in order of preference. The server's order decides; see get_alpn().
   std::vector<std::string> fallback_alpns;
   std::map<std::string, NodeRole, std::less<>> extra_roles_by_alpn;  // As in TlsSessionOptions.

@@ -24,7 +24,6 @@ struct ProxyMember {
 struct GatewayMember {
   std::string name;
   std::vector<SocketAddress> trunk_addresses;  // One per gateway worker.
-  std::uint8_t sip_token_version = 1;          // The newest that it can verify.
 
   friend bool operator==(const GatewayMember&, const GatewayMember&) = default;
 };

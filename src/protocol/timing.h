@@ -23,7 +23,6 @@ static_assert(kMaxTimeToDeadline >= 2 * kSendTimeout,
 inline constexpr Duration kTrunkHeartbeatInterval = 500ms;
 // A trunk that is silent for longer has missed a heartbeat.
 inline constexpr Duration kMaxHeartbeatGap = kTrunkHeartbeatInterval * 3 / 2;
-// Also tolerates the heartbeats of a version 1 proxy, which are 1 s apart.
 inline constexpr Duration kTrunkSilenceTimeout = 2500ms;
 // A longer gap between two clock readings means that the process was paused.
 inline constexpr Duration kPauseThreshold = 2s;

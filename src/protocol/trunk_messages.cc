@@ -12,11 +12,10 @@ namespace {
 
 // Set in the type byte if an extension block precedes the body.
 constexpr std::uint8_t kHasExtensions = 0x80;
-constexpr std::uint8_t kLastVersion1Type = PresenceReport::kType;
 
 enum class ExtensionType : std::uint8_t {
   kClusterSummary = 0x01,
-  kLiveTrunkCount = 0x02,
+  kFrequentHeartbeats = 0x02,  // Never read. A gateway of release 0.4.0 requires it.
   kFlowCreationTime = 0x03,
   kIdentity = 0x04,
   kDiscardedMessage = 0x05,
@@ -24,7 +23,7 @@ enum class ExtensionType : std::uint8_t {
   kPhoneAddress = 0x07,
   kZone = 0x08,
   kCoreNode = 0x09,
-  kNamed = 0x0a,
+  kNamed = 0x0a,  // Never read. A gateway of release 0.4.0 requires it.
   kNeedsLivePath = 0x0b,
   kProxyZoneCount = 0x0c,
   kFirstTransmission = 0x0d,
@@ -67,7 +66,6 @@ struct TrunkBodyWriter {
     writer.write_u32(report.query_number);
     write_flag(writer, report.is_present);
   }
-  void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
   void operator()(const Detour& detour) const {
     writer.write_u32(static_cast<std::uint32_t>(detour.gateway_id));
@@ -112,16 +110,12 @@ struct TrunkExtensionWriter {
     }
   }
   void operator()(const ProxyStatus& status) const {
-    if (status.cluster) {
-      write_header(ExtensionType::kClusterSummary, 9);
-      writer.write_u32(status.cluster->proxy_count);
-      writer.write_u8(status.cluster->active_route_count);
-      write_milliseconds(writer, status.cluster->keepalive_interval);
-    }
-    if (status.live_trunk_count) {
-      write_header(ExtensionType::kLiveTrunkCount, 4);
-      writer.write_u32(*status.live_trunk_count);
-    }
+    write_header(ExtensionType::kClusterSummary, 9);
+    writer.write_u32(status.cluster.proxy_count);
+    writer.write_u8(status.cluster.active_route_count);
+    write_milliseconds(writer, status.cluster.keepalive_interval);
+    write_header(ExtensionType::kFrequentHeartbeats, 4);
+    writer.write_u32(0);
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
     if (status.revocation_version) {
       write_header(ExtensionType::kRevocationVersion, 8);
@@ -133,10 +127,8 @@ struct TrunkExtensionWriter {
     }
   }
   void operator()(const GatewayStatus& status) const {
-    if (status.zone) {
-      write_header(ExtensionType::kZone, status.zone->size());
-      writer.write_bytes(to_byte_view(*status.zone));
-    }
+    write_header(ExtensionType::kZone, status.zone.size());
+    writer.write_bytes(to_byte_view(status.zone));
     if (status.proxy_zone_count) {
       write_header(ExtensionType::kProxyZoneCount, 2);
       writer.write_u16(*status.proxy_zone_count);
@@ -151,7 +143,7 @@ struct TrunkExtensionWriter {
     }
   }
   void operator()(const RelayedFrame& relayed) const {
-    if (relayed.is_named) write_header(ExtensionType::kNamed, 0);
+    if (!relayed.identity.empty()) write_header(ExtensionType::kNamed, 0);
     if (relayed.is_first_transmission) write_header(ExtensionType::kFirstTransmission, 0);
     if (relayed.needs_live_path) write_header(ExtensionType::kNeedsLivePath, 0);
     if (relayed.phone_address) {
@@ -161,7 +153,6 @@ struct TrunkExtensionWriter {
     }
     write_flow_fields(relayed);
   }
-  void operator()(const RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(const PresenceReport& report) const {
     if (report.discarded_message_number != 0) {
       write_header(ExtensionType::kDiscardedMessage, 8);
@@ -189,8 +180,6 @@ struct TrunkExtensionReader {
   void operator()(ProxyStatus& status) const {
     if (type == ExtensionType::kClusterSummary) {
       status.cluster = ClusterSummary{value.read_u32(), value.read_u8(), read_milliseconds(value)};
-    } else if (type == ExtensionType::kLiveTrunkCount) {
-      status.live_trunk_count = value.read_u32();
     } else if (type == ExtensionType::kBusy) {
       status.is_busy = true;
     } else if (type == ExtensionType::kRevocationVersion) {
@@ -209,7 +198,6 @@ struct TrunkExtensionReader {
     if (status.core_nodes.size() > kMaxReportedCoreNodeCount) value.set_failed();
   }
   void operator()(RelayedFrame& relayed) const {
-    relayed.is_named |= type == ExtensionType::kNamed;
     relayed.is_first_transmission |= type == ExtensionType::kFirstTransmission;
     relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
@@ -217,7 +205,6 @@ struct TrunkExtensionReader {
       relayed.phone_address = SocketAddress{{value.read_array<16>()}, value.read_u16()};
     }
   }
-  void operator()(RedirectedFrame& redirected) const { (*this)(redirected.relayed); }
   void operator()(DivertedFrame& diverted) const { (*this)(diverted.relayed); }
   void operator()(DetouredFrame& detoured) const { (*this)(detoured.relayed); }
   void operator()(PresenceReport& report) const {
@@ -265,8 +252,6 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return PresenceQuery{EndpointId::read_from(reader), reader.read_u32()};
     case PresenceReport::kType:
       return PresenceReport{EndpointId::read_from(reader), reader.read_u32(), read_flag(reader)};
-    case RedirectedFrame::kType:
-      return RedirectedFrame{read_relayed_frame(reader)};
     case ProxyReport::kType: {
       ProxyReport report{read_flag(reader)};
       while (reader.has_remaining() && report.proxy_ids.size() < ProxyReport::kMaxProxyCount) {
@@ -294,11 +279,10 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
 }
 
 template <typename Message>
-void write_trunk_message(ByteWriter& writer, const Message& message, TrunkVersion version) {
-  if (version == TrunkVersion::kVersion1 && Message::kType > kLastVersion1Type) return;
+void write_trunk_message(ByteWriter& writer, const Message& message) {
   TrunkMessageBuffer extension_buffer;
   ByteWriter extensions(extension_buffer);
-  if (version != TrunkVersion::kVersion1) TrunkExtensionWriter{extensions}(message);
+  TrunkExtensionWriter{extensions}(message);
   if (extensions.get_written().empty()) {
     writer.write_u8(Message::kType);
   } else {
@@ -309,9 +293,8 @@ void write_trunk_message(ByteWriter& writer, const Message& message, TrunkVersio
   TrunkBodyWriter{writer}(message);
 }
 
-void write_trunk_message(ByteWriter& writer, const UnknownTrunkMessage& message,
-                         TrunkVersion version) {
-  if (version != TrunkVersion::kVersion1) writer.write_bytes(message.encoding);
+void write_trunk_message(ByteWriter& writer, const UnknownTrunkMessage& message) {
+  writer.write_bytes(message.encoding);
 }
 
 }  // namespace
@@ -341,10 +324,9 @@ PresenceReport make_absence_report(const RelayedFrame& relayed) {
           .discarded_message_number = is_last ? fragment->message_id.number : 0};
 }
 
-ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer,
-                              TrunkVersion version) {
+ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer) {
   ByteWriter writer(buffer);
-  std::visit([&](const auto& typed) { write_trunk_message(writer, typed, version); }, message);
+  std::visit([&](const auto& typed) { write_trunk_message(writer, typed); }, message);
   return writer.get_written();
 }
 

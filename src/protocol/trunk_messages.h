@@ -21,15 +21,7 @@ namespace sigedge {
 // Names one connection within a process. Never reused.
 using TrunkId = std::uint64_t;
 
-// Version 2 adds the fields and messages that are marked so. They never reach a version 1 peer.
-enum class TrunkVersion : std::uint8_t { kVersion1 = 1, kVersion2 = 2 };
-
-inline constexpr std::string_view kTrunkVersion1Alpn = "sigedge-trunk/1";
-inline constexpr std::string_view kTrunkVersion2Alpn = "sigedge-trunk/2";
-
-inline TrunkVersion to_trunk_version(std::string_view alpn) {
-  return alpn == kTrunkVersion2Alpn ? TrunkVersion::kVersion2 : TrunkVersion::kVersion1;
-}
+inline constexpr std::string_view kTrunkAlpn = "sigedge-trunk/2";
 
 inline constexpr std::size_t kMaxTrunkMessageSize = 1400;
 inline constexpr std::size_t kMaxTrunkQueueSize = std::size_t{32} << 20;
@@ -39,7 +31,7 @@ using timing::kTrunkSilenceTimeout;
 // What a gateway needs of the proxies' membership and settings.
 struct ClusterSummary {
   std::uint32_t proxy_count = 0;        // Includes draining proxies.
-  std::uint8_t active_route_count = 1;  // Of each phone: 2 with a standby.
+  std::uint8_t active_route_count = 1;  // Of each phone.
   Duration keepalive_interval{};
 };
 
@@ -52,10 +44,7 @@ struct ProxyStatus {
   std::uint16_t worker_count = 0;
   ClusterTime cluster_time;
   std::string_view zone;
-
-  // Version 2.
-  std::optional<ClusterSummary> cluster;
-  std::optional<std::uint32_t> live_trunk_count;  // Of this proxy worker.
+  ClusterSummary cluster;
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
   std::optional<std::uint64_t> revocation_version;  // Revocations::version.
   std::optional<std::uint64_t> revocation_digest;   // Revocations::digest.
@@ -83,9 +72,7 @@ struct GatewayStatus {
   ClusterTime min_deadline;
   ClusterTime max_deadline;
   GatewayWorkerId worker;
-
-  // Version 2. A gateway without a zone ignores DivertedFrame.
-  std::optional<std::string> zone;
+  std::string zone;
   std::vector<CoreNodeId> core_nodes;             // Those that answer its probes.
   std::optional<std::uint16_t> proxy_zone_count;  // Of the proxies whose heartbeats arrive.
   // Since its cluster time last stepped back. It then accepts copies of the messages that it has
@@ -101,14 +88,13 @@ struct RelayedFrame {
   std::string_view identity;  // Empty from gateway to proxy.
   ByteView frame;
 
-  // Version 2, from proxy to gateway.
+  // From proxy to gateway.
   std::optional<ClusterTime> flow_created_at;
   std::optional<SocketAddress> phone_address;  // Only a validated one.
   std::optional<std::uint32_t> certificate_tag;
-  bool is_named = false;  // The fragment had a GatewayNameFrame, and must not be redirected.
-  bool is_first_transmission = false;  // According to that frame.
+  bool is_first_transmission = false;  // According to the phone's GatewayNameFrame.
 
-  // Version 2, from gateway to proxy. A proxy that has only an address hint discards the frame
+  // From gateway to proxy. A proxy that has only an address hint discards the frame
   // instead of holding it, so that the gateway can know that the message was not sent.
   bool needs_live_path = false;
 };
@@ -130,10 +116,10 @@ struct PresenceReport {
   std::uint32_t query_number = 0;  // 0 in the answer to a RelayedFrame.
   bool is_present = false;
 
-  std::string_view identity;  // Version 2. Empty if the proxy has no flow.
-  // Version 2. The message whose last fragment the proxy has discarded, or 0.
+  std::string_view identity;  // Empty if the proxy has no flow.
+  // The message whose last fragment the proxy has discarded, or 0.
   std::uint64_t discarded_message_number = 0;
-  // Version 2, in the answer to a PresenceQuery.
+  // In the answer to a PresenceQuery.
   std::optional<ClusterTime> flow_created_at;
   std::optional<std::uint32_t> certificate_tag;
 };
@@ -141,15 +127,7 @@ struct PresenceReport {
 // Returns the answer of a proxy that has discarded `relayed` for lack of a flow.
 PresenceReport make_absence_report(const RelayedFrame& relayed);
 
-// Version 2: an uplink fragment from a proxy that lacks a trunk. The gateway passes it to the
-// phone's other proxy, which passes it to the gateway that it selects for its own copy.
-struct RedirectedFrame {
-  static constexpr std::uint8_t kType = 0x16;
-
-  RelayedFrame relayed;
-};
-
-// Version 2, gateway to proxy: proxies that have, or no longer have, a trunk from each of their
+// Gateway to proxy: proxies that have, or no longer have, a trunk from each of their
 // workers. A new trunk gets all live proxies, and then every change.
 struct ProxyReport {
   static constexpr std::uint8_t kType = 0x17;
@@ -159,9 +137,8 @@ struct ProxyReport {
   std::vector<ProxyId> proxy_ids;
 };
 
-// Version 2, proxy to gateway: an uplink fragment of which another gateway may get the other copy.
-// A message's last fragment counts only once it has been diverted twice: by two proxies if it is
-// named (I13), and otherwise by any.
+// Proxy to gateway: an uplink fragment of which another gateway may get the other copy.
+// A message's last fragment counts only once two proxies have diverted it (I13).
 struct DivertedFrame {
   static constexpr std::uint8_t kType = 0x18;
 
@@ -176,14 +153,14 @@ struct Detour {
   friend bool operator==(const Detour&, const Detour&) = default;
 };
 
-// Version 2, proxy to gateway. It replaces the trunk's previous report.
+// Proxy to gateway. It replaces the trunk's previous report.
 struct DetourReport {
   static constexpr std::uint8_t kType = 0x19;
 
   std::vector<Detour> detours;  // At most kMaxReportedCoreNodeCount.
 };
 
-// Version 2: an uplink fragment for a core node that its gateway cannot reach. A proxy passes it
+// An uplink fragment for a core node that its gateway cannot reach. A proxy passes it
 // from that gateway to the named one.
 struct DetouredFrame {
   static constexpr std::uint8_t kType = 0x1a;
@@ -192,7 +169,7 @@ struct DetouredFrame {
   RelayedFrame relayed;
 };
 
-// Version 2. A gateway returns it at once, so that the proxy knows what it has read.
+// A gateway returns it at once, so that the proxy knows what it has read.
 struct DelayProbe {
   static constexpr std::uint8_t kType = 0x1b;
 
@@ -209,17 +186,16 @@ struct UnknownTrunkMessage {
 };
 
 using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
-                                  PresenceReport, RedirectedFrame, ProxyReport, DivertedFrame,
-                                  DetourReport, DetouredFrame, DelayProbe, UnknownTrunkMessage>;
+                                  PresenceReport, ProxyReport, DivertedFrame, DetourReport,
+                                  DetouredFrame, DelayProbe, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.
 const RelayedFrame* find_relayed_frame(const TrunkMessage& message);
 
-// Returns the encoding, which is in `buffer`. It is empty if `version` has no such message.
-ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer,
-                              TrunkVersion version = TrunkVersion::kVersion2);
-// Accepts every version, and skips unknown extensions. The result refers to `bytes`.
+// Returns the encoding, which is in `buffer`.
+ByteView encode_trunk_message(const TrunkMessage& message, TrunkMessageBuffer& buffer);
+// Skips unknown extensions. The result refers to `bytes`.
 std::optional<TrunkMessage> decode_trunk_message(ByteView bytes);
 
 class TrunkOutput {
@@ -231,10 +207,7 @@ class TrunkOutput {
   // Closes a silent or misbehaving trunk. The caller has already forgotten `trunk_id`.
   virtual void close_trunk(TrunkId trunk_id) = 0;
 
-  // The defaults of these two describe a trunk within one process.
-  [[nodiscard]] virtual TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const {
-    return TrunkVersion::kVersion2;
-  }
+  // The default describes a trunk within one process.
   [[nodiscard]] virtual std::size_t get_queued_byte_count(TrunkId /*trunk_id*/) const { return 0; }
 };
 

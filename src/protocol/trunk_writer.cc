@@ -17,8 +17,7 @@ constexpr ShareLimits kTrunkBacklogLimits{.capacity = kMaxTrunkQueueSize - 2 * k
 
 bool TrunkWriter::send_message(const TrunkMessage& message, std::optional<IdentityHash> identity) {
   TrunkMessageBuffer buffer;
-  const ByteView encoding = encode_trunk_message(message, buffer, version_);
-  if (encoding.empty()) return false;
+  const ByteView encoding = encode_trunk_message(message, buffer);
   std::optional<std::size_t> hash;
   if (identity && has_backlog()) {
     hash = absl::Hash<std::string_view>()(to_string_view(encoding));

@@ -11,17 +11,15 @@
 
 namespace sigedge {
 
-// The sending side of one trunk: it encodes for the negotiated version. Once the queue has a
-// backlog, each identity has a share of it, and retransmissions do not queue up behind their
-// originals.
+// The sending side of one trunk. Once the queue has a backlog, each identity has a share of it, and
+// retransmissions do not queue up behind their originals.
 class TrunkWriter {
  public:
   // `output` must outlive the writer.
-  TrunkWriter(TrunkOutput& output, TrunkId trunk_id)
-      : output_(&output), trunk_id_(trunk_id), version_(output.get_trunk_version(trunk_id)) {}
+  TrunkWriter(TrunkOutput& output, TrunkId trunk_id) : output_(&output), trunk_id_(trunk_id) {}
 
-  // Returns false if the message was dropped, or does not exist in the peer's version. A message
-  // without `identity`, such as a heartbeat, may use a part of the queue that phones cannot fill.
+  // Returns false if the message was dropped. A message without `identity`, such as a heartbeat,
+  // may use a part of the queue that phones cannot fill.
   bool send_message(const TrunkMessage& message, std::optional<IdentityHash> identity = {});
 
   [[nodiscard]] bool has_backlog();
@@ -40,7 +38,6 @@ class TrunkWriter {
 
   TrunkOutput* output_;
   TrunkId trunk_id_;
-  TrunkVersion version_;
   std::uint64_t written_byte_count_ = 0;
   std::size_t max_queued_byte_count_ = 0;  // An upper bound, which saves most queries.
   std::unique_ptr<Backlog> backlog_;       // Null without a backlog.

@@ -9,7 +9,7 @@ namespace sigedge::proxy {
 
 GatewayChoice GatewaySelector::Candidate::make_choice() const {
   const auto& [trunk_id, status] = *trunk;
-  return {trunk_id, make_gateway_id(status.worker.process_id), status.zone.has_value()};
+  return {trunk_id, make_gateway_id(status.worker.process_id)};
 }
 
 // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
@@ -42,18 +42,6 @@ void GatewaySelector::remove_trunk(TrunkId trunk_id) {
 
 void GatewaySelector::remove_expired_probations(MonotonicTime now) {
   std::erase_if(probations_, [&](const auto& entry) { return entry.second <= now; });
-}
-
-std::optional<GatewayChoice> GatewaySelector::select_by_hash(const EndpointId& endpoint,
-                                                             ClusterTime deadline) const {
-  const Candidates candidates = list_candidates(endpoint, deadline);
-  if (candidates.empty()) return std::nullopt;
-  const auto best = std::ranges::max_element(candidates, {}, [](const Candidate& candidate) {
-    return std::pair(!candidate.is_on_probation, candidate.weight);
-  });
-  GatewayChoice choice = best->make_choice();
-  choice.is_substitute = best != std::ranges::max_element(candidates, {}, &Candidate::weight);
-  return choice;
 }
 
 std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& endpoint,
@@ -158,7 +146,7 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
   if (has_several_zones_) {
     const auto [first_zone, second_zone] = placement_.find_route_zones(endpoint);
     for (Candidate& candidate : candidates) {
-      const std::optional<std::string>& zone = candidate.trunk->second.zone;
+      const std::string& zone = candidate.trunk->second.zone;
       candidate.is_in_route_zone = zone == first_zone || zone == second_zone;
     }
   }
@@ -170,7 +158,7 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
 
 void GatewaySelector::index_gateways() {
   std::map<std::uint64_t, std::vector<const LiveTrunk*>> trunks_by_process;
-  std::set<std::optional<std::string>> zones;
+  std::set<std::string> zones;
   trunks_by_sender_.clear();
   for (const LiveTrunk& trunk : statuses_) {
     trunks_by_sender_.emplace(trunk.second.sender_instance, trunk.first);
@@ -180,7 +168,7 @@ void GatewaySelector::index_gateways() {
     trunks[worker_index] = &trunk;
     zones.insert(trunk.second.zone);
   }
-  has_several_zones_ = zones.size() > 1 && !zones.contains(std::nullopt);
+  has_several_zones_ = zones.size() > 1;
   has_complete_gateway_ = false;
   gateways_.clear();
   for (auto& [process_id, trunks] : trunks_by_process) {

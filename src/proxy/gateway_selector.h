@@ -17,9 +17,7 @@ namespace sigedge::proxy {
 struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
-  bool is_recent = false;  // It knows DivertedFrame and DelayProbe, unlike release 0.2.0.
   bool is_first_offer = true;
-  bool is_substitute = false;  // The endpoint's hash selects a gateway that is on probation.
 };
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
@@ -38,9 +36,6 @@ class GatewaySelector {
   void start_probation(TrunkId trunk_id, MonotonicTime ends_at) { probations_[trunk_id] = ends_at; }
   void remove_expired_probations(MonotonicTime now);
 
-  // For a fragment without a name. Proxies of releases 0.1.0 and 0.2.0 use the same hash.
-  [[nodiscard]] std::optional<GatewayChoice> select_by_hash(const EndpointId& endpoint,
-                                                            ClusterTime deadline) const;
   // Returns the named gateway, unless it is missing or another suits `deadline` better.
   [[nodiscard]] std::optional<GatewayChoice> select_by_name(const EndpointId& endpoint,
                                                             ClusterTime deadline,
@@ -60,7 +55,7 @@ class GatewaySelector {
   // zones.
   [[nodiscard]] bool has_majority_gateway(ClusterTime deadline) const;
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {
-    return has_complete_gateway_ || select_by_hash(endpoint, {});
+    return has_complete_gateway_ || !list_candidates(endpoint, {}).empty();
   }
 
  private:
@@ -95,7 +90,7 @@ class GatewaySelector {
   std::vector<Gateway> gateways_;
   absl::flat_hash_map<std::uint64_t, TrunkId> trunks_by_sender_;
   bool has_complete_gateway_ = false;  // Every worker of some gateway has a live trunk.
-  bool has_several_zones_ = false;     // And no gateway's zone is unknown.
+  bool has_several_zones_ = false;
 };
 
 }  // namespace sigedge::proxy

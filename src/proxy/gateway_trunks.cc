@@ -12,11 +12,13 @@ constexpr Duration kTrunkSettlingTime = 1s;
 // After a partition, every proxy has the gateways of both sides within this time, and they all
 // select the same core nodes (journal/0430-end-of-a-partition.md).
 constexpr Duration kGatewayProbationTime = timing::kJoinPropagationTime + timing::kCoreRecoveryTime;
+// For a datagram without one: a single copy, which any gateway may deliver.
+constexpr GatewayNameFrame kDefaultName{.diversion_quorum = 1, .is_retransmission = true};
 
 }  // namespace
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
-  set_own_status(own_status);
+  own_status_ = own_status;
   trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval,
                      UplinkScheduler(on_fragment_outcome_)});
   trunks_.back().writer.send_message(own_status_);
@@ -31,7 +33,6 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
     selector_.start_probation(trunk_id, now + kGatewayProbationTime);
   }
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
-  report_live_trunk_count();
   update_serving(now);
 }
 
@@ -46,7 +47,6 @@ void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
   selector_.remove_trunk(trunk_id);
   needs_detour_report_ = true;
-  report_live_trunk_count();
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
   serving_deadline_ = kNoDeadline;
@@ -63,7 +63,7 @@ void GatewayTrunks::close_all_trunks() {
 
 void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
   const bool has_changed = own_status.is_busy != own_status_.is_busy;
-  set_own_status(own_status);
+  own_status_ = own_status;
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
     trunk.scheduler.handle_tick(now, trunk.writer);
@@ -106,44 +106,27 @@ bool GatewayTrunks::send_message(TrunkId trunk_id, const TrunkMessage& message) 
 
 FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flow_id,
                                             RelayedFrame relayed, const FragmentFrame& fragment,
-                                            const GatewayNameFrame* name) {
-  relayed.is_named = name != nullptr;
-  relayed.is_first_transmission = name != nullptr && !name->is_retransmission;
+                                            const GatewayNameFrame* stated_name) {
+  const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
+  relayed.is_first_transmission = !name.is_retransmission;
   const std::optional<GatewayChoice> choice =
-      relayed.is_named
-          ? selector_.select_by_name(relayed.endpoint, fragment.deadline, name->gateway_id)
-          : selector_.select_by_hash(relayed.endpoint, fragment.deadline);
-  const bool lacks_named_gateway =
-      relayed.is_named && (!choice || choice->gateway_id != name->gateway_id);
+      selector_.select_by_name(relayed.endpoint, fragment.deadline, name.gateway_id);
+  const bool lacks_named_gateway = !choice || choice->gateway_id != name.gateway_id;
   const bool is_last_fragment = fragment.index + 1 == fragment.count;
-  FragmentRelay result{.needs_offer = is_last_fragment &&
-                                      (lacks_named_gateway || (choice && !choice->is_first_offer))};
-  if (!is_serving_ || !choice || (lacks_named_gateway && name->diversion_quorum == 0)) {
+  FragmentRelay result{.needs_offer = is_last_fragment && stated_name != nullptr &&
+                                      (lacks_named_gateway || !choice->is_first_offer)};
+  if (!is_serving_ || !choice || (lacks_named_gateway && name.diversion_quorum == 0)) {
     on_fragment_outcome_({flow_id, DropReason::kNoGateway});
     return result;
   }
 
-  // A copy without a name must wait for another if other proxies may select a different gateway.
-  const bool is_choice_disputed =
-      choice->is_substitute || rejoin_deadline_ || is_minority(count_live_trunks());
-  const bool needs_other_copy = relayed.is_named ? lacks_named_gateway && name->diversion_quorum > 1
-                                                 : choice->is_recent && is_choice_disputed;
+  const bool needs_other_copy = lacks_named_gateway && name.diversion_quorum > 1;
   Trunk& trunk = *find_trunk(choice->trunk_id);
-  trunk.scheduler.submit_fragment(
-      now, trunk.writer, flow_id, needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
-      fragment, relayed.is_named ? std::optional(name->priority) : std::nullopt);
+  trunk.scheduler.submit_fragment(now, trunk.writer, flow_id,
+                                  needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
+                                  fragment, name.priority);
   result.has_backlog = trunk.scheduler.has_backlog(now) || trunk.writer.has_backlog();
   return result;
-}
-
-void GatewayTrunks::forward_frame(const RedirectedFrame& redirected) {
-  ByteReader reader(redirected.relayed.frame);
-  const FrameList frames = read_frames(reader);
-  const auto* fragment = find_frame<FragmentFrame>(frames);
-  if (!reader.is_valid() || fragment == nullptr) return;
-  if (const auto trunk_id = select_trunk(redirected.relayed.endpoint, fragment->deadline)) {
-    send_message(*trunk_id, redirected);
-  }
 }
 
 void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
@@ -160,12 +143,6 @@ GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
   offer.is_minority = is_minority(count_live_trunks()) ||
                       (rejoin_deadline_ && count_live_trunks() < expected_count_);
   return offer;
-}
-
-std::optional<TrunkId> GatewayTrunks::select_trunk(const EndpointId& endpoint,
-                                                   ClusterTime deadline) const {
-  const std::optional<GatewayChoice> choice = selector_.select_by_hash(endpoint, deadline);
-  return is_serving_ && choice ? std::optional(choice->trunk_id) : std::nullopt;
 }
 
 bool GatewayTrunks::has_trunk(TrunkId trunk_id) const {
@@ -217,17 +194,6 @@ void GatewayTrunks::update_serving(MonotonicTime now) {
   if (is_serving_ || live_count == 0) return;
   serving_deadline_ = std::min(serving_deadline_, now + kTrunkSettlingTime);
   is_serving_ = live_count >= expected_count_ || now >= serving_deadline_;
-}
-
-void GatewayTrunks::set_own_status(const ProxyStatus& own_status) {
-  own_status_ = own_status;
-  own_status_.live_trunk_count = count_live_trunks();
-}
-
-void GatewayTrunks::report_live_trunk_count() {
-  if (own_status_.live_trunk_count == count_live_trunks()) return;
-  own_status_.live_trunk_count = count_live_trunks();
-  for (Trunk& trunk : trunks_) trunk.writer.send_message(own_status_);
 }
 
 void GatewayTrunks::report_detours() {

@@ -43,14 +43,10 @@ class GatewayTrunks {
   // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
   FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                const FragmentFrame& fragment, const GatewayNameFrame* name);
-  // These two pass on a fragment that a gateway has returned.
-  void forward_frame(const RedirectedFrame& redirected);
+  // Passes on a fragment that a gateway has returned.
   void forward_frame(const DetouredFrame& detoured);
 
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint) const;
-  // Returns the trunk for a fragment without a name.
-  [[nodiscard]] std::optional<TrunkId> select_trunk(const EndpointId& endpoint,
-                                                    ClusterTime deadline) const;
   [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const {
     return selector_.find_sender_trunk(sender_instance);
   }
@@ -83,9 +79,6 @@ class GatewayTrunks {
   [[nodiscard]] bool is_returning_gateway(const GatewayStatus& status) const;
   void detect_partition(MonotonicTime now);
   void update_serving(MonotonicTime now);
-  void set_own_status(const ProxyStatus& own_status);
-  // Gateways compare the proxies' counts of live trunks, so a change must precede the next frame.
-  void report_live_trunk_count();
   void report_detours();
 
   TrunkOutput& output_;

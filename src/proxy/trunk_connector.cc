@@ -10,8 +10,7 @@ TrunkConnector::TrunkConnector(net::EventLoop& loop,
     : loop_(loop),
       options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kGateway},
-               .alpn = std::string(kTrunkVersion2Alpn),
-               .fallback_alpns = {std::string(kTrunkVersion1Alpn)},
+               .alpn = std::string(kTrunkAlpn),
                .max_message_size = kMaxTrunkMessageSize,
                .max_queued_bytes = kMaxTrunkQueueSize},
       callbacks_(std::move(callbacks)) {}
@@ -39,11 +38,6 @@ void TrunkConnector::remove_unlisted_connections() {
 bool TrunkConnector::send_message(TrunkId trunk_id, ByteView message) {
   const auto trunk = open_trunks_.find(trunk_id);
   return trunk != open_trunks_.end() && trunk->second->send_message(message);
-}
-
-TrunkVersion TrunkConnector::get_version(TrunkId trunk_id) const {
-  const auto trunk = open_trunks_.find(trunk_id);
-  return to_trunk_version(trunk == open_trunks_.end() ? "" : trunk->second->get_alpn());
 }
 
 std::size_t TrunkConnector::get_queued_byte_count(TrunkId trunk_id) const {

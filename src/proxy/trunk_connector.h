@@ -30,7 +30,6 @@ class TrunkConnector {
   void remove_unlisted_connections();
 
   bool send_message(TrunkId trunk_id, ByteView message);
-  [[nodiscard]] TrunkVersion get_version(TrunkId trunk_id) const;
   [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const;
   // Does not invoke on_close.
   void close_trunk(TrunkId trunk_id);

@@ -21,7 +21,7 @@ using FragmentCallback = std::function<void(const FragmentOutcome&)>;
 
 // Limits the fragments on one trunk to a window that its gateway worker reads without delay. The
 // excess waits here, where ordering and refusing it costs the gateway nothing. The window is
-// unlimited until the gateway first reports a delay, which one of release 0.2.0 never does.
+// unlimited until the gateway first reports a delay.
 class UplinkScheduler {
  public:
   // `on_outcome` is called once for each fragment, unless it is still queued at destruction. It

@@ -116,7 +116,6 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
                                            make_gateway_id(status.worker.process_id));
                  },
                  [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
-                 [&](const RedirectedFrame& redirected) { trunks_.forward_frame(redirected); },
                  [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
                  [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
                  [&](const ProxyReport& report) {

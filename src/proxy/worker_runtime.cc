@@ -113,10 +113,6 @@ bool WorkerRuntime::send_trunk_message(TrunkId trunk_id, ByteView message) {
 
 void WorkerRuntime::close_trunk(TrunkId trunk_id) { trunks_.close_trunk(trunk_id); }
 
-TrunkVersion WorkerRuntime::get_trunk_version(TrunkId trunk_id) const {
-  return trunks_.get_version(trunk_id);
-}
-
 std::size_t WorkerRuntime::get_queued_byte_count(TrunkId trunk_id) const {
   return trunks_.get_queued_byte_count(trunk_id);
 }

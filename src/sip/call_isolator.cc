@@ -99,7 +99,7 @@ std::uint64_t CallIsolator::hash_identifier(std::string_view identifier) const {
   return ByteReader(digest).read_u64();
 }
 
-// Returns nothing in a private dialog that the gateway has verified, and for an older gateway.
+// Returns nothing in a private dialog that the gateway has verified.
 std::optional<CallIsolator::Scope> CallIsolator::find_request_scope(const Message& message) const {
   const std::string_view parameters = message.top_via.parameters;
   if (find_parameter(parameters, kPublicParameter)) return kPublicScope;

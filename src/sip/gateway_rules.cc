@@ -28,8 +28,6 @@ constexpr Status kFlowFailed = {430, "Flow Failed"};
 constexpr std::size_t kPrivateTokenIdLength = 16;
 // How many Route entries may precede the gateway's own, and so the decryptions for one request.
 constexpr std::size_t kMaxSkippedRouteCount = 3;
-// Over three times SIP's timer C, for which a call may ring without another response.
-constexpr Duration kLegacyTransactionLifetime = 10min;
 
 std::string_view get_via_token(const Message& message) {
   return get_parameter_value(message.top_via.parameters, kViaTokenParameter);
@@ -125,11 +123,6 @@ GatewayRules::GatewayRules(GatewayOptions options, std::shared_ptr<const KeyRing
 void GatewayRules::advance_time(MonotonicTime now) {
   invite_recipients_.advance_time(now);
   invite_secrets_.advance_time(now);
-  // At the first call, this process may have just replaced such a gateway.
-  if (!legacy_deadline_ || token_version_ < kPrivateTokenVersion) {
-    legacy_deadline_ = now + kLegacyTransactionLifetime;
-  }
-  accepts_legacy_return_tokens_ = now < *legacy_deadline_;
 }
 
 UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::string_view identity,
@@ -137,8 +130,7 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   ProxiedMessage proxied({FrameType::kMessage, text}, endpoint.bytes);
   const Message& message = proxied.get_message();
   Digest endpoint_secret{};
-  if (message.is_request() && token_version_ >= kPrivateTokenVersion &&
-      has_anonymous_sender(message)) {
+  if (message.is_request() && has_anonymous_sender(message)) {
     // A callee who knows the endpoint from another call could otherwise recompute the branch.
     endpoint_secret = select_endpoint_secret(endpoint, message);
     proxied.set_sender_id(endpoint_secret);
@@ -304,8 +296,7 @@ UplinkDecision GatewayRules::route_uplink_request(const EndpointId& endpoint,
   }
 
   const bool is_private = requests_privacy || (dialog && dialog->is_private);
-  SenderEditor sender(*key_ring_, token_version_, endpoint, request.get_editor(), is_private,
-                      endpoint_secret);
+  SenderEditor sender(*key_ring_, endpoint, request.get_editor(), is_private, endpoint_secret);
   sender.edit_headers();
   translate_references_for_core(request.get_editor());
   if (request.can_create_dialog()) {
@@ -336,7 +327,7 @@ UplinkDecision GatewayRules::route_uplink_response(const EndpointId& endpoint,
                         {make_reason_header("revoked")});
   }
   const bool is_private = is_private_response(message);
-  SenderEditor sender(*key_ring_, token_version_, endpoint, editor, is_private);
+  SenderEditor sender(*key_ring_, endpoint, editor, is_private);
   sender.edit_headers();
   if (is_private) {
     // A callee's Record-Route has the token of its registration (RFC 3261 section 16.7, step 8).
@@ -377,14 +368,8 @@ std::optional<ReturnPath> GatewayRules::authenticate_response(const EndpointId& 
   const RequestBinding request{endpoint, std::span(vias).subspan(1),
                                alias ? *alias : response.get_value(HeaderType::kCallId),
                                response.cseq_number};
-  const std::string_view token = get_via_token(response);
-  if (const auto list_tag = find_parameter(response.top_via.parameters, kListTagParameter)) {
-    return verify_return_token(*key_ring_, request, token, list_tag->value);
-  }
-  if (!accepts_legacy_return_tokens_ || !find_via_syntax_error(response).empty()) {
-    return std::nullopt;
-  }
-  return verify_legacy_return_token(*key_ring_, request, token);
+  return verify_return_token(*key_ring_, request, get_via_token(response),
+                             get_parameter_value(response.top_via.parameters, kListTagParameter));
 }
 
 DownlinkDecision GatewayRules::route_downlink_request(const ReturnPath& return_path,
@@ -522,8 +507,6 @@ std::optional<std::string> GatewayRules::make_scope_parameter(const Recipient& r
                                                               const Message& request) const {
   const std::string_view to_tag = get_to_tag(request);
   if (!recipient.content.is_private) {
-    // Anonymous calls then have the permanent token too.
-    if (token_version_ < kPrivateTokenVersion) return "";
     if (to_tag.empty()) return fmt::format(";{}", kPublicParameter);
     return fmt::format(";{}={}", kPublicParameter, kPublicDialogValue);
   }

@@ -32,8 +32,6 @@ struct GatewayOptions {
   // the address at the time of a call. Off, because a core that does not remove the header would
   // relay it to outside callees (journal/0133-phone-address.md).
   bool reports_address_in_all_requests = false;
-  // False if this node's previous process is known to have been newer than token version 1.
-  bool may_replace_legacy_gateway = true;
 };
 
 // When a phone passed a message to its flow. All copies of the message have the same.
@@ -42,7 +40,7 @@ struct Submission {
   MessageId message_id;
 };
 
-// What the phone's proxy reports with a message. An older proxy omits fields.
+// What the phone's proxy reports with a message.
 struct FlowDetails {
   std::optional<SocketAddress> phone_address;  // The validated one.
   std::optional<ClusterTime> created_at;
@@ -79,10 +77,7 @@ class GatewayRules {
   // Until this call, the core gets no REGISTER with kOwnerUpdateOption.
   void enable_owner_updates() { core_supports_owner_updates_ = true; }
 
-  // The lowest version among the cluster's gateways. New calls get only tokens that all can read.
-  void set_token_version(std::uint8_t version) { token_version_ = version; }
-  // Call it periodically. Return tokens of version 1 are accepted only for as long as a transaction
-  // of such a gateway can be in progress.
+  // Call it periodically.
   void advance_time(MonotonicTime now);
 
   // Only `text` is untrusted.
@@ -138,10 +133,6 @@ class GatewayRules {
   RecentInvites<Digest> invite_secrets_;  // Of the phones' anonymous INVITEs.
   std::uint8_t worker_index_;
   std::string own_location_;  // The host, port and transport parameter of this gateway's URIs.
-  std::uint8_t token_version_ = kTokenVersion;
-  bool accepts_legacy_return_tokens_ = options_.may_replace_legacy_gateway;
-  std::optional<MonotonicTime> legacy_deadline_ =
-      options_.may_replace_legacy_gateway ? std::nullopt : std::optional(MonotonicTime::min());
   Status probe_status_ = {200, "OK"};
   bool core_supports_owner_updates_ = false;
 };

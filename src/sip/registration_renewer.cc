@@ -195,7 +195,7 @@ void RegistrationRenewer::recover_bindings(MonotonicTime now, BindingQuery query
 }
 
 void RegistrationRenewer::request_owner_update(MonotonicTime now) {
-  // A gateway of release 0.1.0 ignores Proxy-Require, but forwards nothing with Max-Forwards 0.
+  // A proxy that ignores Proxy-Require forwards nothing with Max-Forwards 0.
   std::string header;
   append_parts(header, {"Max-Forwards: 0\r\nProxy-Require: ", kOwnerUpdateOption, kCrlf});
   const std::string text = make_query_template("sip:owner@renewal.invalid", header);

@@ -22,18 +22,16 @@ bool starts_anonymous_call(const Message& message) {
 
 }  // namespace
 
-SenderEditor::SenderEditor(const KeyRing& key_ring, std::uint8_t token_version,
-                           const EndpointId& endpoint, MessageEditor& editor, bool is_private,
-                           ByteView endpoint_secret)
+SenderEditor::SenderEditor(const KeyRing& key_ring, const EndpointId& endpoint,
+                           MessageEditor& editor, bool is_private, ByteView endpoint_secret)
     : key_ring_(key_ring), endpoint_(endpoint), editor_(editor), is_private_(is_private) {
   const Message& message = editor.get_message();
-  if (token_version >= kCallAliasVersion && starts_anonymous_call(message)) {
+  if (starts_anonymous_call(message)) {
     core_call_id_ = derive_call_alias(endpoint_secret, message.get_value(HeaderType::kCallId));
   } else if (is_private) {
     core_call_id_ = find_core_call_id(message);
   }
-  has_private_tokens_ = core_call_id_ || (is_private && token_version >= kPrivateTokenVersion &&
-                                          message.method != "REGISTER");
+  has_private_tokens_ = core_call_id_ || (is_private && message.method != "REGISTER");
 }
 
 void SenderEditor::edit_headers() {

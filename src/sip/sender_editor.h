@@ -11,10 +11,10 @@ namespace sigedge::sip {
 // What it removes from an anonymous call's message goes into those tokens (RFC 3323 section 5.1).
 class SenderEditor {
  public:
-  // `key_ring` and `editor` must outlive it. Every gateway can read tokens of `token_version`.
+  // `key_ring` and `editor` must outlive it.
   // A request with an anonymous sender needs `endpoint_secret`.
-  SenderEditor(const KeyRing& key_ring, std::uint8_t token_version, const EndpointId& endpoint,
-               MessageEditor& editor, bool is_private, ByteView endpoint_secret = {});
+  SenderEditor(const KeyRing& key_ring, const EndpointId& endpoint, MessageEditor& editor,
+               bool is_private, ByteView endpoint_secret = {});
 
   // Edits Privacy, Contact and Call-ID.
   void edit_headers();

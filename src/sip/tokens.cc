@@ -18,9 +18,8 @@ constexpr std::size_t kTokenTagSize = 11;
 constexpr std::size_t kReturnPathSize = 22;
 constexpr std::size_t kListTagSize = 12;
 constexpr std::size_t kContactTagSize = 9;
-// Set in the worker index of a return token that has a list tag, so that a phone cannot pass it off
-// as one of version 1. A gateway of that version reduces the index modulo its worker count.
-constexpr std::uint8_t kHasListTagFlag = 0x80;
+// The remaining bit is set. Without it, a gateway of release 0.4.0 would not require the list tag.
+constexpr std::uint8_t kWorkerIndexMask = 0x7f;
 
 // A private token is a salt, and the sealed endpoint and text fields. LF separates those, and zero
 // bytes pad them to a multiple of the block size, because their length could identify the phone.
@@ -83,7 +82,7 @@ ByteArray<kReturnPathSize> encode_return_path(const ReturnPath& path) {
   writer.write_u16(path.source.address.port);
   writer.write_u8(path.source.transport == Transport::kTcp ? 1 : 0);
   writer.write_u16(path.listening_port);
-  writer.write_u8(path.worker_index | kHasListTagFlag);
+  writer.write_u8(path.worker_index | static_cast<std::uint8_t>(~kWorkerIndexMask));
   return bytes;
 }
 
@@ -94,7 +93,7 @@ ReturnPath decode_return_path(const ByteArray<kReturnPathSize>& bytes) {
   path.source.address.port = reader.read_u16();
   path.source.transport = reader.read_u8() == 1 ? Transport::kTcp : Transport::kUdp;
   path.listening_port = reader.read_u16();
-  path.worker_index = reader.read_u8() & ~kHasListTagFlag;
+  path.worker_index = reader.read_u8() & kWorkerIndexMask;
   return path;
 }
 
@@ -306,20 +305,6 @@ std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring,
     return std::nullopt;
   }
   return decode_return_token(token);
-}
-
-std::optional<ReturnPath> verify_legacy_return_token(const KeyRing& key_ring,
-                                                     const RequestBinding& request,
-                                                     std::string_view token) {
-  const auto decoded = decode_token<kReturnPathSize>(token);
-  if (!decoded || (decoded->payload.back() & kHasListTagFlag) != 0 ||
-      !key_ring.verify_tag(
-          KeyPurpose::kSipToken,
-          {kReturnDomain, request.endpoint.bytes, decoded->payload, get_core_branch(request)},
-          decoded->tag)) {
-    return std::nullopt;
-  }
-  return decode_return_path(decoded->payload);
 }
 
 std::optional<ReturnPath> decode_return_token(std::string_view token) {

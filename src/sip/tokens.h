@@ -15,12 +15,6 @@
 
 namespace sigedge::sip {
 
-// A gateway of an earlier version cannot read private tokens, and ignores list tags.
-inline constexpr std::uint8_t kPrivateTokenVersion = 2;
-// A gateway of an earlier version restores nothing but a Contact from a private token.
-inline constexpr std::uint8_t kCallAliasVersion = 3;
-inline constexpr std::uint8_t kTokenVersion = kCallAliasVersion;
-
 std::string encode_base64url(ByteView bytes);
 
 struct TokenContent {
@@ -47,7 +41,7 @@ std::string make_private_token(const KeyRing& key_ring, const TokenContent& cont
 // Accepts endpoint tokens and private tokens.
 std::optional<TokenContent> verify_token(const KeyRing& key_ring, std::string_view token);
 // Returns whether a private `token`, for which verify_token() returned `content`, was issued for
-// `dialog`. A token of release 0.2.0 covers only the Call-ID.
+// `dialog`. A stored token of release 0.2.0 covers only the Call-ID.
 bool is_token_of_dialog(const KeyRing& key_ring, std::string_view token,
                         const TokenContent& content, const DialogReference& dialog);
 // Does not authenticate `token`.
@@ -84,10 +78,6 @@ ReturnToken make_return_token(const KeyRing& key_ring, const RequestBinding& req
 std::optional<ReturnPath> verify_return_token(const KeyRing& key_ring,
                                               const RequestBinding& request, std::string_view token,
                                               std::string_view list_tag);
-// Accepts only a token that a gateway of version 1 has issued.
-std::optional<ReturnPath> verify_legacy_return_token(const KeyRing& key_ring,
-                                                     const RequestBinding& request,
-                                                     std::string_view token);
 // Does not authenticate `token`.
 std::optional<ReturnPath> decode_return_token(std::string_view token);
 

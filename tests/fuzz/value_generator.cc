@@ -101,7 +101,7 @@ Bytes ValueGenerator::generate_trunk_message() {
       return encode(DivertedFrame{{.endpoint = generate_endpoint(),
                                    .identity = "phone",
                                    .frame = generate_frames(kMaxPlaintextSize),
-                                   .is_named = generate_bool()}});
+                                   .is_first_transmission = generate_bool()}});
     case 5:
       return encode(
           DetouredFrame{{}, {generate_endpoint(), "phone", generate_frames(kMaxPlaintextSize)}});

@@ -188,7 +188,7 @@ def read_first_response(cluster, role, credential_prefix):
         )
     context = ssl.create_default_context(cafile=cluster.credential_directory / "node-ca.crt")
     context.check_hostname = False
-    context.set_alpn_protocols(["sigedge-store/2", "sigedge-trunk/1", "http/1.1"])
+    context.set_alpn_protocols(["sigedge-store/2", "sigedge-trunk/2", "http/1.1"])
     if credential_prefix:
         context.load_cert_chain(f"{credential_prefix}.crt", f"{credential_prefix}.key")
     with context.wrap_socket(socket.create_connection(address, 30)) as connection:

@@ -1,4 +1,4 @@
-"""A core in which one node has release 0.3.0. Run scripts/test-upgrade."""
+"""A core in which one node has the previous release. Run scripts/test-upgrade."""
 
 import shutil
 import time
@@ -16,11 +16,7 @@ from test_kamailio_routing import pause_processes
 
 RELEASED_INDEX = 1
 
-pytestmark = [pytest.mark.slow, require_release(min_version=(0, 3))]
-
-
-def expect_timeout(reason):
-    return pytest.mark.xfail(strict=True, raises=TimeoutError, reason=reason)
+pytestmark = [pytest.mark.slow, require_release()]
 
 
 def install_released_scripts(core):
@@ -37,9 +33,7 @@ def pool(tmp_path_factory, module_ports):
         yield started_pool
 
 
-@pytest.mark.parametrize(
-    "user_size", [400, pytest.param(600, marks=expect_timeout("0.3.0 stores at most 512 bytes"))]
-)
+@pytest.mark.parametrize("user_size", [400, 600])
 def test_long_contact_replaces_a_binding_on_every_node(pool, user_size):
     user = User(pool)
     user.register_contacts(0, "<sip:a@old>")
@@ -48,9 +42,7 @@ def test_long_contact_replaces_a_binding_on_every_node(pool, user_size):
     pool.wait_for_hosts(user.name, ["new"])
 
 
-@pytest.mark.parametrize(
-    "core_index", [0, pytest.param(RELEASED_INDEX, marks=expect_timeout("0.3.0 lacks the report"))]
-)
+@pytest.mark.parametrize("core_index", [0, RELEASED_INDEX])
 def test_reported_certificate_becomes_the_owner_of_a_binding(pool, core_index):
     user = User(pool)
     user.register_contacts(0, "<sip:a@host>")
@@ -74,7 +66,6 @@ def released_core(network):
     network.wait_for_probes()  # Kamailio can miss a SIGTERM that directly follows SIGCONT.
 
 
-@expect_timeout("0.3.0 would relay a query, so it gets the request itself")
 def test_message_for_an_unregistered_user_gets_404_while_the_node_is_silent(network, released_core):
     with pause_processes(released_core):
         message = network.carrier.send_request("MESSAGE", f"sip:nobody@{DOMAIN}")

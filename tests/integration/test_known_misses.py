@@ -1,12 +1,10 @@
 """Scenarios in which a promised bound is missed. docs/load-testing.md has their machine sizes."""
 
 import json
-import sys
 
 import pytest
 
 from harness.processes import BINARY_DIRECTORY, REPOSITORY_ROOT, run_command
-from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
 
 SIGEDGE_LOAD = BINARY_DIRECTORY / "sigedge-load"
 REASONS_BY_SCENARIO = {
@@ -79,21 +77,3 @@ def test_scenario_meets_its_bounds(tmp_path, name):
     assert not [text for text in report["violations"] if not text.startswith(expected_prefix)]
     if not report["passed"]:
         raise MissedBoundError(report["violations"])
-
-
-@require_release(min_version=(0, 2))
-@expect_miss("phones of 0.2.0 have no budget, and keep a link at 85% of its limit congested")
-def test_mixed_fleet_recovers_from_an_outage(tmp_path):
-    run_command("ninja", "-C", RELEASED_TREE / "build/release", "sigedge-load", timeout_s=3600)
-    scenario = tmp_path / "scenario.toml"
-    # The limit of mixed_fleet.py covers only phones' packets, of which a proxy gets 124 a second.
-    text = (RELEASED_TREE / "scenarios/congestion/network-outage.toml").read_text()
-    scenario.write_text(text.replace("rate_per_s = 200", "rate_per_s = 147"))
-    run_command(
-        sys.executable, REPOSITORY_ROOT / "bench/mixed_fleet.py", scenario, SIGEDGE_LOAD,
-        RELEASED_SIGEDGE.with_name("sigedge-load"), "--output-directory", tmp_path, timeout_s=600,
-    )
-    reports = [json.loads((tmp_path / f"shard-{index}.json").read_text()) for index in (0, 1)]
-    violations = [text for report in reports for text in report["violations"]]
-    if any("window.max_undelivered" in text for text in violations):
-        raise MissedBoundError(violations)

@@ -10,7 +10,9 @@ import pytest
 
 import sigedge
 from harness.processes import SIGEDGE
-from harness.releases import RELEASED_SIGEDGE, RELEASED_TREE, require_release
+from harness.releases import (
+    OLDEST_PHONE_TREE, PHONE_EXECUTABLES, RELEASED_SIGEDGE, RELEASED_TREE, require_release,
+)
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -65,14 +67,14 @@ async def record_upgrade(cluster, agent_addresses, roles):
 @pytest.mark.parametrize("order", ["store-proxy-gateway", "gateway-proxy-store"])
 @pytest.mark.usefixtures("disable_garbage_collection")
 def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
-    assert Path(sigedge.__file__).is_relative_to(RELEASED_TREE)
+    assert {RELEASED_TREE, OLDEST_PHONE_TREE} & set(Path(sigedge.__file__).parents)
     cluster = start_cluster(
         executable=RELEASED_SIGEDGE,
         gateways=2, proxy_workers=2, gateway_workers=2, core_transport="tcp",
     )
     agent_addresses = {}
     for index in range(AGENT_COUNT):
-        cluster.executable = (RELEASED_SIGEDGE, SIGEDGE)[index % 2]
+        cluster.executable = PHONE_EXECUTABLES[index % len(PHONE_EXECUTABLES)]
         identity = f"sip:phone{index}@audit.test"
         agent_addresses[identity] = cluster.start_agent(identity).address
     record = asyncio.run(record_upgrade(cluster, agent_addresses, order.split("-")))
@@ -89,9 +91,7 @@ def test_upgrade_loses_no_message_and_needs_no_handshake(start_cluster, order):
         assert store.get_metric("sigedge_store_records") == len(record.phones)
 
 
-@require_release(min_version=(0, 2))
-@pytest.mark.parametrize("agent_executable", [RELEASED_SIGEDGE, SIGEDGE], ids=["released", "new"])
-def test_saved_state_and_hints_work_after_upgrade_and_rollback(start_cluster, agent_executable):
+def check_restarts_from_saved_files(start_cluster, agent_executable, node_executables):
     # Without etcd and periodic keepalives, the nodes have nothing but their files.
     cluster = start_cluster(
         executable=RELEASED_SIGEDGE, proxy_workers=2, keepalive_interval_s=3600
@@ -102,7 +102,7 @@ def test_saved_state_and_hints_work_after_upgrade_and_rollback(start_cluster, ag
     servers = cluster.stores + cluster.gateways + cluster.proxies
     with RegisteredPhone(cluster, agent) as phone:
         cluster.nodes["control:0"].kill()
-        for executable in (SIGEDGE, RELEASED_SIGEDGE):
+        for executable in node_executables:
             find_serving_proxy(cluster, agent)
             for proxy in cluster.proxies:
                 proxy.wait_for_worker_metrics()  # Hints are written at the same interval.
@@ -126,3 +126,12 @@ def test_saved_state_and_hints_work_after_upgrade_and_rollback(start_cluster, ag
             wait_until(lambda: "revoked" in revoked_agent.read_log(), "the handshake is denied")
             assert not revoked_agent.is_ready()
             revoked_agent.kill()
+
+
+def test_saved_state_and_hints_work_after_upgrade(start_cluster):
+    check_restarts_from_saved_files(start_cluster, RELEASED_SIGEDGE, [SIGEDGE])
+
+
+@pytest.mark.parametrize("agent_executable", [RELEASED_SIGEDGE, SIGEDGE], ids=["released", "new"])
+def test_saved_state_and_hints_work_after_rollback(start_cluster, agent_executable):
+    check_restarts_from_saved_files(start_cluster, agent_executable, [SIGEDGE, RELEASED_SIGEDGE])

@@ -23,9 +23,6 @@ class GatewayThread final : private gateway::GatewayWorkerOutput {
  private:
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const override {
-    return TrunkVersion::kVersion2;
-  }
   void maintain_connections(const SocketAddress& node, std::size_t count) override;
   void release_connections(const SocketAddress& node) override { fail_unsent_messages(node); }
   [[nodiscard]] std::uint32_t count_lost_connections(const SocketAddress& node) const override;

@@ -35,9 +35,6 @@ class WorkerThread final : private proxy::WorkerOutput {
   Epoch acquire_epoch() override { return replace_epoch_(); }
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override;
   void close_trunk(TrunkId trunk_id) override;
-  [[nodiscard]] TrunkVersion get_trunk_version(TrunkId /*trunk_id*/) const override {
-    return TrunkVersion::kVersion2;
-  }
   proxy::HintSlots read_hints() override;
   void write_hint(proxy::HintIndex index, const std::optional<proxy::AddressHint>& hint) override;
 

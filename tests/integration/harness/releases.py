@@ -1,19 +1,19 @@
-"""The earlier release that scripts/test-upgrade has built."""
+"""The earlier releases that scripts/test-upgrade has built."""
 
 import os
 from pathlib import Path
 
 import pytest
 
-from harness.processes import run_command
+from harness.processes import SIGEDGE
 
 RELEASED_TREE = Path(os.environ.get("SIGEDGE_RELEASED_TREE", ""))
 RELEASED_SIGEDGE = RELEASED_TREE / "build/release/bin/sigedge"
+OLDEST_PHONE_TREE = Path(os.environ.get("SIGEDGE_OLDEST_PHONE_TREE", RELEASED_TREE))
+PHONE_EXECUTABLES = [OLDEST_PHONE_TREE / "build/release/bin/sigedge", RELEASED_SIGEDGE, SIGEDGE]
 
 
-def require_release(min_version: tuple[int, ...] = ()) -> pytest.MarkDecorator:
-    if "SIGEDGE_RELEASED_TREE" not in os.environ:
-        return pytest.mark.skip(reason="SIGEDGE_RELEASED_TREE is not set")
-    text = run_command(RELEASED_SIGEDGE, "--version").stdout.split()[-1]
-    version = tuple(map(int, text.split(".")))
-    return pytest.mark.skipif(version < min_version, reason=f"release {text} lacks the feature")
+def require_release() -> pytest.MarkDecorator:
+    return pytest.mark.skipif(
+        "SIGEDGE_RELEASED_TREE" not in os.environ, reason="SIGEDGE_RELEASED_TREE is not set"
+    )

@@ -148,7 +148,7 @@ class PartitionTest : public testing::TestWithParam<int> {
     delivering_zones_.clear();
   }
 
-  void send_copy(std::size_t route_index, const GatewayNameFrame* name = nullptr) {
+  void send_copy(std::size_t route_index, const GatewayNameFrame* name) {
     const FragmentFrame fragment{
         {1, 1}, get_cluster_time() + timing::kSendTimeout, 0, 1, to_byte_view("request")};
     Bytes encoding;
@@ -159,29 +159,30 @@ class PartitionTest : public testing::TestWithParam<int> {
     deliver_packets();
   }
 
-  // Sends messages without a name as releases 0.1.0 and 0.2.0 do: with one or two copies, and then
-  // once on each other route until one delivers. Returns the messages by their delivery count.
-  std::map<std::size_t, int> send_unnamed_messages(Duration duration) {
+  // Sends two copies of messages that name the first route's first offer. Returns the messages by
+  // their delivery count.
+  std::map<std::size_t, int> send_messages(Duration duration) {
     std::map<std::size_t, int> message_counts;
     advance_time(duration, [&] {
-      for (const std::size_t copy_count : {1, 1, 2, 2, 2, 2, 2, 2}) {
-        start_message();
-        for (std::size_t index = 0; index < kZoneCount; ++index) {
-          if (index < copy_count || delivering_zones_.empty()) send_copy(index);
-        }
+      for (int count = 0; count < 8; ++count) {
+        send_message();
         ++message_counts[delivering_zones_.size()];
       }
     });
     return message_counts;
   }
 
-  // Returns the zones that deliver for phones that name the first offer, or no gateway.
-  std::set<std::size_t> collect_delivering_zones(Duration duration, bool has_name) {
+  void send_message() {
+    start_message();
+    const GatewayNameFrame name{get_route_trunks(0).make_offer(endpoint_).gateway_ids[0], 2};
+    for (const std::size_t index : {0, 1}) send_copy(index, &name);
+  }
+
+  // Returns the zones that deliver for phones that name the first offer.
+  std::set<std::size_t> collect_delivering_zones(Duration duration) {
     std::set<std::size_t> zones;
     advance_time(duration, [&] {
-      start_message();
-      const GatewayNameFrame name{get_route_trunks(0).make_offer(endpoint_).gateway_ids[0], 2};
-      for (const std::size_t index : {0, 1}) send_copy(index, has_name ? &name : nullptr);
+      send_message();
       zones.insert(delivering_zones_.begin(), delivering_zones_.end());
     });
     return zones;
@@ -241,8 +242,6 @@ class PartitionTest : public testing::TestWithParam<int> {
       const TrunkMessage message = decode_trunk_message(content).value();
       if (const auto* status = std::get_if<GatewayStatus>(&message)) {
         trunks.update_status(now_, trunk_id, *status);
-      } else if (const auto* redirected = std::get_if<RedirectedFrame>(&message)) {
-        trunks.forward_frame(*redirected);
       } else if (const auto* probe = std::get_if<DelayProbe>(&message)) {
         trunks.handle_probe_reply(now_, trunk_id, *probe);
       }
@@ -262,37 +261,35 @@ class PartitionTest : public testing::TestWithParam<int> {
   std::uint64_t message_count_ = 0;
 };
 
-TEST_P(PartitionTest, DeliversUnnamedCopiesAtMostOnceWhileTrunksTimeOut) {
+TEST_P(PartitionTest, DeliversTwoCopiesAtMostOnceWhileTrunksTimeOut) {
   cut_off_zone();
-  EXPECT_THAT(send_unnamed_messages(3s), Each(Key(Le(1))));
-  EXPECT_THAT(send_unnamed_messages(2s), ElementsAre(Key(1)));
+  EXPECT_THAT(send_messages(3s), Each(Key(Le(1))));
+  EXPECT_THAT(send_messages(2s), ElementsAre(Key(1)));
 }
 
-TEST_P(PartitionTest, DeliversUnnamedCopiesOnceWhileZoneRejoins) {
+TEST_P(PartitionTest, DeliversTwoCopiesOnceWhileZoneRejoins) {
   cut_off_zone();
   advance_time(5s);
   restore_links();
-  EXPECT_THAT(send_unnamed_messages(15s), ElementsAre(Key(1)));
+  EXPECT_THAT(send_messages(15s), ElementsAre(Key(1)));
 }
 
-TEST_P(PartitionTest, DeliversUnnamedCopiesOnceWhileGatewayRejoins) {
+TEST_P(PartitionTest, DeliversTwoCopiesOnceWhileGatewayRejoins) {
   cut_off_gateway();
   advance_time(5s);
   restore_links();
-  EXPECT_THAT(send_unnamed_messages(15s), ElementsAre(Key(1)));
+  EXPECT_THAT(send_messages(15s), ElementsAre(Key(1)));
 }
 
 // Its gateway would send a SIP retransmission to another core node than the first request reached.
 TEST_P(PartitionTest, AvoidsReturningZoneUntilGatewaysAgreeOnCoreNodes) {
-  for (const bool has_name : {false, true}) {
-    cut_off_zone();
-    advance_time(5s);
-    restore_links();
-    advance_time(2s);
-    EXPECT_EQ(collect_delivering_zones(7s, has_name), (std::set<std::size_t>{1, 2}));
-    advance_time(4s);
-    EXPECT_EQ(collect_delivering_zones(3s, has_name), (std::set<std::size_t>{0, 1, 2}));
-  }
+  cut_off_zone();
+  advance_time(5s);
+  restore_links();
+  advance_time(2s);
+  EXPECT_EQ(collect_delivering_zones(7s), (std::set<std::size_t>{1, 2}));
+  advance_time(4s);
+  EXPECT_EQ(collect_delivering_zones(3s), (std::set<std::size_t>{0, 1, 2}));
 }
 
 TEST_P(PartitionTest, DivertsNoRetransmissionToReturningZone) {

@@ -24,10 +24,8 @@ class RelayTest : public testing::Test, public RelayOutput {
     TrunkId trunk_id = 0;  // 0 without a trunk.
     bool is_paused = false;
     bool is_busy = false;
-    std::uint32_t live_trunk_count = 2;
     std::size_t unknown_proxy_count = 0;  // Of the proxies that its membership view lacks.
     std::set<ProxyId> live_proxies;       // As reported by the Relay.
-    int redirected_frame_count = 0;
     std::uint64_t revocation_version = 0;
     std::optional<std::uint64_t> revocation_digest;
   };
@@ -122,9 +120,9 @@ class RelayTest : public testing::Test, public RelayOutput {
     const Proxy& proxy = proxies_[proxy_id];
     const ClusterSummary cluster{
         static_cast<std::uint32_t>(proxies_.size() - proxy.unknown_proxy_count), 2, 30s};
-    send_to_relay(proxy_id, ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id),
-                                        cluster, proxy.live_trunk_count, proxy.is_busy,
-                                        proxy.revocation_version, proxy.revocation_digest});
+    send_to_relay(proxy_id,
+                  ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id), cluster,
+                              proxy.is_busy, proxy.revocation_version, proxy.revocation_digest});
   }
 
   void send_to_relay(ProxyId proxy_id, const TrunkMessage& message) {
@@ -168,8 +166,6 @@ class RelayTest : public testing::Test, public RelayOutput {
       for (const ProxyId reported_id : report->proxy_ids) proxy.live_proxies.erase(reported_id);
       if (report->is_live)
         proxy.live_proxies.insert(report->proxy_ids.begin(), report->proxy_ids.end());
-    } else if (std::holds_alternative<RedirectedFrame>(message)) {
-      ++proxy.redirected_frame_count;
     }
   }
 
@@ -303,22 +299,18 @@ TEST_F(RelayTest, PrefersBusyProxyToOneThatMissedHeartbeat) {
 TEST_F(RelayTest, DeliversDivertedMessageOnlyAfterItsSecondCopy) {
   start_proxies(2);
   const Phone& phone = add_phone("alice");
-  const auto divert_fragment = [&](std::uint64_t number, std::size_t holder_index, bool is_named) {
+  const auto divert_fragment = [&](std::uint64_t number, std::size_t holder_index) {
     Bytes encoding;
     ByteWriter writer(encoding);
     write_frame(writer, make_fragment(number));
-    send_to_relay(
-        phone.holders[holder_index],
-        DivertedFrame{{.endpoint = phone.endpoint, .frame = encoding, .is_named = is_named}});
+    send_to_relay(phone.holders[holder_index],
+                  DivertedFrame{{.endpoint = phone.endpoint, .frame = encoding}});
     return std::exchange(delivery_count_, 0);
   };
-  EXPECT_EQ(divert_fragment(1, 0, /*is_named=*/true), 0);
-  EXPECT_EQ(divert_fragment(1, 0, /*is_named=*/true), 0);
-  EXPECT_EQ(divert_fragment(1, 1, /*is_named=*/true), 1);
-  EXPECT_EQ(divert_fragment(1, 1, /*is_named=*/true), 0);
-
-  EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 0);
-  EXPECT_EQ(divert_fragment(2, 0, /*is_named=*/false), 1);
+  EXPECT_EQ(divert_fragment(1, 0), 0);
+  EXPECT_EQ(divert_fragment(1, 0), 0);
+  EXPECT_EQ(divert_fragment(1, 1), 1);
+  EXPECT_EQ(divert_fragment(1, 1), 0);
 }
 
 TEST_F(RelayTest, ReportsClosedFlowAtOnceAfterProxyRestart) {
@@ -469,23 +461,6 @@ TEST_F(RelayTest, InstancesOfOneIdentityCannotFillReassemblyMemory) {
   const Phone& phone = add_phone("alice");
   for (const std::uint8_t index : {0, 1})
     send_frame(phone, phone.holders[index], make_fragment(1, index, 2));
-  EXPECT_EQ(delivery_count_, 1);
-}
-
-TEST_F(RelayTest, RedirectsCopyFromProxyThatLacksTrunkWhileOtherProxyIsAlive) {
-  start_proxies(3);
-  const Phone& phone = add_phone("alice");
-  Proxy& standby = proxies_[phone.holders[1]];
-  proxies_[phone.holders[0]].live_trunk_count = 1;
-  advance_time(1s);
-  send_frame(phone, phone.holders[0], make_fragment(1));
-  advance_time(1ms);
-  EXPECT_EQ(delivery_count_, 0);
-  EXPECT_EQ(standby.redirected_frame_count, 1);
-
-  standby.is_paused = true;
-  advance_time(1800ms);
-  send_frame(phone, phone.holders[0], make_fragment(2));
   EXPECT_EQ(delivery_count_, 1);
 }
 

@@ -22,74 +22,63 @@ Bytes parse_trunk_hex(std::string hex) {
   return decode_hex(hex).value();
 }
 
-Bytes encode_for_version(const TrunkMessage& message, TrunkVersion version) {
+Bytes encode_message(const TrunkMessage& message) {
   TrunkMessageBuffer buffer;
-  return copy_bytes(encode_trunk_message(message, buffer, version));
+  return copy_bytes(encode_trunk_message(message, buffer));
 }
 
-// `version_1_header` is empty for a message that version 1 lacks.
-void expect_encodings(const TrunkMessage& message, const std::string& version_1_header,
-                      const std::string& version_2_header, const std::string& body) {
-  const Bytes version_1 =
-      version_1_header.empty() ? Bytes() : parse_trunk_hex(version_1_header + body);
-  const Bytes version_2 = parse_trunk_hex(version_2_header + body);
-  EXPECT_EQ(encode_for_version(message, TrunkVersion::kVersion1), version_1);
-  EXPECT_EQ(encode_for_version(message, TrunkVersion::kVersion2), version_2);
-  for (const Bytes& encoding : {version_1, version_2}) {
-    if (encoding.empty()) continue;
-    EXPECT_EQ(encode_for_version(decode_trunk_message(encoding).value(), TrunkVersion::kVersion2),
-              encoding);
-  }
+void expect_encoding(const TrunkMessage& message, const std::string& header,
+                     const std::string& body) {
+  const Bytes encoding = parse_trunk_hex(header + body);
+  EXPECT_EQ(encode_message(message), encoding);
+  EXPECT_EQ(encode_message(decode_trunk_message(encoding).value()), encoding);
 }
 
 TEST(TrunkFormatTest, EncodesStatuses) {
-  expect_encodings(
-      ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s}, 6, true}, "11",
-      "91 0013 01 09 00000018 02 00007530 02 04 00000006 06 00",
-      "0000000000000009 0001 0002 0000000000000102 61");
-  expect_encodings(GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}}, "12", "12",
-                   "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
+  expect_encoding(ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s}, true},
+                  "91 0013 01 09 00000018 02 00007530 02 04 00000000 06 00",
+                  "0000000000000009 0001 0002 0000000000000102 61");
+  expect_encoding(GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}}, "92 0002 08 00",
+                  "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
 }
 
 TEST(TrunkFormatTest, EncodesFrames) {
   const RelayedFrame relayed{kTrunkEndpoint, "ab", kTrunkFrame, kTrunkTime};
-  expect_encodings(relayed, "13", "93 000a 03 08 0000000000000102", "E 02 6162 f1f2");
-  expect_encodings(RedirectedFrame{relayed}, "", "96 000a 03 08 0000000000000102",
-                   "E 02 6162 f1f2");
-  expect_encodings(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame}, "13", "13", "E 00 f1f2");
-  expect_encodings(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame, {}, SocketAddress{{{0xfd}}, 5060}},
-                   "13", "93 0014 07 12 fd000000000000000000000000000000 13c4", "E 00 f1f2");
+  expect_encoding(relayed, "93 000c 0a 00 03 08 0000000000000102", "E 02 6162 f1f2");
+  expect_encoding(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame}, "13", "E 00 f1f2");
+  expect_encoding(RelayedFrame{kTrunkEndpoint, "", kTrunkFrame, {}, SocketAddress{{{0xfd}}, 5060}},
+                  "93 0014 07 12 fd000000000000000000000000000000 13c4", "E 00 f1f2");
 }
 
 TEST(TrunkFormatTest, EncodesQueriesAndReports) {
-  expect_encodings(PresenceQuery{kTrunkEndpoint, 5}, "14", "14", "E 00000005");
-  expect_encodings(PresenceReport{kTrunkEndpoint, 5, true, "ab"}, "15", "95 0004 04 02 6162",
-                   "E 00000005 01");
-  expect_encodings(PresenceReport{.endpoint = kTrunkEndpoint, .discarded_message_number = 3}, "15",
-                   "95 000a 05 08 0000000000000003", "E 00000000 00");
-  expect_encodings(ProxyReport{true, {ProxyId{1}, ProxyId{2}}}, "", "17",
-                   "01 0000000000000001 0000000000000002");
+  expect_encoding(PresenceQuery{kTrunkEndpoint, 5}, "14", "E 00000005");
+  expect_encoding(PresenceReport{kTrunkEndpoint, 5, true, "ab"}, "95 0004 04 02 6162",
+                  "E 00000005 01");
+  expect_encoding(PresenceReport{.endpoint = kTrunkEndpoint, .discarded_message_number = 3},
+                  "95 000a 05 08 0000000000000003", "E 00000000 00");
+  expect_encoding(ProxyReport{true, {ProxyId{1}, ProxyId{2}}}, "17",
+                  "01 0000000000000001 0000000000000002");
 }
 
 TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
-  expect_encodings(
-      GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}, "a", {CoreNodeId{5}, CoreNodeId{6}}, 3}, "12",
+  expect_encoding(
+      GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}, "a", {CoreNodeId{5}, CoreNodeId{6}}, 3},
       "92 0013 08 01 61 0c 02 0003 09 04 00000005 09 04 00000006",
       "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
-  const RelayedFrame named{.endpoint = kTrunkEndpoint, .frame = kTrunkFrame, .is_named = true};
-  expect_encodings(DivertedFrame{named}, "", "98 0002 0a 00", "E 00 f1f2");
-  expect_encodings(RelayedFrame{.endpoint = kTrunkEndpoint, .needs_live_path = true}, "13",
-                   "93 0002 0b 00", "E 00");
+  expect_encoding(DivertedFrame{{kTrunkEndpoint, "ab", kTrunkFrame}}, "98 0002 0a 00",
+                  "E 02 6162 f1f2");
+  expect_encoding(RelayedFrame{.endpoint = kTrunkEndpoint, .needs_live_path = true},
+                  "93 0002 0b 00", "E 00");
   const Detour detour{GatewayId{1}, CoreNodeId{2}};
-  expect_encodings(DetourReport{{detour}}, "", "19", "00000001 00000002");
-  expect_encodings(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "", "1a",
-                   "00000001 00000002 E 00 f1f2");
-  expect_encodings(DelayProbe{9, 30ms, true, 50ms}, "", "1b", "00000009 001e 01 0032");
+  expect_encoding(DetourReport{{detour}}, "19", "00000001 00000002");
+  expect_encoding(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "1a",
+                  "00000001 00000002 E 00 f1f2");
+  expect_encoding(DelayProbe{9, 30ms, true, 50ms}, "1b", "00000009 001e 01 0032");
 }
 
 TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {
   const Bytes encoding = parse_trunk_hex("93 000f 7f 02 aaaa 03 09 0000000000000102 bb E 00 f1f2");
-  EXPECT_EQ(encode_for_version(decode_trunk_message(encoding).value(), TrunkVersion::kVersion2),
+  EXPECT_EQ(encode_message(decode_trunk_message(encoding).value()),
             parse_trunk_hex("93 000a 03 08 0000000000000102 E 00 f1f2"));
 }
 

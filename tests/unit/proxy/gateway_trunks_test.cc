@@ -18,22 +18,23 @@ class GatewayTrunksTest : public testing::Test, public TrunkOutput {
   }
 
   bool send_trunk_message(TrunkId trunk_id, ByteView bytes) override {
-    const TrunkMessage message = decode_trunk_message(bytes).value();
-    if (const auto* status = std::get_if<ProxyStatus>(&message))
-      reported_counts_[trunk_id] = status->live_trunk_count;
+    if (find_relayed_frame(decode_trunk_message(bytes).value()) != nullptr)
+      used_trunk_id_ = trunk_id;
     return true;
   }
   void close_trunk(TrunkId /*trunk_id*/) override {}
 
-  [[nodiscard]] std::map<std::optional<TrunkId>, int> count_endpoints_by_trunk() const {
+  std::map<std::optional<TrunkId>, int> count_endpoints_by_trunk() {
     std::map<std::optional<TrunkId>, int> counts;
     for (int index = 0; index < 4000; ++index) {
-      ++counts[trunks_.select_trunk(make_endpoint_id(std::to_string(index), {}), {})];
+      trunks_.relay_fragment({}, {}, {make_endpoint_id(std::to_string(index), {})}, {.count = 1},
+                             nullptr);
+      ++counts[std::exchange(used_trunk_id_, {})];
     }
     return counts;
   }
 
-  std::map<TrunkId, std::optional<std::uint32_t>> reported_counts_;
+  std::optional<TrunkId> used_trunk_id_;
   GatewayTrunks trunks_{*this, [](const FragmentOutcome&) {}};
 };
 
@@ -51,12 +52,6 @@ TEST_F(GatewayTrunksTest, NeverMovesEndpointToAnotherWorkerOfOneGateway) {
   trunks_.remove_trunk(2);
   trunks_.remove_trunk(3);
   EXPECT_NEAR(count_endpoints_by_trunk().at(std::nullopt), 2000, 150);
-}
-
-TEST_F(GatewayTrunksTest, ReportsLiveTrunkCountAtOnce) {
-  EXPECT_EQ(reported_counts_.at(0), 4);
-  trunks_.remove_trunk(3);
-  EXPECT_EQ(reported_counts_.at(0), 3);
 }
 
 // Zones "0" to "2" each have one proxy, and one gateway whose trunk has the zone's number.
@@ -135,7 +130,7 @@ TEST_F(ZonedGatewayTrunksTest, DivertsCopyByItsQuorumIfNamedGatewayIsMissing) {
   EXPECT_FALSE(fragment_trunk_id_);
 }
 
-TEST_F(ZonedGatewayTrunksTest, MinorityDivertsFragmentWithoutName) {
+TEST_F(ZonedGatewayTrunksTest, MinorityOffersItsOwnGateway) {
   trunks_.remove_trunk(zones_[1]);
   trunks_.remove_trunk(zones_[2]);
   EXPECT_FALSE(trunks_.make_offer(endpoint_).is_minority);
@@ -144,8 +139,6 @@ TEST_F(ZonedGatewayTrunksTest, MinorityDivertsFragmentWithoutName) {
   const GatewayOfferFrame offer = trunks_.make_offer(endpoint_);
   EXPECT_TRUE(offer.is_minority);
 
-  relay_fragment(std::nullopt);
-  EXPECT_TRUE(is_diverted_);
   relay_fragment(GatewayNameFrame{offer.gateway_ids[0], 1});
   EXPECT_FALSE(is_diverted_);
 }

@@ -214,15 +214,5 @@ TEST_F(CallAliasTest, ForgedSuffixAddsNoHeader) {
   EXPECT_THAT(copy_text(request.message), Not(HasSubstr("Diversion")));
 }
 
-TEST_F(CallAliasTest, CallKeepsItsCallIdIfAnEarlierGatewayRanAtItsStart) {
-  rules_.set_token_version(kPrivateTokenVersion);
-  const auto invite = place_call("call-2");
-  EXPECT_EQ(get_value(invite, kCallId), "call-2");
-  rules_.set_token_version(kTokenVersion);
-  const std::string to = get_value(send_downlink(answer_request(invite)), kTo);
-  EXPECT_EQ(get_value(send_phone_request({.method = "BYE", .to = to}, "call-2"), kCallId),
-            "call-2");
-}
-
 }  // namespace
 }  // namespace sigedge::sip

@@ -119,10 +119,5 @@ TEST_F(CallIsolatorTest, CallThatIsRepeatedWithoutPrivacyIsPublic) {
   EXPECT_EQ(receive_in_dialog("private", place_call("private", "")), Arrival::kUnchanged);
 }
 
-TEST_F(CallIsolatorTest, AnonymousCallWorksWhileGatewayOfVersion1Runs) {
-  rules_.set_token_version(1);
-  EXPECT_EQ(receive_in_dialog("new", place_call("new", "Privacy: id\r\n")), Arrival::kUnchanged);
-}
-
 }  // namespace
 }  // namespace sigedge::sip

@@ -263,33 +263,17 @@ TEST_F(GatewayRulesTest, AcceptsReformattedViasButNoChangedOne) {
   }
 }
 
-// The tokens are those that release 0.1.0 issues for this fixture.
-TEST_F(GatewayRulesTest, AcceptsReturnTokenOfVersion1WhileItsTransactionCanLast) {
+// Registrars store it. This is the one that release 0.1.0 issues for this fixture.
+TEST_F(GatewayRulesTest, KeepsEndpointTokenOfEarlierReleases) {
   EXPECT_EQ(make_endpoint_token(*key_ring_, alice_), "AQAAAAAAAAAAAAAAAAAAAP72F3cVPvsM2C3N");
+}
+
+TEST_F(GatewayRulesTest, RejectsReturnTokenWithoutListTag) {
   const std::string request = make_request(
       {.via = "SIP/2.0/UDP edge.test;branch=b;token=AAAAAAAAAAAAAP__wAACCZxAARPYA4jVPKew_rAIXG81," +
               make_downlink_parts().via});
   const std::string response = copy_text(make_response(parse_message(request), {200, "OK"}, "2"));
-  const auto is_accepted_at = [&](Duration elapsed_time) {
-    rules_.advance_time(MonotonicTime() + elapsed_time);
-    return send_uplink(response).return_path == ReturnPath{core_, 5080, 3};
-  };
-  EXPECT_TRUE(is_accepted_at(0min));
-  EXPECT_FALSE(send_uplink(replace_once(response, "bKcore", "bKcore;branch=b")).is_forwarded());
-  EXPECT_TRUE(is_accepted_at(9min));
-  EXPECT_FALSE(is_accepted_at(10min));
-  rules_.set_token_version(1);
-  EXPECT_TRUE(is_accepted_at(60min));
-  rules_.set_token_version(kTokenVersion);
-  EXPECT_TRUE(is_accepted_at(69min));
-  EXPECT_FALSE(is_accepted_at(70min));
-}
-
-TEST_F(GatewayRulesTest, IssuesNoPrivateTokenWhileGatewayOfVersion1Runs) {
-  const std::string request = make_request({.headers = "Privacy: id\r\n"});
-  EXPECT_NE(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
-  rules_.set_token_version(1);
-  EXPECT_EQ(get_elements(send_uplink(request), kRecordRoute).at(0), make_route(alice_));
+  EXPECT_FALSE(send_uplink(response).is_forwarded());
 }
 
 TEST_F(GatewayRulesTest, DeliversConcealedContactOnlyToItsOwnerWhileItsKeyIsInTheRing) {
