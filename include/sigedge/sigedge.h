@@ -36,6 +36,7 @@ extern "C" {
 #define SIGEDGE_MAX_MESSAGE_SIZE 65536
 
 #define SIGEDGE_MAX_SIGNATURE_SIZE 256
+#define SIGEDGE_INSTANCE_ID_SIZE 16
 
 typedef struct sigedge_client sigedge_client;
 typedef struct sigedge_session sigedge_session;
@@ -69,6 +70,8 @@ typedef struct sigedge_config {
   /* Replaces `key`, for an ECDSA key that stays in a keystore. */
   sigedge_sign_function sign;
   void* sign_data;
+  /* Replaces `instance`: SIGEDGE_INSTANCE_ID_SIZE bytes, such as a UUID. */
+  const uint8_t* instance_id;
 } sigedge_config;
 
 typedef enum sigedge_state {
@@ -82,6 +85,17 @@ typedef enum sigedge_transport {
   SIGEDGE_TRANSPORT_TCP = 1
 } sigedge_transport;
 
+typedef struct sigedge_address {
+  bool is_ipv6;
+  uint8_t ip[16]; /* In network byte order. IPv4 uses the first 4 bytes. */
+  uint16_t port;
+} sigedge_address;
+
+typedef struct sigedge_route {
+  sigedge_address address;
+  bool is_answering;
+} sigedge_route;
+
 /* Later versions may append members. */
 typedef struct sigedge_status {
   sigedge_state state;
@@ -90,6 +104,9 @@ typedef struct sigedge_status {
   unsigned answering_route_count;  /* 2 or more means that a standby proxy is ready. */
   uint64_t handshake_count;        /* Successful handshakes, including renewals. */
   uint64_t dropped_datagram_count; /* Received but rejected, for example as forged or replayed. */
+  uint64_t dropped_fragment_count; /* Authentic, but expired, inconsistent or over a limit. */
+  const sigedge_route* routes;     /* The flow's proxies, in order of preference. */
+  size_t route_count;
 } sigedge_status;
 
 /* Later versions may add types, which an application must ignore. */
@@ -100,15 +117,16 @@ typedef enum sigedge_event_type {
   /* A gateway has delivered message `message_id` to the core, or rejected it by a SIP rule. Only a
    * SIP response says which. */
   SIGEDGE_EVENT_SEND_ACKNOWLEDGED = 1,
-  /* Message `message_id` was not acknowledged within 10 s, and may have been delivered. Or an
-   * overloaded gateway refused it or an earlier copy, which can be reported at once. */
+  /* Message `message_id` was not acknowledged within 10 s, and may have been delivered. Or, if
+   * `is_refused`, an overloaded gateway refused it or an earlier copy, and it was not delivered. */
   SIGEDGE_EVENT_SEND_FAILED = 2,
   /* The flow or its routes changed; see sigedge_get_status(). */
   SIGEDGE_EVENT_STATUS_CHANGED = 3,
   /* A handshake failed or was refused, as `error` describes. The client retries. */
   SIGEDGE_EVENT_HANDSHAKE_FAILED = 4,
   /* Either side rejected the other's certificate, as `error` describes. The client retries, but
-   * probably needs new credentials. */
+   * probably needs new credentials. `is_refused` means that the cluster accepted the certificate
+   * and denied its identity, as after a revocation. */
   SIGEDGE_EVENT_CREDENTIAL_ERROR = 5,
   /* The last event: memory was exhausted, the TLS library failed, or another process owns the
    * client, as `error` describes. Pending sends are abandoned. Close the client and open another.
@@ -138,12 +156,6 @@ typedef enum sigedge_event_type {
   SIGEDGE_EVENT_REPLACE_UDP_SOCKETS = 13
 } sigedge_event_type;
 
-typedef struct sigedge_address {
-  bool is_ipv6;
-  uint8_t ip[16]; /* In network byte order. IPv4 uses the first 4 bytes. */
-  uint16_t port;
-} sigedge_address;
-
 /* Members that `type` does not mention are zero. Later versions may append members. */
 typedef struct sigedge_event {
   sigedge_event_type type;
@@ -156,6 +168,7 @@ typedef struct sigedge_event {
   sigedge_address destination;
   int max_segment_size;
   int stall_timeout_ms;
+  bool is_refused;
 } sigedge_event;
 
 /* Runs only inside sigedge_process(). `event` and what it points to are valid during the call. The
@@ -194,6 +207,10 @@ SIGEDGE_API void sigedge_process(sigedge_client* client);
  * delivered in any order. */
 SIGEDGE_API sigedge_result sigedge_send(sigedge_client* client, const void* message, size_t size,
                                         uint64_t* message_id);
+
+/* While `is_paused`, new messages are neither reported nor acknowledged, so the gateway resends
+ * them until their deadline. Those that the client has already accepted are still reported. */
+SIGEDGE_API void sigedge_set_receive_paused(sigedge_client* client, bool is_paused);
 
 /* Call when the device has moved to another network. The flow continues. A client notices a new
  * local address, and a resume, by itself. */
@@ -256,6 +273,7 @@ SIGEDGE_API bool sigedge_session_set_nat64_address(sigedge_session* session,
 SIGEDGE_API sigedge_result sigedge_session_send(sigedge_session* session, int64_t now_us,
                                                 const void* message, size_t size,
                                                 uint64_t* message_id);
+SIGEDGE_API void sigedge_session_set_receive_paused(sigedge_session* session, bool is_paused);
 SIGEDGE_API void sigedge_session_notify_network_change(sigedge_session* session, int64_t now_us);
 SIGEDGE_API void sigedge_session_notify_wake(sigedge_session* session, int64_t now_us);
 SIGEDGE_API bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,

@@ -198,6 +198,10 @@ ClientStatus Client::get_status() const {
   return status;
 }
 
+std::vector<RouteStatus> Client::list_routes() const {
+  return current_flow_ ? current_flow_->list_routes() : std::vector<RouteStatus>();
+}
+
 const RouteTable* Client::find_route_table() const {
   return current_flow_ ? &current_flow_->get_route_table() : nullptr;
 }
@@ -289,6 +293,7 @@ void Client::handle_fragment(MonotonicTime now, Flow& flow, ProxyId proxy_id,
   receiver_.forget_expired(cluster_time);
   FragmentResult result =
       receiver_.receive_fragment(cluster_time, kGatewayPeer, proxy_id, fragment);
+  if (result.status == FragmentResult::Status::kRejected) ++dropped_fragment_count_;
   if (result.status == FragmentResult::Status::kComplete) {
     const MessageKey key{kGatewayPeer, fragment.message_id, fragment.deadline};
     if (!output_.can_accept_message(result.get_message())) return receiver_.cancel_delivery(key);

@@ -61,6 +61,9 @@ class Client final : private SenderLink {
   void prefetch_routes() const;
 
   [[nodiscard]] ClientStatus get_status() const;
+  // Returns the current flow's listed or answering routes, in order of preference.
+  [[nodiscard]] std::vector<RouteStatus> list_routes() const;
+  [[nodiscard]] std::uint64_t get_dropped_fragment_count() const { return dropped_fragment_count_; }
   // Returns the routes of the current flow, or nullptr without one. Valid until the next call.
   [[nodiscard]] const RouteTable* find_route_table() const;
   [[nodiscard]] std::uint64_t get_retransmission_count() const {
@@ -132,6 +135,7 @@ class Client final : private SenderLink {
 
   MessageSender sender_;
   MessageReceiver receiver_;
+  std::uint64_t dropped_fragment_count_ = 0;
 };
 
 }  // namespace sigedge::client

@@ -104,6 +104,11 @@ enum class Connectivity : std::uint8_t {
   kInterrupted,  // The flow has worked, but no route answers now.
 };
 
+struct RouteStatus {
+  SocketAddress address;
+  bool is_answering = false;
+};
+
 struct ClientStatus {
   Connectivity connectivity = Connectivity::kConnecting;
   Transport transport = Transport::kUdp;

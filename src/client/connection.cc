@@ -210,6 +210,10 @@ Result<std::uint64_t, SendError> Connection::send_message(Bytes message) {
   return state_->session_.send_message(state_->start_input(), std::move(message));
 }
 
+void Connection::set_receive_paused(bool is_paused) {
+  state_->session_.set_receive_paused(is_paused);
+}
+
 void Connection::handle_network_change() { state_->handle_network_change(); }
 
 void Connection::handle_wake() { state_->session_.handle_wake(state_->start_input()); }
@@ -219,6 +223,8 @@ Result<> Connection::set_credentials(std::shared_ptr<const net::TlsContext> tls_
 }
 
 ClientStatus Connection::get_status() const { return state_->session_.get_status(); }
+
+std::vector<RouteStatus> Connection::list_routes() const { return state_->session_.list_routes(); }
 
 const ConnectionCounters& Connection::get_counters() const {
   return state_->session_.get_counters();

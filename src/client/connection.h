@@ -53,6 +53,8 @@ class Connection {
 
   // Returns the number that on_send_complete will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(Bytes message);
+  // See Session::set_receive_paused().
+  void set_receive_paused(bool is_paused);
 
   // Call after the local address changed: replaces all sockets and contacts the routes at once.
   void handle_network_change();
@@ -62,6 +64,7 @@ class Connection {
   Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context);
 
   [[nodiscard]] ClientStatus get_status() const;
+  [[nodiscard]] std::vector<RouteStatus> list_routes() const;
   [[nodiscard]] const ConnectionCounters& get_counters() const;
   // Empty unless the most recent handshake failed.
   [[nodiscard]] const std::optional<HandshakeFailure>& get_last_handshake_failure() const;

@@ -192,6 +192,17 @@ ClientStatus Flow::get_status() const {
   return status;
 }
 
+std::vector<RouteStatus> Flow::list_routes() const {
+  std::vector<RouteStatus> routes;
+  for (const std::uint8_t index : paths_.get_ranking().ranked) {
+    const Route& route = routes_[index];
+    if (!route.is_listed && !route.path.is_answering()) continue;
+    routes.push_back(
+        {get_address(route, paths_.get_carrier().ip_version), route.path.is_answering()});
+  }
+  return routes;
+}
+
 void Flow::send_keepalive(MonotonicTime now, const Route& route, const Keepalive& keepalive) {
   FrameList frames;
   if (keepalive.challenge_token) frames.emplace_back(PathResponseFrame{*keepalive.challenge_token});

@@ -64,6 +64,7 @@ class Flow final : private PathOutput {
   [[nodiscard]] Preamble make_preamble(MonotonicTime now) const;
   [[nodiscard]] PeerRoutes get_routes(MonotonicTime now) const;
   [[nodiscard]] ClientStatus get_status() const;
+  [[nodiscard]] std::vector<RouteStatus> list_routes() const;
   // Returns an address in `ip_version` if the route has one.
   [[nodiscard]] SocketAddress get_address(const Route& route, IpVersion ip_version) const;
 

@@ -13,10 +13,12 @@ HandshakeFailure describe_denial(FlowDenial denial) {
       return {.message = fmt::format("the proxy rejected our certificate's identity, expected 1 to "
                                      "{} bytes of printable text",
                                      kMaxIdentitySize),
-              .is_credential_error = true};
+              .is_credential_error = true,
+              .is_denied = true};
     case FlowDenial::kRevoked:
       return {.message = "the proxy rejected our certificate's identity: revoked",
-              .is_credential_error = true};
+              .is_credential_error = true,
+              .is_denied = true};
     case FlowDenial::kInvalidRequest:
       break;
   }

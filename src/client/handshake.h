@@ -42,6 +42,7 @@ struct HandshakeFailure {
   std::string message;
   std::optional<Duration> retry_after;  // The proxy's hint, if it refused.
   bool is_credential_error = false;     // Either side rejected the other's certificate or identity.
+  bool is_denied = false;               // The credential error is the proxy's FlowDenial.
   bool was_admitted = false;            // If not, the proxy has written no record.
 };
 

@@ -52,7 +52,10 @@ Result<std::uint64_t, SendError> Session::send_message(MonotonicTime now, Bytes 
   const std::optional<MessagePriority> priority = refusable_requests_.select_priority(now, parsed);
   if (!priority || registration_renewer_.is_superseded_request(parsed)) {
     const std::uint64_t message_number = client_->reserve_message_number();
-    unsent_messages_.emplace_back(now + kUnsentMessageDelay, message_number);
+    // kRefused covers all copies, and one of a superseded request may have been delivered.
+    const SendOutcome outcome = priority ? SendOutcome::kUnreachable : SendOutcome::kRefused;
+    unsent_messages_.emplace_back(now + kUnsentMessageDelay,
+                                  SendCompleted{message_number, outcome});
     return message_number;
   }
   call_isolator_.record_sent_message(parsed);
@@ -137,8 +140,7 @@ void Session::handle_timeout(MonotonicTime now) {
   start_due_reconnections();
   for (; !unsent_messages_.empty() && unsent_messages_.front().first <= now;
        unsent_messages_.pop_front()) {
-    application_events_.emplace_back(
-        SendCompleted{unsent_messages_.front().second, SendOutcome::kRefused});
+    application_events_.emplace_back(unsent_messages_.front().second);
   }
   request_filter_.remove_expired_records(now);
   while (std::optional<Bytes> request = request_repeater_.take_due_request(now)) {
@@ -306,6 +308,7 @@ void Session::receive_datagram(ByteView datagram, ArrivalPath path) {
   ++counters_.received_datagrams;
   const auto drop_reason = client_->handle_datagram(now_, datagram, path);
   if (drop_reason) ++counters_.dropped_datagrams[static_cast<std::size_t>(*drop_reason)];
+  counters_.dropped_fragments = client_->get_dropped_fragment_count();
 }
 
 StreamId Session::find_or_open_stream(const SocketAddress& destination, const FlowId& flow_id) {

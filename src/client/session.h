@@ -26,6 +26,7 @@ struct ConnectionCounters {
   std::uint64_t unsent_datagrams = 0;  // The network was unreachable, or a send queue was full.
   std::uint64_t received_datagrams = 0;
   std::array<std::uint64_t, kDropReasonNames.size()> dropped_datagrams{};  // Indexed by DropReason.
+  std::uint64_t dropped_fragments = 0;
   sip::RequestFilterStatistics requests;
 };
 
@@ -40,6 +41,9 @@ class Session final : private ClientOutput {
 
   // Returns the number that SendCompleted will report. Without a flow, the message is queued.
   Result<std::uint64_t, SendError> send_message(MonotonicTime now, Bytes message);
+
+  // While `is_paused`, new messages are neither delivered nor acknowledged.
+  void set_receive_paused(bool is_paused) { is_receive_paused_ = is_paused; }
 
   void handle_datagram(MonotonicTime now, ByteView datagram, IpVersion ip_version);
   // Both ignore a stream that the Session has closed.
@@ -76,6 +80,7 @@ class Session final : private ClientOutput {
   std::optional<SessionEvent> take_event();
 
   [[nodiscard]] ClientStatus get_status() const { return client_->get_status(); }
+  [[nodiscard]] std::vector<RouteStatus> list_routes() const { return client_->list_routes(); }
   [[nodiscard]] const ConnectionCounters& get_counters() const { return counters_; }
   // Empty unless the most recent handshake failed.
   [[nodiscard]] const std::optional<HandshakeFailure>& get_last_handshake_failure() const {
@@ -114,7 +119,7 @@ class Session final : private ClientOutput {
   void replace_udp_sockets() override { driver_events_.emplace_back(ReplaceUdpSockets{}); }
   void start_handshake(const HandshakeRequest& request) override;
   bool can_accept_message(ByteView message) override {
-    return request_filter_.can_accept_message(now_, to_string_view(message));
+    return !is_receive_paused_ && request_filter_.can_accept_message(now_, to_string_view(message));
   }
   void deliver_message(ByteView content) override;
   void complete_send(std::uint64_t message_number, SendOutcome outcome) override;
@@ -142,8 +147,8 @@ class Session final : private ClientOutput {
   sip::CallIsolator call_isolator_;
   sip::PrivateCalls private_calls_;
   sip::RefusableRequests refusable_requests_;
-  // When to report the failure of each message that was not sent, and its number. By time.
-  std::deque<std::pair<MonotonicTime, std::uint64_t>> unsent_messages_;
+  // When to report the failure of each message that was not sent. By time.
+  std::deque<std::pair<MonotonicTime, SendCompleted>> unsent_messages_;
   sip::RequestFilter request_filter_;
   sip::RequestRepeater request_repeater_;
   sip::RingingMonitor ringing_monitor_;
@@ -171,6 +176,7 @@ class Session final : private ClientOutput {
   ClientStatus reported_status_;
   ConnectionCounters counters_;
   std::optional<HandshakeFailure> last_handshake_failure_;
+  bool is_receive_paused_ = false;
   bool is_closed_ = false;
   std::unique_ptr<Client> client_;
 };

@@ -16,7 +16,7 @@ OVERRIDES = {
     "proxy:0.listen_address": f"[::]:{PORT}",
     "proxy:0.advertised_addresses": [f"{HOST}:{PORT}"],
 }
-# After this many failures, both implementations back off for over MIN_BACKOFF_S.
+# After this many failures, the client backs off for over MIN_BACKOFF_S.
 FAILURE_COUNT = 7
 MIN_BACKOFF_S = 12
 

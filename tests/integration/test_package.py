@@ -32,12 +32,17 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
     for path in tmp_path.glob("*.deb"):
         run_command("dpkg-deb", "--extract", path, root)
         dependencies[path.name.split("_")[0]] = run_command("dpkg", "-f", path, "Depends").stdout
-    assert sorted(dependencies) == ["libsigedge-dev", "libsigedge0", "sigedge"]
+    assert sorted(dependencies) == ["libsigedge-dev", "libsigedge0", "python3-sigedge", "sigedge"]
     assert "rocksdb" in dependencies["sigedge"] and "rocksdb" not in dependencies["libsigedge0"]
     for name in ("sigedge.h", "sigedge.pc", "libsigedge.so", "libsigedge.so.0", "runbook.md"):
         assert any(path.exists() for path in root.rglob(name)), f"no package has {name}"
     for name in ("CHANGELOG.md", "README.md"):
         assert (root / "usr/share/doc/sigedge" / name).exists(), f"the package lacks {name}"
+    run_command(
+        "env", "--unset=SIGEDGE_LIBRARY", f"PYTHONPATH={root}/usr/lib/python3/dist-packages",
+        f"LD_LIBRARY_PATH={next(root.rglob('libsigedge.so.0')).parent}",
+        "/usr/bin/python3", "-c", "import sigedge.library; sigedge.library.load_library()",
+    )
 
     units = list(root.glob("**/systemd/system/sigedge-*@.service"))
     assert len(units) == 4
@@ -102,7 +107,7 @@ def test_installed_build_of_a_git_url_carries_a_call(tmp_path, start_cluster, po
     clone, prefix = tmp_path / "clone", tmp_path / "prefix"
     run_command("git", "clone", REPOSITORY_ROOT.as_uri(), clone)
     run_command(clone / "scripts/package", timeout_s=3600)
-    assert len(list(clone.glob("build/package/*.deb"))) == 3
+    assert len(list(clone.glob("build/package/*.deb"))) == 4
     run_command("cmake", "--install", clone / "build/release", "--prefix", prefix)
     clone.rename(tmp_path / "moved")
     check_call_survives_proxy_crash(start_cluster(executable=prefix / "bin/sigedge"), ports)

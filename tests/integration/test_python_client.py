@@ -1,4 +1,4 @@
-"""The Python client against a running cluster: two independent implementations of the protocol."""
+"""The Python binding against a running cluster."""
 
 import asyncio
 import contextlib
@@ -9,9 +9,11 @@ import pytest
 
 import sigedge
 from harness.forking import check_no_replay_drops, run_in_child_process
+from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.python_phone import PythonPhone, make_config
 from harness.sip_message import SipMessage
 from harness.waiting import wait_until
+from sigedge.client import MAX_UNREAD_COUNT
 
 
 @pytest.fixture
@@ -39,17 +41,94 @@ def test_messages_arrive_intact_in_both_directions(shared_cluster, connect_phone
             phone.send_message(SipMessage(bytes(size)))
 
 
-def test_both_routes_validate_a_new_source_port(shared_cluster, connect_phone):
-    def count_validations():
-        return shared_cluster.sum_metric("proxy", "sigedge_path_validations_total")
+def test_concurrent_sends_beyond_the_send_queue_all_arrive(shared_cluster, connect_phone):
+    async def send_requests():
+        await asyncio.gather(*(phone.client.send_message(request.data) for request in requests))
 
     phone = connect_phone(shared_cluster)
-    for proxy in shared_cluster.proxies:
+    requests = [phone.make_request().pad_to_size(60_000) for _ in range(300)]
+    sends = asyncio.run_coroutine_threadsafe(send_requests(), phone.loop)
+    call_ids = {request.get_value("Call-ID") for request in requests}
+    while call_ids:
+        request = phone.core.receive_message()
+        phone.core.send_message(request.make_response(), phone.core.last_source)
+        call_ids.discard(request.get_value("Call-ID"))
+    sends.result()
+
+
+def test_unread_messages_are_bounded_and_none_is_lost(shared_cluster, connect_phone):
+    phone = connect_phone(shared_cluster)
+    requests = [phone.binding.make_request(phone.core) for _ in range(MAX_UNREAD_COUNT + 200)]
+    for request in requests:
+        phone.core.send_message(request)
+    unread_messages = phone.client._unread_messages
+    wait_until(lambda: len(unread_messages) >= MAX_UNREAD_COUNT, "the queue is full")
+    phone.send_message(request := phone.make_request())  # Sending continues.
+    phone.core.receive_message(like=request)
+    assert len(unread_messages) < len(requests)
+
+    call_ids = [phone.receive_message().get_value("Call-ID") for _ in requests]
+    assert sorted(call_ids) == sorted(request.get_value("Call-ID") for request in requests)
+
+
+def test_superseded_register_is_not_reported_as_undelivered(shared_cluster, connect_phone):
+    phone = connect_phone(shared_cluster)
+    refresh, logout = (
+        phone.make_request("REGISTER", [f"Contact: <sip:a@host.test>;expires={value}"])
+        for value in (600, 0)
+    )
+    for request in (refresh, logout):
+        phone.send_message(request)
+    with pytest.raises(TimeoutError, match="may have been delivered"):
+        phone.send_message(refresh)
+
+
+def test_closing_ends_a_pending_receive(shared_cluster):
+    async def run_client():
+        async with sigedge.Client(config) as client:
+            receive_task = asyncio.create_task(client.receive_message())
+            await asyncio.sleep(0)
+        for awaitable in (receive_task, client.send_message(b"late")):
+            with pytest.raises(ConnectionError, match="closed"):
+                await awaitable
+        assert (client.handshake_count, client.route_addresses) == (1, [])
+
+    proxy_addresses = [("localhost", shared_cluster.proxies[0].address.port)]
+    config = dataclasses.replace(make_config(shared_cluster), proxy_addresses=proxy_addresses)
+    asyncio.run(run_client())
+
+
+def test_revoked_identity_and_missing_file_raise_their_errors(shared_cluster):
+    identity = "sip:revoked@sigedge.test"
+    certificate, key = shared_cluster.issue_phone_credential(identity)
+    shared_cluster.run_admin_command("flow", "revoke", identity)
+    for key_path, error_class, expected_text in [
+        (key, sigedge.HandshakeDeniedError, "revoked"),
+        (key.with_name("missing.key"), ValueError, "missing.key"),
+    ]:
+        config = dataclasses.replace(
+            make_config(shared_cluster), certificate_path=certificate, key_path=key_path
+        )
+        with pytest.raises(error_class, match=expected_text):
+            asyncio.run(sigedge.Client(config).__aenter__())
+
+
+@run_in_network_namespace
+def test_both_routes_validate_a_new_source_address(start_cluster, connect_phone):
+    def count_validations():
+        return cluster.sum_metric("proxy", "sigedge_path_validations_total")
+
+    cluster = start_cluster(core_transport="tcp", proxies=2)
+    phone = connect_phone(cluster)
+    for proxy in cluster.proxies:
         proxy.wait_for_worker_metrics()
     expected_count = count_validations() + 2
 
-    # The next datagram opens a new socket, which the proxies cannot distinguish from NAT rebinding.
-    phone.loop.call_soon_threadsafe(phone.client._transport.close)
+    # A NAT rebinds, which the client cannot observe locally.
+    ports = f"{{ {','.join(str(proxy.address.port) for proxy in cluster.proxies)} }}"
+    drop_packets(f"udp sport {ports} ip daddr 127.0.0.1")
+    configure_network("nft add chain inet test output { type filter hook output priority 0 ; }")
+    configure_network(f"nft add rule inet test output udp dport {ports} ip saddr set 127.7.0.1")
     phone.check_uplink()
     wait_until(lambda: count_validations() >= expected_count, "two paths are validated", 15)
     phone.check_downlink()
@@ -83,8 +162,8 @@ def read_connect_error(config):
 def test_client_rejects_proxy_with_unexpected_name_or_authority(shared_cluster):
     phone_authority_path = shared_cluster.credential_directory / "phone-ca.crt"
     for changes, expected_error in [
-        ({"service_name": "other.sigedge.test"}, "expected service_name"),
-        ({"authority_path": phone_authority_path}, "certificate verify failed"),
+        ({"service_name": "other.sigedge.test"}, 'expected "other.sigedge.test"'),
+        ({"authority_path": phone_authority_path}, "peer certificate rejected"),
     ]:
         config = dataclasses.replace(make_config(shared_cluster), **changes)
         # On a busy machine, an attempt may end with a retry hint or with no verdict.

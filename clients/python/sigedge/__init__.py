@@ -1,8 +1,9 @@
-"""An asyncio client of the sigedge phone protocol, version 1."""
+"""An asyncio binding of libsigedge, a phone's connection to a sigedge cluster."""
 
-from sigedge.client import Client
-from sigedge.handshake import Config, HandshakeDeniedError, HandshakeError
-from sigedge.messages import MAX_MESSAGE_SIZE, MessageRefusedError
+from sigedge.client import (
+    MAX_MESSAGE_SIZE, Client, HandshakeDeniedError, HandshakeError, MessageRefusedError,
+)
+from sigedge.config import Config
 
 __all__ = [
     "MAX_MESSAGE_SIZE", "Client", "Config", "HandshakeDeniedError", "HandshakeError",

@@ -1,46 +1,33 @@
-"""The public client: handshake retries, and the succession of flows."""
+"""Adapts libsigedge's descriptor and events to asyncio."""
 
 import asyncio
-import itertools
+import collections
+import contextlib
 import logging
-import random
+import os
+import time
 from collections.abc import Callable
 
-from sigedge.clock import SECOND, ClusterClock, get_local_time
-from sigedge.datagram import parse_downlink_datagram
-from sigedge.flow import Flow
-from sigedge.fork_detector import ForkDetector
-from sigedge.handshake import (
-    NEW_FLOW_PREAMBLE,
-    VERDICT_TIMEOUT_S,
-    Config,
-    HandshakeDeniedError,
-    HandshakeError,
-    RetryAfterError,
-    check_admission,
-    create_tls_context,
-    encode_renewal_preamble,
-    request_flow,
-)
-from sigedge.messages import MessageReceiver, MessageSender
-from sigedge.proxy_scan import scan_unlisted_addresses
-from sigedge.route import Route
-from sigedge.transactions import TransactionLayer
-from sigedge.transport import UdpTransport
-from sigedge.wire import Address, ProtocolError, is_ipv6_address
+from sigedge.config import Address, Config
+from sigedge.library import Event, EventType, NativeClient, Status
 
 logger = logging.getLogger(__name__)
 
-HANDSHAKE_TIMEOUT_S = 10
-# So many failed handshakes suggest that two round trips exceed VERDICT_TIMEOUT_S.
-FAILURES_BEFORE_LONG_VERDICT_TIMEOUT = 3
-LONG_VERDICT_TIMEOUT_S = 5
-INITIAL_RETRY_DELAY_S = 0.25
-MAX_RETRY_DELAY_S = 60
-FLOW_CHECK_INTERVAL_S = 0.5
-FLOW_OVERLAP_S = 5
-MIN_RECOVERY_DURATION_S = 4
-RECOVERY_TIMEOUT_COUNT = 4
+MAX_MESSAGE_SIZE = 65536
+MAX_UNREAD_COUNT = 256
+SEND_TIMEOUT_S = 10
+
+
+class HandshakeError(ConnectionError):
+    """The client could not obtain a flow."""
+
+
+class HandshakeDeniedError(HandshakeError):
+    """The cluster rejected the client's identity."""
+
+
+class MessageRefusedError(TimeoutError):
+    """An overloaded gateway refused the message, so it was not delivered."""
 
 
 class Client:
@@ -52,56 +39,34 @@ class Client:
     """
 
     def __init__(self, config: Config, connect_timeout_s: float | None = 30) -> None:
-        self.handshake_count = 0
-        self.dropped_datagram_count = 0
         self._config = config
         self._connect_timeout_s = connect_timeout_s
-        self._tls_context = create_tls_context(config)
-        self._addresses = random.sample(config.proxy_addresses, len(config.proxy_addresses))
-        self._handshake_addresses = itertools.cycle(self._addresses)
-        self._last_handshake_error: OSError | None = None
-        self._handshake_scope: asyncio.Timeout | None = None  # Expires to restart the attempts.
-        self._flows: list[Flow] = []  # Newest first.
-        self._clock = ClusterClock()
-        self._transport = UdpTransport(self._handle_datagram)
-        self._sender = MessageSender(self._clock, self._get_current_flow)
-        self._transactions = TransactionLayer(self._sender.send_message, self._deliver_message)
-        self._receiver = MessageReceiver(self._clock, self._transactions.accept_message)
-        self._fork_detector = ForkDetector()
-        self._tasks: list[asyncio.Task[None]] = []
+        self._native: NativeClient | None = None
+        self._owner_pid: int | None = None
+        self._close_reason: str | None = None
+        self._status = Status()  # A copy, so that any thread can read the properties.
+        self._handshake_failure: Event | None = None
+        self._unread_messages: collections.deque[bytes] = collections.deque()
+        self._send_results: dict[int, asyncio.Future[Event | None]] = {}
+        self._send_lock = asyncio.Lock()  # Keeps the order of sends that wait for queue space.
+        self._state_changed = asyncio.Event()
 
     async def __aenter__(self) -> "Client":
-        if self._tasks:
+        if self._owner_pid is not None:
             raise RuntimeError("a Client can be entered only once")
-        self._fork_detector = ForkDetector()
+        self._owner_pid, self._close_reason, self._handshake_failure = os.getpid(), None, None
         try:
-            async with asyncio.timeout(self._connect_timeout_s):
-                await self._open_flow_with_retries()
-        except TimeoutError:
-            raise HandshakeError(
-                f"no flow within connect_timeout_s={self._connect_timeout_s}; "
-                f"last error: {self._last_handshake_error!r}"
-            ) from self._last_handshake_error
-        self._tasks = [
-            asyncio.create_task(self._renew_flows()),
-            asyncio.create_task(self._retire_flows()),
-            asyncio.create_task(self._scan_for_proxies()),
-            asyncio.create_task(self._monitor_ringing_calls()),
-        ]
+            await self._connect()
+        except BaseException:
+            self._close("the client could not connect")
+            self._owner_pid = None
+            raise
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        if self._fork_detector.is_in_child():
-            return  # Closing the sockets would remove them from the parent's epoll set.
-        for task in self._tasks:
-            task.cancel()
-        while self._flows:
-            self._flows.pop().close()
-        self._transactions.close()
-        self._sender.close()
-        self._receiver.close()
-        self._transport.close()
-        await asyncio.wait(self._tasks)
+        # In a child, remove_reader() would change the parent's epoll set.
+        if self._owner_pid == os.getpid():
+            self._close("the client is closed")
 
     async def send_message(self, content: bytes) -> None:
         """Send one SIP message of 1 to 65,536 bytes, and wait for the gateway's acknowledgement.
@@ -109,10 +74,22 @@ class Client:
         After 10 s it raises TimeoutError; the message may or may not have been delivered.
         MessageRefusedError means that it was not, and receive_message() then returns a 503.
         """
-        if not self._tasks:
+        if self._owner_pid is None:
             raise RuntimeError("send_message was called before entering the Client")
         self._check_process()
-        await self._transactions.send_message(content)
+        if not 1 <= len(content) <= MAX_MESSAGE_SIZE:
+            raise ValueError(f"content has {len(content)} bytes, expected 1 to {MAX_MESSAGE_SIZE}")
+        result = None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(SEND_TIMEOUT_S):
+                result = await (await self._queue_message(bytes(content)))
+        if result is None:
+            self._check_open()
+        elif result.type == EventType.SEND_ACKNOWLEDGED:
+            return
+        elif result.is_refused:
+            raise MessageRefusedError("an overloaded gateway refused the message's transaction")
+        raise TimeoutError("the message was not acknowledged, and may have been delivered")
 
     async def receive_message(self) -> bytes:
         """Return the next SIP message. Each is returned at most once, in any order.
@@ -120,172 +97,122 @@ class Client:
         The client itself answers the copies of a request that the core repeats.
         """
         self._check_process()
-        return await self._receiver.receive_message()
+        await self._wait_until(lambda: bool(self._unread_messages))
+        message = self._unread_messages.popleft()
+        self._update_receive_pause()
+        return message
 
     def notify_network_change(self) -> None:
         """Call this when the local address has changed or the device has woken."""
-        for flow in self._flows:
-            flow.handle_network_change()
-        scope = self._handshake_scope
-        if scope and not scope.expired() and not self._fork_detector.is_in_child():
-            scope.reschedule(0)
+        if self._native:
+            self._native.notify_network_change()
 
     @property
     def route_addresses(self) -> list[Address]:
-        """The proxies of the current flow, in the order in which a message tries them."""
-        return self._list_addresses(lambda route: route.is_listed or route.evidence.is_answering)
+        """The proxies of the current flow, in order of preference."""
+        return [address for address, _ in self._status.routes]
 
     @property
     def answering_addresses(self) -> list[Address]:
         """The proxies that answer keepalives. New messages go to the first."""
-        return self._list_addresses(lambda route: route.evidence.is_answering)
+        return [address for address, is_answering in self._status.routes if is_answering]
+
+    @property
+    def handshake_count(self) -> int:
+        return self._status.handshake_count
+
+    @property
+    def dropped_datagram_count(self) -> int:
+        return self._status.dropped_datagram_count
 
     @property
     def dropped_fragment_count(self) -> int:
-        return self._receiver.dropped_fragment_count
+        return self._status.dropped_fragment_count
+
+    async def _connect(self) -> None:
+        def has_flow() -> bool:
+            if (failure := self._handshake_failure) and failure.is_refused:
+                raise HandshakeDeniedError(failure.error)
+            return self.handshake_count > 0
+
+        try:
+            async with asyncio.timeout(self._connect_timeout_s):
+                native = await asyncio.to_thread(NativeClient, self._config, self._handle_event)
+                self._native = native
+                asyncio.get_running_loop().add_reader(native.descriptor, self._process_events)
+                await self._wait_until(has_flow)
+        except TimeoutError:
+            raise HandshakeError(
+                f"no flow within connect_timeout_s={self._connect_timeout_s}; "
+                f"last error: {self._handshake_failure and self._handshake_failure.error}"
+            ) from None
+
+    def _close(self, reason: str) -> None:
+        self._close_reason = self._close_reason or reason
+        self._status = self._status._replace(routes=())
+        native, self._native = self._native, None
+        if native:
+            asyncio.get_running_loop().remove_reader(native.descriptor)
+            native.close()
+        for message_id in list(self._send_results):
+            self._complete_send(message_id, None)
+        self._state_changed.set()
+
+    def _check_open(self) -> None:
+        if self._close_reason:
+            raise ConnectionError(self._close_reason)
 
     def _check_process(self) -> None:
-        if self._fork_detector.is_in_child():
+        if self._owner_pid not in (None, os.getpid()):
             raise RuntimeError("the Client was copied by fork(), expected one per process")
 
-    def _get_current_flow(self) -> Flow | None:
-        """Return the newest flow that has answered, or else the newest flow."""
-        flows = [flow for flow in self._flows if flow.first_answer_time is not None] or self._flows
-        return flows[0] if flows else None
+    async def _wait_until(self, predicate: Callable[[], bool]) -> None:
+        while not predicate():
+            self._check_open()
+            self._state_changed.clear()
+            await self._state_changed.wait()
 
-    def _list_addresses(self, predicate: Callable[[Route], bool]) -> list[Address]:
-        if (flow := self._get_current_flow()) is None:
-            return []
-        return [flow.get_address(route) for route in flow.table.rank_routes() if predicate(route)]
+    async def _queue_message(self, content: bytes) -> asyncio.Future[Event | None]:
+        result: asyncio.Future[Event | None] = asyncio.get_running_loop().create_future()
 
-    def _deliver_message(self, content: bytes) -> None:
-        self._receiver.queue_message(content)
+        def try_send() -> bool:
+            message_id = self._native.send_message(content) if self._native else None
+            if message_id is not None:
+                self._send_results[message_id] = result
+            return message_id is not None
 
-    def _handle_datagram(self, data: bytes, is_ipv6: bool) -> None:
-        try:
-            datagram = parse_downlink_datagram(data)
-            for flow in self._flows:
-                if flow.grant.flow_id == datagram.flow_id:
-                    if flow.handle_datagram(datagram, is_ipv6):
-                        return
-        except ProtocolError as error:
-            logger.debug("dropped a datagram: %s", error)
-        self.dropped_datagram_count += 1
+        async with self._send_lock:
+            await self._wait_until(try_send)
+        return result
 
-    async def _open_flow(self, address: Address, verdict_timeout_s: float) -> None:
-        preamble = NEW_FLOW_PREAMBLE
-        if is_flow_lost := bool(self._flows) and self._flows[0].is_unusable():
-            if await self._recover_flow(self._flows[0], address, verdict_timeout_s):
-                return
-        elif self._flows and not self._flows[0].is_expired():
-            preamble = encode_renewal_preamble(self._flows[0].grant, self._clock.get_time())
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-            grant, cipher = await request_flow(
-                self._config, self._tls_context, address, preamble, verdict_timeout_s
-            )
-        self.handshake_count += 1
-        if is_flow_lost:
-            self._transactions.record_flow_loss()
-        self._clock.set_time(grant.issue_time)
-        flow = Flow(
-            grant, cipher, self._addresses,
-            self._clock, self._transport, self._sender, self._receiver, is_ipv6_address(address),
-        )
-        interval_ms = grant.keepalive_interval_ms
-        if self._flows and self._flows[0].grant.keepalive_interval_ms == interval_ms:
-            flow.schedule.interval = self._flows[0].schedule.interval
-        self._flows.insert(0, flow)
+    def _complete_send(self, message_id: int, event: Event | None) -> None:
+        if not (result := self._send_results.pop(message_id)).cancelled():
+            result.set_result(event)
 
-    async def _recover_flow(self, flow: Flow, address: Address, verdict_timeout_s: float) -> bool:
-        """Try a silent flow once `address` is reachable. After an outage, its record is intact."""
-        try:
-            await check_admission(address, verdict_timeout_s)
-        except RetryAfterError:
-            flow.handle_verdict(address)
-            raise
-        final_timeout_count = flow.count_timeouts() + RECOVERY_TIMEOUT_COUNT
-        if flow in self._flows:
-            flow.handle_admission(address)
-            await asyncio.sleep(MIN_RECOVERY_DURATION_S)
-        while flow in self._flows and flow.is_unusable():
-            if flow.count_timeouts() >= final_timeout_count:
-                self._transport.close()  # The next datagram uses another source port.
-                return False
-            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-        return flow in self._flows
+    def _update_receive_pause(self) -> None:
+        if self._native:
+            self._native.set_receive_paused(len(self._unread_messages) >= MAX_UNREAD_COUNT)
 
-    async def _open_flow_with_retries(self) -> None:
-        """A network change ends the current attempt or delay, and resets the backoff."""
-        while True:
-            try:
-                async with asyncio.timeout(None) as self._handshake_scope:
-                    return await self._attempt_handshakes()
-            except TimeoutError:
-                logger.debug("the network has changed during a handshake or its backoff")
-            finally:
-                self._handshake_scope = None
+    def _process_events(self) -> None:
+        assert self._native
+        self._native.process_events()
+        self._status = self._native.get_status()
+        self._state_changed.set()
+        if self._close_reason:
+            self._close(self._close_reason)
 
-    async def _attempt_handshakes(self) -> None:
-        backoff_s = INITIAL_RETRY_DELAY_S
-        for attempt_number in itertools.count():
-            # A silent flow may have recovered since the previous attempt.
-            if self._flows and not self._flows[0].needs_handshake():
-                return
-            addresses = self.route_addresses
-            pass_length = len(self._addresses) * (2 if addresses else 1) - 1
-            if addresses and attempt_number % 2:
-                address = addresses[attempt_number // 2 % len(addresses)]
-            else:
-                address = next(self._handshake_addresses)
-            is_slow = attempt_number >= FAILURES_BEFORE_LONG_VERDICT_TIMEOUT
-            verdict_timeout_s = LONG_VERDICT_TIMEOUT_S if is_slow else VERDICT_TIMEOUT_S
-            try:
-                return await self._open_flow(address, verdict_timeout_s)
-            except OSError as error:
-                if isinstance(error, HandshakeDeniedError):
-                    if self.handshake_count == 0:
-                        raise
-                    # A revoked flow can expire before its silence shows that it is lost.
-                    self._transactions.record_flow_loss()
-                logger.warning("handshake with %s failed: %r", address, error)
-                self._last_handshake_error = error
-                if isinstance(error, RetryAfterError):
-                    delay_s = max(error.retry_after_ms / 1000, INITIAL_RETRY_DELAY_S)
-                elif isinstance(error, ConnectionRefusedError) and attempt_number < pass_length:
-                    delay_s = INITIAL_RETRY_DELAY_S  # Neither an outage nor congestion refuses.
-                else:
-                    delay_s, backoff_s = backoff_s, min(2 * backoff_s, MAX_RETRY_DELAY_S / 1.5)
-            await asyncio.sleep(min(delay_s * random.uniform(1, 1.5), MAX_RETRY_DELAY_S))
-
-    async def _renew_flows(self) -> None:
-        while True:
-            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-            await self._open_flow_with_retries()
-
-    async def _scan_for_proxies(self) -> None:
-        while True:
-            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-            if self._flows and self._flows[0].needs_scan():
-                await scan_unlisted_addresses(self._flows[0])
-
-    async def _monitor_ringing_calls(self) -> None:
-        while True:
-            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-            self._transactions.query_ringing_calls()
-
-    async def _retire_flows(self) -> None:
-        while True:
-            await asyncio.sleep(FLOW_CHECK_INTERVAL_S)
-            overlap_start_time = get_local_time() - FLOW_OVERLAP_S * SECOND
-            is_superseded = False
-            for index, flow in enumerate(list(self._flows)):
-                answer_time = flow.first_answer_time
-                if is_superseded or flow.is_expired() or (index > 0 and answer_time is None):
-                    self._flows.remove(flow)
-                    flow.close(is_replaced=True)
-                elif answer_time is not None:
-                    is_superseded = answer_time <= overlap_start_time
-                    for older_flow in self._flows[self._flows.index(flow) + 1:]:
-                        older_flow.stop_keepalives()
-                    if index == 0:
-                        self._transactions.update_registrations(flow.grant.flow_id)
+    def _handle_event(self, event: Event) -> None:
+        match event.type:
+            case EventType.MESSAGE:
+                self._unread_messages.append(event.message)
+                self._update_receive_pause()
+            case EventType.SEND_ACKNOWLEDGED | EventType.SEND_FAILED:
+                self._complete_send(event.message_id, event)
+            case EventType.HANDSHAKE_FAILED | EventType.CREDENTIAL_ERROR:
+                logger.warning("%s", event.error)
+                self._handshake_failure = event
+            case EventType.CERTIFICATE_EXPIRING:
+                logger.warning("the certificate expires at %s", time.ctime(event.expiry_time))
+            case EventType.CLIENT_FAILED:
+                logger.error("%s", event.error)
+                self._close_reason = event.error

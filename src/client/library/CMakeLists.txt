@@ -33,6 +33,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sigedge-config-version.cmake
   DESTINATION ${package_directory} COMPONENT development)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sigedge.pc
   DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients/python/sigedge DESTINATION lib/python3/dist-packages
+  COMPONENT python EXCLUDE_FROM_ALL REGEX "__pycache__|libsigedge" EXCLUDE)
 
 add_subdirectory(${PROJECT_SOURCE_DIR}/examples ${PROJECT_BINARY_DIR}/examples)
 

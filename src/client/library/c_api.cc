@@ -148,6 +148,10 @@ sigedge_result sigedge_send(sigedge_client* client, const void* message, size_t 
   return result;
 }
 
+void sigedge_set_receive_paused(sigedge_client* client, bool is_paused) {
+  client->run_guarded([&] { client->connection->set_receive_paused(is_paused); });
+}
+
 void sigedge_notify_network_change(sigedge_client* client) {
   client->run_guarded([&] { client->connection->handle_network_change(); });
 }
@@ -170,8 +174,10 @@ bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* confi
 
 const sigedge_status* sigedge_get_status(sigedge_client* client) {
   const Connection& connection = *client->connection;
-  const bool is_updated = client->run_guarded(
-      [&] { client->status.update_status(connection.get_status(), connection.get_counters()); });
+  const bool is_updated = client->run_guarded([&] {
+    client->status.update_status(connection.get_status(), connection.list_routes(),
+                                 connection.get_counters());
+  });
   if (!is_updated) client->status.set_failed();
   return client->status.get_status();
 }

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstring>
 #include <numeric>
@@ -12,25 +14,30 @@
 namespace sigedge::client {
 
 static_assert(SIGEDGE_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
+static_assert(SIGEDGE_INSTANCE_ID_SIZE == InstanceId::kSize);
 static_assert(SIGEDGE_STATE_CONNECTED == static_cast<int>(Connectivity::kConnected));
 static_assert(SIGEDGE_STATE_INTERRUPTED == static_cast<int>(Connectivity::kInterrupted));
 static_assert(SIGEDGE_TRANSPORT_TCP == static_cast<int>(Transport::kTcp));
 
 Result<sigedge_config> validate_config(const sigedge_config* config) {
-  constexpr std::size_t kFirstVersionSize = offsetof(sigedge_config, sign);
-  if (config->struct_size != sizeof *config && config->struct_size != kFirstVersionSize) {
+  constexpr std::array kVersionSizes{offsetof(sigedge_config, sign),
+                                     offsetof(sigedge_config, instance_id), sizeof *config};
+  if (std::ranges::count(kVersionSizes, config->struct_size) == 0) {
     return make_error("struct_size is {}, expected {}", config->struct_size, sizeof *config);
   }
   sigedge_config copy{};
   std::memcpy(&copy, config, config->struct_size);
   if (copy.sign != nullptr && copy.key != nullptr)
     return Error{"key and sign are set, expected only one"};
-  for (const auto& [name, value] : {std::pair{"proxies", copy.proxies},
-                                    {"service_name", copy.service_name},
-                                    {"certificate", copy.certificate},
-                                    {"key", copy.sign != nullptr ? "external" : copy.key},
-                                    {"authority", copy.authority},
-                                    {"instance", copy.instance}}) {
+  if (copy.instance != nullptr && copy.instance_id != nullptr)
+    return Error{"instance and instance_id are set, expected only one"};
+  for (const auto& [name, value] :
+       {std::pair{"proxies", copy.proxies},
+        {"service_name", copy.service_name},
+        {"certificate", copy.certificate},
+        {"key", copy.sign != nullptr ? "external" : copy.key},
+        {"authority", copy.authority},
+        {"instance", copy.instance_id != nullptr ? "binary" : copy.instance}}) {
     if (value == nullptr || *value == '\0') {
       return make_error("{} is not set, expected a nonempty string", name);
     }
@@ -61,7 +68,17 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
                                         std::shared_ptr<net::TlsContext> tls_context) {
   return {.tls_context = std::move(tls_context),
           .service_name = config.service_name,
-          .instance = make_instance_id(config.instance)};
+          .instance = config.instance != nullptr
+                          ? make_instance_id(config.instance)
+                          : InstanceId{copy_prefix<InstanceId::kSize>(
+                                ByteView(config.instance_id, InstanceId::kSize))}};
+}
+
+sigedge_address convert_address(const SocketAddress& address) {
+  const ByteView ip = ByteView(address.ip.bytes).last(address.ip.is_ipv4() ? 4 : 16);
+  sigedge_address converted{.is_ipv6 = !address.ip.is_ipv4(), .port = address.port};
+  std::copy(ip.begin(), ip.end(), converted.ip);
+  return converted;
 }
 
 sigedge_event make_message_event(ByteView message) {
@@ -71,13 +88,15 @@ sigedge_event make_message_event(ByteView message) {
 sigedge_event convert_event(const SendCompleted& event) {
   return {.type = event.outcome == SendOutcome::kAcknowledged ? SIGEDGE_EVENT_SEND_ACKNOWLEDGED
                                                               : SIGEDGE_EVENT_SEND_FAILED,
-          .message_id = event.message_number};
+          .message_id = event.message_number,
+          .is_refused = event.outcome == SendOutcome::kRefused};
 }
 
 sigedge_event convert_event(const HandshakeFailure& failure) {
   return {.type = failure.is_credential_error ? SIGEDGE_EVENT_CREDENTIAL_ERROR
                                               : SIGEDGE_EVENT_HANDSHAKE_FAILED,
-          .error = failure.message.c_str()};
+          .error = failure.message.c_str(),
+          .is_refused = failure.is_denied};
 }
 
 sigedge_event convert_event(const CertificateExpiring& event) {
@@ -92,7 +111,11 @@ sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& resul
   return SIGEDGE_OK;
 }
 
-void StatusBuffer::update_status(const ClientStatus& status, const ConnectionCounters& counters) {
+void StatusBuffer::update_status(const ClientStatus& status, const std::vector<RouteStatus>& routes,
+                                 const ConnectionCounters& counters) {
+  routes_.clear();
+  for (const RouteStatus& route : routes)
+    routes_.push_back({convert_address(route.address), route.is_answering});
   proxy_text_ =
       status.connectivity == Connectivity::kConnected ? to_string(status.serving_address) : "";
   status_ = {.state = static_cast<sigedge_state>(status.connectivity),
@@ -101,13 +124,17 @@ void StatusBuffer::update_status(const ClientStatus& status, const ConnectionCou
              .answering_route_count = static_cast<unsigned>(status.answering_route_count),
              .handshake_count = counters.established_handshakes,
              .dropped_datagram_count =
-                 std::reduce(counters.dropped_datagrams.begin(), counters.dropped_datagrams.end())};
+                 std::reduce(counters.dropped_datagrams.begin(), counters.dropped_datagrams.end()),
+             .dropped_fragment_count = counters.dropped_fragments,
+             .routes = routes_.data(),
+             .route_count = routes_.size()};
 }
 
 void StatusBuffer::set_failed() {
   status_.state = SIGEDGE_STATE_INTERRUPTED;
   status_.proxy = "";
   status_.answering_route_count = 0;
+  status_.route_count = 0;
 }
 
 }  // namespace sigedge::client

@@ -23,6 +23,7 @@ Result<std::shared_ptr<net::TlsContext>> parse_credentials(const sigedge_config&
 HandshakeOptions make_handshake_options(const sigedge_config& config,
                                         std::shared_ptr<net::TlsContext> tls_context);
 
+sigedge_address convert_address(const SocketAddress& address);
 // The results refer to the arguments.
 sigedge_event make_message_event(ByteView message);
 sigedge_event convert_event(const SendCompleted& event);
@@ -32,16 +33,18 @@ sigedge_event convert_event(const CertificateExpiring& event);
 sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& result,
                                    std::uint64_t* message_id);
 
-// Owns a sigedge_status and the text that it points to.
+// Owns a sigedge_status and what it points to.
 class StatusBuffer {
  public:
-  void update_status(const ClientStatus& status, const ConnectionCounters& counters);
+  void update_status(const ClientStatus& status, const std::vector<RouteStatus>& routes,
+                     const ConnectionCounters& counters);
   void set_failed();
   [[nodiscard]] const sigedge_status* get_status() const { return &status_; }
 
  private:
   sigedge_status status_{};
   std::string proxy_text_;
+  std::vector<sigedge_route> routes_;
 };
 
 // Returns whether `function`, which returns Result<>, succeeded. Otherwise describes why in

@@ -61,13 +61,6 @@ Result<HandshakeOptions> parse_handshake_options(const sigedge_config* unchecked
   return make_handshake_options(*config, *std::move(tls_context));
 }
 
-sigedge_address convert_address(const SocketAddress& address) {
-  const ByteView ip = ByteView(address.ip.bytes).last(address.ip.is_ipv4() ? 4 : 16);
-  sigedge_address converted{.is_ipv6 = !address.ip.is_ipv4(), .port = address.port};
-  std::copy(ip.begin(), ip.end(), converted.ip);
-  return converted;
-}
-
 sigedge_event convert_session_event(const SessionEvent& session_event) {
   return std::visit(
       Overloaded{
@@ -198,6 +191,10 @@ sigedge_result sigedge_session_send(sigedge_session* session, int64_t now_us, co
   return result;
 }
 
+void sigedge_session_set_receive_paused(sigedge_session* session, bool is_paused) {
+  session->guard.run_function([&] { session->core->set_receive_paused(is_paused); });
+}
+
 void sigedge_session_notify_network_change(sigedge_session* session, int64_t now_us) {
   session->guard.run_function(
       [&] { session->core->handle_network_change(session->advance_time(now_us)); });
@@ -234,7 +231,8 @@ bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,
 
 const sigedge_status* sigedge_session_get_status(sigedge_session* session) {
   const bool is_updated = session->guard.run_function([&] {
-    session->status.update_status(session->core->get_status(), session->core->get_counters());
+    session->status.update_status(session->core->get_status(), session->core->list_routes(),
+                                  session->core->get_counters());
   });
   if (!is_updated) session->status.set_failed();
   return session->status.get_status();

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 import sigedge
 from harness.cluster import Cluster
-from harness.library_phone import open_tcp_core
+from harness.library_phone import LIBRARY_PATH, open_tcp_core
 from harness.node import Node
 from harness.ports import Address
 from harness.sip_message import SipMessage, make_request
@@ -18,6 +18,8 @@ from harness.sip_socket import Binding, Peer, SipSocket
 from harness.waiting import wait_until
 
 T = TypeVar("T")
+
+os.environ["SIGEDGE_LIBRARY"] = str(LIBRARY_PATH)
 
 
 @contextlib.contextmanager

@@ -16,13 +16,14 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+import sigedge
 from harness.ports import Address
 from promise_audit.capture import INJECTION_HOST, choose_recent_index, flip_random_bit
 from promise_audit.record import (
     MAX_DELAY_S, Handshake, Probe, ProbeKind, ProbeReply, Record, Verdict,
 )
 from promise_audit.store_files import contains_flow_id, read_store_files
-from sigedge import datagram, frames, handshake
+from wire_client import datagram, frames, handshake
 
 HANDSHAKE_INTERVAL_S = 0.2
 HANDSHAKE_TIMEOUT_S = 10
@@ -34,13 +35,15 @@ FLOOD_CONNECTION_COUNT = 6000
 
 class Prober:
     def __init__(
-        self, record: Record, config: handshake.Config, store_directories: Sequence[Path]
+        self, record: Record, config: sigedge.Config, store_directories: Sequence[Path]
     ) -> None:
         self._record = record
         self._config = config
         self._store_directories = store_directories
         self._proxies = [Address(*address) for address in config.proxy_addresses]
-        self._tls_context = handshake.create_tls_context(config)
+        self._tls_context = handshake.create_tls_context(
+            Path(config.certificate_path), Path(config.key_path), Path(config.authority_path)
+        )
         self._random = random.Random(3)
         self._probe_numbers = itertools.count()
         self._ciphers: dict[bytes, datagram.FlowCipher] = {}
@@ -101,7 +104,7 @@ class Prober:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 grant, cipher = await handshake.request_flow(
-                    self._config, self._tls_context, address, handshake.NEW_FLOW_PREAMBLE
+                    self._tls_context, address, self._config.service_name, self._config.instance_id
                 )
         except handshake.RetryAfterError as error:
             result = result._replace(retry_after_ms=error.retry_after_ms)
@@ -118,11 +121,7 @@ class Prober:
         self._record.handshakes.append(result._replace(end_time=time.monotonic()))
 
     def _seal_frame(self, cipher: datagram.FlowCipher, address: Address, frame: bytes) -> bytes:
-        epoch = self._epochs[address]
-        key = datagram.TrafficKey(cipher.derive_key(datagram.UPLINK_LABEL, epoch))
-        data = cipher.seal_datagram(epoch, key, frame)
-        assert data is not None
-        return data
+        return cipher.seal_datagram(self._epochs[address], frame)
 
     def _send_keepalive(
         self, cipher: datagram.FlowCipher, address: Address, kind: ProbeKind
@@ -146,8 +145,7 @@ class Prober:
 
     def _record_reply(self, data: bytes, source: tuple[str, int]) -> None:
         reply = datagram.parse_downlink_datagram(data)
-        key = self._ciphers[reply.flow_id].derive_key(datagram.DOWNLINK_LABEL, reply.epoch)
-        plaintext = datagram.TrafficKey(key).decrypt_payload(reply)
+        plaintext = self._ciphers[reply.flow_id].open_datagram(reply)
         accepted_numbers = (
             frame.timestamp
             for frame in frames.decode_downlink_plaintext(plaintext)[1]

@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 
 class ThreadedClient:
-    """The client reads one datagram per loop iteration, too few on the recorder's busy loop."""
+    """The thread keeps the client in `namespace`, and off the recorder's busy loop."""
 
     def __init__(self, config: sigedge.Config, namespace: NetworkNamespace | None = None) -> None:
         def run_loop() -> None:

@@ -6,9 +6,8 @@ It uses pyOpenSSL, because the standard `ssl` module has no keying material expo
 import asyncio
 import contextlib
 import hmac
-import ipaddress
 import struct
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
@@ -16,8 +15,8 @@ from typing import TypeVar
 from cryptography import x509
 from OpenSSL import SSL
 
-from sigedge.datagram import FlowCipher
-from sigedge.wire import FLOW_ID_SIZE, Address, ProtocolError, Reader, RouteList
+from wire_client.datagram import FlowCipher
+from wire_client.wire import FLOW_ID_SIZE, Address, ProtocolError, Reader, RouteList
 
 T = TypeVar("T")
 
@@ -28,7 +27,6 @@ ALPN_PROTOCOL = b"sigedge/1"
 EXPORTER_LABEL = b"EXPERIMENTAL sigedge flow secret"
 NEW_FLOW_PREAMBLE = MAGIC.ljust(46, b"\0")
 RENEWAL_PURPOSE = 1
-INSTANCE_ID_SIZE = 16
 SECRET_SIZE = 32
 VERDICT_SIZE = 10
 VERDICT_TIMEOUT_S = 3
@@ -36,34 +34,6 @@ MAX_RESPONSE_SIZE = 512
 TLS_BUFFER_SIZE = 16384
 GRANT_TYPE, RETRY_TYPE, DENIAL_TYPE = range(3)
 DENIAL_REASONS = {1: "invalid identity", 2: "revoked", 3: "invalid request"}
-
-
-@dataclass(frozen=True, kw_only=True)
-class Config:
-    """`authority_path` is the PEM certificate of the authority that issues proxies' certificates.
-
-    `instance_id` has 16 bytes. It must differ between devices that share an identity, and should
-    stay the same across restarts.
-    """
-
-    proxy_addresses: Sequence[Address]
-    service_name: str
-    authority_path: Path | str
-    certificate_path: Path | str
-    key_path: Path | str
-    instance_id: bytes
-
-    def __post_init__(self) -> None:
-        if len(self.instance_id) != INSTANCE_ID_SIZE:
-            raise ValueError(
-                f"instance_id has {len(self.instance_id)} bytes, expected {INSTANCE_ID_SIZE}"
-            )
-        if not self.proxy_addresses:
-            raise ValueError("proxy_addresses is empty, expected at least one (host, port)")
-        for host, port in self.proxy_addresses:
-            ipaddress.ip_address(host)
-            if not 1 <= port <= 65535:
-                raise ValueError(f"proxy_addresses has port {port}, expected 1 to 65535")
 
 
 @dataclass(frozen=True)
@@ -129,54 +99,32 @@ def decode_response(response: bytes) -> Grant:
     return grant
 
 
-def create_tls_context(config: Config) -> SSL.Context:
+def create_tls_context(certificate_path: Path, key_path: Path, authority_path: Path) -> SSL.Context:
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
     context.set_alpn_protos([ALPN_PROTOCOL])
     context.set_verify(SSL.VERIFY_PEER)
-    loaders: dict[str, Callable[[str], None]] = {
-        "authority_path": context.load_verify_locations,
-        "certificate_path": context.use_certificate_chain_file,
-        "key_path": context.use_privatekey_file,
-    }
-    for name, load_file in loaders.items():
-        path = str(getattr(config, name))
-        try:
-            load_file(path)
-        except SSL.Error as error:
-            raise ValueError(f"cannot load {name}={path!r}: {error}") from error
+    context.load_verify_locations(str(authority_path))
+    context.use_certificate_chain_file(str(certificate_path))
+    context.use_privatekey_file(str(key_path))
     return context
 
 
 async def request_flow(
-    config: Config, context: SSL.Context, address: Address, preamble: bytes,
-    verdict_timeout_s: float = VERDICT_TIMEOUT_S,
+    context: SSL.Context, address: Address, service_name: str, instance_id: bytes,
+    preamble: bytes = NEW_FLOW_PREAMBLE,
 ) -> tuple[Grant, FlowCipher]:
     """Make one handshake with the proxy at `address`, or raise OSError."""
-    async with _open_admitted_connection(address, preamble, verdict_timeout_s) as (reader, writer):
-        stream = _TlsStream(context, reader, writer)
-        await stream.authenticate_proxy(config.service_name)
-        grant = decode_response(await stream.send_request(CIPHER_SUITE + config.instance_id))
-        return grant, FlowCipher(grant.flow_id, stream.export_flow_secret(grant.flow_id))
-
-
-async def check_admission(address: Address, verdict_timeout_s: float = VERDICT_TIMEOUT_S) -> None:
-    """Raise OSError unless the proxy at `address` is reachable and would admit a handshake."""
-    async with _open_admitted_connection(address, NEW_FLOW_PREAMBLE, verdict_timeout_s):
-        pass
-
-
-@contextlib.asynccontextmanager
-async def _open_admitted_connection(
-    address: Address, preamble: bytes, verdict_timeout_s: float
-) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
-    async with asyncio.timeout(verdict_timeout_s) as verdict_timeout:
+    async with asyncio.timeout(VERDICT_TIMEOUT_S) as verdict_timeout:
         reader, writer = await asyncio.open_connection(*address)
     try:
         writer.write(preamble)
         async with asyncio.timeout_at(verdict_timeout.when()):
             check_verdict(await reader.readexactly(VERDICT_SIZE))
-        yield reader, writer
+        stream = _TlsStream(context, reader, writer)
+        await stream.authenticate_proxy(service_name)
+        grant = decode_response(await stream.send_request(CIPHER_SUITE + instance_id))
+        return grant, FlowCipher(grant.flow_id, stream.export_flow_secret(grant.flow_id))
     except (SSL.Error, ProtocolError, EOFError) as error:
         raise HandshakeError(f"{type(error).__name__}: {error}") from error
     finally:

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from sigedge import datagram, frames, handshake
-from sigedge.wire import ProtocolError, RouteEntry, RouteList
+from wire_client import datagram, frames, handshake
+from wire_client.wire import ProtocolError, RouteEntry, RouteList
 
 T = 1_800_000_000_000_000
-VECTORS_PATH = Path(__file__).resolve().parents[3] / "docs/test-vectors.txt"
+VECTORS_PATH = Path(__file__).resolve().parents[2] / "docs/test-vectors.txt"
 
 
 def load_vectors():
@@ -26,8 +26,8 @@ def cipher():
 
 
 def decrypt_downlink(data):
-    key = datagram.TrafficKey(VECTORS["downlink_key"])
-    return key.decrypt_payload(datagram.parse_downlink_datagram(data))
+    cipher = datagram.FlowCipher(VECTORS["flow_id"], VECTORS["flow_secret"])
+    return cipher.open_datagram(datagram.parse_downlink_datagram(data))
 
 
 def test_key_schedule_matches(cipher):
@@ -73,13 +73,12 @@ def test_truncated_or_extended_grant_is_rejected():
 
 def test_uplink_datagrams_match(cipher):
     fragment = frames.Fragment((0x0102030405060708, 1), T + 10**7, 0, 1, b"hello")
-    key = datagram.TrafficKey(VECTORS["uplink_key"])
     for name, plaintext in [
         ("keepalive", frames.encode_keepalive(1000, 0x0A0B0C0D)),
         ("fragment", frames.encode_fragment(fragment)),
     ]:
         assert plaintext == VECTORS[f"{name}_plaintext"]
-        assert cipher.seal_datagram(VECTORS["epoch"], key, plaintext) == VECTORS[f"{name}_datagram"]
+        assert cipher.seal_datagram(VECTORS["epoch"], plaintext) == VECTORS[f"{name}_datagram"]
 
 
 def test_downlink_datagram_matches():

@@ -2,11 +2,11 @@
 
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import IntEnum
 from typing import TypeVar
 
-from sigedge.wire import ProtocolError, Reader, RouteList
+from wire_client.wire import ProtocolError, Reader, RouteList
 
 FRAGMENT_SIZE = 1104
 MAX_FRAGMENT_COUNT = 64
@@ -24,16 +24,11 @@ class FrameType(IntEnum):
     PATH_CHALLENGE = 0x08
     PATH_RESPONSE = 0x09
     CLOSE = 0x0A
-    ROUTE_ALERT = 0x0B
-    KEEPALIVE_POLICY = 0x0C
-    ALTERNATE_ROUTES = 0x0E
-    BUSY = 0x10
     PHONE_STATUS = 0x11
     GATEWAY_OFFER = 0x12
     GATEWAY_NAME = 0x13
     RENEW = 0x14
     REFUSAL = 0x15
-    CORE_NODE = 0x16
 
 
 class Priority(IntEnum):
@@ -60,7 +55,6 @@ class Fragment:
 class Ack:
     message_id: MessageId
     missing_bitmap: int
-    core_node_id: int = 0  # From the CORE_NODE frame after it.
 
 
 @dataclass(frozen=True)
@@ -87,26 +81,6 @@ class PathChallenge:
 
 
 @dataclass(frozen=True)
-class RouteAlert:
-    proxy_id: int
-
-
-@dataclass(frozen=True)
-class KeepalivePolicy:
-    min_interval_ms: int
-
-
-@dataclass(frozen=True)
-class AlternateRoutes:
-    route_list: RouteList
-
-
-@dataclass(frozen=True)
-class Busy:
-    duration_ms: int
-
-
-@dataclass(frozen=True)
 class GatewayOffer:
     is_minority: bool
     gateway_ids: tuple[int, ...]  # Best first.
@@ -124,7 +98,7 @@ class Refusal:
 
 DownlinkFrame = (
     Fragment | Ack | KeepaliveReply | RouteList | Unavailable | Resync | PathChallenge
-    | RouteAlert | KeepalivePolicy | AlternateRoutes | Busy | GatewayOffer | Renew | Refusal
+    | GatewayOffer | Renew | Refusal
 )
 FrameT = TypeVar("FrameT")
 
@@ -155,10 +129,6 @@ def encode_keepalive(timestamp: int, membership_digest: int) -> bytes:
     return encode_frame(FrameType.KEEPALIVE, struct.pack("!II", timestamp, membership_digest))
 
 
-def encode_policy_request(interval_ms: int) -> bytes:
-    return encode_frame(FrameType.KEEPALIVE_POLICY, struct.pack("!I", interval_ms))
-
-
 def encode_phone_status(other_proxy_id: int, is_quiet: bool) -> bytes:
     return encode_frame(FrameType.PHONE_STATUS, struct.pack("!I?", other_proxy_id >> 32, is_quiet))
 
@@ -180,12 +150,7 @@ def decode_downlink_plaintext(plaintext: bytes) -> tuple[int, list[DownlinkFrame
             break
         frame_type = reader.read_integer(1)
         body = Reader(reader.read_bytes(reader.read_integer(2)))
-        if frame_type == FrameType.CORE_NODE:
-            core_node_id = body.read_integer(4)
-            body.check_end()
-            if frames and isinstance(frames[-1], Ack):
-                frames[-1] = replace(frames[-1], core_node_id=core_node_id)
-        elif frame := _decode_frame(frame_type, body):
+        if frame := _decode_frame(frame_type, body):
             frames.append(frame)
     reader.check_end()
     return echo, frames
@@ -208,14 +173,6 @@ def _decode_frame(frame_type: int, body: Reader) -> DownlinkFrame | None:
             frame = Resync(body.read_integer(8))
         case FrameType.PATH_CHALLENGE:
             frame = PathChallenge(body.read_bytes(8), body.read_flag())
-        case FrameType.ROUTE_ALERT:
-            frame = RouteAlert(body.read_integer(8))
-        case FrameType.KEEPALIVE_POLICY:
-            frame = KeepalivePolicy(body.read_bounded_integer("min_interval_ms", 4, 1, 2**32 - 1))
-        case FrameType.ALTERNATE_ROUTES:
-            frame = AlternateRoutes(body.read_route_list())
-        case FrameType.BUSY:
-            frame = Busy(body.read_integer(4))
         case FrameType.GATEWAY_OFFER:  # Later versions may append fields.
             is_minority, gateway_ids = body.read_flag(), struct.unpack("!3I", body.read_bytes(12))
             return GatewayOffer(is_minority, tuple(filter(None, gateway_ids)))

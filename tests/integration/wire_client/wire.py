@@ -10,10 +10,6 @@ EPOCH_SIZE = 12
 MAX_ROUTE_COUNT = 8
 
 
-def is_ipv6_address(address: Address) -> bool:
-    return ":" in address[0]
-
-
 class ProtocolError(Exception):
     """Received bytes are malformed or not authentic."""
 

@@ -1,0 +1,37 @@
+"""The configuration of a Client."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+Address = tuple[str, int]
+
+INSTANCE_ID_SIZE = 16
+
+
+@dataclass(frozen=True, kw_only=True)
+class Config:
+    """`authority_path` is the PEM certificate of the authority that issues proxies' certificates.
+
+    `instance_id` has 16 bytes. It must differ between devices that share an identity, and should
+    stay the same across restarts.
+    """
+
+    proxy_addresses: Sequence[Address]
+    service_name: str
+    authority_path: Path | str
+    certificate_path: Path | str
+    key_path: Path | str
+    instance_id: bytes
+    disable_tcp_fallback: bool = False
+
+    def __post_init__(self) -> None:
+        if len(self.instance_id) != INSTANCE_ID_SIZE:
+            raise ValueError(
+                f"instance_id has {len(self.instance_id)} bytes, expected {INSTANCE_ID_SIZE}"
+            )
+        if not self.proxy_addresses:
+            raise ValueError("proxy_addresses is empty, expected at least one (host, port)")
+        for _, port in self.proxy_addresses:
+            if not 1 <= port <= 65535:
+                raise ValueError(f"proxy_addresses has port {port}, expected 1 to 65535")
