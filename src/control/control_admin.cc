@@ -280,7 +280,7 @@ ControlAdmin::ControlAdmin(const service::ControlConfig& config,
 ControlAdmin::ControlAdmin(ControlAdmin&&) noexcept = default;
 ControlAdmin::~ControlAdmin() = default;
 
-bool ControlAdmin::is_connected() const { return state_->etcd.is_connected(); }
+bool ControlAdmin::is_connected() const { return state_->etcd.is_answering(); }
 
 Result<std::vector<NodeRecord>> ControlAdmin::read_nodes() {
   std::vector<NodeRecord> nodes;

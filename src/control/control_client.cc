@@ -11,6 +11,7 @@
 #include "control/partition_map_storage.h"
 #include "control/partition_map_watch.h"
 #include "control/registration.h"
+#include "control/registration_auditor.h"
 #include "service/log.h"
 #include "service/node.h"
 #include "service/version.h"
@@ -75,6 +76,12 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
         own_record->sequence + 1, net::read_wall_time().time_since_epoch().count());
     if (verifier.requires_signatures())
       own_record->key_version = registration.predict_key_version();
+    // However large the role is, a watcher verifies about one of its refreshes per second.
+    const std::chrono::seconds node_count(
+        get_own_mirror().list_entries(keys.get_node_prefix(config.role)).size());
+    own_record->refresh_interval =
+        std::max(std::chrono::ceil<std::chrono::seconds>(2 * config.control.lease_ttl), node_count);
+    refresh_time = net::read_monotonic_time() + *own_record->refresh_interval;
     signing_serial = verifier.tls_context->get_certificate_info().serial;
     return sign_node_record(*verifier.tls_context, *own_record);
   }
@@ -87,8 +94,12 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
     return sign_own_record();
   }
 
+  PrefixMirror& get_own_mirror() {
+    return config.role == net::NodeRole::kProxy ? proxy_mirror : shared_mirror;
+  }
+
   void watch_own_registration() {
-    PrefixMirror& mirror = config.role == net::NodeRole::kProxy ? proxy_mirror : shared_mirror;
+    PrefixMirror& mirror = get_own_mirror();
     mirror.subscribe([this, &mirror, key = keys.get_node_prefix(config.role) + config.name] {
       if (!registration.check_stored_entry(mirror.find_entry(key))) return;
       ++conflict_count;
@@ -102,9 +113,11 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
       for (MemberWatch& watch : member_watches) watch.restore_saved_members();
       map_watch.restore_saved_map();
     }
-    if (own_record && signing_serial != verifier.tls_context->get_certificate_info().serial) {
+    if (own_record && (net::read_monotonic_time() >= refresh_time ||
+                       signing_serial != verifier.tls_context->get_certificate_info().serial)) {
       registration.set_value(sign_own_record());
     }
+    for (RegistrationAuditor& auditor : auditors) auditor.audit_registrations();
     if (config.role == net::NodeRole::kStore) map_watch.renew_signature();
     poll_stores();
   }
@@ -133,6 +146,10 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
                              PrefixMirror::BurstPolicy::kStayConnected};
   PrefixMirror proxy_mirror{etcd, keys.get_node_prefix(net::NodeRole::kProxy),
                             PrefixMirror::BurstPolicy::kSuspendOnBurst};
+  std::array<RegistrationAuditor, 3> auditors{
+      {{etcd, proxy_mirror, keys.get_node_prefix(net::NodeRole::kProxy)},
+       {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kGateway)},
+       {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kStore)}}};
 
   AdminRecordWatch record_watch;
   std::list<MemberWatch> member_watches;
@@ -150,6 +167,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
 
   std::optional<NodeRecord> own_record;  // While registered.
   std::string signing_serial;            // Of the certificate that signed `own_record`.
+  MonotonicTime refresh_time;            // Of `own_record`.
   std::uint64_t conflict_count = 0;
   Revision consumed_drain_revision = 0;
   std::optional<net::Timer> unregister_timer;
@@ -232,7 +250,7 @@ void ControlClient::serve_admin_port(service::Node& node) {
 
 void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
   service::Gauge& connected =
-      metrics.add_gauge("sigedge_control_connected", "Whether etcd answered the latest request.");
+      metrics.add_gauge("sigedge_control_connected", "Whether etcd answers, and accepts writes.");
   service::Gauge& digest = metrics.add_gauge(
       kRecordDigestMetric,
       "Hash of the revocations, exclusions and store list that the node has applied.");

@@ -51,7 +51,7 @@ class ControlClient {
   void unregister_member(net::Task callback);
   // Whether etcd has stored the registration at least once.
   [[nodiscard]] bool has_registered() const;
-  // Whether the latest request to etcd was answered.
+  // Whether etcd answers, and accepts writes.
   [[nodiscard]] bool is_connected() const;
   // Adds metrics, and accepts the records that a command pushes. `node` must have the same loop.
   void serve_admin_port(service::Node& node);

@@ -52,7 +52,7 @@ void EtcdClient::list_next_page(const std::string& prefix,
                                 const std::shared_ptr<EtcdResponse>& list,
                                 ResponseCallback callback) {
   const std::string previous_key = list->entries.empty() ? "" : list->entries.back().key;
-  send_request(make_list_request(prefix, list->revision, 0, previous_key),
+  send_request(make_list_request(prefix, list->revision, previous_key),
                [this, prefix, list, callback = std::move(callback)](Result<EtcdResponse> page) {
                  if (!page) return callback(page.error());
                  if (list->revision == 0) list->revision = page->revision;
@@ -74,7 +74,9 @@ void EtcdClient::start_request() {
         {.on_progress = [this](const auto& response) { handle_progress(response); },
          .on_failure = [this](const Error& reason) { handle_member_failure(reason); }});
   }
-  connection_->send_request(queue_.front().request);
+  is_probing_ = !is_connected_ || queue_.front().request.path.empty() ||
+                net::read_monotonic_time() >= next_probe_time_;
+  connection_->send_request(is_probing_ ? make_write_probe_request() : queue_.front().request);
   // With no other member to try, abandoning the request early gains nothing.
   timer_.start_after(members_.size() == 1 ? kMaxResponseTimeout : response_timeout_);
 }
@@ -83,7 +85,8 @@ void EtcdClient::finish_request(Result<EtcdResponse> result) {
   const ResponseCallback callback = std::move(queue_.front().callback);
   queue_.pop_front();
   if (queue_.empty()) {
-    timer_.start_after(kProbeInterval);
+    if (!is_connected_) next_probe_time_ = net::read_monotonic_time() + kProbeInterval;
+    timer_.start_at(next_probe_time_);
   } else {
     start_request();
   }
@@ -94,27 +97,33 @@ void EtcdClient::handle_progress(const service::ParsedHttpMessage& response) {
   if (queue_.empty()) return handle_member_failure({"response without a request"});
   if (!response.is_complete) return timer_.start_after(kMaxResponseTimeout);
   Result<EtcdResponse> result = parse_etcd_response(response.body);
-  // Every member would give these answers. 429 means a full database or too many requests.
-  const bool is_rejected =
-      response.status == 400 || response.status == 404 || response.status == 429;
-  if (!result && !is_rejected) return handle_member_failure(result.error());
-  is_connected_ = true;
+  // 400 and 404 concern one request, unless that is the probe. 429 means a full database or too
+  // many requests.
+  const bool is_invalid = response.status == 400 || response.status == 404;
+  if (!result && (is_probing_ || !is_invalid))
+    return handle_member_failure(result.error(), is_invalid || response.status == 429);
+  is_connected_ = is_answering_ = true;
   response_timeout_ = kMinResponseTimeout;
+  if (is_probing_) {
+    next_probe_time_ = net::read_monotonic_time() + kProbeInterval;
+    if (!queue_.front().request.path.empty()) return start_request();
+  }
   finish_request(std::move(result));
 }
 
 void EtcdClient::handle_timeout() {
-  // A linearizable read shows that the member, and therefore each watch on it, has a quorum.
-  if (queue_.empty()) return send_request(make_get_request("health"), [](const auto&) {});
+  // An empty request consists of the probe alone.
+  if (queue_.empty()) return send_request({}, [](const auto&) {});
   response_timeout_ = std::min(response_timeout_ * 2, kMaxResponseTimeout);
   handle_member_failure({"request timed out"});
 }
 
-void EtcdClient::handle_member_failure(const Error& reason) {
+void EtcdClient::handle_member_failure(const Error& reason, bool has_answered) {
   const Error error =
       make_error("etcd member {}: {}", to_string(members_[member_index_]), reason.message);
   connection_.reset();
   member_index_ = (member_index_ + 1) % members_.size();
+  is_answering_ = has_answered;
   const bool was_connected = std::exchange(is_connected_, false);
   if (!queue_.empty()) {
     if (++queue_.front().failure_count < members_.size()) {

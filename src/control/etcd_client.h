@@ -7,7 +7,9 @@
 namespace sigedge::control {
 
 // Sends requests in order to one etcd member, and moves to the next member when that one fails or
-// is silent. No callback may destroy the client.
+// is silent. A member is used only while it accepts writes: one that merely answers can expire
+// leases that no node can replace, so callers see it as stopped. No callback may destroy the
+// client.
 class EtcdClient {
  public:
   using ResponseCallback = std::function<void(Result<EtcdResponse>)>;
@@ -33,7 +35,10 @@ class EtcdClient {
   // it.
   void add_disconnect_hook(net::Task hook) { disconnect_hooks_.push_back(std::move(hook)); }
 
+  // Whether a member accepts writes.
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  // Whether a member with a leader answered the latest request, even with a refusal.
+  [[nodiscard]] bool is_answering() const { return is_answering_; }
   [[nodiscard]] net::EventLoop& get_loop() const { return loop_; }
 
  private:
@@ -49,7 +54,7 @@ class EtcdClient {
   void finish_request(Result<EtcdResponse> result);
   void handle_progress(const service::ParsedHttpMessage& response);
   void handle_timeout();
-  void handle_member_failure(const Error& reason);
+  void handle_member_failure(const Error& reason, bool has_answered = false);
 
   net::EventLoop& loop_;
   std::vector<SocketAddress> members_;
@@ -59,7 +64,10 @@ class EtcdClient {
   std::size_t member_index_;
   std::unique_ptr<EtcdConnection> connection_;
   bool is_connected_ = false;
-  std::deque<PendingRequest> queue_;  // The first request is in progress.
+  bool is_answering_ = false;
+  std::deque<PendingRequest> queue_;  // The first request, or the probe before it, is in progress.
+  bool is_probing_ = false;
+  MonotonicTime next_probe_time_;
   Duration response_timeout_;
   net::Timer timer_;  // Times out the request in progress, or probes an idle connection.
 };

@@ -38,6 +38,10 @@ json encode_equality(const KeyValue& entry, const char* target, const char* fiel
   return comparison;
 }
 
+json encode_revision_equality(const KeyValue& entry) {
+  return encode_equality(entry, "MOD", "mod_revision", std::to_string(entry.mod_revision));
+}
+
 json encode_lease_equality(const KeyValue& entry) {
   return encode_equality(entry, "LEASE", "lease", std::to_string(entry.lease));
 }
@@ -87,6 +91,8 @@ EtcdResponse decode_response(json& object) {
     response.entries.push_back(decode_key_value(event.at("kv")));
   }
   for (json& operation : object["responses"]) {
+    if (&operation == &object["responses"].front() && operation.contains("response_range"))
+      response.key_count = decode_integer(operation["response_range"], "count");
     for (const json& entry : operation["response_range"]["kvs"])
       response.entries.push_back(decode_key_value(entry));
   }
@@ -104,13 +110,24 @@ EtcdRequest make_get_request(const std::string& key) {
 }
 
 EtcdRequest make_list_request(const std::string& prefix, Revision revision,
-                              Revision min_mod_revision, const std::string& previous_key) {
+                              const std::string& previous_key) {
   json range = encode_prefix_range(prefix);
   if (!previous_key.empty()) range.update(encode_key(previous_key + '\0'));
   range["limit"] = std::to_string(kListPageSize);
   range["revision"] = std::to_string(revision);
-  range["min_mod_revision"] = std::to_string(min_mod_revision);
   return {"/v3/kv/range", range.dump()};
+}
+
+EtcdRequest make_sample_request(const std::string& prefix, const std::string& key,
+                                Revision revision) {
+  json count = encode_prefix_range(prefix);
+  json sample = encode_key(key);
+  count["count_only"] = true;
+  count["revision"] = sample["revision"] = std::to_string(revision);
+  json transaction;
+  transaction["success"][0]["request_range"] = count;
+  transaction["success"][1]["request_range"] = sample;
+  return {"/v3/kv/txn", transaction.dump()};
 }
 
 EtcdRequest make_watch_request(const std::string& prefix, Revision start_revision) {
@@ -127,9 +144,7 @@ EtcdRequest make_put_request(const KeyValue& entry) {
 
 EtcdRequest make_compare_and_swap_request(const KeyValue& entry,
                                           const std::vector<KeyValue>& other_entries) {
-  return make_conditional_put(
-      {encode_equality(entry, "MOD", "mod_revision", std::to_string(entry.mod_revision))}, entry,
-      other_entries);
+  return make_conditional_put({encode_revision_equality(entry)}, entry, other_entries);
 }
 
 EtcdRequest make_put_if_different_request(const KeyValue& entry) {
@@ -149,6 +164,18 @@ EtcdRequest make_put_if_leased_request(const KeyValue& entry) {
 
 EtcdRequest make_delete_request(const std::string& key) {
   return {"/v3/kv/deleterange", encode_key(key).dump()};
+}
+
+EtcdRequest make_compare_and_delete_request(const KeyValue& entry) {
+  json transaction;
+  transaction["compare"][0] = encode_revision_equality(entry);
+  transaction["success"][0]["request_delete_range"] = encode_key(entry.key);
+  return {"/v3/kv/txn", transaction.dump()};
+}
+
+// etcd checks the puts of both branches against its quota and alarms. No revision is negative.
+EtcdRequest make_write_probe_request() {
+  return make_compare_and_swap_request({.key = "health", .mod_revision = -1});
 }
 
 EtcdRequest make_lease_grant_request(Duration ttl) {

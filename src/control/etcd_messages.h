@@ -48,7 +48,7 @@ struct EtcdResponse {
   Revision revision = 0;
   // A range's entries, a watch's events, or the entry that a put replaced.
   std::vector<KeyValue> entries;
-  std::size_t key_count = 0;   // Of a range, before its revision filter.
+  std::size_t key_count = 0;   // Of a range, or of a transaction's first range.
   bool has_more = false;       // The range continues after `entries`.
   bool has_succeeded = false;  // A transaction's comparisons held.
   LeaseId lease = 0;
@@ -58,10 +58,13 @@ struct EtcdResponse {
 };
 
 EtcdRequest make_get_request(const std::string& key);
-// Lists one page of `prefix` as of `revision` (0 is the latest), omitting entries below
-// `min_mod_revision`. The page starts after `previous_key` unless that is empty.
+// Lists one page of `prefix` as of `revision` (0 is the latest). The page starts after
+// `previous_key` unless that is empty.
 EtcdRequest make_list_request(const std::string& prefix, Revision revision = 0,
-                              Revision min_mod_revision = 0, const std::string& previous_key = {});
+                              const std::string& previous_key = {});
+// Counts the keys of `prefix` and reads `key`, both as of `revision`. etcd loads only that value.
+EtcdRequest make_sample_request(const std::string& prefix, const std::string& key,
+                                Revision revision);
 EtcdRequest make_watch_request(const std::string& prefix, Revision start_revision);
 
 EtcdRequest make_put_request(const KeyValue& entry);
@@ -75,6 +78,10 @@ EtcdRequest make_put_if_different_request(const KeyValue& entry);
 // Writes only if the key already has `entry.lease`.
 EtcdRequest make_put_if_leased_request(const KeyValue& entry);
 EtcdRequest make_delete_request(const std::string& key);
+// Deletes only if the key's revision is `entry.mod_revision`.
+EtcdRequest make_compare_and_delete_request(const KeyValue& entry);
+// Changes nothing, but needs the quorum, the free space and the permission of a write.
+EtcdRequest make_write_probe_request();
 
 EtcdRequest make_lease_grant_request(Duration ttl);
 EtcdRequest make_lease_renewal_request(LeaseId lease);

@@ -92,8 +92,9 @@ bool MemberTracker::apply_registration(MonotonicTime now, std::string_view name,
     return false;
   }
   if (record->has_exited) return entries_.erase(std::string(name)) > 0;
+  const bool has_changed = entry == entries_.end() || entry->second.member != record->member;
   entries_[std::string(name)] = {std::string(encoded), std::move(record->member), record->sequence};
-  return true;
+  return has_changed;
 }
 
 void MemberTracker::count_expired_entries() {

@@ -10,6 +10,9 @@ constexpr RateLimit kWatchMessageLimit{.rate_per_s = 5, .burst = 20};
 constexpr Duration kSuspensionPerEntry = 10ms;
 constexpr Duration kNotificationDelayPerEntry = 100us;
 constexpr Duration kMaxNotificationDelay = 300ms;
+// Exceeds the interval of the registrations' refreshes. Only a new watch shows whether a silent one
+// has stalled in etcd, or has lost its entry in a firewall.
+constexpr Duration kMaxWatchSilence = 30s;
 
 }  // namespace
 
@@ -38,19 +41,28 @@ const KeyValue* PrefixMirror::find_entry(const std::string& key) const {
   return entry != entries_.end() ? &entry->second : nullptr;
 }
 
-ValuesByName PrefixMirror::get_values(const std::string& prefix) const {
-  ValuesByName values;
+std::vector<const KeyValue*> PrefixMirror::list_entries(const std::string& prefix) const {
+  std::vector<const KeyValue*> entries;
   for (auto entry = entries_.lower_bound(prefix);
        entry != entries_.end() && entry->first.starts_with(prefix); ++entry) {
-    values.emplace_hint(values.end(), std::string_view{entry->first}.substr(prefix.size()),
-                        entry->second.value);
+    entries.push_back(&entry->second);
+  }
+  return entries;
+}
+
+ValuesByName PrefixMirror::get_values(const std::string& prefix) const {
+  ValuesByName values;
+  for (const KeyValue* entry : list_entries(prefix)) {
+    values.emplace_hint(values.end(), std::string_view{entry->key}.substr(prefix.size()),
+                        entry->value);
   }
   return values;
 }
 
 void PrefixMirror::synchronize() {
+  connection_.reset();
   if (revision_ == 0 || entries_.empty()) {
-    list_entries();
+    fetch_entries();
   } else if (is_history_verified_) {
     start_watch();
   } else {
@@ -58,7 +70,7 @@ void PrefixMirror::synchronize() {
   }
 }
 
-void PrefixMirror::list_entries() {
+void PrefixMirror::fetch_entries() {
   client_.list_prefix(prefix_, [this](Result<EtcdResponse> response) {
     if (!response) return restart_after_failure(response.error());
     entries_.clear();
@@ -69,28 +81,23 @@ void PrefixMirror::list_entries() {
 }
 
 // A restored cluster reuses revision numbers, so a watch from `revision_` could miss changes. The
-// history is the same if, as of `revision_`, etcd has our key count and our newest entry. This
-// costs one entry on the wire instead of a full list.
+// history is the same if, as of `revision_`, etcd has our key count and our newest entry. Nodes
+// refresh their registrations, so `revision_` is recent enough not to have been compacted.
 void PrefixMirror::verify_history() {
-  Revision newest_revision = 0;
-  for (const auto& [key, entry] : entries_) {
-    newest_revision = std::max(newest_revision, entry.mod_revision);
-  }
-  const auto is_mirrored = [this](const KeyValue& entry) {
-    const KeyValue* const mirrored = find_entry(entry.key);
-    return mirrored != nullptr && *mirrored == entry;
-  };
-  client_.send_request(
-      make_list_request(prefix_, revision_, newest_revision),
-      [this, is_mirrored](const Result<EtcdResponse>& response) {
-        if (!client_.is_connected()) return restart_after_failure(response.error());
-        if (response && response->key_count == entries_.size() && !response->entries.empty() &&
-            std::all_of(response->entries.begin(), response->entries.end(), is_mirrored)) {
-          start_watch();
-        } else {
-          list_entries();
-        }
-      });
+  const KeyValue& newest = std::ranges::max_element(entries_, {}, [](const auto& entry) {
+                             return entry.second.mod_revision;
+                           })->second;
+  client_.send_request(make_sample_request(prefix_, newest.key, revision_),
+                       [this, newest](const Result<EtcdResponse>& response) {
+                         if (!client_.is_connected())
+                           return restart_after_failure(response.error());
+                         if (response && response->key_count == entries_.size() &&
+                             response->entries == std::vector{newest}) {
+                           start_watch();
+                         } else {
+                           fetch_entries();
+                         }
+                       });
 }
 
 void PrefixMirror::start_watch() {
@@ -101,9 +108,11 @@ void PrefixMirror::start_watch() {
   connection_->send_request(make_watch_request(prefix_, revision_ + 1));
   watch_start_time_ = net::read_monotonic_time();
   message_limiter_ = {};
+  synchronize_timer_.start_after(kMaxWatchSilence);
 }
 
 void PrefixMirror::handle_watch_progress(service::ParsedHttpMessage& response) {
+  synchronize_timer_.start_after(kMaxWatchSilence);
   bool is_burst = false;
   std::string_view lines = response.body;
   for (std::size_t size = 0; (size = lines.find('\n')) != std::string_view::npos;

@@ -27,11 +27,12 @@ class PrefixMirror {
   [[nodiscard]] MonotonicTime get_watch_start_time() const { return watch_start_time_; }
   // These results are valid until the next event is handled.
   [[nodiscard]] const KeyValue* find_entry(const std::string& key) const;
+  [[nodiscard]] std::vector<const KeyValue*> list_entries(const std::string& prefix) const;
   [[nodiscard]] ValuesByName get_values(const std::string& prefix) const;
 
  private:
   void synchronize();
-  void list_entries();
+  void fetch_entries();
   void verify_history();
   void start_watch();
   void handle_watch_progress(service::ParsedHttpMessage& response);

@@ -112,6 +112,7 @@ std::string encode_node_record(const NodeRecord& record) {
     object["create_revision"] = record.key_version->create_revision;
     object["key_version"] = record.key_version->version;
   }
+  if (record.refresh_interval) object["refresh_interval_s"] = record.refresh_interval->count();
   return object.dump();
 }
 
@@ -128,6 +129,8 @@ Result<NodeRecord> decode_node_record(std::string_view text) {
       record.key_version = {decode_integer<Revision>(object, "create_revision"),
                             decode_integer<std::int64_t>(object, "key_version")};
     }
+    if (object.contains("refresh_interval_s"))
+      record.refresh_interval.emplace(decode_integer<std::uint32_t>(object, "refresh_interval_s"));
     return record;
   } catch (const std::exception& exception) {
     return make_error("malformed node record: {}", exception.what());

@@ -33,8 +33,10 @@ struct NodeRecord {
   // Without `admin_public_key`, an empty value marks a clean exit instead.
   bool has_exited = false;
   // Of the write that stores the record; zero until the node knows its key. It is absent without
-  // `admin_public_key`, and up to release 0.3.0.
+  // `admin_public_key`.
   std::optional<KeyVersion> key_version;
+  // The node replaces the record within this time. Release 0.4.0 does not.
+  std::optional<std::chrono::seconds> refresh_interval;
 
   [[nodiscard]] net::NodeRole get_role() const;
   [[nodiscard]] const std::string& get_name() const;

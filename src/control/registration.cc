@@ -51,9 +51,7 @@ void Registration::send_next_request() {
     send_request(entry_.lease == 0 ? make_lease_grant_request(lease_ttl_)
                                    : make_lease_renewal_request(entry_.lease),
                  [this, now](const EtcdResponse& response) {
-                   // An occasional write also restores a key that was deleted by hand.
-                   constexpr std::uint64_t kRenewalsPerWrite = 10;
-                   needs_write_ |= entry_.lease == 0 || ++renewal_count_ % kRenewalsPerWrite == 0;
+                   needs_write_ |= entry_.lease == 0;
                    entry_.lease = response.is_lease_alive ? response.lease : 0;
                    // The lower bound lets a write proceed even if every renewal is slow.
                    next_renewal_time_ =

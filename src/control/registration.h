@@ -42,7 +42,6 @@ class Registration {
   bool has_written_ = false;
   Revision checked_revision_ = 0;  // Of the last write, or of the last that was reported.
   bool is_request_pending_ = false;
-  std::uint64_t renewal_count_ = 0;
   MonotonicTime next_renewal_time_;
   net::Backoff backoff_{50ms, 1s};
   net::Timer timer_;

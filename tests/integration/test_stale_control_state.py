@@ -190,8 +190,6 @@ def test_replayed_registration_of_a_drained_proxy_is_ignored(cluster):
     cluster.run_admin_command("flow", "revoke", "a")
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd lets any client renew a lease")
 def test_node_key_does_not_keep_a_crashed_proxy_registered(cluster):
     def count_known_proxies():
         return cluster.proxies[0].get_metric("sigedge_known_proxies")

@@ -1,8 +1,11 @@
 """etcdctl, with a cluster's credentials."""
 
 import base64
+import contextlib
 import json
+import ssl
 import subprocess
+from http.client import HTTPSConnection
 from typing import NamedTuple
 
 from harness.cluster import Cluster
@@ -29,10 +32,22 @@ def run_etcdctl(
     return run_command(*command, *arguments, expected_status=expected_status)
 
 
-def put_etcd_value(cluster: Cluster, key: str, value: bytes) -> None:
+def put_etcd_value(cluster: Cluster, key: str, value: bytes, check: bool = True) -> None:
     # etcdctl accepts no empty value on its standard input.
     command = [*_make_command(cluster), "put", key, *([] if value else [""])]
-    subprocess.run(command, input=value, stdout=subprocess.DEVNULL, check=True, timeout=120)
+    subprocess.run(command, input=value, stdout=subprocess.DEVNULL, check=check, timeout=120)
+
+
+def post_etcd_request(cluster: Cluster, path: str, request: object) -> None:
+    """Send a request for which etcdctl has no command."""
+    credentials = cluster.credential_directory
+    context = ssl.create_default_context(cafile=credentials / "node-ca.crt")
+    context.load_cert_chain(credentials / "admin.crt", credentials / "admin.key")
+    address = cluster.nodes["control:0"].address
+    with contextlib.closing(HTTPSConnection(*address, context=context, timeout=30)) as connection:
+        connection.request("POST", path, json.dumps(request))
+        response = connection.getresponse()
+        assert response.status == 200, response.read()
 
 
 class EtcdEntry(NamedTuple):

@@ -265,7 +265,7 @@ TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
   }));
 }
 
-TEST_F(ControlTest, ListsMoreThanOnePageAndStaysConnectedWhenEtcdIsFull) {
+TEST_F(ControlTest, ListsMoreThanOnePageAndDisconnectsWhenEtcdIsFull) {
   etcd_.run_command(
       R"(for batch in $(seq 9); do { echo; seq 125 | )"
       R"(sed "s|.*|put /sigedge/shared/revocation/$batch-& {\"version\":1,\"revoked_until_us\":1}|";)"
@@ -277,11 +277,11 @@ TEST_F(ControlTest, ListsMoreThanOnePageAndStaysConnectedWhenEtcdIsFull) {
   etcd_.run_command("etcdctl get unrelated");
   EtcdClient client(loop_, config_.endpoints, tls_context_);
   std::optional<Result<EtcdResponse>> response;
-  client.send_request(make_put_request({"key"}),
-                      [&](auto result) { response = std::move(result); });
+  client.send_request(make_get_request("key"), [&](auto result) { response = std::move(result); });
   ASSERT_TRUE(wait_until([&] { return response.has_value(); }));
   EXPECT_THAT(*response, FailsWith("database space exceeded"));
-  EXPECT_TRUE(client.is_connected());
+  EXPECT_FALSE(client.is_connected());
+  EXPECT_TRUE(client.is_answering());
 }
 
 TEST(EtcdResponseTest, ReadsErrorsOfEveryEtcdVersion) {
