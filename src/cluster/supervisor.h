@@ -76,6 +76,7 @@ class Supervisor {
   void kill_node(const Node& node);
   // Returns nothing if `node` is not running.
   [[nodiscard]] std::optional<pid_t> find_pid(const Node& node);
+  [[nodiscard]] bool has_started(const Node& node) const { return children_.contains(node.name); }
 
  private:
   struct Child {

@@ -263,3 +263,50 @@ def test_shards_and_observer_merge_into_one_report(tmp_path, ports):
     assert_lossless_takeover(json.loads(report_path.read_text()))
     for incomplete_records in (records[1:], records[:2]):
         run_command(SIGEDGE_LOAD, "check", scenario, *incomplete_records, expected_status=2)
+
+
+def test_hosts_inject_their_own_faults_and_report_their_usage(tmp_path, ports):
+    events = """event = [
+      {at_s = 1, action = "kill", target = "zone:1"},
+      {at_s = 3, action = "restart", target = "zone:1"},
+    ]"""
+    scenario = write_scenario(tmp_path, events, duration_s=6, zone_count=3)
+    plan = tmp_path / "plan"
+    cores = f"{ports.allocate_address()},{ports.allocate_address('127.0.0.2')}"
+    hosts = {f"edge{index}": f"127.0.0.{index + 1}" for index in range(3)}
+    run_command(SIGEDGE_LOAD, "plan", scenario, "--dir", plan, "--cores", cores,
+                "--hosts", ",".join(map("=".join, hosts.items())),
+                "--base-port", ports.allocate_base_port())
+    start_time = time.time() + 25
+    subcommands = {name: ["host", "--host", name] for name in hosts}
+    for index in "01":
+        subcommands[f"shard-{index}"] = ["shard", "--index", index, "--cores", cores,
+                                         "--connect-time", start_time - 15]
+
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, plan / "data", ignore_errors=True)
+        participants = [
+            cleanup.enter_context(ChildProcess(
+                [SIGEDGE_LOAD, subcommand, scenario, *flags, "--dir", plan,
+                 "--start-time", start_time, "--output", tmp_path / f"{name}.record"],
+                tmp_path / f"{name}.log",
+            ))
+            for name, (subcommand, *flags) in subcommands.items()
+        ]
+        for participant in participants:
+            assert participant.wait(timeout=90) == 0, participant.read_log()
+        assert ["kill zone:1" in host.read_log() for host in participants[:3]] == [0, 1, 0]
+
+    report_path = tmp_path / "report.json"
+    records = [tmp_path / f"{name}.record" for name in subcommands]
+    run_command(SIGEDGE_LOAD, "check", scenario, *records, "--report", report_path)
+    report = json.loads(report_path.read_text())
+    assert_lossless_takeover(report)
+    memory_sizes = [point["proxy"]["rss_bytes"] for point in report["time_series"]]
+    assert memory_sizes[1] < 0.8 * memory_sizes[5]
+    assert [phase["name"] for phase in report["phases"][1:]] == [
+        "steady state", "kill zone:1", "restart zone:1"
+    ]
+    usage = report["phases"][-1]["roles"]["generator"]
+    assert min(usage["cpus"]["user"], usage["sent_packets_per_s"], *usage["thread_cpus"].values()) > 0
+    assert 0 < report["connect_times_s"]["phones"]["p50"] <= report["connect_s"]

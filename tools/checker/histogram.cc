@@ -7,10 +7,14 @@
 namespace sigedge::checker {
 
 void Histogram::add_value(Duration value, int precision_bits) {
+  add_values(value, 1, precision_bits);
+}
+
+void Histogram::add_values(Duration value, std::uint64_t count, int precision_bits) {
   const std::uint64_t microseconds = std::max<std::int64_t>(value.count(), 0);
   const int shift = std::max(0, static_cast<int>(std::bit_width(microseconds)) - precision_bits);
   const std::uint64_t mask = (std::uint64_t{1} << shift) - 1;
-  ++counts_by_microseconds[static_cast<std::int64_t>((microseconds + mask) & ~mask)];
+  counts_by_microseconds[static_cast<std::int64_t>((microseconds + mask) & ~mask)] += count;
   maximum = std::max(maximum, value);
 }
 

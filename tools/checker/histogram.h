@@ -16,6 +16,7 @@ struct Histogram {
   // Keeps `precision_bits` significant bits of `value`; the default errs by less than 0.8%. A
   // negative `value` counts as zero.
   void add_value(Duration value, int precision_bits = 8);
+  void add_values(Duration value, std::uint64_t count, int precision_bits = 8);
   void merge_from(const Histogram& other);
 
   [[nodiscard]] std::uint64_t get_count() const;

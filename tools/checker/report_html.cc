@@ -98,6 +98,8 @@ std::string format_html_report(const RunDescription& description, const RunResul
   }
   html += "</ul>\n" + render_table("Summary", summarize_result(description, result));
 
+  html += render_table("Where the time goes, in CPUs of the mean machine",
+                       summarize_machines(description, result.record));
   html += "<h2>Over time</h2>\n";
   for (const Chart& chart : make_charts(result.record)) {
     html += render_svg_chart(chart, result.record, description.events);

@@ -48,6 +48,64 @@ Json make_event_array(const RunDescription& description, const RunRecord& record
   return events;
 }
 
+// CPUs and packet rates are means over `seconds`, and drops are totals.
+Json make_usage_object(const MachineSample& sample, double seconds) {
+  Json object;
+  for (std::size_t index = 0; index < kCpuKindNames.size(); ++index)
+    object["cpus"][std::string(kCpuKindNames[index])] = sample.cpu_s[index] / seconds;
+  for (const auto& [name, cpu_s] : sample.thread_cpu_s) {
+    if (cpu_s > 0) object["thread_cpus"][name] = cpu_s / seconds;
+  }
+  object["received_packets_per_s"] = static_cast<double>(sample.received_packet_count) / seconds;
+  object["sent_packets_per_s"] = static_cast<double>(sample.sent_packet_count) / seconds;
+  object["link_drops"] = sample.link_drop_count;
+  object["socket_drops"] = sample.socket_drop_count;
+  return object;
+}
+
+Json make_phase_array(const RunDescription& description, const RunRecord& record) {
+  Json phases = Json::array();
+  for (const PhaseUsage& phase : measure_phases(description, record)) {
+    Json object = {{"name", phase.name},
+                   {"start_s", to_seconds(phase.interval.start)},
+                   {"end_s", to_seconds(phase.interval.end)}};
+    for (const auto& [role, usage] : phase.roles)
+      object["roles"][role] = make_usage_object(usage.total, usage.machine_s);
+    phases.push_back(std::move(object));
+  }
+  return phases;
+}
+
+Json make_machine_array(const RunRecord& record) {
+  Json machines = Json::array();
+  for (const MachineRecord& machine : record.machines) {
+    Json object = {{"name", machine.name}, {"role", machine.role}, {"samples", Json::array()}};
+    if (const std::optional<Interval>& interval = machine.connect_interval)
+      object["connect_s"] = to_seconds(interval->end - interval->start);
+    for (const MachineSample& sample : machine.samples) {
+      const auto [start, end] = sample.interval;
+      object["samples"].push_back(make_usage_object(sample, to_seconds(end - start)));
+      object["samples"].back()["start_s"] = to_seconds(start);
+    }
+    machines.push_back(std::move(object));
+  }
+  return machines;
+}
+
+Json make_connect_object(const RunRecord& record) {
+  const Histogram& phones = record.connect_times;
+  const ConnectTimes shards = measure_connect_times(record.machines).value_or(ConnectTimes());
+  return {{"phones",
+           {{"p50", to_seconds(phones.get_quantile(0.5))},
+            {"p90", to_seconds(phones.get_quantile(0.9))},
+            {"max", to_seconds(phones.maximum)}}},
+          {"shards",
+           {{"p50", to_seconds(shards.half)},
+            {"p90", to_seconds(shards.ninety_percent)},
+            {"max", to_seconds(shards.last)},
+            {"last", shards.last_machine}}}};
+}
+
 Json make_message_array(const RunRecord& record) {
   const auto make_time = [](RunTime time) {
     return time == kNever ? Json() : Json(to_seconds(time));
@@ -109,10 +167,12 @@ std::string format_json_report(const RunDescription& description, const RunResul
       {"scenario", description.name},
       {"passed", result.has_passed()},
       {"violations", describe_violations(record)},
+      {"unconfirmed_violations", describe_violations(result.unconfirmed_violations)},
       {"exemptions", describe_exemptions(record)},
       {"invalid_reasons", record.invalid_reasons},
       {"flows", counters[kInitialFlows]},
       {"connect_s", to_seconds(record.connect_duration)},
+      {"connect_times_s", make_connect_object(record)},
       {"disconnected_phones", counters[kDisconnectedPhones]},
       {"rehandshakes", counters[kRehandshakes]},
       {"handshakes_established", counters[kHandshakesEstablished]},
@@ -162,6 +222,8 @@ std::string format_json_report(const RunDescription& description, const RunResul
   }
   report["events"] = make_event_array(description, record);
   report["time_series"] = make_time_series(record);
+  report["phases"] = make_phase_array(description, record);
+  report["machines"] = make_machine_array(record);
   report["message_records"] = make_message_array(record);
   return report.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }

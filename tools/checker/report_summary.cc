@@ -18,6 +18,21 @@ std::span<const ResourceBin> trim_unsampled_bins(std::span<const ResourceBin> bi
   return bins;
 }
 
+std::string describe_connection(const RunRecord& record) {
+  std::string text =
+      fmt::format("{} connected in {:.1f} s, half in {:.1f} s and 90% in {:.1f} s",
+                  record.counters[Counter::kInitialFlows], to_seconds(record.connect_duration),
+                  to_seconds(record.connect_times.get_quantile(0.5)),
+                  to_seconds(record.connect_times.get_quantile(0.9)));
+  const std::optional<ConnectTimes> times = measure_connect_times(record.machines);
+  if (!times || record.shard_count < 2) return text;
+  return text + fmt::format(
+                    "; half of the shards had ended at {:.1f} s, 90% at {:.1f} s, and the last "
+                    "({}) at {:.1f} s",
+                    to_seconds(times->half), to_seconds(times->ninety_percent), times->last_machine,
+                    to_seconds(times->last));
+}
+
 void append_call_rows(const RunRecord& record, std::vector<SummaryRow>& rows) {
   for (const auto& [group, calls] : add_call_total(record.calls_by_group)) {
     rows.push_back({"calls", fmt::format("{}: {}", group, describe_call_counts(calls))});
@@ -57,9 +72,13 @@ std::string_view get_outcome_name(const RunResult& result) {
 }
 
 std::vector<std::string> describe_violations(const RunRecord& record) {
+  return describe_violations(record.violations);
+}
+
+std::vector<std::string> describe_violations(const std::map<std::string, Violation>& violations) {
   std::vector<std::string> lines;
-  lines.reserve(record.violations.size());
-  for (const auto& [rule, violation] : record.violations) {
+  lines.reserve(violations.size());
+  for (const auto& [rule, violation] : violations) {
     lines.push_back(fmt::format("{}: {}", rule, violation.example));
     if (violation.count > 1) lines.back() += fmt::format(" (and {} more)", violation.count - 1);
   }
@@ -103,8 +122,7 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
   const RunRecord& record = result.record;
   const Counters& counters = record.counters;
   std::vector<SummaryRow> rows = {
-      {"flows", fmt::format("{} connected in {:.1f} s", counters[kInitialFlows],
-                            to_seconds(record.connect_duration))},
+      {"flows", describe_connection(record)},
       {"handshakes", fmt::format("{} established, {} refused, {} failed, {} rehandshakes",
                                  counters[kHandshakesEstablished], counters[kHandshakesRefused],
                                  counters[kHandshakesFailed], counters[kRehandshakes])},
@@ -145,12 +163,19 @@ std::vector<SummaryRow> summarize_result(const RunDescription& description,
 
 std::string format_summary_table(const RunDescription& description, const RunResult& result) {
   std::string table;
-  for (const SummaryRow& row : summarize_result(description, result)) {
-    table += fmt::format("{:<19}{}\n", row.label, row.value);
+  const auto append_rows = [&](const std::vector<SummaryRow>& rows) {
+    for (const SummaryRow& row : rows) table += fmt::format("{:<18} {}\n", row.label, row.value);
+  };
+  if (result.record.machines.size() > 1) {
+    append_rows(summarize_machines(description, result.record));
+    table += "\n";
   }
+  append_rows(summarize_result(description, result));
   table += fmt::format("\n{}: {}\n", description.name, get_outcome_name(result));
   for (const std::string& reason : result.record.invalid_reasons) table += "  " + reason + "\n";
   for (const std::string& line : describe_violations(result.record)) table += "  " + line + "\n";
+  for (const std::string& line : describe_violations(result.unconfirmed_violations))
+    table += "  unconfirmed: " + line + "\n";
   for (const std::string& line : describe_exemptions(result.record)) table += "  " + line + "\n";
   return table;
 }

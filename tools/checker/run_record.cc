@@ -58,9 +58,13 @@ void ResourceBin::merge_from(const ResourceBin& other) {
   for (const auto& [name, count] : other.counters) counters[name] += count;
 }
 
+Duration get_bin_width(Duration duration) {
+  return std::chrono::ceil<std::chrono::seconds>(duration / kMaxBinCount);
+}
+
 RunRecord::RunRecord(Duration duration)
     : duration(duration),
-      bin_width(std::chrono::ceil<std::chrono::seconds>(duration / kMaxBinCount)),
+      bin_width(get_bin_width(duration)),
       bins((duration + bin_width - 1us) / bin_width) {}
 
 void RunRecord::add_violation(const std::string& rule, std::string example, std::uint64_t count) {
@@ -106,6 +110,7 @@ void RunRecord::merge_from(RunRecord other) {
 
   add_counters(counters, other.counters);
   connect_duration = std::max(connect_duration, other.connect_duration);
+  connect_times.merge_from(other.connect_times);
   latency.merge_from(other.latency);
   added_delay.merge_from(other.added_delay);
   unfiltered_added_delay.merge_from(other.unfiltered_added_delay);
@@ -124,6 +129,9 @@ void RunRecord::merge_from(RunRecord other) {
   for (const auto& [role, role_bins] : other.resources_by_role) {
     merge_bins(resources_by_role[role], role_bins);
   }
+
+  append_elements(machines, other.machines);
+  forwarding_failure_count += other.forwarding_failure_count;
 
   for (std::size_t copies = 0; copies < flows_by_required_copies.size(); ++copies) {
     append_elements(flows_by_required_copies[copies].values,

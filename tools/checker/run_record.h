@@ -14,6 +14,7 @@
 #include "checker/fingerprints.h"
 #include "checker/histogram.h"
 #include "checker/incident_sample.h"
+#include "checker/machine_record.h"
 #include "checker/run_time.h"
 #include "protocol/datagram.h"
 
@@ -151,6 +152,9 @@ struct StoreListing {
   std::uint64_t write_count = 0;  // Write requests received, across restarts.
 };
 
+// Returns the whole number of seconds that divides `duration` into few enough bins.
+Duration get_bin_width(Duration duration);
+
 struct RunRecord {
   RunRecord() = default;
   // Divides `duration` into bins of whole seconds.
@@ -182,6 +186,7 @@ struct RunRecord {
 
   Counters counters;
   Duration connect_duration{};
+  Histogram connect_times;           // Of each initial flow, since its shard began to connect.
   Histogram latency;                 // From the scheduled send to delivery.
   Histogram added_delay;             // The latency minus the one-way delay of the access network.
   Histogram unfiltered_added_delay;  // The same, with no message excluded.
@@ -191,6 +196,8 @@ struct RunRecord {
   std::map<std::string, CallStatistics> calls_by_group;
   std::vector<TimeBin> bins;
   std::map<std::string, std::vector<ResourceBin>> resources_by_role;
+  std::vector<MachineRecord> machines;
+  std::uint64_t forwarding_failure_count = 0;  // Requests that a link between shards lost.
 
   // Established flows, indexed by the number of replicas that must still hold their record.
   std::array<Fingerprints, 3> flows_by_required_copies;

@@ -22,6 +22,16 @@ struct RecordSerializer<Duration> {
   }
 };
 
+template <typename T>
+struct RecordSerializer<std::optional<T>> {
+  static void to_json(RecordJson& output, const std::optional<T>& value) {
+    if (value) output = *value;
+  }
+  static void from_json(const RecordJson& input, std::optional<T>& value) {
+    value = input.is_null() ? std::nullopt : std::optional(input.get<T>());
+  }
+};
+
 // The library's own macros support only nlohmann::json.
 #define SIGEDGE_DEFINE_RECORD_TYPE(READ_FIELD, Type, ...)                                          \
   void to_json(RecordJson& nlohmann_json_j, const Type& nlohmann_json_t) {                         \
@@ -77,13 +87,19 @@ SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MessageRecord, phone_index, size,
                            is_excluded, exemption)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM_WITH_DEFAULT, ResourceBin, cpu_s, datagrams_received,
                            rss_bytes, resident_flows, counters)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, Interval, start, end)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MachineSample, interval, cpu_s, thread_cpu_s,
+                           received_packet_count, sent_packet_count, link_drop_count,
+                           socket_drop_count)
+SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, MachineRecord, name, role, connect_interval, samples)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, StoreListing, name, records, max_record_size,
                            write_count)
 SIGEDGE_DEFINE_RECORD_TYPE(NLOHMANN_JSON_FROM, RunRecord, duration, bin_width, shard_count,
                            shard_indexes, invalid_reasons, violations, exemptions, messages,
                            counters, connect_duration, latency, added_delay, unfiltered_added_delay,
                            generator_lag, takeover_by_event, bins, resources_by_role,
-                           flows_by_required_copies, stores)
+                           flows_by_required_copies, stores, connect_times, machines,
+                           forwarding_failure_count)
 
 Bytes encode_run_record(const RunRecord& record) { return RecordJson::to_cbor(record); }
 

@@ -14,7 +14,12 @@ namespace sigedge::checker {
 namespace {
 
 constexpr std::size_t kGoodputWindowBinCount = 5;
-constexpr double kMaxOverflowFraction = 0.001;
+constexpr double kMaxOwnDropFraction = 0.001;
+constexpr Duration kOwnDropWindow = 5s;
+// Lost packets can cause the violations of the rules that start like this.
+constexpr auto kLossSensitiveRules =
+    std::to_array<std::string_view>({"P2", "P5", "P6", "P8", "I8", "expect.", "a call",
+                                     "a phone was", "a request", "a transaction"});
 
 void check_validity(const RunDescription& description, RunRecord& record) {
   std::vector<std::size_t> expected_indexes(std::max<std::size_t>(record.shard_count, 1));
@@ -42,13 +47,55 @@ void check_validity(const RunDescription& description, RunRecord& record) {
         to_milliseconds(lag_p99), to_milliseconds(record.generator_lag.maximum),
         to_milliseconds(limit), to_milliseconds(kMaxLagToP99Ratio * limit)));
   }
-  const std::uint64_t overflow_count = record.counters[Counter::kDatagramsOverflowed];
-  if (overflow_count > kMaxOverflowFraction * record.counters[Counter::kDatagramsReceived]) {
-    record.invalid_reasons.push_back(fmt::format(
+}
+
+// Returns whether a generator's machine dropped too many of its packets in any window of the run.
+bool has_drop_burst(const MachineRecord& machine, Duration duration) {
+  for (RunTime start{}; start < duration; start += kOwnDropWindow) {
+    const MachineSample sample = machine.sum_samples({start, start + kOwnDropWindow});
+    if (sample.count_drops() >
+        kMaxOwnDropFraction * (sample.received_packet_count + sample.sent_packet_count)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The generator's own losses make a run invalid if they are many, or if they can explain one of its
+// violations. A few cannot have helped a run that passes.
+void check_own_losses(RunResult& result) {
+  RunRecord& record = result.record;
+  std::vector<std::string> reasons;
+  bool has_many_losses = record.forwarding_failure_count > 0;
+  if (has_many_losses) {
+    reasons.push_back(fmt::format(
+        "the links between shards lost {} delivered requests or delayed them by over 2 s",
+        record.forwarding_failure_count));
+  }
+  if (const std::uint64_t count = record.counters[Counter::kDatagramsOverflowed]; count > 0) {
+    has_many_losses |= count > kMaxOwnDropFraction * record.counters[Counter::kDatagramsReceived];
+    reasons.push_back(fmt::format(
         "the generator fell behind: its sockets dropped {} datagrams; raise net.core.rmem_max or "
         "generator.phone_threads",
-        overflow_count));
+        count));
   }
+  for (const MachineRecord& machine : record.machines) {
+    const std::uint64_t count = machine.sum_samples({0s, kNever}).count_drops();
+    if (machine.role != kGeneratorRole || count == 0) continue;
+    has_many_losses |= has_drop_burst(machine, record.duration);
+    reasons.push_back(fmt::format(
+        "the machine of {} dropped {} packets; give each shard fewer phones", machine.name, count));
+  }
+  if (reasons.empty()) return;
+
+  std::erase_if(record.violations, [&](const auto& entry) {
+    return absl::c_any_of(
+               kLossSensitiveRules,
+               [&](std::string_view prefix) { return entry.first.starts_with(prefix); }) &&
+           result.unconfirmed_violations.insert(entry).second;
+  });
+  if (has_many_losses || !result.unconfirmed_violations.empty())
+    absl::c_move(reasons, std::back_inserter(record.invalid_reasons));
 }
 
 // Checks P1 and P7 against the stores' disks.
@@ -299,6 +346,7 @@ RunResult judge_run(const RunDescription& description, RunRecord record) {
   for (const WindowExpectations& window : description.expectations.windows) {
     check_window(window, description.events, result.record);
   }
+  check_own_losses(result);
   return result;
 }
 

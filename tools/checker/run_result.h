@@ -72,6 +72,8 @@ struct HandshakeGoodput {
 
 struct RunResult {
   RunRecord record;  // With the violations and invalid reasons of the whole run.
+  // Those that the generator's own losses can have caused. The run is then invalid.
+  std::map<std::string, Violation> unconfirmed_violations;
   StoreSummary stores;
   HandshakeGoodput goodput;
   PerDirection<Histogram> takeover;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "checker/report.h"
+#include "load/host_run.h"
 #include "load/scenario_events.h"
 #include "net/file.h"
 #include "net/socket.h"
@@ -93,6 +94,11 @@ Result<ExitStatus> execute_plan(const Scenario& scenario, const CommandOptions& 
 Result<ExitStatus> execute_shard(const Scenario& scenario, const CommandOptions& options) {
   if (const Result<> checked = check_output_paths(options); !checked) return checked.error();
   return save_output(options, run_shard(scenario, options.distributed));
+}
+
+Result<ExitStatus> execute_host(const Scenario& scenario, const CommandOptions& options) {
+  if (const Result<> checked = check_output_paths(options); !checked) return checked.error();
+  return save_output(options, run_host(scenario, options.distributed));
 }
 
 Result<ExitStatus> execute_observe(const Scenario& scenario, const CommandOptions& options) {

@@ -24,6 +24,7 @@ Result<ExitStatus> execute_run(const Scenario& scenario, const CommandOptions& o
 Result<ExitStatus> execute_validate(const Scenario& scenario, const CommandOptions& options);
 Result<ExitStatus> execute_plan(const Scenario& scenario, const CommandOptions& options);
 Result<ExitStatus> execute_shard(const Scenario& scenario, const CommandOptions& options);
+Result<ExitStatus> execute_host(const Scenario& scenario, const CommandOptions& options);
 Result<ExitStatus> execute_observe(const Scenario& scenario, const CommandOptions& options);
 Result<ExitStatus> execute_check(const Scenario& scenario, const CommandOptions& options);
 

@@ -177,8 +177,7 @@ class CoreReceiver::Thread {
 };
 
 CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor listening_socket,
-                           const ReceiptCallback& on_receipts)
-    : shard_index_(context.shard.index) {
+                           const ReceiptCallback& on_receipts) {
   for (std::size_t index = 0; index < context.scenario.generator.core_thread_count; ++index) {
     threads_.push_back(std::make_unique<Thread>(context, on_receipts));
   }
@@ -203,15 +202,11 @@ void CoreReceiver::stop_threads() {
   for (const auto& thread : threads_) thread->get_loop_thread().stop();
 }
 
-Result<> CoreReceiver::finish_run() {
+std::uint64_t CoreReceiver::finish_run() {
   stop_threads();
   std::uint64_t failure_count = 0;
   for (const auto& thread : threads_) failure_count += thread->count_forwarding_failures();
-  if (failure_count == 0) return {};
-  return make_error(
-      "the links from shard {} to other shards lost {} delivered requests or delayed them by over "
-      "{} s, expected none",
-      shard_index_, failure_count, kMaxForwardingDelay / 1s);
+  return failure_count;
 }
 
 }  // namespace sigedge::load

@@ -27,15 +27,14 @@ class CoreReceiver {
 
   // Reads at most `rate_per_s` messages per second for `duration`.
   void limit_rate(double rate_per_s, Duration duration);
-  // Stops receiving. Returns an error if forwarding to other shards has invalidated the run.
-  Result<> finish_run();
+  // Stops receiving. Returns how many requests the links to other shards lost or delayed too long.
+  std::uint64_t finish_run();
 
  private:
   class Thread;
 
   void stop_threads();
 
-  std::size_t shard_index_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<net::TcpListener> listener_;
   std::size_t accepted_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/quote.h"
 #include "load/interruption.h"
+#include "load/machine_monitor.h"
 #include "load/node_monitor.h"
 #include "load/run_phases.h"
 #include "net/file.h"
@@ -11,17 +12,30 @@
 namespace sigedge::load {
 namespace {
 
-// Every shard has stopped by this long after the scenario's duration.
-constexpr Duration kObserverDelay = checker::MessageLedger::kRetention + 3s;
 constexpr Duration kProcessListInterval = 500ms;
 
-// The wall clock is read once, so a later step does not disturb the run.
-MonotonicTime get_origin(const DistributedRunOptions& options) {
-  const ClusterTime start_time(checker::from_seconds(options.start_unix_time_s));
-  return net::read_monotonic_time() + (start_time - net::read_wall_time());
+Result<ShardLayout> make_shard_layout(const DistributedRunOptions& options) {
+  if (options.shard_index >= options.core_addresses.size()) {
+    return make_error("--index is {}, expected less than the number of --cores ({})",
+                      options.shard_index, options.core_addresses.size());
+  }
+  ShardLayout shard{.index = options.shard_index};
+  for (const std::string& text : options.core_addresses) {
+    const Result<std::vector<SocketAddress>> addresses = net::resolve_addresses(text);
+    if (!addresses) return addresses.error();
+    shard.core_addresses.push_back(addresses->front());
+  }
+  shard.phone_addresses = {shard.get_core_address().ip};
+  return shard;
 }
 
-// The checker derives the conditions of P2 from the scenario, so it must describe this cluster.
+}  // namespace
+
+MonotonicTime to_monotonic_time(double unix_time_s) {
+  const ClusterTime time(checker::from_seconds(unix_time_s));
+  return net::read_monotonic_time() + (time - net::read_wall_time());
+}
+
 Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
                                          const std::filesystem::path& directory) {
   Result<cluster::Plan> plan = cluster::load_plan(directory);
@@ -40,23 +54,6 @@ Result<cluster::Plan> load_matching_plan(const Scenario& scenario,
   }
   return plan;
 }
-
-Result<ShardLayout> make_shard_layout(const DistributedRunOptions& options) {
-  if (options.shard_index >= options.core_addresses.size()) {
-    return make_error("--index is {}, expected less than the number of --cores ({})",
-                      options.shard_index, options.core_addresses.size());
-  }
-  ShardLayout shard{.index = options.shard_index};
-  for (const std::string& text : options.core_addresses) {
-    const Result<std::vector<SocketAddress>> addresses = net::resolve_addresses(text);
-    if (!addresses) return addresses.error();
-    shard.core_addresses.push_back(addresses->front());
-  }
-  shard.phone_addresses = {shard.get_core_address().ip};
-  return shard;
-}
-
-}  // namespace
 
 Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& options) {
   if (scenario.calls) return Error{"the scenario has calls, expected `sigedge-load run` for it"};
@@ -91,7 +88,7 @@ Result<> plan_cluster(const Scenario& scenario, const DistributedRunOptions& opt
 
 Result<checker::RunRecord> run_shard(const Scenario& scenario,
                                      const DistributedRunOptions& options) {
-  const MonotonicTime origin = get_origin(options);
+  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
   const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
   if (!plan) return plan.error();
   const Result<ShardLayout> shard = make_shard_layout(options);
@@ -101,16 +98,25 @@ Result<checker::RunRecord> run_shard(const Scenario& scenario,
   Result<GeneratorContext> context = make_generator_context(scenario, *plan, *shard);
   if (!context) return context.error();
 
+  const MonotonicTime connect_time = to_monotonic_time(options.connect_unix_time_s);
+  if (std::max(connect_time, net::read_monotonic_time()) >= origin)
+    return Error{"--start-time has passed, or is not after --connect-time"};
+  const Result<> waited = wait_until([&] { return net::read_monotonic_time() >= connect_time; });
+  if (!waited) return waited.error();
+  MachineMonitor machine(shard->get_core_address().ip, checker::get_bin_width(scenario.duration),
+                         /*includes_generator=*/true);
   const auto generator = Generator::start(*std::move(context), *std::move(core_socket));
   if (!generator) return generator.error();
-  const Result<Duration> connect_duration = wait_for_phones(**generator, origin);
-  if (!connect_duration) return connect_duration.error();
+  const ConnectPhase connection = wait_for_phones(**generator, origin);
 
   DeclaredFaults faults(scenario);
   NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/true, {});
   Result<checker::RunRecord> record = run_timed_phase(scenario, origin, **generator, faults, [] {});
   if (!record) return record;
-  record->connect_duration = *connect_duration;
+  connection.add_to_record(*record,
+                           machine.finish_record(fmt::format("shard:{}", shard->index),
+                                                 std::string(checker::kGeneratorRole), origin),
+                           origin);
   monitor.stop_sampling();
   record->merge_from(monitor.list_stores({}));
   return record;
@@ -118,7 +124,7 @@ Result<checker::RunRecord> run_shard(const Scenario& scenario,
 
 Result<checker::RunRecord> observe_nodes(const Scenario& scenario,
                                          const DistributedRunOptions& options) {
-  const MonotonicTime origin = get_origin(options);
+  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
   const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
   if (!plan) return plan.error();
 

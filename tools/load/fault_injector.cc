@@ -24,7 +24,7 @@ FaultInjector::FaultInjector(const Scenario& scenario, cluster::Supervisor& supe
   for (const cluster::Node& node : supervisor.get_plan().nodes) {
     NodeState& state = nodes_[{node.role, node.index}];
     state.node = &node;
-    state.is_expected_to_run = !node.is_spare;
+    state.is_expected_to_run = supervisor.has_started(node);
   }
 }
 

@@ -72,10 +72,9 @@ void Generator::set_timeline(const checker::FaultTimeline& timeline) {
 }
 
 checker::RunRecord Generator::finish_run(RunTime listed_at) {
-  const Result<> forwarded = core_->finish_run();
-  stop_threads();
   checker::RunRecord record(context_.scenario.duration);
-  if (!forwarded) record.invalid_reasons.push_back(forwarded.error().message);
+  record.forwarding_failure_count = core_->finish_run();
+  stop_threads();
   record.shard_count = context_.shard.get_count();
   record.shard_indexes = {context_.shard.index};
   // Judging and freeing a million phones takes about a second.

@@ -16,6 +16,7 @@ class Generator {
   ~Generator();
 
   [[nodiscard]] std::size_t get_phone_count() const;
+  [[nodiscard]] std::size_t get_shard_count() const { return context_.shard.get_count(); }
   // The result is up to kProgressInterval old.
   [[nodiscard]] Progress read_progress() const;
 

@@ -1,10 +1,11 @@
 #include "load/interruption.h"
 
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
 #include <thread>
 
-#include "base/time.h"
+#include "net/clock.h"
 
 namespace sigedge::load {
 namespace {
@@ -31,6 +32,14 @@ Result<> wait_until(const std::function<Result<bool>()>& condition) {
     std::this_thread::sleep_for(kConditionPollInterval);
   }
   return Error{"the run was interrupted"};
+}
+
+bool sleep_until(MonotonicTime time, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, time - net::read_monotonic_time(),
+                                         [] { return false; });
+  return !stop_token.stop_requested();
 }
 
 }  // namespace sigedge::load

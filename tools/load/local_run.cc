@@ -1,9 +1,8 @@
 #include "load/local_run.h"
 
-#include <csignal>
-
 #include "load/fault_injector.h"
 #include "load/interruption.h"
+#include "load/machine_monitor.h"
 #include "load/memory_prefault.h"
 #include "load/node_monitor.h"
 #include "load/plan_options.h"
@@ -14,15 +13,6 @@ namespace {
 
 // After the scenario's duration, for nodes that are still starting, joining or draining.
 constexpr Duration kTaskTimeout = kMaxListingDelay / 2;
-
-std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& supervisor) {
-  std::vector<cluster::ProcessEntry> processes;
-  for (const cluster::Node& node : supervisor.get_plan().nodes) {
-    if (const std::optional<pid_t> pid = supervisor.find_pid(node))
-      processes.push_back({&node, *pid});
-  }
-  return processes;
-}
 
 Result<> wait_for_fault_tasks(FaultInjector& injector, MonotonicTime deadline) {
   return wait_until([&]() -> Result<bool> {
@@ -35,8 +25,11 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                                                cluster::Supervisor& supervisor,
                                                const VirtualNetwork* network,
                                                KamailioPool* core_pool, Generator& generator) {
-  const Result<Duration> connect_duration = wait_for_phones(generator);
-  if (!connect_duration) return connect_duration.error();
+  MachineMonitor machine(IpAddress::from_ipv4({127, 0, 0, 1}),
+                         checker::get_bin_width(scenario.duration), /*includes_generator=*/true);
+  machine.set_processes(list_running_processes(supervisor));
+  const ConnectPhase connection = wait_for_phones(generator);
+  if (connection.error) return *connection.error;
   FaultInjector injector(scenario, supervisor, network, core_pool);
   if (const Result<> saved = injector.save_disks(); !saved) return saved.error();
   const Result<> prefaulted = prefault_memory(scenario.generator.prefault_byte_count);
@@ -48,6 +41,7 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                       list_running_processes(supervisor));
   Result<checker::RunRecord> record = run_timed_phase(scenario, origin, generator, injector, [&] {
     monitor.set_processes(list_running_processes(supervisor));
+    machine.set_processes(list_running_processes(supervisor));
   });
   Result<> completion;
   if (record) {
@@ -63,14 +57,8 @@ Result<checker::RunRecord> run_against_cluster(const Scenario& scenario,
                     completion.error().message));
   }
   injector.report_violations(*record);
-  record->connect_duration = *connect_duration;
-
-  // The stores are killed, so that the listing has only what they had written before.
-  monitor.stop_sampling();
-  const std::vector<cluster::Node>& nodes = supervisor.get_plan().nodes;
-  for (const cluster::Node& node : nodes) supervisor.send_signal(node, SIGKILL);
-  for (const cluster::Node& node : nodes) supervisor.kill_node(node);
-  record->merge_from(monitor.list_stores(supervisor.get_plan()));
+  connection.add_to_record(*record, machine.finish_record("local", "all", origin), origin);
+  record->merge_from(monitor.kill_nodes_and_list_stores(supervisor));
   return record;
 }
 

@@ -77,13 +77,26 @@ void define_subcommands(CLI::App& app, CommandOptions& options, Subcommand& sele
   add_cores_option(shard, options);
   shard.add_option("--index", options.distributed.shard_index, "This shard's index in --cores")
       ->required();
+  shard
+      .add_option("--connect-time", options.distributed.connect_unix_time_s,
+                  "When the phones start to connect, in Unix seconds; by default at once")
+      ->check(CLI::Range(1e9, 1e10));
+
+  CLI::App& host = add_subcommand("host", execute_host,
+                                  "Run one host's nodes, inject their faults, and sample them");
+  add_distributed_options(host, options);
+  cluster::SupervisorOptions& supervisor = options.distributed.supervisor;
+  host.add_option("--host", supervisor.host_name, "This host's name in the plan")->required();
+  host.add_option("--data-dir", supervisor.data_directory, "As for `sigedge cluster up`");
+  host.add_option("--log-dir", supervisor.log_directory, "As for `sigedge cluster up`");
+  host.add_option("--sigedge", supervisor.sigedge_path, "The sigedge executable under test");
 
   add_distributed_options(
-      add_subcommand("observe", execute_observe, "Sample this machine's nodes and list its stores"),
+      add_subcommand("observe", execute_observe, "Sample nodes that another program runs"),
       options);
 
   CLI::App& check = add_subcommand("check", execute_check, "Merge and judge the records of a run");
-  check.add_option("records", options.record_paths, "The output of every shard and observer")
+  check.add_option("records", options.record_paths, "The output of every shard, host and observer")
       ->required();
   add_report_options(check, options);
 }

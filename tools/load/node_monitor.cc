@@ -3,12 +3,13 @@
 #include <absl/strings/strip.h>
 #include <unistd.h>
 
-#include <condition_variable>
+#include <csignal>
 #include <fstream>
 #include <future>
 #include <iterator>
 #include <sstream>
 
+#include "load/interruption.h"
 #include "load/virtual_network.h"
 #include "net/clock.h"
 #include "store/record_listing.h"
@@ -74,6 +75,15 @@ Result<checker::StoreListing> list_store(const std::string& name, const std::str
 
 }  // namespace
 
+std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& supervisor) {
+  std::vector<cluster::ProcessEntry> processes;
+  for (const cluster::Node& node : supervisor.get_plan().nodes) {
+    if (const std::optional<pid_t> pid = supervisor.find_pid(node))
+      processes.push_back({&node, *pid});
+  }
+  return processes;
+}
+
 NodeMonitor::NodeMonitor(MonotonicTime origin, Duration duration, bool includes_generator,
                          std::vector<cluster::ProcessEntry> processes)
     : includes_generator_(includes_generator),
@@ -112,21 +122,26 @@ checker::RunRecord NodeMonitor::list_stores(const cluster::Plan& plan) {
   return std::move(record_);
 }
 
+checker::RunRecord NodeMonitor::kill_nodes_and_list_stores(cluster::Supervisor& supervisor,
+                                                           std::string_view host_name) {
+  stop_sampling();
+  cluster::Plan plan = supervisor.get_plan();
+  std::erase_if(plan.nodes, [&](const cluster::Node& node) {
+    return !host_name.empty() && node.host_name != host_name;
+  });
+  for (const cluster::Node& node : plan.nodes) supervisor.send_signal(node, SIGKILL);
+  for (const cluster::Node& node : plan.nodes) supervisor.kill_node(node);
+  return list_stores(plan);
+}
+
 void NodeMonitor::run_sampling(const std::stop_token& stop_token, MonotonicTime origin) {
-  const auto wait_until = [&](checker::RunTime time) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(
-        lock, stop_token, origin + time - net::read_monotonic_time(), [] { return false; });
-    return !stop_token.stop_requested();
-  };
-  if (!wait_until(0s)) return;
+  if (!sleep_until(origin, stop_token)) return;
   sample_processes();
 
   checker::RunTime bin_end = 0s;
   for (std::size_t index = 0; index < record_.bins.size(); ++index) {
     bin_end = std::min(bin_end + record_.bin_width, record_.duration);
-    if (!wait_until(bin_end)) return;
+    if (!sleep_until(origin + bin_end, stop_token)) return;
     // A monitor that starts late has no samples for the bins that it missed.
     if (net::read_monotonic_time() > origin + bin_end + 2 * record_.bin_width) continue;
     for (const auto& [role, bin] : sample_processes()) {

@@ -5,9 +5,12 @@
 
 #include "checker/run_record.h"
 #include "cluster/plan_file.h"
+#include "cluster/supervisor.h"
 #include "service/admin_client.h"
 
 namespace sigedge::load {
+
+std::vector<cluster::ProcessEntry> list_running_processes(cluster::Supervisor& supervisor);
 
 // Samples the CPU time, memory and metrics of this machine's nodes on its own thread, and lists the
 // stores' disks afterwards.
@@ -26,6 +29,10 @@ class NodeMonitor {
   // Returns the samples, with a listing of each store of `plan` whose disk is on this machine.
   // Requires stop_sampling().
   checker::RunRecord list_stores(const cluster::Plan& plan);
+  // Does both for the nodes of `host_name`, or all if it is empty. They are killed in between, so
+  // that the listing has only what the stores had written before.
+  checker::RunRecord kill_nodes_and_list_stores(cluster::Supervisor& supervisor,
+                                                std::string_view host_name = {});
 
  private:
   // The values at the latest sample. Counters start at 0 in each process.

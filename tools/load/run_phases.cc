@@ -46,6 +46,11 @@ class TimedPhase {
         progress.in_flight_count > 0) {
       last_busy_time_ = time;
     }
+    // This shard's core also receives the requests of the other shards' phones.
+    if (generator_.get_shard_count() > 1 &&
+        time < scenario_.duration + checker::MessageLedger::kRetention) {
+      return false;
+    }
     return time > last_busy_time_ + kSettleTime;
   }
 
@@ -101,15 +106,27 @@ class TimedPhase {
 
 }  // namespace
 
-Result<Duration> wait_for_phones(const Generator& generator, MonotonicTime deadline) {
+void ConnectPhase::add_to_record(checker::RunRecord& record, checker::MachineRecord machine,
+                                 MonotonicTime origin) const {
+  record.connect_duration = end - start;
+  record.connect_times = connect_times;
+  machine.connect_interval = {start - origin, end - origin};
+  if (error) record.add_invalid_reason(fmt::format("{}: {}", machine.name, error->message));
+  record.machines.push_back(std::move(machine));
+}
+
+ConnectPhase wait_for_phones(const Generator& generator, MonotonicTime deadline) {
   ProgressDisplay display;
   const MonotonicTime started_at = net::read_monotonic_time();
+  ConnectPhase phase{.start = started_at};
   MonotonicTime last_progress_time = started_at;
   std::size_t ready_count = 0;
   const Result<> result = wait_until([&]() -> Result<bool> {
     const MonotonicTime now = net::read_monotonic_time();
     const Progress progress = generator.read_progress();
-    if (std::exchange(ready_count, progress.ready_phone_count) != progress.ready_phone_count) {
+    if (progress.ready_phone_count > ready_count) {
+      phase.connect_times.add_values(now - started_at, progress.ready_phone_count - ready_count);
+      ready_count = progress.ready_phone_count;
       last_progress_time = now;
     }
     const std::string status =
@@ -125,8 +142,9 @@ Result<Duration> wait_for_phones(const Generator& generator, MonotonicTime deadl
     }
     return ready_count == generator.get_phone_count();
   });
-  if (!result) return result.error();
-  return net::read_monotonic_time() - started_at;
+  if (!result) phase.error = result.error();
+  phase.end = net::read_monotonic_time();
+  return phase;
 }
 
 Result<checker::RunRecord> run_timed_phase(const Scenario& scenario, MonotonicTime origin,

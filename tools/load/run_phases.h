@@ -9,9 +9,20 @@ namespace sigedge::load {
 // Stores are listed at most this long after the scenario's duration has passed.
 inline constexpr Duration kMaxListingDelay = 60s;
 
-// Waits until every phone is ready, and returns how long that took. Fails at `deadline`, or when no
-// phone has become ready for a long time.
-Result<Duration> wait_for_phones(const Generator& generator, MonotonicTime deadline = kNoDeadline);
+struct ConnectPhase {
+  MonotonicTime start;
+  MonotonicTime end;
+  checker::Histogram connect_times;
+  std::optional<Error> error;  // Why not every phone is ready.
+
+  // Adds the phase to the record of a run from `origin`, with the machine on which it ran.
+  void add_to_record(checker::RunRecord& record, checker::MachineRecord machine,
+                     MonotonicTime origin) const;
+};
+
+// Waits until every phone is ready, until `deadline`, or until no phone has become ready for a long
+// time.
+ConnectPhase wait_for_phones(const Generator& generator, MonotonicTime deadline = kNoDeadline);
 
 // Runs the scenario's traffic and events from `origin`, and waits until every message is delivered
 // or has timed out. Invokes `on_poll` after each poll of `faults`.

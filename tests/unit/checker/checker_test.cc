@@ -367,6 +367,62 @@ TEST_F(RunResultTest, PassesWithTwoCopiesOfEachRecord) {
   EXPECT_EQ(judge_record().stores.writes_per_flow, 1);
 }
 
+class OwnLossTest : public RunResultTest {
+ protected:
+  // The machine has 100,000 packets in each of two windows, and drops some in the second.
+  void add_machine(std::string role, std::uint64_t drop_count) {
+    record.machines.push_back({.name = "machine",
+                               .role = std::move(role),
+                               .samples = {{.interval = {0s, 5s}, .sent_packet_count = 100'000},
+                                           {.interval = {5s, 10s},
+                                            .sent_packet_count = 100'000,
+                                            .link_drop_count = drop_count}}});
+  }
+};
+
+TEST_F(OwnLossTest, BurstOfGeneratorDropsInvalidatesRun) {
+  add_machine("proxy", 50'000);
+  add_machine("generator", 100);
+  EXPECT_TRUE(judge_record().has_passed());
+  add_machine("generator", 101);
+  EXPECT_THAT(judge_record().record.invalid_reasons, testing::Contains(HasSubstr("dropped 101")));
+}
+
+TEST_F(OwnLossTest, OneGeneratorDropMakesViolationsThatLossCanCauseUnconfirmed) {
+  record.add_violation("P2: a message was not delivered within 12 s", "");
+  record.add_violation("P3: a nonce was reused", "");
+  EXPECT_TRUE(judge_record().is_valid());
+  add_machine("generator", 1);
+  const RunResult result = judge_record();
+  EXPECT_FALSE(result.is_valid());
+  EXPECT_THAT(describe_violations(result.record), ElementsAre(StartsWith("P3")));
+  EXPECT_THAT(describe_violations(result.unconfirmed_violations), ElementsAre(StartsWith("P2")));
+}
+
+TEST_F(OwnLossTest, LossBetweenShardsIsNoViolationOfP5) {
+  record.add_violation("P5: an acknowledged message was not delivered", "");
+  record.forwarding_failure_count = 1;
+  EXPECT_FALSE(judge_record().is_valid());
+  EXPECT_THAT(judge_record().record.violations, IsEmpty());
+}
+
+TEST_F(RunResultTest, ConnectPhaseEndsWhenNinetyPercentOfShardsHaveConnected) {
+  for (int index = 1; index <= 10; ++index) {
+    record.machines.push_back({fmt::format("shard:{}", index),
+                               "generator",
+                               Interval{-100s, -100s + index * 1s},
+                               {{.interval = {-100s, -91s}, .cpu_s = {18, 0, 0, 0, 0.9 * index}},
+                                {.interval = {-91s, 0s}, .cpu_s = {500}}}});
+  }
+  const RunRecord merged = judge_record().record;
+  const ConnectTimes times = *measure_connect_times(merged.machines);
+  EXPECT_EQ(std::tie(times.half, times.ninety_percent, times.last), std::tuple(5s, 9s, 10s));
+  EXPECT_EQ(times.last_machine, "shard:10");
+  EXPECT_THAT(summarize_machines(description, merged).at(1).value,
+              StartsWith("2.00 user, 0.00 system, 0.00 interrupt, 0.00 iowait, 0.55 steal, 0.00 "
+                         "idle; most steal 1.00 on shard:10"));
+}
+
 TEST_F(RunResultTest, ReportsMissingCopyAndExcessWrites) {
   record.stores[1] = {"store:1", {}, 0, 30};
   EXPECT_THAT(describe_violations(judge_record().record),

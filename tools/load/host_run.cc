@@ -1,0 +1,102 @@
+#include "load/host_run.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "load/fault_injector.h"
+#include "load/interruption.h"
+#include "load/machine_monitor.h"
+#include "load/node_monitor.h"
+#include "load/scenario_events.h"
+
+namespace sigedge::load {
+namespace {
+
+// Returns `scenario` with only the node actions on `nodes`.
+Scenario select_host_events(Scenario scenario, const std::vector<const cluster::Node*>& nodes) {
+  for (Event& event : scenario.events) {
+    std::erase_if(event.nodes, [&](const NodeId& id) {
+      return std::ranges::none_of(nodes, [&](const cluster::Node* node) {
+        return id == NodeId{node->role, node->index};
+      });
+    });
+  }
+  std::erase_if(scenario.events,
+                [](const Event& event) { return !event.is_node_action() || event.nodes.empty(); });
+  return scenario;
+}
+
+std::string describe_roles(const std::vector<const cluster::Node*>& nodes) {
+  std::set<std::string_view> names;
+  for (const cluster::Node* node : nodes) names.insert(to_string(node->role));
+  return fmt::format("{}", fmt::join(names, "+"));
+}
+
+// Returns once every shard has stopped.
+Result<> inject_faults(const Scenario& scenario, MonotonicTime origin, FaultInjector& injector,
+                       const std::function<void()>& on_poll) {
+  auto event = scenario.events.begin();
+  return wait_until([&]() -> Result<bool> {
+    const RunTime time = net::read_monotonic_time() - origin;
+    for (; event != scenario.events.end() && event->time <= time; ++event) {
+      fmt::print(stderr, "{:7.1f} s  {}\n", checker::to_seconds(time), describe_event(*event));
+      if (const Result<> applied = injector.apply_event(*event); !applied) return applied.error();
+    }
+    if (const Result<> polled = injector.poll_operations(); !polled) return polled.error();
+    on_poll();
+    return time > scenario.duration + kObserverDelay;
+  });
+}
+
+}  // namespace
+
+Result<checker::RunRecord> run_host(const Scenario& scenario,
+                                    const DistributedRunOptions& options) {
+  if (scenario.has_action(Action::kIsolate) || scenario.has_action(Action::kLimitPacketRate)) {
+    return Error{
+        "the scenario has isolate or limit_packet_rate, expected `sigedge-load observe` and faults "
+        "that are injected from outside"};
+  }
+  const MonotonicTime origin = to_monotonic_time(options.start_unix_time_s);
+  if (origin <= net::read_monotonic_time()) return Error{"--start-time has passed"};
+  const Result<cluster::Plan> plan = load_matching_plan(scenario, options.plan_directory);
+  if (!plan) return plan.error();
+  const std::string& host_name = options.supervisor.host_name;
+  const auto nodes = plan->find_host_nodes(host_name);
+  if (!nodes) return nodes.error();
+
+  MachineMonitor machine(nodes->front()->address.ip, checker::get_bin_width(scenario.duration),
+                         /*includes_generator=*/false);
+  cluster::SupervisorOptions supervisor_options = options.supervisor;
+  supervisor_options.ready_timeout = origin - net::read_monotonic_time();
+  supervisor_options.is_cancelled = is_interrupted;
+  cluster::Supervisor supervisor(*plan, supervisor_options);
+  if (const Result<> started = supervisor.start_cluster(); !started) return started.error();
+  fmt::print(stderr, "{} nodes are ready at {:.1f} s\n", nodes->size(),
+             checker::to_seconds(net::read_monotonic_time() - origin));
+
+  const Scenario host_scenario = select_host_events(scenario, *nodes);
+  FaultInjector injector(host_scenario, supervisor, nullptr, nullptr);
+  injector.set_origin(origin);
+  NodeMonitor monitor(origin, scenario.duration, /*includes_generator=*/false,
+                      list_running_processes(supervisor));
+  machine.set_processes(list_running_processes(supervisor));
+  Result<> result = wait_until([&] { return net::read_monotonic_time() >= origin; });
+  if (result) result = injector.save_disks();
+  if (result) {
+    result = inject_faults(host_scenario, origin, injector, [&] {
+      monitor.set_processes(list_running_processes(supervisor));
+      machine.set_processes(list_running_processes(supervisor));
+    });
+  }
+
+  checker::RunRecord record(scenario.duration);
+  if (!result) record.add_invalid_reason(fmt::format("{}: {}", host_name, result.error().message));
+  injector.report_violations(record);
+  record.machines = {machine.finish_record(host_name, describe_roles(*nodes), origin)};
+  record.merge_from(monitor.kill_nodes_and_list_stores(supervisor, host_name));
+  return record;
+}
+
+}  // namespace sigedge::load
