@@ -9,10 +9,6 @@
 
 enum { CONFIG_TEXT_COUNT = 5, ERROR_SIZE = 512 };
 
-/* The call of receiveStream() in which the TLS handshake needs a signature. */
-static _Thread_local JNIEnv* calling_environment;
-static _Thread_local jobject calling_session;
-
 static sigedge_session* to_session(jlong handle) { return (sigedge_session*)(intptr_t)handle; }
 
 /* Returns NULL if `data` is NULL, or with an exception pending. */
@@ -38,26 +34,10 @@ static jobject construct_object(JNIEnv* env, const char* class_name, const char*
   return object;
 }
 
-static size_t sign_digest(const uint8_t* digest, size_t digest_size, uint8_t* signature,
-                          void* sign_data) {
-  (void)sign_data;
-  JNIEnv* env = calling_environment;
-  jmethodID method = (*env)->GetMethodID(env, (*env)->GetObjectClass(env, calling_session),
-                                         "signDigest", "([B)[B");
-  jbyteArray input = copy_to_array(env, digest, digest_size);
-  if (input == NULL) return 0;
-  jbyteArray output = (*env)->CallObjectMethod(env, calling_session, method, input);
-  if ((*env)->ExceptionCheck(env) || output == NULL) return 0;
-  const jsize size = (*env)->GetArrayLength(env, output);
-  if (size > SIGEDGE_MAX_SIGNATURE_SIZE) return 0;
-  (*env)->GetByteArrayRegion(env, output, 0, size, (jbyte*)signature);
-  return size;
-}
-
 /* `texts` is a direct buffer with CONFIG_TEXT_COUNT terminated strings. */
 static sigedge_config read_config(JNIEnv* env, jobject texts) {
   sigedge_config config = {
-      .struct_size = sizeof config, .credentials_are_pem = true, .sign = sign_digest};
+      .struct_size = sizeof config, .credentials_are_pem = true, .signs_asynchronously = true};
   const char** members[CONFIG_TEXT_COUNT] = {&config.proxies, &config.service_name,
                                              &config.certificate, &config.authority,
                                              &config.instance};
@@ -143,11 +123,15 @@ SESSION_METHOD(void, receiveDatagram)
 }
 
 SESSION_METHOD(void, receiveStream)
-(JNIEnv* env, jobject session, jlong handle, jlong now, jlong stream_id, jobject data, jint size) {
-  calling_environment = env;
-  calling_session = session;
+(JNIEnv* env, jclass type, jlong handle, jlong now, jlong stream_id, jobject data, jint size) {
   sigedge_session_receive_stream(to_session(handle), now, stream_id,
                                  (*env)->GetDirectBufferAddress(env, data), size);
+}
+
+SESSION_METHOD(void, completeSignature)
+(JNIEnv* env, jclass type, jlong handle, jlong now, jlong request_id, jobject data, jint size) {
+  sigedge_session_complete_signature(to_session(handle), now, request_id,
+                                     (*env)->GetDirectBufferAddress(env, data), size);
 }
 
 SESSION_METHOD(void, notifyStreamClosed)

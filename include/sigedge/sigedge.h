@@ -72,6 +72,8 @@ typedef struct sigedge_config {
   void* sign_data;
   /* Replaces `instance`: SIGEDGE_INSTANCE_ID_SIZE bytes, such as a UUID. */
   const uint8_t* instance_id;
+  /* Replaces `key` and `sign`, for a slow keystore: see SIGEDGE_EVENT_SIGNATURE_REQUESTED. */
+  bool signs_asynchronously;
 } sigedge_config;
 
 typedef enum sigedge_state {
@@ -136,7 +138,7 @@ typedef enum sigedge_event_type {
      than 30 days left. Reported once per certificate. */
   SIGEDGE_EVENT_CERTIFICATE_EXPIRING = 7,
 
-  /* The remaining types occur only in a session, and the application must perform them. */
+  /* The types from 8 to 13 occur only in a session, and the application must perform them. */
 
   /* Send `message` to `destination`, from one UDP socket per IP version. Ignore errors. */
   SIGEDGE_EVENT_SEND_DATAGRAM = 8,
@@ -153,7 +155,12 @@ typedef enum sigedge_event_type {
      just after a network change, so repeat it, at most once a second, after IPv4 sends fail. */
   SIGEDGE_EVENT_RESOLVE_NAMES = 12,
   /* Optional: replace the UDP sockets, because their source ports may be blocked. */
-  SIGEDGE_EVENT_REPLACE_UDP_SOCKETS = 13
+  SIGEDGE_EVENT_REPLACE_UDP_SOCKETS = 13,
+
+  /* Sign the digest in `message` as a sigedge_sign_function does, and pass the result and
+     `message_id` to sigedge_complete_signature(), now or later. The current flow continues
+     meanwhile. The handshake fails and is retried if the signature takes over a few seconds. */
+  SIGEDGE_EVENT_SIGNATURE_REQUESTED = 14
 } sigedge_event_type;
 
 /* Members that `type` does not mention are zero. Later versions may append members. */
@@ -226,10 +233,16 @@ SIGEDGE_API void sigedge_notify_wake(sigedge_client* client);
 SIGEDGE_API bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* config,
                                          char* error, size_t error_size);
 
+/* Answers SIGEDGE_EVENT_SIGNATURE_REQUESTED. A `size` of 0 fails the handshake, and `signature` may
+ * then be NULL. The answer to a request whose handshake has ended is ignored. */
+SIGEDGE_API void sigedge_complete_signature(sigedge_client* client, uint64_t message_id,
+                                            const void* signature, size_t size);
+
 /* The result is valid until the next sigedge_get_status() or sigedge_close() on `client`. */
 SIGEDGE_API const sigedge_status* sigedge_get_status(sigedge_client* client);
 
-/* Sessions. A session opens no file or socket and starts no thread. After any call that has the
+/* Sessions. A session opens no file or socket. Only `signs_asynchronously` makes it start a thread,
+ * which holds a handshake's stack and never calls the application. After any call that has the
  * parameter `now_us`, call sigedge_session_take_event() until it returns NULL, and then
  * sigedge_session_get_deadline(). `now_us` counts microseconds from 0 or later, on a monotonic
  * clock that also advances during suspend. */
@@ -279,6 +292,9 @@ SIGEDGE_API void sigedge_session_notify_wake(sigedge_session* session, int64_t n
 SIGEDGE_API bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,
                                                  const sigedge_config* config, char* error,
                                                  size_t error_size);
+SIGEDGE_API void sigedge_session_complete_signature(sigedge_session* session, int64_t now_us,
+                                                    uint64_t message_id, const void* signature,
+                                                    size_t size);
 SIGEDGE_API const sigedge_status* sigedge_session_get_status(sigedge_session* session);
 
 /* Returns the library's version, as "MAJOR.MINOR.PATCH". */

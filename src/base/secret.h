@@ -15,7 +15,11 @@ class Secret {
   explicit Secret(ByteView bytes) : bytes_(copy_prefix<Size>(bytes)) {}
   Secret(const Secret&) = default;
   Secret& operator=(const Secret&) = default;
-  ~Secret() { explicit_bzero(bytes_.data(), Size); }
+  ~Secret() {
+    // The barrier keeps the store from being eliminated. Android and macOS lack explicit_bzero().
+    std::memset(bytes_.data(), 0, Size);
+    asm volatile("" : : "r"(bytes_.data()) : "memory");
+  }
 
   [[nodiscard]] std::span<const std::uint8_t, Size> get_bytes() const { return bytes_; }
   [[nodiscard]] std::span<std::uint8_t, Size> get_mutable_bytes() { return bytes_; }

@@ -131,6 +131,10 @@ class Connection::State final : public std::enable_shared_from_this<State> {
     if (callbacks_.on_certificate_expiring) callbacks_.on_certificate_expiring(event);
   }
 
+  void perform_event(const SignatureRequested& event) const {
+    callbacks_.on_signature_request(event);
+  }
+
   void perform_event(const SendDatagram& event) {
     if (udp_carrier_.send_datagram(event.destination, event.datagram)) return;
     session_.count_unsent_datagram();
@@ -218,8 +222,14 @@ void Connection::handle_network_change() { state_->handle_network_change(); }
 
 void Connection::handle_wake() { state_->session_.handle_wake(state_->start_input()); }
 
-Result<> Connection::set_credentials(std::shared_ptr<const net::TlsContext> tls_context) {
-  return state_->session_.set_credentials(state_->start_input(), std::move(tls_context));
+Result<> Connection::set_credentials(std::shared_ptr<const net::TlsContext> tls_context,
+                                     bool signs_asynchronously) {
+  return state_->session_.set_credentials(state_->start_input(), std::move(tls_context),
+                                          signs_asynchronously);
+}
+
+void Connection::complete_signature(std::uint64_t request_id, ByteView signature) {
+  state_->session_.complete_signature(state_->start_input(), request_id, signature);
 }
 
 ClientStatus Connection::get_status() const { return state_->session_.get_status(); }

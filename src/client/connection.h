@@ -31,6 +31,8 @@ struct ConnectionCallbacks {
   std::function<void(const HandshakeFailure& failure)> on_handshake_failure;
   // Once per certificate, when it should be replaced.
   std::function<void(const CertificateExpiring& event)> on_certificate_expiring;
+  // Required with HandshakeOptions::signs_asynchronously.
+  std::function<void(const SignatureRequested& event)> on_signature_request;
 };
 
 // A Session on Linux sockets. It notices address changes and resumes from suspend by itself.
@@ -60,8 +62,10 @@ class Connection {
   void handle_network_change();
   // Call after the device resumed from suspend, when its NAT mappings may have expired.
   void handle_wake();
-  // See Session::set_credentials().
-  Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context);
+  // See Session::set_credentials() and complete_signature().
+  Result<> set_credentials(std::shared_ptr<const net::TlsContext> tls_context,
+                           bool signs_asynchronously = false);
+  void complete_signature(std::uint64_t request_id, ByteView signature);
 
   [[nodiscard]] ClientStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> list_routes() const;

@@ -30,6 +30,8 @@ struct HandshakeOptions {
   // For HandshakeReason::kAdmissionCheck: sends no ClientHello, and fails at the verdict.
   bool stops_at_verdict = false;
   Duration verdict_timeout = kVerdictTimeout;
+  // The key of `tls_context` signs with net::SigningTask::wait_for_signature().
+  bool signs_asynchronously = false;
   TlsEngineFactory create_tls_engine = create_tls_session;
 };
 

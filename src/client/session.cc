@@ -187,7 +187,8 @@ void Session::handle_wake(MonotonicTime now) {
 }
 
 Result<> Session::set_credentials(MonotonicTime now,
-                                  std::shared_ptr<const net::TlsContext> tls_context) {
+                                  std::shared_ptr<const net::TlsContext> tls_context,
+                                  bool signs_asynchronously) {
   // Another identity is another endpoint, which registrations and pending messages do not address.
   const std::string identity = tls_context->get_certificate_info().identity;
   const std::string expected = handshake_options_.tls_context->get_certificate_info().identity;
@@ -196,11 +197,20 @@ Result<> Session::set_credentials(MonotonicTime now,
   }
   now_ = now;
   handshake_options_.tls_context = std::move(tls_context);
+  handshake_options_.signs_asynchronously = signs_asynchronously;
   expiry_report_deadline_ = kNoDeadline;
   has_reported_expiry_ = false;
   cancel_handshake(now);
   client_->renew_flow(now);
   return {};
+}
+
+void Session::complete_signature(MonotonicTime now, std::uint64_t request_id, ByteView signature) {
+  now_ = now;
+  if (!handshake_ || handshake_->stream_id != request_id || !handshake_->signing_task) return;
+  std::exchange(handshake_->signing_task, nullptr)
+      ->resume_step(signature.empty() ? std::nullopt : std::optional(copy_bytes(signature)));
+  apply_handshake_output();
 }
 
 void Session::set_proxy_addresses(std::vector<SocketAddress> addresses) {
@@ -260,9 +270,10 @@ void Session::start_handshake(const HandshakeRequest& request) {
   HandshakeOptions options = handshake_options_;
   options.verdict_timeout = request.verdict_timeout;
   options.stops_at_verdict = request.stops_at_verdict();
-  handshake_.emplace(RunningHandshake{
-      ++last_stream_id_, request, now_, Handshake(std::move(options), request.preamble),
-      handshake_options_.tls_context->get_certificate_info().serial});
+  handshake_.emplace(RunningHandshake{++last_stream_id_, request, now_,
+                                      Handshake(std::move(options), request.preamble),
+                                      handshake_options_.tls_context->get_certificate_info().serial,
+                                      handshake_options_.signs_asynchronously});
   const bool suspects_mtu = last_handshake_failure_ && !last_handshake_failure_->retry_after;
   driver_events_.emplace_back(OpenStream{last_stream_id_, request.proxy_address,
                                          suspects_mtu ? kSafeSegmentSize : 0,
@@ -353,7 +364,26 @@ void Session::cancel_handshake(MonotonicTime now) {
 }
 
 void Session::advance_handshake(ByteView input) {
-  const std::optional<HandshakeResult> result = handshake_->state.handle_input(input);
+  RunningHandshake& running = *handshake_;
+  if (running.signing_task) {
+    // Only an alert can precede the client's last flight.
+    return finish_handshake(running.state.make_failure("the proxy did not wait for the signature"));
+  }
+  const auto step = [&running, bytes = copy_bytes(input)] {
+    running.result = running.state.handle_input(bytes);
+  };
+  if (!running.signs_asynchronously) {
+    step();
+  } else if (auto task = std::make_unique<net::SigningTask>(step); task->get_digest()) {
+    application_events_.emplace_back(SignatureRequested{running.stream_id, *task->get_digest()});
+    running.signing_task = std::move(task);
+    return;
+  }
+  apply_handshake_output();
+}
+
+void Session::apply_handshake_output() {
+  const std::optional<HandshakeResult> result = std::move(handshake_->result);
   if (Bytes output = handshake_->state.take_output(); !output.empty()) {
     driver_events_.emplace_back(WriteStream{handshake_->stream_id, std::move(output)});
   }

@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "client/session_events.h"
+#include "net/signing_task.h"
 #include "sip/call_isolator.h"
 #include "sip/private_calls.h"
 #include "sip/registration_renewer.h"
@@ -60,7 +61,10 @@ class Session final : private ClientOutput {
   // The device resumed from suspend, so its NAT mappings may have expired.
   void handle_wake(MonotonicTime now);
   // Renews the flow under `tls_context`, whose certificate must have the current identity.
-  Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context);
+  Result<> set_credentials(MonotonicTime now, std::shared_ptr<const net::TlsContext> tls_context,
+                           bool signs_asynchronously = false);
+  // An empty `signature` fails the handshake. Ignores a request whose handshake has ended.
+  void complete_signature(MonotonicTime now, std::uint64_t request_id, ByteView signature);
   // For an application that can outlive the Session's process without registering again. The query
   // runs after a proxy's request for a new flow, a flow's loss, and a change of the certificate.
   void set_binding_query(sip::BindingQuery query) { binding_query_ = std::move(query); }
@@ -94,6 +98,9 @@ class Session final : private ClientOutput {
     MonotonicTime started_at;
     Handshake state;
     std::string certificate_serial;
+    bool signs_asynchronously = false;
+    std::optional<HandshakeResult> result;
+    std::unique_ptr<net::SigningTask> signing_task;  // While suspended. It uses the other members.
   };
 
   // Carries one flow's datagrams to one proxy (protocol/handshake_messages.h).
@@ -132,6 +139,7 @@ class Session final : private ClientOutput {
   void start_due_reconnections();
   void cancel_handshake(MonotonicTime now);
   void advance_handshake(ByteView input);
+  void apply_handshake_output();
   void finish_handshake(const HandshakeResult& result);
   void update_status();
   void update_registration_flow(const ClientStatus& status);

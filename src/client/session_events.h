@@ -27,6 +27,12 @@ struct CertificateExpiring {
   ClusterTime not_after;
 };
 
+// The application answers with Session::complete_signature().
+struct SignatureRequested {
+  std::uint64_t request_id = 0;
+  Bytes digest;
+};
+
 // Identifies a TCP connection. Never 0, and never reused.
 using StreamId = std::uint64_t;
 
@@ -60,7 +66,7 @@ struct ResolveNames {};
 struct ReplaceUdpSockets {};
 
 using SessionEvent = std::variant<MessageReceived, SendCompleted, StatusChanged, HandshakeFailure,
-                                  CertificateExpiring, SendDatagram, OpenStream, WriteStream,
-                                  CloseStream, ResolveNames, ReplaceUdpSockets>;
+                                  CertificateExpiring, SignatureRequested, SendDatagram, OpenStream,
+                                  WriteStream, CloseStream, ResolveNames, ReplaceUdpSockets>;
 
 }  // namespace sigedge::client

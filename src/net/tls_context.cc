@@ -60,7 +60,12 @@ OpensslPointer<SSL_CTX, SSL_CTX_free> create_native_context() {
   SSL_CTX_set_security_level(context, 2);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
+  // The hybrid group needs OpenSSL 3.5 at run time. A client sends both key shares that have a "*",
+  // so that a server without it needs no second round trip.
+  if (SSL_CTX_set1_groups_list(context, "*X25519MLKEM768/*X25519:P-256:P-384") != 1) {
+    ERR_clear_error();
+    SIGEDGE_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384") == 1);
+  }
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_num_tickets(context, 0);

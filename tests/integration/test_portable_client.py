@@ -9,6 +9,7 @@ import pytest
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, utils
 
+from harness.forking import run_in_child_process
 from harness.library_phone import LibraryPhone, SignFunction, make_phone_config, open_tcp_core
 from harness.network_namespace import configure_network, drop_packets, run_in_network_namespace
 from harness.platforms import PLATFORMS, get_bridge_command
@@ -190,9 +191,12 @@ def test_session_refuses_a_host_name(cluster):
     assert "expected IPV4:PORT" in run_command(*command, expected_status=1).stderr
 
 
+def compute_signature(key, digest):
+    return key.sign(digest, ec.ECDSA(utils.Prehashed(hashes.SHA256())))
+
+
 def write_signature(key, digest, digest_size, output):
-    algorithm = ec.ECDSA(utils.Prehashed(hashes.SHA256()))
-    signature = key.sign(ctypes.string_at(digest, digest_size), algorithm)
+    signature = compute_signature(key, ctypes.string_at(digest, digest_size))
     ctypes.memmove(output, signature, len(signature))
     return len(signature)
 
@@ -218,6 +222,39 @@ def test_handshake_is_signed_by_the_application_once_its_keystore_is_unlocked(cl
         assert "missing private key" in phone.receive_error()[1]
         is_locked = False
         complete_transaction(phone, core, phone.make_request())
+
+
+def test_messages_continue_while_a_signature_is_pending(cluster, core):
+    def take_request():
+        return phone.signature_requests.get(timeout=30)
+
+    key = serialization.load_pem_private_key(make_phone_config(cluster)["key"].read_bytes(), None)
+    with pytest.raises(ValueError, match="signs_asynchronously is true and key or sign is set"):
+        LibraryPhone(cluster, signs_asynchronously=True)
+    with LibraryPhone(cluster) as phone:
+        binding = register_phone(phone, core)
+        phone.set_credentials(key=None, signs_asynchronously=True)
+        for signature in (b"", bytes(1000)):
+            phone.complete_signature(take_request()[0], signature)
+            assert "missing private key" in phone.receive_error()[1]
+        stale_id, _ = take_request()
+        phone.call_function("notify_network_change")  # Restarts the handshake.
+        request_id, digest = take_request()
+        phone.complete_signature(stale_id, b"")
+
+        complete_transaction(core, phone, binding.make_request(core))
+        assert phone.get_status().handshake_count == 1
+        for _ in range(2):
+            phone.complete_signature(request_id, compute_signature(key, digest))
+        wait_until(lambda: phone.get_status().handshake_count == 2, "the flow is renewed")
+        complete_transaction(core, phone, binding.make_request(core))
+
+
+def test_client_with_a_pending_signature_closes_in_both_processes(cluster):
+    with LibraryPhone(cluster, key=None, signs_asynchronously=True) as phone:
+        phone.signature_requests.get(timeout=30)
+        with phone.suspend_processing():
+            run_in_child_process(phone.close)
 
 
 def test_certificate_is_replaced_before_it_expires_without_losing_a_message(cluster, core):

@@ -52,6 +52,7 @@ class _ConfigStruct(ctypes.Structure):
         ("certificate", c_char_p), ("key", c_char_p), ("authority", c_char_p),
         ("instance", c_char_p), ("credentials_are_pem", c_bool), ("disable_tcp_fallback", c_bool),
         ("sign", c_void_p), ("sign_data", c_void_p), ("instance_id", c_char_p),
+        ("signs_asynchronously", c_bool),
     ]
 
 

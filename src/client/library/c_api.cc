@@ -36,7 +36,7 @@ namespace {
 Result<std::shared_ptr<net::TlsContext>> load_credentials(const sigedge_config& config) {
   if (config.credentials_are_pem)
     return parse_credentials(config, config.certificate, config.authority);
-  if (config.sign == nullptr)
+  if (!has_external_key(config))
     return net::TlsContext::load({config.certificate, config.key, config.authority});
   const Result<std::string> certificate = net::read_text_file(config.certificate);
   if (!certificate) return certificate.error();
@@ -71,6 +71,7 @@ ConnectionCallbacks adapt_callback(sigedge_client* client) {
   const auto convert_and_report = [=](const auto& event) { report_event(convert_event(event)); };
   callbacks.on_handshake_failure = convert_and_report;
   callbacks.on_certificate_expiring = convert_and_report;
+  callbacks.on_signature_request = convert_and_report;
   return callbacks;
 }
 
@@ -166,9 +167,19 @@ bool sigedge_set_credentials(sigedge_client* client, const sigedge_config* confi
     const auto options = sigedge::client::convert_config(config);
     if (!options) return options.error();
     Result<> result = sigedge::Error{"the client has failed"};
-    client->run_guarded(
-        [&] { result = client->connection->set_credentials(options->handshake.tls_context); });
+    client->run_guarded([&] {
+      result = client->connection->set_credentials(options->handshake.tls_context,
+                                                   options->handshake.signs_asynchronously);
+    });
     return result;
+  });
+}
+
+void sigedge_complete_signature(sigedge_client* client, uint64_t message_id, const void* signature,
+                                size_t size) {
+  client->run_guarded([&] {
+    client->connection->complete_signature(message_id,
+                                           {static_cast<const std::uint8_t*>(signature), size});
   });
 }
 

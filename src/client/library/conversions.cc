@@ -19,6 +19,10 @@ static_assert(SIGEDGE_STATE_CONNECTED == static_cast<int>(Connectivity::kConnect
 static_assert(SIGEDGE_STATE_INTERRUPTED == static_cast<int>(Connectivity::kInterrupted));
 static_assert(SIGEDGE_TRANSPORT_TCP == static_cast<int>(Transport::kTcp));
 
+bool has_external_key(const sigedge_config& config) {
+  return config.sign != nullptr || config.signs_asynchronously;
+}
+
 Result<sigedge_config> validate_config(const sigedge_config* config) {
   constexpr std::array kVersionSizes{offsetof(sigedge_config, sign),
                                      offsetof(sigedge_config, instance_id), sizeof *config};
@@ -29,13 +33,15 @@ Result<sigedge_config> validate_config(const sigedge_config* config) {
   std::memcpy(&copy, config, config->struct_size);
   if (copy.sign != nullptr && copy.key != nullptr)
     return Error{"key and sign are set, expected only one"};
+  if (copy.signs_asynchronously && (copy.sign != nullptr || copy.key != nullptr))
+    return Error{"signs_asynchronously is true and key or sign is set, expected only one"};
   if (copy.instance != nullptr && copy.instance_id != nullptr)
     return Error{"instance and instance_id are set, expected only one"};
   for (const auto& [name, value] :
        {std::pair{"proxies", copy.proxies},
         {"service_name", copy.service_name},
         {"certificate", copy.certificate},
-        {"key", copy.sign != nullptr ? "external" : copy.key},
+        {"key", has_external_key(copy) ? "external" : copy.key},
         {"authority", copy.authority},
         {"instance", copy.instance_id != nullptr ? "binary" : copy.instance}}) {
     if (value == nullptr || *value == '\0') {
@@ -52,8 +58,12 @@ std::vector<std::string> split_proxy_list(const char* proxies) {
 Result<std::shared_ptr<net::TlsContext>> parse_credentials(const sigedge_config& config,
                                                            std::string_view certificate_pem,
                                                            std::string_view authority_pem) {
-  if (config.sign == nullptr)
+  if (!has_external_key(config))
     return net::TlsContext::parse({certificate_pem, config.key, authority_pem});
+  if (config.signs_asynchronously) {
+    return net::create_context_with_external_key({certificate_pem, {}, authority_pem},
+                                                 net::SigningTask::wait_for_signature);
+  }
   return net::create_context_with_external_key(
       {certificate_pem, {}, authority_pem},
       [sign = config.sign, sign_data = config.sign_data](ByteView digest) -> std::optional<Bytes> {
@@ -71,7 +81,8 @@ HandshakeOptions make_handshake_options(const sigedge_config& config,
           .instance = config.instance != nullptr
                           ? make_instance_id(config.instance)
                           : InstanceId{copy_prefix<InstanceId::kSize>(
-                                ByteView(config.instance_id, InstanceId::kSize))}};
+                                ByteView(config.instance_id, InstanceId::kSize))},
+          .signs_asynchronously = config.signs_asynchronously};
 }
 
 sigedge_address convert_address(const SocketAddress& address) {
@@ -102,6 +113,13 @@ sigedge_event convert_event(const HandshakeFailure& failure) {
 sigedge_event convert_event(const CertificateExpiring& event) {
   return {.type = SIGEDGE_EVENT_CERTIFICATE_EXPIRING,
           .expiry_time = event.not_after.time_since_epoch() / 1s};
+}
+
+sigedge_event convert_event(const SignatureRequested& event) {
+  return {.type = SIGEDGE_EVENT_SIGNATURE_REQUESTED,
+          .message = event.digest.data(),
+          .message_size = event.digest.size(),
+          .message_id = event.request_id};
 }
 
 sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& result,

@@ -13,6 +13,7 @@
 
 namespace sigedge::client {
 
+bool has_external_key(const sigedge_config& config);
 // Returns `config` with the members that its version lacks set to zero.
 Result<sigedge_config> validate_config(const sigedge_config* config);
 std::vector<std::string> split_proxy_list(const char* proxies);
@@ -29,6 +30,7 @@ sigedge_event make_message_event(ByteView message);
 sigedge_event convert_event(const SendCompleted& event);
 sigedge_event convert_event(const HandshakeFailure& failure);
 sigedge_event convert_event(const CertificateExpiring& event);
+sigedge_event convert_event(const SignatureRequested& event);
 
 sigedge_result convert_send_result(const Result<std::uint64_t, SendError>& result,
                                    std::uint64_t* message_id);

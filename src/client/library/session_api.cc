@@ -225,7 +225,16 @@ bool sigedge_session_set_credentials(sigedge_session* session, int64_t now_us,
   return session->run_update(error, error_size, [&]() -> Result<> {
     const auto options = sigedge::client::parse_handshake_options(config);
     if (!options) return options.error();
-    return session->core->set_credentials(session->advance_time(now_us), options->tls_context);
+    return session->core->set_credentials(session->advance_time(now_us), options->tls_context,
+                                          options->signs_asynchronously);
+  });
+}
+
+void sigedge_session_complete_signature(sigedge_session* session, int64_t now_us,
+                                        uint64_t message_id, const void* signature, size_t size) {
+  session->guard.run_function([&] {
+    session->core->complete_signature(session->advance_time(now_us), message_id,
+                                      sigedge::client::view_bytes(signature, size));
   });
 }
 

@@ -36,7 +36,7 @@ set(sources
   sip/call_isolator sip/dialog_reference sip/message sip/message_editor sip/privacy
   sip/private_calls sip/registration_renewer sip/request_filter sip/request_priority
   sip/request_repeater sip/response sip/ringing_monitor sip/syntax sip/transaction_messages
-  net/certificate net/external_key net/tls_context net/tls_session
+  net/certificate net/external_key net/signing_task net/tls_context net/tls_session
   client/adaptive_interval client/certificate_expiry client/client client/flow client/flow_clock
   client/path_evidence client/path_ranking client/path_schedule client/path_search
   client/handshake client/nat64 client/route_table

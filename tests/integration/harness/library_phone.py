@@ -22,7 +22,8 @@ LIBRARY_PATH = BINARY_DIRECTORY.parent / "lib/libsigedge.so"
 EventType = enum.IntEnum(
     "EventType",
     "MESSAGE SEND_ACKNOWLEDGED SEND_FAILED STATUS_CHANGED HANDSHAKE_FAILED CREDENTIAL_ERROR "
-    "CLIENT_FAILED CERTIFICATE_EXPIRING",
+    "CLIENT_FAILED CERTIFICATE_EXPIRING SEND_DATAGRAM OPEN_STREAM WRITE_STREAM CLOSE_STREAM "
+    "RESOLVE_NAMES REPLACE_UDP_SOCKETS SIGNATURE_REQUESTED",
     start=0,
 )
 SignFunction = ctypes.CFUNCTYPE(
@@ -43,6 +44,8 @@ class ConfigStruct(ctypes.Structure):
         ("disable_tcp_fallback", ctypes.c_bool),
         ("sign", SignFunction),
         ("sign_data", ctypes.c_void_p),
+        ("instance_id", ctypes.c_void_p),
+        ("signs_asynchronously", ctypes.c_bool),
     ]
 
 
@@ -105,6 +108,7 @@ class LibraryPhone:
     def __init__(self, cluster: Cluster, **overrides: object) -> None:
         self.send_results: dict[int, EventType] = {}
         self.expiry_times: list[int] = []
+        self.signature_requests: queue.Queue[tuple[int, bytes]] = queue.Queue()
         self._errors: queue.Queue[tuple[EventType, str]] = queue.Queue()
         self._cluster = cluster
         self._messages: queue.Queue[SipMessage] = queue.Queue()
@@ -154,6 +158,10 @@ class LibraryPhone:
         config = ctypes.byref(self._make_config(overrides))
         if not self.call_function("set_credentials", config, error, ctypes.c_size_t(len(error))):
             raise ValueError(error.value.decode())
+
+    def complete_signature(self, request_id: int, signature: bytes) -> None:
+        size = ctypes.c_size_t(len(signature))
+        self.call_function("complete_signature", ctypes.c_uint64(request_id), signature, size)
 
     def get_status(self) -> PhoneStatus:
         with self._lock:
@@ -213,6 +221,9 @@ class LibraryPhone:
             self._messages.put(SipMessage(ctypes.string_at(event.message, event.message_size)))
         elif event.type == EventType.CERTIFICATE_EXPIRING:
             self.expiry_times.append(event.expiry_time)
+        elif event.type == EventType.SIGNATURE_REQUESTED:
+            digest = ctypes.string_at(event.message, event.message_size)
+            self.signature_requests.put((event.message_id, digest))
         elif event.message_id:
             self.send_results[event.message_id] = EventType(event.type)
         elif event.error:
@@ -220,7 +231,8 @@ class LibraryPhone:
 
     def _make_config(self, overrides: dict[str, object]) -> ConfigStruct:
         # The first release's size also lets this class load that release's library.
-        size = ctypes.sizeof(ConfigStruct) if "sign" in overrides else ConfigStruct.sign.offset
+        has_external_key = overrides.keys() & {"sign", "signs_asynchronously"}
+        size = ctypes.sizeof(ConfigStruct) if has_external_key else ConfigStruct.sign.offset
         config = ConfigStruct(struct_size=size, instance=b"%d" % id(self))
         for name, value in (make_phone_config(self._cluster) | overrides).items():
             is_text = value is not None and (name, ctypes.c_char_p) in ConfigStruct._fields_

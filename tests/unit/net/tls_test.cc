@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include "net/message_channel.h"
 #include "net/tls_session.h"
 #include "support/certificate_directory.h"
@@ -40,6 +42,20 @@ class TlsTest : public testing::Test {
   Result<> client_result_;
   Result<> server_result_;
 };
+
+TEST_F(TlsTest, NegotiatesTheHybridGroupInOneRoundTripIfOpensslHasIt) {
+  const bool has_hybrid_group = OpenSSL_version_num() >= 0x30500000;
+  TlsSession client(**TlsContext::load(directory_.issue_certificate("phone", {})), TlsSide::kClient,
+                    client_options_);
+  TlsSession server(*server_context_, TlsSide::kServer, server_options_);
+  Bytes plaintext;
+  ASSERT_THAT(transfer_output(client, server, plaintext), Succeeds());
+  // The ServerHello's key_share extension: type, size, group and key size.
+  EXPECT_THAT(encode_hex(server.get_output()),
+              HasSubstr(has_hybrid_group ? "0033046411ec0460" : "00330024001d0020"));
+  ASSERT_THAT(transfer_output(server, client, plaintext), Succeeds());
+  EXPECT_TRUE(client.is_established());
+}
 
 TEST_F(TlsTest, ExchangesDataAndExportsEqualKeys) {
   run_handshake(directory_.issue_certificate(

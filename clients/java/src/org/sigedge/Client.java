@@ -11,6 +11,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.UnsupportedAddressTypeException;
+import java.security.PrivateKey;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,10 +27,10 @@ public final class Client {
   private final LongSupplier nanosecondClock;
   private final long startTimeNs;
   private final Selector selector;
-  private final Session session = new Session();
   private final Map<Long, Stream> streams = new HashMap<>();
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(1 << 16);
   private DatagramChannel udpChannel;
+  private PrivateKey privateKey;
   private long handle;
   private boolean hasIpv4Error; // Since the latest RESOLVE_NAMES event.
   private long nextLookupTimeUs;
@@ -41,7 +42,7 @@ public final class Client {
   public Client(Config config, LongSupplier nanosecondClock) throws IOException {
     this.nanosecondClock = nanosecondClock;
     startTimeNs = nanosecondClock.getAsLong();
-    session.privateKey = config.privateKey;
+    privateKey = config.privateKey;
     handle = Session.create(Session.encodeConfig(config));
     try {
       selector = Selector.open();
@@ -95,7 +96,7 @@ public final class Client {
   /** Replaces the certificate, key and authority. The identity must stay the same. */
   public synchronized void setCredentials(Config config) {
     Session.setCredentials(startUpdate(), readTime(), Session.encodeConfig(config));
-    session.privateKey = config.privateKey;
+    privateKey = config.privateKey;
   }
 
   /** Call after a RESOLVE_NAMES event, with the format of {@link Config#proxies}. */
@@ -204,7 +205,7 @@ public final class Client {
     try {
       stream.flushQueue();
       int size = stream.readData(buffer);
-      if (size > 0) session.receiveStream(handle, readTime(), stream.id, buffer, size);
+      if (size > 0) Session.receiveStream(handle, readTime(), stream.id, buffer, size);
     } catch (IOException error) {
       reportStreamError(stream.id, error);
     }
@@ -224,6 +225,9 @@ public final class Client {
       case CLOSE_STREAM:
         performStreamEvent(event);
         break;
+      case SIGNATURE_REQUESTED:
+        startSignature(event, privateKey);
+        break;
       case RESOLVE_NAMES:
         hasIpv4Error = false;
         nextLookupTimeUs = readTime() + MIN_LOOKUP_INTERVAL_US;
@@ -234,6 +238,21 @@ public final class Client {
         return false;
     }
     return true;
+  }
+
+  /** A hardware keystore can take seconds, during which the current flow must keep working. */
+  private void startSignature(Event request, PrivateKey key) {
+    Runnable task =
+        () -> completeSignature(request.messageId, Session.signDigest(key, request.message));
+    Thread thread = new Thread(task, "sigedge-signature");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private synchronized void completeSignature(long requestId, byte[] signature) {
+    if (isClosed) return;
+    Session.completeSignature(
+        startUpdate(), readTime(), requestId, Session.copyToBuffer(signature), signature.length);
   }
 
   private void sendDatagram(Event event) {

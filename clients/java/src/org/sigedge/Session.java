@@ -14,8 +14,6 @@ final class Session {
     System.loadLibrary("sigedge_jni");
   }
 
-  PrivateKey privateKey;
-
   static ByteBuffer copyToBuffer(byte[] bytes) {
     return ByteBuffer.allocateDirect(bytes.length).put(bytes);
   }
@@ -37,15 +35,15 @@ final class Session {
         config.authorityPem, config.instance);
   }
 
-  /** Called by receiveStream(). Returning null fails the handshake, which is then retried. */
-  private byte[] signDigest(byte[] digest) {
+  /** An empty result fails the handshake, which is then retried. */
+  static byte[] signDigest(PrivateKey privateKey, byte[] digest) {
     try {
       Signature signature = Signature.getInstance("NONEwithECDSA");
       signature.initSign(privateKey);
       signature.update(digest);
       return signature.sign();
     } catch (GeneralSecurityException | ProviderException error) {
-      return null;
+      return new byte[0];
     }
   }
 
@@ -62,7 +60,10 @@ final class Session {
   static native long sendMessage(long handle, long nowUs, ByteBuffer data, int size);
   static native void receiveDatagram(
       long handle, long nowUs, boolean isIpv6, ByteBuffer data, int size);
-  native void receiveStream(long handle, long nowUs, long streamId, ByteBuffer data, int size);
+  static native void receiveStream(
+      long handle, long nowUs, long streamId, ByteBuffer data, int size);
+  static native void completeSignature(
+      long handle, long nowUs, long requestId, ByteBuffer signature, int size);
   static native void notifyStreamClosed(long handle, long nowUs, long streamId, ByteBuffer reason);
 
   static native void notifyNetworkChange(long handle, long nowUs);
