@@ -86,10 +86,9 @@ ProxyIdList EndpointLocator::list_candidates(const EndpointId& endpoint,
   // The latest holders are the phone's active routes. Older ones come last: the next proxy by
   // placement is in another zone.
   const std::size_t active_count =
-      std::min<std::size_t>(state.holders.size(), trunks_.has_standby() ? 2 : 1);
+      std::min<std::size_t>(state.holders.size(), trunks_.get_active_route_count());
   ProxyIdList candidates(state.holders.begin(), state.holders.begin() + active_count);
-  for (const ProxyId proxy_id : trunks_.rank_proxies(endpoint, kRouteCount))
-    append_unique(candidates, proxy_id);
+  for (const ProxyId proxy_id : trunks_.list_routes(endpoint)) append_unique(candidates, proxy_id);
   for (const ProxyId proxy_id : state.holders) append_unique(candidates, proxy_id);
   return candidates;
 }
@@ -97,30 +96,20 @@ ProxyIdList EndpointLocator::list_candidates(const EndpointId& endpoint,
 RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId& endpoint) {
   const EndpointState& state = get_state(now, endpoint);
   RankedProxies ranked;
-  ProxyIdList& proxies = ranked.proxies;
-  std::size_t responsive_count = 0;
-  std::size_t congested_count = 0;
+  absl::InlinedVector<TrunkHealth, 8> healths;  // Of ranked.proxies.
   for (const ProxyId proxy_id : list_candidates(endpoint, state)) {
     if (is_absent(state, proxy_id)) continue;
     const bool is_latest_holder = !state.holders.empty() && state.holders.front() == proxy_id;
     if (!trunks_.is_flow_checked(proxy_id, endpoint,
                                  is_latest_holder ? state.revocation_version : 0))
       continue;
-    switch (trunks_.get_health(proxy_id, endpoint)) {
-      case TrunkHealth::kResponsive:
-        proxies.insert(proxies.begin() + responsive_count++, proxy_id);
-        break;
-      case TrunkHealth::kCongested:
-        proxies.insert(proxies.begin() + responsive_count + congested_count++, proxy_id);
-        break;
-      case TrunkHealth::kUnresponsive:
-        proxies.push_back(proxy_id);
-        break;
-      case TrunkHealth::kMissing:
-        break;
-    }
+    const TrunkHealth health = trunks_.get_health(now, proxy_id, endpoint);
+    if (health == TrunkHealth::kMissing) continue;
+    auto* const position = std::ranges::upper_bound(healths, health);
+    ranked.proxies.insert(ranked.proxies.begin() + (position - healths.begin()), proxy_id);
+    healths.insert(position, health);
   }
-  if (congested_count != 0) ranked.last_resort_count = proxies.size() - responsive_count;
+  ranked.last_resort_count = healths.end() - std::ranges::find(healths, TrunkHealth::kCongested);
   return ranked;
 }
 
@@ -162,7 +151,7 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   for (const ProxyId proxy_id : is_full
                                     ? trunks_.list_proxies()
                                     : trunks_.rank_proxies(endpoint, kPartialSearchProxyCount)) {
-    if (trunks_.get_health(proxy_id, endpoint) == TrunkHealth::kMissing) continue;
+    if (trunks_.get_health(now, proxy_id, endpoint) == TrunkHealth::kMissing) continue;
     ++search.awaited_absence_count;
     trunks_.send_message(proxy_id, endpoint, query, identity);
   }

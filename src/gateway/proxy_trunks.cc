@@ -11,6 +11,11 @@ namespace {
 
 // A proxy that is running reconnects within this time: the backoff of its channel and a handshake.
 constexpr Duration kReconnectTime = 1s;
+// After a partition, every proxy has the gateways of both sides within this time, and they all
+// select the same core nodes (journal/0430-end-of-a-partition.md).
+constexpr Duration kMinorityReportTime = timing::kJoinPropagationTime + timing::kCoreRecoveryTime;
+// A phone may have no more routes than this, whatever the proxies ask for.
+constexpr std::size_t kMinStandbyRouteCount = 2;
 
 }  // namespace
 
@@ -47,9 +52,10 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   trunk.revocations = {status.revocation_version, status.revocation_digest};
   compare_revocations(trunk);
   trunk.is_busy = status.is_busy;
-  cluster_ = status.cluster;
-  trunk.proxy_count = status.cluster.proxy_count;
-  max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
+  cluster_ = trunk.cluster = status.cluster;
+  cluster_zone_count_ = std::max(cluster_zone_count_, cluster_.zone_count);
+  joined_at_ = std::min(joined_at_, now + timing::kJoinPropagationTime);
+  max_proxy_count_ = std::max(max_proxy_count_, trunk.cluster.proxy_count);
   if (!std::exchange(trunk.is_identified, true)) send_live_proxies(trunk);
 
   // A restarted proxy may connect before its previous trunks have timed out, and those may still
@@ -91,6 +97,7 @@ void ProxyTrunks::close_all_trunks(MonotonicTime now) {
 
 void ProxyTrunks::remove_expired(MonotonicTime now) {
   max_proxy_count_ = 0;
+  std::uint16_t zone_count = 0;
   for (auto next = trunks_.begin(); next != trunks_.end();) {
     auto& [trunk_id, trunk] = *next++;
     const Duration silence = now - trunk.last_heard_at;
@@ -98,10 +105,14 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
     if (silence > timing::kTrunkSilenceTimeout) {
       close_trunk(now, trunk_id);
     } else {
-      max_proxy_count_ = std::max(max_proxy_count_, trunk.proxy_count);
+      max_proxy_count_ = std::max(max_proxy_count_, trunk.cluster.proxy_count);
+      zone_count = std::max(zone_count, trunk.cluster.zone_count);
     }
   }
-  zone_count_ = count_responsive_zones();
+  if (zone_count != 0) cluster_zone_count_ = zone_count;
+  update_minority(now);
+  update_ranks(now);
+  update_avoidance();
   const Duration settling_time =
       timing::compute_membership_settling_time(cluster_.keepalive_interval);
   const auto has_settled = [&](const auto& loss) {
@@ -136,12 +147,16 @@ bool ProxyTrunks::is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,
   return trunk == nullptr || trunk->revocation_version >= required_revocation_version_;
 }
 
-TrunkHealth ProxyTrunks::get_health(ProxyId proxy_id, const EndpointId& endpoint) {
+TrunkHealth ProxyTrunks::get_health(MonotonicTime now, ProxyId proxy_id,
+                                    const EndpointId& endpoint) {
   Trunk* trunk = find_trunk(proxy_id, endpoint);
   if (trunk == nullptr) return TrunkHealth::kMissing;
-  if (trunk->is_unresponsive) return TrunkHealth::kUnresponsive;
-  return trunk->is_busy || trunk->writer.has_backlog() ? TrunkHealth::kCongested
-                                                       : TrunkHealth::kResponsive;
+  const bool has_missed_ping =
+      std::min(trunk->pings.get_lateness(now), now - trunk->last_heard_at) > timing::kPingInterval;
+  if (trunk->is_unresponsive || has_missed_ping) return TrunkHealth::kUnresponsive;
+  if (trunk->is_busy || trunk->writer.has_backlog()) return TrunkHealth::kCongested;
+  const bool is_slow = ranking_.get_rank(static_cast<std::uint64_t>(proxy_id)) == PeerRank::kSlow;
+  return is_slow ? TrunkHealth::kSlow : TrunkHealth::kResponsive;
 }
 
 bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
@@ -156,6 +171,25 @@ bool ProxyTrunks::send_message(ProxyId proxy_id, const EndpointId& endpoint,
 void ProxyTrunks::send_status(TrunkId trunk_id, const GatewayStatus& status) {
   Trunk& trunk = trunks_.at(trunk_id);
   if (trunk.writer.send_message(status)) trunk.last_answered_at = trunk.last_heard_at;
+}
+
+void ProxyTrunks::answer_ping(MonotonicTime now, TrunkId trunk_id, const Ping& ping) {
+  Trunk& trunk = trunks_.at(trunk_id);
+  const bool has_changed = trunk.pings.is_gateway_demoted() != ping.is_demoted;
+  trunk.pings.record_ping(now, ping);
+  if (has_changed) update_avoidance();
+  trunk.writer.send_message(Ping{ping.sent_at, ping.interval, ping.delay, is_avoided_});
+}
+
+bool ProxyTrunks::try_return_frame(MonotonicTime now, TrunkId trunk_id,
+                                   const RelayedFrame& relayed) {
+  if (!relayed.return_request) return false;
+  Trunk& trunk = trunks_.at(trunk_id);
+  const Duration delay = trunk.pings.get_transit_delay(now, relayed.return_request->sent_at);
+  if (delay <= timing::kMaxTrunkTransitTime) return false;
+  if (!trunk.writer.send_message(ReturnedFrame{relayed}, hash_identity(relayed.identity)))
+    ++overflow_count_;
+  return true;
 }
 
 void ProxyTrunks::broadcast_message(const TrunkMessage& message) {
@@ -185,15 +219,53 @@ std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const Endpoi
   return detour == trunk->detours.end() ? std::nullopt : std::optional(detour->gateway_id);
 }
 
-bool ProxyTrunks::is_minority() const {
-  const std::size_t count = std::ranges::count_if(
-      proxies_, [](const auto& entry) { return entry.second.is_responsive(); });
-  return 2 * count < cluster_.proxy_count;
+void ProxyTrunks::update_minority(MonotonicTime now) {
+  zone_count_ = count_responsive_zones();
+  if (!is_minority() || now < joined_at_) return;
+  minority_zone_count_ = *zone_count_;
+  minority_reported_until_ = now + kMinorityReportTime;
+}
+
+void ProxyTrunks::update_ranks(MonotonicTime now) {
+  std::vector<PeerMeasurement> measurements;
+  for (const ProxyId proxy_id : list_proxies()) {
+    PeerMeasurement& measurement = measurements.emplace_back();
+    measurement.peer_id = static_cast<std::uint64_t>(proxy_id);
+    for (const Trunk* trunk : proxies_.at(proxy_id).trunks_by_worker) {
+      if (trunk == nullptr) continue;
+      measurement.delay = std::max(measurement.delay, trunk->pings.get_delay(now));
+      measurement.is_silent |= trunk->pings.get_lateness(now) > timing::kPingInterval;
+    }
+  }
+  ranking_.update_ranks(now, measurements);
+}
+
+void ProxyTrunks::update_avoidance() {
+  std::ptrdiff_t lead = 0;
+  for (const auto& [trunk_id, trunk] : trunks_) {
+    if (trunk.is_identified && !trunk.is_unresponsive)
+      lead += trunk.pings.is_gateway_demoted() ? 1 : -1;
+  }
+  is_avoided_ = lead > 0;
 }
 
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {
   if (!placement_) placement_ = make_placement(/*includes_lost_proxies=*/false);
   return placement_->rank_proxies(endpoint, count);
+}
+
+std::vector<ProxyId> ProxyTrunks::list_routes(const EndpointId& endpoint) {
+  if (losses_.empty()) return rank_proxies(endpoint, kRouteCount);
+  std::vector<ProxyId> routes = get_recent_placement().rank_proxies(endpoint, kRouteCount);
+  for (const ProxyId proxy_id : rank_proxies(endpoint, kRouteCount)) {
+    if (std::ranges::count(routes, proxy_id) == 0) routes.push_back(proxy_id);
+  }
+  return routes;
+}
+
+const Placement& ProxyTrunks::get_recent_placement() {
+  if (!recent_placement_) recent_placement_ = make_placement(/*includes_lost_proxies=*/true);
+  return *recent_placement_;
 }
 
 std::vector<ProxyId> ProxyTrunks::list_proxies() const {
@@ -212,9 +284,8 @@ RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& e
   // A proxy of which nothing is known may have any endpoint.
   RouteLosses losses{.has_missing_trunk = proxies_.empty() || known_count < max_proxy_count_};
 
-  if (!recent_placement_) recent_placement_ = make_placement(/*includes_lost_proxies=*/true);
   std::size_t loss_count = 0;
-  for (const ProxyId proxy_id : recent_placement_->rank_proxies(endpoint, kRouteCount)) {
+  for (const ProxyId proxy_id : get_recent_placement().rank_proxies(endpoint, kRouteCount)) {
     const auto loss = losses_.find(proxy_id);
     if (loss != losses_.end()) ++loss_count;
     if (find_trunk(proxy_id, endpoint) != nullptr) continue;
@@ -222,7 +293,7 @@ RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& e
     losses.is_reconnecting |= loss != losses_.end() && now < loss->second.reconnect_deadline;
   }
   losses.is_reconnecting |= losses.has_missing_trunk && now < reconnect_deadline_;
-  losses.may_lack_routes = loss_count >= cluster_.active_route_count;
+  losses.may_lack_routes = loss_count >= std::min(get_active_route_count(), kMinStandbyRouteCount);
   return losses;
 }
 

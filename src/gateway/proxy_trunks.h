@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "gateway/ping_meter.h"
+#include "protocol/peer_ranking.h"
 #include "protocol/placement.h"
 #include "protocol/trunk_messages.h"
 #include "protocol/trunk_writer.h"
@@ -16,8 +18,9 @@ namespace sigedge::gateway {
 // In order of preference.
 enum class TrunkHealth : std::uint8_t {
   kResponsive,
+  kSlow,          // Its proxy is PeerRank::kSlow.
   kCongested,     // Its queue has a backlog, or its proxy worker is busy.
-  kUnresponsive,  // It has missed a heartbeat.
+  kUnresponsive,  // It has missed a ping or a heartbeat.
   kMissing,
 };
 
@@ -47,7 +50,8 @@ class ProxyTrunks {
   // Closes silent trunks, and forgets the proxies that phones no longer use.
   void remove_expired(MonotonicTime now);
 
-  [[nodiscard]] TrunkHealth get_health(ProxyId proxy_id, const EndpointId& endpoint);
+  [[nodiscard]] TrunkHealth get_health(MonotonicTime now, ProxyId proxy_id,
+                                       const EndpointId& endpoint);
 
   // Sends `message` to the worker of `proxy_id` that owns `endpoint`. Returns false if that worker
   // has no trunk, or if its queue, or the share of `identity` in it, is full.
@@ -57,6 +61,9 @@ class ProxyTrunks {
     trunks_.at(trunk_id).writer.send_message(message);
   }
   void send_status(TrunkId trunk_id, const GatewayStatus& status);
+  void answer_ping(MonotonicTime now, TrunkId trunk_id, const Ping& ping);
+  // Returns `relayed` to its proxy if that has asked for it, and it has been in the trunk too long.
+  bool try_return_frame(MonotonicTime now, TrunkId trunk_id, const RelayedFrame& relayed);
   void broadcast_message(const TrunkMessage& message);
   // Sends `status` on each trunk that is active although its heartbeat is overdue. That heartbeat
   // is behind a backlog, and the proxy would close the trunk for lack of an answer.
@@ -81,19 +88,27 @@ class ProxyTrunks {
   void set_detours(TrunkId trunk_id, std::vector<Detour> detours);
   [[nodiscard]] std::optional<GatewayId> find_detour(ProxyId proxy_id, const EndpointId& endpoint,
                                                      CoreNodeId node) const;
-  // Returns whether the heartbeats of fewer than half of the proxies arrive.
-  [[nodiscard]] bool is_minority() const;
+  [[nodiscard]] bool is_minority() const {
+    return zone_count_ && sigedge::is_minority(*zone_count_, cluster_zone_count_);
+  }
+  // Returns whether most proxy workers have demoted this gateway.
+  [[nodiscard]] bool is_avoided() const { return is_avoided_; }
   // Returns whether any proxy reports more members than have a trunk.
   [[nodiscard]] bool may_lack_proxy() const { return proxies_.size() < max_proxy_count_; }
 
   std::vector<ProxyId> rank_proxies(const EndpointId& endpoint, std::size_t count);
+  // Returns the routes that the phone had before any recent loss, and then their replacements.
+  std::vector<ProxyId> list_routes(const EndpointId& endpoint);
   [[nodiscard]] std::vector<ProxyId> list_proxies() const;
   RouteLosses get_route_losses(MonotonicTime now, const EndpointId& endpoint);
 
   [[nodiscard]] bool has_standby() const { return cluster_.active_route_count > 1; }
+  [[nodiscard]] std::size_t get_active_route_count() const { return cluster_.active_route_count; }
   [[nodiscard]] std::size_t get_proxy_count() const { return proxies_.size(); }
-  // Of the proxies whose heartbeats arrive. Empty from a new proxy until remove_expired().
-  [[nodiscard]] std::optional<std::uint16_t> get_zone_count() const { return zone_count_; }
+  // For GatewayStatus::proxy_zone_count.
+  [[nodiscard]] std::optional<std::uint16_t> get_reported_zone_count(MonotonicTime now) const {
+    return now < minority_reported_until_ ? minority_zone_count_ : zone_count_;
+  }
   [[nodiscard]] std::size_t get_trunk_count() const { return trunks_.size(); }
   [[nodiscard]] std::uint64_t get_overflow_count() const { return overflow_count_; }
 
@@ -107,7 +122,8 @@ class ProxyTrunks {
     bool is_busy = false;
     MonotonicTime last_answered_at;
     std::vector<Detour> detours;
-    std::uint32_t proxy_count = 0;  // From the latest ProxyStatus.
+    ClusterSummary cluster;  // From the latest ProxyStatus.
+    PingMeter pings;
     RevocationState revocations;
     std::uint64_t revocation_version =
         0;  // The gateway's, when the proxy last had its revocations.
@@ -129,6 +145,10 @@ class ProxyTrunks {
   // Removes `trunk` from its proxy, if it is still the trunk of its worker.
   void detach_trunk(MonotonicTime now, const Trunk& trunk);
   [[nodiscard]] std::size_t count_responsive_zones() const;
+  void update_minority(MonotonicTime now);
+  void update_ranks(MonotonicTime now);
+  void update_avoidance();
+  const Placement& get_recent_placement();
   void send_live_proxies(Trunk& trunk);
   void compare_revocations(Trunk& trunk) const;
   [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
@@ -141,10 +161,17 @@ class ProxyTrunks {
   std::optional<Placement> placement_;
   std::optional<Placement> recent_placement_;
   ClusterSummary cluster_;  // From the latest ProxyStatus.
+  // Of the proxies whose heartbeats arrive. Empty from a new proxy until remove_expired().
   std::optional<std::uint16_t> zone_count_;
+  std::uint16_t minority_zone_count_ = 0;  // The latest of a minority.
+  MonotonicTime minority_reported_until_;
+  MonotonicTime joined_at_ = kNoDeadline;  // Every running proxy has connected by then.
+  PeerRanking ranking_;
+  bool is_avoided_ = false;
   MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().
-  std::uint32_t max_proxy_count_ =
-      0;  // A bound of Trunk::proxy_count; remove_expired() updates it.
+  // A bound of the counts in Trunk::cluster, which remove_expired() makes exact.
+  std::uint32_t max_proxy_count_ = 0;
+  std::uint16_t cluster_zone_count_ = 0;  // The highest of them. It outlasts the last trunk.
   RevocationState revocations_{.version = 0};
   std::uint64_t revocation_version_ = 0;
   std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.

@@ -82,10 +82,16 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
     return trunks_.close_trunk(now, trunk_id);
   }
-  if (find_relayed_frame(*decoded) != nullptr) return handle_relayed_frame(*proxy_id, *decoded);
+  if (const RelayedFrame* relayed = find_relayed_frame(*decoded)) {
+    if (!trunks_.try_return_frame(now, trunk_id, *relayed))
+      return handle_relayed_frame(*proxy_id, *decoded);
+    ++statistics_.returned_fragment_count;
+    return;
+  }
   std::visit(
       Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
                  [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
+                 [&](const Ping& ping) { trunks_.answer_ping(now, trunk_id, ping); },
                  [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
                  [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
                  [](const UnknownTrunkMessage& /*ignored*/) {},
@@ -156,6 +162,7 @@ void Relay::start_drain(MonotonicTime now) {
 RelayStatistics Relay::get_statistics() const {
   RelayStatistics statistics = statistics_;
   statistics.trunk_count = trunks_.get_trunk_count();
+  statistics.is_avoided = is_avoided();
   statistics.pending_send_count = sender_.get_pending_count();
   statistics.retransmission_count = sender_.get_retransmission_count();
   statistics.second_copy_count = sender_.get_second_copy_count();
@@ -184,7 +191,7 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
   write_frame(encoded, frame);
   // Only a backlog needs the identity, whose lookup would cost an acknowledgement a cache miss.
   std::optional<IdentityHash> identity;
-  if (trunks_.get_health(proxy_id, peer) == TrunkHealth::kCongested) {
+  if (trunks_.get_health(now_, proxy_id, peer) == TrunkHealth::kCongested) {
     identity = locator_.get_state(now_, peer).identity;
   }
   trunks_.send_message(proxy_id, peer,
@@ -255,7 +262,7 @@ void Relay::advance_time(MonotonicTime now) {
 
 GatewayStatus Relay::make_status() const {
   GatewayStatus status = status_;
-  status.proxy_zone_count = trunks_.get_zone_count();
+  status.proxy_zone_count = trunks_.get_reported_zone_count(now_);
   if (stepped_back_at_) status.time_since_step_back = now_ - *stepped_back_at_;
   if (!is_core_reachable_) {
     status.min_deadline = kLatestDeadline;

@@ -54,9 +54,11 @@ class RelayOutput : public TrunkOutput {
 struct RelayStatistics {
   std::size_t trunk_count = 0;
   std::size_t pending_send_count = 0;
+  bool is_avoided = false;
   std::uint64_t retransmission_count = 0;
   std::uint64_t second_copy_count = 0;
   std::uint64_t diverted_fragment_count = 0;
+  std::uint64_t returned_fragment_count = 0;
   std::uint64_t detoured_message_count = 0;
   std::uint64_t duplicate_fragment_count = 0;
   std::uint64_t rejected_fragment_count = 0;  // Expired, inconsistent or over a memory limit.
@@ -119,6 +121,8 @@ class Relay final : private SenderLink {
   }
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
   [[nodiscard]] bool is_minority() const { return trunks_.is_minority(); }
+  // Returns whether most proxies send their phones' messages to other gateways, for its delay.
+  [[nodiscard]] bool is_avoided() const { return trunks_.is_avoided(); }
   [[nodiscard]] RelayStatistics get_statistics() const;
 
  private:

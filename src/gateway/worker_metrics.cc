@@ -37,6 +37,11 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
       diverted_fragment_count(
           registry.add_counter("sigedge_gateway_diverted_fragments_total",
                                "Fragments whose other copy may have gone to another gateway.")),
+      returned_fragment_count(
+          registry.add_counter("sigedge_gateway_returned_fragments_total",
+                               "Fragments returned to their proxy after a delay in the trunk.")),
+      avoided_worker_count(registry.add_gauge("sigedge_gateway_avoided_workers",
+                                              "Workers that most proxies avoid for their delay.")),
       detoured_message_count(
           registry.add_counter("sigedge_gateway_detoured_messages_total",
                                "Messages passed on to a gateway that reaches their core node.")),
@@ -50,6 +55,8 @@ void WorkerMetrics::publish_statistics(const RelayStatistics& statistics) {
   retransmission_count.set_total(statistics.retransmission_count);
   second_copy_count.set_total(statistics.second_copy_count);
   diverted_fragment_count.set_total(statistics.diverted_fragment_count);
+  returned_fragment_count.set_total(statistics.returned_fragment_count);
+  avoided_worker_count.set_value(statistics.is_avoided);
   detoured_message_count.set_total(statistics.detoured_message_count);
   duplicate_fragment_count.set_total(statistics.duplicate_fragment_count);
   rejected_fragment_count.set_total(statistics.rejected_fragment_count);

@@ -23,6 +23,8 @@ struct WorkerMetrics {
   service::Counter& retransmission_count;
   service::Counter& second_copy_count;
   service::Counter& diverted_fragment_count;
+  service::Counter& returned_fragment_count;
+  service::Gauge& avoided_worker_count;
   service::Counter& detoured_message_count;
   service::Counter& duplicate_fragment_count;
   service::Counter& rejected_fragment_count;

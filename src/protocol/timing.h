@@ -24,6 +24,11 @@ inline constexpr Duration kTrunkHeartbeatInterval = 500ms;
 // A trunk that is silent for longer has missed a heartbeat.
 inline constexpr Duration kMaxHeartbeatGap = kTrunkHeartbeatInterval * 3 / 2;
 inline constexpr Duration kTrunkSilenceTimeout = 2500ms;
+// A proxy worker measures each gateway this often.
+inline constexpr Duration kPingInterval = 100ms;
+// A gateway returns a fragment that has been in its trunk for longer. Its phone may have timed out,
+// and the proxies may have diverted the retransmission.
+inline constexpr Duration kMaxTrunkTransitTime = 100ms;
 // A longer gap between two clock readings means that the process was paused.
 inline constexpr Duration kPauseThreshold = 2s;
 // How long every proxy may need to learn that a gateway has joined, or that it is draining.

@@ -27,11 +27,21 @@ enum class ExtensionType : std::uint8_t {
   kNeedsLivePath = 0x0b,
   kProxyZoneCount = 0x0c,
   kFirstTransmission = 0x0d,
+  kReturnRequest = 0x0e,
+  kZoneCount = 0x0f,
   kCertificateTag = 0x20,
   kRevocationVersion = 0x21,
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
 };
+
+void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
+  writer.write_time(ClusterTime(time.time_since_epoch()));
+}
+
+MonotonicTime decode_monotonic_time(ByteReader& reader) {
+  return MonotonicTime(reader.read_time().time_since_epoch());
+}
 
 struct TrunkBodyWriter {
   ByteWriter& writer;
@@ -67,6 +77,13 @@ struct TrunkBodyWriter {
     write_flag(writer, report.is_present);
   }
   void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
+  void operator()(const ReturnedFrame& returned) const { (*this)(returned.relayed); }
+  void operator()(const Ping& ping) const {
+    encode_monotonic_time(writer, ping.sent_at);
+    write_milliseconds(writer, ping.interval);
+    write_milliseconds(writer, ping.delay);
+    write_flag(writer, ping.is_demoted);
+  }
   void operator()(const Detour& detour) const {
     writer.write_u32(static_cast<std::uint32_t>(detour.gateway_id));
     writer.write_u32(static_cast<std::uint32_t>(detour.core_node));
@@ -116,6 +133,8 @@ struct TrunkExtensionWriter {
     write_milliseconds(writer, status.cluster.keepalive_interval);
     write_header(ExtensionType::kFrequentHeartbeats, 4);
     writer.write_u32(0);
+    write_header(ExtensionType::kZoneCount, 2);
+    writer.write_u16(status.cluster.zone_count);
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
     if (status.revocation_version) {
       write_header(ExtensionType::kRevocationVersion, 8);
@@ -151,6 +170,13 @@ struct TrunkExtensionWriter {
       writer.write_bytes(relayed.phone_address->ip.bytes);
       writer.write_u16(relayed.phone_address->port);
     }
+    if (const auto& request = relayed.return_request) {
+      write_header(ExtensionType::kReturnRequest, 14);
+      encode_monotonic_time(writer, request->sent_at);
+      writer.write_u32(static_cast<std::uint32_t>(request->named_gateway));
+      writer.write_u8(request->diversion_quorum);
+      writer.write_u8(static_cast<std::uint8_t>(request->priority));
+    }
     write_flow_fields(relayed);
   }
   void operator()(const PresenceReport& report) const {
@@ -165,6 +191,7 @@ struct TrunkExtensionWriter {
   }
   void operator()(const DivertedFrame& diverted) const { (*this)(diverted.relayed); }
   void operator()(const DetouredFrame& detoured) const { (*this)(detoured.relayed); }
+  void operator()(const ReturnedFrame& returned) const { (*this)(returned.relayed); }
   void operator()(const auto& /*message_without_extensions*/) const {}
 };
 
@@ -179,7 +206,10 @@ struct TrunkExtensionReader {
   }
   void operator()(ProxyStatus& status) const {
     if (type == ExtensionType::kClusterSummary) {
-      status.cluster = ClusterSummary{value.read_u32(), value.read_u8(), read_milliseconds(value)};
+      status.cluster = {value.read_u32(), value.read_u8(), read_milliseconds(value),
+                        status.cluster.zone_count};
+    } else if (type == ExtensionType::kZoneCount) {
+      status.cluster.zone_count = value.read_u16();
     } else if (type == ExtensionType::kBusy) {
       status.is_busy = true;
     } else if (type == ExtensionType::kRevocationVersion) {
@@ -201,12 +231,18 @@ struct TrunkExtensionReader {
     relayed.is_first_transmission |= type == ExtensionType::kFirstTransmission;
     relayed.needs_live_path |= type == ExtensionType::kNeedsLivePath;
     read_flow_field(relayed);
+    if (type == ExtensionType::kReturnRequest) {
+      relayed.return_request = {decode_monotonic_time(value), GatewayId{value.read_u32()},
+                                value.read_u8(), MessagePriority{value.read_u8()}};
+      if (relayed.return_request->priority > MessagePriority::kNewCall) value.set_failed();
+    }
     if (type == ExtensionType::kPhoneAddress) {
       relayed.phone_address = SocketAddress{{value.read_array<16>()}, value.read_u16()};
     }
   }
   void operator()(DivertedFrame& diverted) const { (*this)(diverted.relayed); }
   void operator()(DetouredFrame& detoured) const { (*this)(detoured.relayed); }
+  void operator()(ReturnedFrame& returned) const { (*this)(returned.relayed); }
   void operator()(PresenceReport& report) const {
     read_flow_field(report);
     if (type == ExtensionType::kDiscardedMessage)
@@ -273,6 +309,11 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
                         reader.read_u16() * 1ms};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
+    case Ping::kType:
+      return Ping{decode_monotonic_time(reader), read_milliseconds(reader),
+                  read_milliseconds(reader), read_flag(reader)};
+    case ReturnedFrame::kType:
+      return ReturnedFrame{read_relayed_frame(reader)};
     default:
       return UnknownTrunkMessage{};
   }

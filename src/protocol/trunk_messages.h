@@ -33,7 +33,14 @@ struct ClusterSummary {
   std::uint32_t proxy_count = 0;        // Includes draining proxies.
   std::uint8_t active_route_count = 1;  // Of each phone.
   Duration keepalive_interval{};
+  std::uint16_t zone_count = 0;  // Of the proxies. 0 from a proxy of release 0.4.0.
 };
+
+// Returns whether a gateway that hears the proxies of `heard_zone_count` zones is on the smaller
+// side of a partition. It cannot tell that from the failure of the other zones.
+constexpr bool is_minority(std::size_t heard_zone_count, std::size_t zone_count) {
+  return 2 * heard_zone_count < zone_count;
+}
 
 // Proxy to gateway: the first message and the heartbeat.
 struct ProxyStatus {
@@ -73,11 +80,22 @@ struct GatewayStatus {
   ClusterTime max_deadline;
   GatewayWorkerId worker;
   std::string zone;
-  std::vector<CoreNodeId> core_nodes;             // Those that answer its probes.
-  std::optional<std::uint16_t> proxy_zone_count;  // Of the proxies whose heartbeats arrive.
+  std::vector<CoreNodeId> core_nodes;  // Those that answer its probes.
+  // Of the proxies whose heartbeats arrive. That of a minority stays until all gateways can have
+  // noticed the end of the partition.
+  std::optional<std::uint16_t> proxy_zone_count;
   // Since its cluster time last stepped back. It then accepts copies of the messages that it has
   // forgotten, so a proxy must leave every older epoch before it uses the trunk.
   std::optional<Duration> time_since_step_back;
+};
+
+// Asks a gateway to return a fragment after timing::kMaxTrunkTransitTime, and has what the proxy
+// then needs to relay it again.
+struct ReturnRequest {
+  MonotonicTime sent_at;  // On the proxy's clock, as in Ping.
+  GatewayId named_gateway{};
+  std::uint8_t diversion_quorum = 0;
+  MessagePriority priority{};
 };
 
 // Either direction: an encoded FragmentFrame or AckFrame from or for `endpoint`.
@@ -97,6 +115,8 @@ struct RelayedFrame {
   // From gateway to proxy. A proxy that has only an address hint discards the frame
   // instead of holding it, so that the gateway can know that the message was not sent.
   bool needs_live_path = false;
+
+  std::optional<ReturnRequest> return_request;  // Only if the proxy has another gateway.
 };
 
 // Gateway to proxy.
@@ -180,14 +200,33 @@ struct DelayProbe {
   Duration queue_timeout{};
 };
 
+// Proxy to gateway, which returns it at once.
+struct Ping {
+  static constexpr std::uint8_t kType = 0x1d;
+
+  MonotonicTime sent_at;  // On the proxy's clock.
+  Duration interval{};    // At most this long until the next on this trunk.
+  Duration delay{};       // Of this trunk's earlier pings.
+  // Whether the proxy has demoted this gateway. In the reply, whether most proxies have.
+  bool is_demoted = false;
+};
+
+// Gateway to proxy: a fragment with a ReturnRequest, of which the gateway has kept nothing.
+struct ReturnedFrame {
+  static constexpr std::uint8_t kType = 0x1e;
+
+  RelayedFrame relayed;
+};
+
 // A message of a later version, which the receiver ignores.
 struct UnknownTrunkMessage {
   ByteView encoding;
 };
 
-using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
-                                  PresenceReport, ProxyReport, DivertedFrame, DetourReport,
-                                  DetouredFrame, DelayProbe, UnknownTrunkMessage>;
+using TrunkMessage =
+    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
+                 ProxyReport, DivertedFrame, DetourReport, DetouredFrame, DelayProbe, Ping,
+                 ReturnedFrame, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

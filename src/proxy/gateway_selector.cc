@@ -16,7 +16,7 @@ GatewayChoice GatewaySelector::Candidate::make_choice() const {
 GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(
     const EndpointId& endpoint) const {
   const std::uint64_t weight = compute_rendezvous_weight(endpoint, process_id);
-  return {trunks_by_worker[weight % trunks_by_worker.size()], weight};
+  return {trunks_by_worker[weight % trunks_by_worker.size()], weight, rank};
 }
 
 bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& status) {
@@ -40,29 +40,37 @@ void GatewaySelector::remove_trunk(TrunkId trunk_id) {
   if (statuses_.erase(trunk_id) != 0) index_gateways();
 }
 
-void GatewaySelector::remove_expired_probations(MonotonicTime now) {
-  std::erase_if(probations_, [&](const auto& entry) { return entry.second <= now; });
+void GatewaySelector::update_ranks(const GatewayMonitor& monitor) {
+  for (Gateway& gateway : gateways_) {
+    gateway.rank = monitor.get_rank(make_gateway_id(gateway.process_id));
+  }
 }
 
 std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& endpoint,
                                                              ClusterTime deadline,
-                                                             GatewayId name) const {
+                                                             const GatewayNameFrame& name) const {
   Candidates candidates = list_candidates(endpoint, deadline);
   if (candidates.empty()) return std::nullopt;
   sort_for_offer(endpoint, candidates);
-  for (const Candidate& candidate : candidates) {
-    GatewayChoice choice = candidate.make_choice();
-    choice.is_first_offer = &candidate == &candidates.front();
-    if (choice.gateway_id == name) return choice;
-  }
-  return candidates.front().make_choice();
+  const Candidate& first = candidates.front();
+  const auto* named = std::ranges::find(
+      candidates, name.gateway_id,
+      [](const Candidate& candidate) { return candidate.make_choice().gateway_id; });
+  const bool is_diverted =
+      named == candidates.end() || (name.diversion_quorum != 0 && named->rank == PeerRank::kSlow &&
+                                    first.rank != PeerRank::kSlow);
+  GatewayChoice choice = (is_diverted ? first : *named).make_choice();
+  choice.is_first_offer = is_diverted || named == &first;
+  choice.has_alternative = candidates.size() > 1;
+  return choice;
 }
 
 GatewayOfferFrame GatewaySelector::make_offer(const EndpointId& endpoint,
                                               ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
   sort_for_offer(endpoint, candidates);
-  GatewayOfferFrame offer;
+  GatewayOfferFrame offer{.is_minority = candidates.empty() || candidates.front().is_minority ||
+                                         deadline > candidates.front().trunk->second.max_deadline};
   const std::size_t count = std::min(candidates.size(), offer.gateway_ids.size());
   for (std::size_t index = 0; index < count; ++index) {
     offer.gateway_ids[index] = candidates[index].make_choice().gateway_id;
@@ -114,34 +122,29 @@ std::optional<TrunkId> GatewaySelector::find_gateway_trunk(const EndpointId& end
   return std::nullopt;
 }
 
-bool GatewaySelector::has_majority_gateway(ClusterTime deadline) const {
-  return std::ranges::any_of(statuses_, [&](const LiveTrunk& trunk) {
-    const std::size_t zone_count = trunk.second.proxy_zone_count.value_or(UINT16_MAX);
-    return deadline <= trunk.second.max_deadline && 2 * zone_count >= placement_.get_zone_count();
-  });
-}
-
 GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& endpoint,
                                                              ClusterTime deadline) const {
   Candidates candidates;
-  std::pair best_rank(false, Duration::min());
+  std::pair best_fit(false, Duration::min());
   for (const Gateway& gateway : gateways_) {
     Candidate candidate = gateway.select_worker(endpoint);
     if (candidate.trunk == nullptr) continue;
-    candidate.is_on_probation = probations_.contains(candidate.trunk->first);
     const GatewayStatus& status = candidate.trunk->second;
+    candidate.is_minority =
+        is_minority(status.proxy_zone_count.value_or(UINT16_MAX), get_zone_count());
     // Among gateways that all joined too late for this message, the earliest is the best.
-    const std::pair rank(deadline <= status.max_deadline,
-                         std::min(deadline - status.min_deadline, 0us));
-    if (rank < best_rank) continue;
-    if (std::exchange(best_rank, rank) < rank) candidates.clear();
+    const std::pair fit(deadline <= status.max_deadline,
+                        std::min(deadline - status.min_deadline, 0us));
+    if (fit < best_fit) continue;
+    if (std::exchange(best_fit, fit) < fit) candidates.clear();
     candidates.push_back(candidate);
   }
   return candidates;
 }
 
-// Gateways outside the zones of the phone's two routes come first. The loss of a zone then takes
-// either a route or the named gateway, and never both (journal/0311-zone-partitions.md).
+// Among equal ranks, gateways outside the zones of the phone's two routes come first. The loss of a
+// zone then takes either a route or the named gateway, and never both
+// (journal/0311-zone-partitions.md).
 void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& candidates) const {
   if (has_several_zones_) {
     const auto [first_zone, second_zone] = placement_.find_route_zones(endpoint);
@@ -151,8 +154,8 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
     }
   }
   std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
-    return std::tie(left.is_on_probation, left.is_in_route_zone, right.weight) <
-           std::tie(right.is_on_probation, right.is_in_route_zone, left.weight);
+    return std::tie(left.is_minority, left.rank, left.is_in_route_zone, right.weight) <
+           std::tie(right.is_minority, right.rank, right.is_in_route_zone, left.weight);
   });
 }
 

@@ -10,6 +10,7 @@
 #include "protocol/frames.h"
 #include "protocol/placement.h"
 #include "protocol/trunk_messages.h"
+#include "proxy/gateway_monitor.h"
 
 namespace sigedge::proxy {
 
@@ -18,6 +19,7 @@ struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
   bool is_first_offer = true;
+  bool has_alternative = false;  // Another gateway accepts the same deadline.
 };
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
@@ -31,16 +33,15 @@ class GatewaySelector {
   // Until its next status, the gateway worker reaches no core node and no zone. Returns as above.
   bool mark_unresponsive(TrunkId trunk_id);
   void remove_trunk(TrunkId trunk_id);
-  // Until `ends_at`, the gateway worker gets only the fragments that name it or that no other
-  // gateway accepts, and it is offered last.
-  void start_probation(TrunkId trunk_id, MonotonicTime ends_at) { probations_[trunk_id] = ends_at; }
-  void remove_expired_probations(MonotonicTime now);
+  void update_ranks(const GatewayMonitor& monitor);
 
-  // Returns the named gateway, unless it is missing or another suits `deadline` better.
+  // Returns the named gateway, or else the first offer: if the named one is missing, if another
+  // suits `deadline` better, or if it is slow and `name` allows a diversion.
   [[nodiscard]] std::optional<GatewayChoice> select_by_name(const EndpointId& endpoint,
                                                             ClusterTime deadline,
-                                                            GatewayId name) const;
-  // Returns the names that select_by_name() accepts, starting with its choice for any other name.
+                                                            const GatewayNameFrame& name) const;
+  // Starts with the choice of select_by_name() for an unknown name.
+  // The offer is a minority's unless that gateway hears most zones and accepts `deadline`.
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint,
                                              ClusterTime deadline) const;
   // Returns a detour for each core node that only some gateways reach.
@@ -50,10 +51,7 @@ class GatewaySelector {
   [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint,
                                                           GatewayId gateway_id) const;
   [[nodiscard]] std::size_t get_trunk_count() const { return statuses_.size(); }
-  [[nodiscard]] bool has_status(TrunkId trunk_id) const { return statuses_.contains(trunk_id); }
-  // Returns whether any gateway accepts `deadline`, and hears proxies of at least half of the
-  // zones.
-  [[nodiscard]] bool has_majority_gateway(ClusterTime deadline) const;
+  [[nodiscard]] std::size_t get_zone_count() const { return placement_.get_zone_count(); }
   [[nodiscard]] bool has_gateway(const EndpointId& endpoint) const {
     return has_complete_gateway_ || !list_candidates(endpoint, {}).empty();
   }
@@ -65,7 +63,8 @@ class GatewaySelector {
   struct Candidate {
     const LiveTrunk* trunk = nullptr;
     std::uint64_t weight = 0;
-    bool is_on_probation = false;
+    PeerRank rank{};
+    bool is_minority = false;
     bool is_in_route_zone = false;
 
     [[nodiscard]] GatewayChoice make_choice() const;
@@ -76,6 +75,7 @@ class GatewaySelector {
 
     std::uint64_t process_id = 0;
     std::vector<const LiveTrunk*> trunks_by_worker;  // Null for a worker without a live trunk.
+    PeerRank rank{};
   };
 
   // Returns the gateways whose ranges suit `deadline` best.
@@ -84,7 +84,6 @@ class GatewaySelector {
   void index_gateways();
 
   Placement placement_;
-  std::map<TrunkId, MonotonicTime> probations_;
   Statuses statuses_;
   // The rest is derived from `statuses_`.
   std::vector<Gateway> gateways_;

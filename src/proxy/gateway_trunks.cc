@@ -9,16 +9,13 @@ namespace {
 // How long after its first trunk a worker waits for the others. Serving earlier would send copies
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
-// After a partition, every proxy has the gateways of both sides within this time, and they all
-// select the same core nodes (journal/0430-end-of-a-partition.md).
-constexpr Duration kGatewayProbationTime = timing::kJoinPropagationTime + timing::kCoreRecoveryTime;
 // For a datagram without one: a single copy, which any gateway may deliver.
 constexpr GatewayNameFrame kDefaultName{.diversion_quorum = 1, .is_retransmission = true};
 
 }  // namespace
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
-  own_status_ = own_status;
+  set_own_status(own_status);
   trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval,
                      UplinkScheduler(on_fragment_outcome_)});
   trunks_.back().writer.send_message(own_status_);
@@ -29,10 +26,9 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   Trunk* trunk = find_trunk(trunk_id);
   if (trunk == nullptr) return;
   trunk->last_heard_at = now;
-  if (!selector_.has_status(trunk_id) && is_returning_gateway(status)) {
-    selector_.start_probation(trunk_id, now + kGatewayProbationTime);
-  }
+  monitor_.add_trunk(trunk_id, make_gateway_id(status.worker.process_id));
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
+  selector_.update_ranks(monitor_);
   update_serving(now);
 }
 
@@ -45,7 +41,9 @@ void GatewayTrunks::handle_probe_reply(MonotonicTime now, TrunkId trunk_id,
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
+  monitor_.remove_trunk(trunk_id);
   selector_.remove_trunk(trunk_id);
+  selector_.update_ranks(monitor_);
   needs_detour_report_ = true;
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
@@ -63,7 +61,7 @@ void GatewayTrunks::close_all_trunks() {
 
 void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status) {
   const bool has_changed = own_status.is_busy != own_status_.is_busy;
-  own_status_ = own_status;
+  set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
     trunk.scheduler.handle_tick(now, trunk.writer);
@@ -82,8 +80,8 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
   if (std::exchange(needs_detour_report_, false)) report_detours();
   update_serving(now);
-  detect_partition(now);
-  selector_.remove_expired_probations(now);
+  monitor_.handle_tick(now, [this](TrunkId id, const Ping& ping) { send_message(id, ping); });
+  selector_.update_ranks(monitor_);
 }
 
 void GatewayTrunks::set_route_planner(const std::shared_ptr<const RoutePlanner>& planner) {
@@ -109,15 +107,42 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
                                             const GatewayNameFrame* stated_name) {
   const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   relayed.is_first_transmission = !name.is_retransmission;
-  const std::optional<GatewayChoice> choice =
-      selector_.select_by_name(relayed.endpoint, fragment.deadline, name.gateway_id);
+  const auto choice = selector_.select_by_name(relayed.endpoint, fragment.deadline, name);
+  if (choice && choice->has_alternative) {
+    relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority};
+  }
+  send_fragment(now, flow_id, relayed, fragment, name, choice);
+
+  const bool names_first_offer =
+      choice && choice->gateway_id == name.gateway_id && choice->is_first_offer;
+  Trunk* trunk = choice ? find_trunk(choice->trunk_id) : nullptr;
+  return {.needs_offer =
+              stated_name != nullptr && !names_first_offer && fragment.index + 1 == fragment.count,
+          .has_backlog = trunk != nullptr &&
+                         (trunk->scheduler.has_backlog(now) || trunk->writer.has_backlog())};
+}
+
+// No gateway has this copy, so I13 holds as for one that has just arrived from the phone.
+void GatewayTrunks::handle_returned_frame(MonotonicTime now, const ReturnedFrame& returned) {
+  RelayedFrame relayed = returned.relayed;
+  const std::optional<ReturnRequest> request = std::exchange(relayed.return_request, {});
+  ByteReader reader(relayed.frame);
+  const FrameList frames = read_frames(reader);
+  const auto* fragment = find_frame<FragmentFrame>(frames);
+  if (!request || !reader.is_valid() || fragment == nullptr) return;
+  const GatewayNameFrame name{request->named_gateway, request->diversion_quorum,
+                              !relayed.is_first_transmission, request->priority};
+  send_fragment(now, FlowId{}, relayed, *fragment, name,
+                selector_.select_by_name(relayed.endpoint, fragment->deadline, name));
+}
+
+void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
+                                  const RelayedFrame& relayed, const FragmentFrame& fragment,
+                                  const GatewayNameFrame& name,
+                                  const std::optional<GatewayChoice>& choice) {
   const bool lacks_named_gateway = !choice || choice->gateway_id != name.gateway_id;
-  const bool is_last_fragment = fragment.index + 1 == fragment.count;
-  FragmentRelay result{.needs_offer = is_last_fragment && stated_name != nullptr &&
-                                      (lacks_named_gateway || !choice->is_first_offer)};
   if (!is_serving_ || !choice || (lacks_named_gateway && name.diversion_quorum == 0)) {
-    on_fragment_outcome_({flow_id, DropReason::kNoGateway});
-    return result;
+    return on_fragment_outcome_({flow_id, DropReason::kNoGateway});
   }
 
   const bool needs_other_copy = lacks_named_gateway && name.diversion_quorum > 1;
@@ -125,8 +150,6 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
   trunk.scheduler.submit_fragment(now, trunk.writer, flow_id,
                                   needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
                                   fragment, name.priority);
-  result.has_backlog = trunk.scheduler.has_backlog(now) || trunk.writer.has_backlog();
-  return result;
 }
 
 void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
@@ -137,11 +160,10 @@ void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {
 }
 
 GatewayOfferFrame GatewayTrunks::make_offer(const EndpointId& endpoint) const {
-  GatewayOfferFrame offer;
-  if (is_serving_) offer = selector_.make_offer(endpoint, compute_new_deadline());
-  // Without this flag, a phone lets the proxy divert a retransmission whose gateway it still lacks.
-  offer.is_minority = is_minority(count_live_trunks()) ||
-                      (rejoin_deadline_ && count_live_trunks() < expected_count_);
+  if (!is_serving_) return {};
+  GatewayOfferFrame offer = selector_.make_offer(endpoint, compute_new_deadline());
+  // Another side of a partition needs a gateway of its own.
+  offer.is_minority &= count_live_trunks() < expected_count_ && !is_link_unreliable_;
   return offer;
 }
 
@@ -158,35 +180,9 @@ ClusterTime GatewayTrunks::compute_new_deadline() const {
   return own_status_.cluster_time + timing::kSendTimeout;
 }
 
-// Another side needs a gateway of its own.
-bool GatewayTrunks::is_minority(std::size_t trunk_count) const {
-  return is_serving_ && !is_link_unreliable_ && trunk_count < expected_count_ &&
-         !selector_.has_majority_gateway(compute_new_deadline());
-}
-
-// A gateway that joins announces one deadline from which all proxies use it. After this worker's
-// own start or isolation, the other proxies are already using the gateway.
-bool GatewayTrunks::is_returning_gateway(const GatewayStatus& status) const {
-  const bool is_joining =
-      compute_new_deadline() < status.min_deadline && status.min_deadline <= status.max_deadline;
-  return !is_joining && is_serving_ && count_live_trunks() < expected_count_ && !rejoin_deadline_ &&
-         !is_link_unreliable_;
-}
-
-// A silent trunk counts as missing, because the other side may close its trunks before this one.
-void GatewayTrunks::detect_partition(MonotonicTime now) {
-  const std::size_t responsive_count = std::ranges::count_if(trunks_, [&](const Trunk& trunk) {
-    return now - trunk.last_heard_at <= timing::kMaxHeartbeatGap;
-  });
-  if (rejoin_deadline_ <= now) rejoin_deadline_.reset();
-  if (!is_minority(responsive_count)) return;
-  rejoin_deadline_ = now + timing::kJoinPropagationTime;
-  if (!is_minority(count_live_trunks())) return;
-  for (const Trunk& trunk : trunks_) {
-    if (selector_.has_status(trunk.id)) {
-      selector_.start_probation(trunk.id, now + kGatewayProbationTime);
-    }
-  }
+void GatewayTrunks::set_own_status(const ProxyStatus& own_status) {
+  own_status_ = own_status;
+  own_status_.cluster.zone_count = selector_.get_zone_count();
 }
 
 void GatewayTrunks::update_serving(MonotonicTime now) {

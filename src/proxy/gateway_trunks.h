@@ -26,6 +26,9 @@ class GatewayTrunks {
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
   void handle_probe_reply(MonotonicTime now, TrunkId trunk_id, const DelayProbe& reply);
+  void handle_ping_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply) {
+    monitor_.handle_reply(now, trunk_id, reply);
+  }
   void remove_trunk(TrunkId trunk_id);
   void close_trunk(TrunkId trunk_id);
   void close_all_trunks();
@@ -43,7 +46,9 @@ class GatewayTrunks {
   // relayed.frame is the encoded `fragment`. `name` is null if the datagram has none.
   FragmentRelay relay_fragment(MonotonicTime now, const FlowId& flow_id, RelayedFrame relayed,
                                const FragmentFrame& fragment, const GatewayNameFrame* name);
-  // Passes on a fragment that a gateway has returned.
+  // Relays the fragment once more, to the gateway that is now selected for it.
+  void handle_returned_frame(MonotonicTime now, const ReturnedFrame& returned);
+  // Passes on a fragment for a core node that its gateway cannot reach.
   void forward_frame(const DetouredFrame& detoured);
 
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint) const;
@@ -73,24 +78,23 @@ class GatewayTrunks {
   Trunk* find_trunk(TrunkId trunk_id);
   // Returns the deadline of a message that is submitted now.
   [[nodiscard]] ClusterTime compute_new_deadline() const;
-  // Returns whether phones may reach another side of a partition, which can serve them better.
-  [[nodiscard]] bool is_minority(std::size_t trunk_count) const;
-  // Returns whether a new trunk's gateway may have been serving the other side of a partition.
-  [[nodiscard]] bool is_returning_gateway(const GatewayStatus& status) const;
-  void detect_partition(MonotonicTime now);
+  // `flow_id` is that of the FragmentOutcome.
+  void send_fragment(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
+                     const FragmentFrame& fragment, const GatewayNameFrame& name,
+                     const std::optional<GatewayChoice>& choice);
+  void set_own_status(const ProxyStatus& own_status);
   void update_serving(MonotonicTime now);
   void report_detours();
 
   TrunkOutput& output_;
   FragmentCallback on_fragment_outcome_;
   std::vector<Trunk> trunks_;
+  GatewayMonitor monitor_;
   GatewaySelector selector_;
   std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;
   MonotonicTime serving_deadline_ = kNoDeadline;
-  // Set while this worker may lack a gateway that the other side of a partition selects.
-  std::optional<MonotonicTime> rejoin_deadline_;
   bool is_serving_ = false;
   bool is_link_unreliable_ = false;
   bool needs_detour_report_ = false;

@@ -105,24 +105,26 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
   const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
   if (!decoded) return trunks_.close_trunk(trunk_id);
   std::visit(
-      Overloaded{[&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
-                 [&](const GatewayStatus& status) {
-                   if (status.time_since_step_back &&
-                       *status.time_since_step_back < now - epoch_adopted_at_) {
-                     adopt_epoch(output_.acquire_epoch());
-                   }
-                   trunks_.update_status(now, trunk_id, status);
-                   peers_.handle_heartbeat(now, trunk_id,
-                                           make_gateway_id(status.worker.process_id));
-                 },
-                 [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
-                 [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-                 [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
-                 [&](const ProxyReport& report) {
-                   peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
-                 },
-                 [](const UnknownTrunkMessage& /*unknown*/) {},
-                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
+      Overloaded{
+          [&](const RelayedFrame& relayed) { relay_downlink_frame(trunk_id, relayed); },
+          [&](const GatewayStatus& status) {
+            if (status.time_since_step_back &&
+                *status.time_since_step_back < now - epoch_adopted_at_) {
+              adopt_epoch(output_.acquire_epoch());
+            }
+            trunks_.update_status(now, trunk_id, status);
+            peers_.handle_heartbeat(now, trunk_id, make_gateway_id(status.worker.process_id));
+          },
+          [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
+          [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
+          [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
+          [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
+          [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
+          [&](const ProxyReport& report) {
+            peers_.handle_report(now, trunk_id, report.is_live, report.proxy_ids);
+          },
+          [](const UnknownTrunkMessage& /*unknown*/) {},
+          [&](const auto& /*unexpected*/) { trunks_.close_trunk(trunk_id); }},
       *decoded);
 }
 

@@ -97,11 +97,20 @@ void DatagramChecker::check_proxy_output(const Packet& packet) {
   is_prompt ? check_prompt(packet, path) : check_unvalidated_output(packet, path);
 }
 
+// A returned frame may be relayed once more.
+void DatagramChecker::record_gateway_output(ByteView message) {
+  const TrunkMessage decoded = decode_trunk_message(message).value();
+  if (const auto* returned = std::get_if<ReturnedFrame>(&decoded)) {
+    const RelayedFrame& relayed = returned->relayed;
+    ++unrelayed_frame_counts_[{std::string(relayed.identity), copy_bytes(relayed.frame)}];
+  }
+}
+
 void DatagramChecker::check_trunk_output(const Host& proxy, ByteView message) {
   const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
   if (!decoded) throw Violation("protocol", "{} sent a malformed trunk message", proxy.name);
-  const auto* relayed = std::get_if<RelayedFrame>(&*decoded);
-  if (relayed == nullptr) return;
+  const auto* relayed = find_relayed_frame(*decoded);
+  if (relayed == nullptr || std::holds_alternative<DetouredFrame>(*decoded)) return;
   if (--unrelayed_frame_counts_[{std::string(relayed->identity), copy_bytes(relayed->frame)}] < 0) {
     throw Violation("P4", "{} relayed a replayed or forged frame of {}", proxy.name,
                     relayed->identity);

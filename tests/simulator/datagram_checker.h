@@ -21,6 +21,7 @@ class DatagramChecker {
 
   void record_proxy_input(const Packet& packet);
   void check_proxy_output(const Packet& packet);
+  void record_gateway_output(ByteView message);
   void check_trunk_output(const Host& proxy, ByteView message);
   void check_phone_acceptance(const Packet& packet);
 

@@ -91,6 +91,17 @@ class GatewayCluster : public TrunkOutput {
     gateways_.pop_back();
   }
 
+  // Each has a zone of its own. Only the first has trunks.
+  void set_proxy_count(std::uint32_t count) {
+    proxy_count_ = count;
+    std::vector<ProxyMember> members;
+    while (members.size() < count) {
+      const std::string name = std::to_string(members.size());
+      members.push_back({.name = name, .zone = name, .addresses = {SocketAddress{}}});
+    }
+    proxy_.set_route_planner(std::make_shared<RoutePlanner>(members));
+  }
+
   [[nodiscard]] const std::vector<std::string>& get_core_input() const { return core_input_; }
 
   [[nodiscard]] ProxyStatus make_proxy_status() const {
@@ -212,7 +223,7 @@ class GatewayCluster : public TrunkOutput {
   std::vector<std::function<void()>> tasks_;
   proxy::GatewayTrunks proxy_{*this, [](const proxy::FragmentOutcome&) {}};
   std::deque<Gateway> gateways_;
-  std::uint32_t proxy_count_ = 1;               // The others have no trunk.
+  std::uint32_t proxy_count_ = 1;
   std::optional<SocketAddress> refusing_node_;  // It answers probes with 503.
   bool names_gateway_ = true;
   std::uint64_t message_count_ = 0;

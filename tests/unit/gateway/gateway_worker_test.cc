@@ -182,7 +182,7 @@ TEST_F(GatewayWorkerTest, MinorityForwardsRequestOnlyAfterThePhoneHasTriedAllRou
   EXPECT_EQ(measure_delay_s("MESSAGE"), 0);
   gateways_[0].cut_nodes = {get_node_address(0)};
   advance_time(3s);
-  proxy_count_ = 3;
+  set_proxy_count(3);
   advance_time(600ms);
   EXPECT_EQ(measure_delay_s("INVITE"), 3);
   names_gateway_ = false;  // Any copy can then be a retransmission.

@@ -35,9 +35,10 @@ void expect_encoding(const TrunkMessage& message, const std::string& header,
 }
 
 TEST(TrunkFormatTest, EncodesStatuses) {
-  expect_encoding(ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s}, true},
-                  "91 0013 01 09 00000018 02 00007530 02 04 00000000 06 00",
-                  "0000000000000009 0001 0002 0000000000000102 61");
+  expect_encoding(
+      ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s, 3}, true},
+      "91 0017 01 09 00000018 02 00007530 02 04 00000000 0f 02 0003 06 00",
+      "0000000000000009 0001 0002 0000000000000102 61");
   expect_encoding(GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}}, "92 0002 08 00",
                   "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");
 }
@@ -74,6 +75,14 @@ TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
   expect_encoding(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "1a",
                   "00000001 00000002 E 00 f1f2");
   expect_encoding(DelayProbe{9, 30ms, true, 50ms}, "1b", "00000009 001e 01 0032");
+}
+
+TEST(TrunkFormatTest, EncodesPingsAndReturnedFrames) {
+  const MonotonicTime sent_at(kTrunkTime.time_since_epoch());
+  expect_encoding(Ping{sent_at, 400ms, 2ms, true}, "1d", "0000000000000102 00000190 00000002 01");
+  const ReturnRequest request{sent_at, GatewayId{7}, 2, MessagePriority::kNewRequest};
+  expect_encoding(ReturnedFrame{{.endpoint = kTrunkEndpoint, .return_request = request}},
+                  "9e 0010 0e 0e 0000000000000102 00000007 02 01", "E 00");
 }
 
 TEST(TrunkFormatTest, IgnoresUnknownExtensionAndAppendedField) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "protocol/trunk_messages.h"
+
+namespace sigedge::gateway {
+
+// What the pings on one trunk tell a gateway worker. Without any, all delays are 0.
+class PingMeter {
+ public:
+  void record_ping(MonotonicTime now, const Ping& ping) {
+    // The offset may grow by far more than two clocks drift.
+    constexpr int kInverseDriftRate = 1000;
+    const Duration offset = now - ping.sent_at;
+    clock_offset_ =
+        clock_offset_ ? std::min(offset, *clock_offset_ + (now - received_at_) / kInverseDriftRate)
+                      : offset;
+    received_at_ = now;
+    ping_ = ping;
+  }
+
+  // Returns how much longer than the fastest ping a message has taken. `sent_at` is the proxy's.
+  [[nodiscard]] Duration get_transit_delay(MonotonicTime now, MonotonicTime sent_at) const {
+    return clock_offset_ ? now - sent_at - *clock_offset_ : 0s;
+  }
+  // Returns for how long the next ping has been overdue.
+  [[nodiscard]] Duration get_lateness(MonotonicTime now) const {
+    return clock_offset_ ? std::max(now - received_at_ - ping_.interval, 0us) : 0s;
+  }
+  [[nodiscard]] Duration get_delay(MonotonicTime now) const {
+    return std::max(ping_.delay, get_lateness(now));
+  }
+  [[nodiscard]] bool is_gateway_demoted() const { return ping_.is_demoted; }
+
+ private:
+  std::optional<Duration> clock_offset_;  // The least of arrival time minus Ping::sent_at.
+  MonotonicTime received_at_;
+  Ping ping_;
+};
+
+}  // namespace sigedge::gateway
