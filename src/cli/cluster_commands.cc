@@ -138,7 +138,8 @@ Result<> check_plan_configs(const Plan& plan) {
         std::ranges::any_of(plan.options.overrides, [&](const std::string& text) {
           return text.starts_with(node.name + ".");
         });
-    if (result && has_own_settings && node.role != cluster::Role::kControl) {
+    if (result && has_own_settings && node.role != cluster::Role::kControl &&
+        !node.has_unresolved_name()) {
       result = run_node(node.role, {.config_path = plan.get_config_path(node), .check_only = true});
     }
   }
@@ -174,8 +175,8 @@ void print_nodes(const std::vector<const Node*>& nodes) {
   Table table = {{"NAME", "HOST", "ZONE", "ADDRESS", "ADMIN"}};
   for (const Node* node : nodes) {
     table.push_back({node->name + (node->is_spare ? " (spare)" : ""), node->host_name,
-                     node->get_zone_name(), to_string(node->address),
-                     to_string(node->admin_address)});
+                     node->get_zone_name(), node->format_address(node->address),
+                     node->format_address(node->admin_address)});
   }
   print_table(table);
 }
@@ -306,6 +307,8 @@ Result<> execute_node(const Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options) {
   const Result<const Node*> node = plan.find_node(name);
   if (!node) return node.error();
+  if ((*node)->has_unresolved_name())
+    return make_error("cannot start {}: cannot resolve {}", name, (*node)->dns_name);
   const cluster::Supervisor supervisor(plan, options);
   if (Result<> checked = supervisor.check_etcd_key_mode(**node); !checked) return checked;
   if (Result<> checked = supervisor.check_etcd_authority(**node); !checked) return checked;

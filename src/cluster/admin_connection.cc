@@ -1,5 +1,6 @@
 #include "cluster/admin_connection.h"
 
+#include "net/address_alias.h"
 #include "service/secret_file.h"
 #include "store/store_client.h"
 
@@ -17,6 +18,8 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
   std::set<std::string> excluded_names;
   for (const Node& node : plan.nodes) {
     if (node.is_excluded) excluded_names.insert(node.name);
+    if (node.role == Role::kStore)
+      (*context)->set_peer_address(node.name, make_store_node(node).address, node.address);
   }
   (*context)->exclude_nodes(std::move(excluded_names));
 
@@ -46,7 +49,9 @@ Result<ClusterTime> read_cluster_time(AdminConnection& admin) {
 }
 
 StoreNode make_store_node(const Node& node) {
-  return {.name = node.name, .zone = node.get_zone_name(), .address = node.address};
+  StoreNode store{.name = node.name, .zone = node.get_zone_name(), .address = node.address};
+  if (!node.dns_name.empty()) store.address.ip = net::make_address_alias(node.dns_name);
+  return store;
 }
 
 std::vector<StoreNode> list_active_stores(const Plan& plan) {

@@ -223,7 +223,8 @@ Result<> query_partition_map(const Plan& plan, control::ControlAdmin& control,
           "the partition map lacks {0}; run `sigedge add {0}` or `sigedge drain {0}`", node.name));
     }
     if (!index) continue;
-    if (const SocketAddress& address = (*map)->nodes[*index].address; address != node.address) {
+    if (const SocketAddress& address = (*map)->nodes[*index].address;
+        address != make_store_node(node).address) {
       status.problems.push_back(fmt::format(
           "the partition map has {0} at {1}, and the plan at {2}; run `sigedge add {0}`", node.name,
           to_string(address), to_string(node.address)));

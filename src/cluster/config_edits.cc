@@ -174,7 +174,8 @@ Result<> check_public_address(const Plan& plan, const Node& proxy) {
     result = make_error(
         "{} would advertise {}, but every other proxy has advertised_addresses; expected --host "
         "{}={}@PUBLIC_IP",
-        proxy.name, to_string(proxy.address), proxy.host_name, to_string(proxy.address.ip));
+        proxy.name, proxy.format_address(proxy.address), proxy.host_name,
+        std::ranges::find(plan.options.hosts, proxy.host_name, &Host::name)->format_address());
   }
   return result;
 }
@@ -216,7 +217,7 @@ Result<> update_agent_proxies(const Plan& previous_plan, const Plan& plan) {
   std::set<std::string> planned_addresses;
   for (const Node& node : previous_plan.nodes) {
     if (node.role == Role::kProxy)
-      planned_addresses.insert(to_string(get_public_address(previous_plan, node)));
+      planned_addresses.insert(format_public_address(previous_plan, node));
   }
   for (const toml::node& entry : *entries) {
     if (!planned_addresses.contains(entry.value_or(std::string()))) return {};

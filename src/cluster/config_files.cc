@@ -101,7 +101,7 @@ std::vector<SocketAddress> list_public_addresses(const Plan& plan, const Node& p
 
 void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) {
   const PlanOptions& options = plan.options;
-  settings["listen_address"] = format_value(node.address);
+  settings["listen_address"] = format_value(node.format_address(node.address));
   if (const auto addresses = list_public_addresses(plan, node); !addresses.empty()) {
     settings["advertised_addresses"] = format_value(addresses);
   }
@@ -117,7 +117,7 @@ void add_proxy_settings(const Plan& plan, const Node& node, Settings& settings) 
 }
 
 void add_store_settings(const Plan& plan, const Node& node, Settings& settings) {
-  settings["listen_address"] = format_value(node.address);
+  settings["listen_address"] = format_value(node.format_address(node.address));
   add_worker_settings(plan, node, plan.options.stores, settings);
   settings["data_directory"] =
       format_path(plan, plan.get_config_path(node), *plan.get_data_directory(node));
@@ -127,8 +127,8 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
   add_worker_settings(plan, node, plan.options.gateways, settings);
   if (plan.options.gateways.worker_count == 0)
     settings["trunk.reserved_ports"] = fmt::to_string(service::kMaxDefaultWorkerCount);
-  settings["trunk.listen_address"] = format_value(node.peer_address);
-  settings["sip.listen_address"] = format_value(node.address);
+  settings["trunk.listen_address"] = format_value(node.format_address(node.peer_address));
+  settings["sip.listen_address"] = format_value(node.format_address(node.address));
   settings["sip.advertised_address"] = format_value(plan.get_gateway_name());
   const std::vector<std::string>& cores = plan.options.core_addresses;
   settings["core.address"] = cores.size() == 1 ? format_value(cores.front()) : format_value(cores);
@@ -142,7 +142,9 @@ Result<> write_toml_file(const std::filesystem::path& path, const Settings& sett
 
 }  // namespace
 
-std::string make_https_url(const SocketAddress& address) { return "https://" + to_string(address); }
+std::string make_peer_url(const Node& member) {
+  return "https://" + member.format_address(member.peer_address);
+}
 
 Result<> validate_overrides(const Plan& plan) {
   for (const std::string& text : plan.options.overrides) {
@@ -184,8 +186,13 @@ Settings make_node_settings(const Plan& plan, const Node& node) {
   Settings settings = make_tls_settings(plan, path, node.get_file_stem());
   settings["name"] = format_value(node.name);
   settings["zone"] = format_value(node.get_zone_name());
-  settings["admin_address"] = format_value(node.admin_address);
-  settings["control.endpoints"] = format_value(plan.get_addresses(Role::kControl));
+  settings["admin_address"] = format_value(node.format_address(node.admin_address));
+  std::vector<std::string> endpoints;
+  for (const Node& member : plan.nodes) {
+    if (member.role == Role::kControl && !member.is_spare)
+      endpoints.push_back(member.format_address(member.address));
+  }
+  settings["control.endpoints"] = format_value(endpoints);
   settings.merge(make_cluster_settings(plan, node));
   if (node.role != Role::kStore) {
     settings["key_ring"] = format_path(plan, path, plan.get_key_ring_path(node.role));
@@ -203,16 +210,17 @@ Result<> write_node_config(const Plan& plan, const Node& node) {
                                     net::IfExists::kReplace);
 }
 
-SocketAddress get_public_address(const Plan& plan, const Node& proxy) {
+std::string format_public_address(const Plan& plan, const Node& proxy) {
   const std::vector<SocketAddress> public_addresses = list_public_addresses(plan, proxy);
-  return public_addresses.empty() ? proxy.address : public_addresses.front();
+  return public_addresses.empty() ? proxy.format_address(proxy.address)
+                                  : to_string(public_addresses.front());
 }
 
 Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path) {
-  std::vector<SocketAddress> proxies;
+  std::vector<std::string> proxies;
   for (const Node& node : plan.nodes) {
     if (node.role == Role::kProxy && !node.is_spare)
-      proxies.push_back(get_public_address(plan, node));
+      proxies.push_back(format_public_address(plan, node));
   }
   proxies.resize(std::min(proxies.size(), kMaxAgentProxyCount));
   Settings settings = make_tls_settings(plan, path, "phone");
@@ -231,16 +239,16 @@ std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
   std::vector<std::string> members;
   for (const Node& member : plan.nodes) {
     if (member.role == Role::kControl && !member.is_spare) {
-      members.push_back(member.get_file_stem() + "=" + make_https_url(member.peer_address));
+      members.push_back(member.get_file_stem() + "=" + make_peer_url(member));
     }
   }
   Settings flags = {
       {"name", node.get_file_stem()},
       {"data-dir", *plan.get_data_directory(node)},
-      {"listen-client-urls", make_https_url(node.address)},
-      {"advertise-client-urls", make_https_url(node.address)},
-      {"listen-peer-urls", make_https_url(node.peer_address)},
-      {"initial-advertise-peer-urls", make_https_url(node.peer_address)},
+      {"listen-client-urls", "https://" + to_string(node.address)},
+      {"advertise-client-urls", "https://" + node.format_address(node.address)},
+      {"listen-peer-urls", "https://" + to_string(node.peer_address)},
+      {"initial-advertise-peer-urls", make_peer_url(node)},
       {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
       {"listen-metrics-urls", "http://" + to_string(node.admin_address)},
       {"peer-cert-allowed-cn", make_node_profile(node.role, node.name, {}).common_name},

@@ -21,10 +21,10 @@ Settings make_cluster_settings(const Plan& plan, const Node& node);
 Settings make_node_settings(const Plan& plan, const Node& node);
 Result<> write_node_config(const Plan& plan, const Node& node);
 // Returns the address of `proxy` in agent.toml.
-SocketAddress get_public_address(const Plan& plan, const Node& proxy);
+std::string format_public_address(const Plan& plan, const Node& proxy);
 Settings make_agent_settings(const Plan& plan, const std::filesystem::path& path);
 Result<> write_agent_config(const Plan& plan, const std::filesystem::path& path);
-std::string make_https_url(const SocketAddress& address);
+std::string make_peer_url(const Node& member);
 // A `credential_path` that is not empty replaces the certificate and key files of `node`.
 std::vector<std::string> make_etcd_arguments(const Plan& plan, const Node& node,
                                              const std::string& credential_path);

@@ -116,7 +116,7 @@ class ConfirmationPoller {
   }
 
   void poll_node(NodeState& node, bool may_push) const {
-    const auto metrics = service::fetch_metrics(node.target.admin_address);
+    const auto metrics = service::fetch_metrics(node.target.admin_address, 2s, node.target.name);
     const Result<std::uint64_t> digest = get_record_digest(metrics);
     node.result = digest ? Result<>() : digest.error();
     node.has_unknown_records = false;

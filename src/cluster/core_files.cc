@@ -39,8 +39,12 @@ constexpr std::string_view kDispatcherListHeading =
 )";
 
 std::string format_gateway_lines(const Plan& plan, const Node& gateway) {
-  return fmt::format("1 sip:{0}{1} 8\n2 sip:{0}{1}\n", to_string(gateway.address),
-                     plan.options.core_transport == Transport::kTcp ? ";transport=tcp" : "");
+  const std::string uri =
+      fmt::format("sip:{}{}", to_string(gateway.address),
+                  plan.options.core_transport == Transport::kTcp ? ";transport=tcp" : "");
+  if (gateway.dns_name.empty()) return fmt::format("1 {0} 8\n2 {0}\n", uri);
+  // follow-gateways.sh reads this attribute.
+  return fmt::format("1 {0} 8 0 host={1}\n2 {0} 0 0 host={1}\n", uri, gateway.dns_name);
 }
 
 std::vector<std::string> list_peer_addresses(const Plan& plan, const std::string& own_address) {
@@ -180,12 +184,16 @@ Result<> write_node_files(const Plan& plan, std::size_t core_index, std::string_
                                     0644, net::IfExists::kReplace);
 }
 
-// Returns the set and the URI without parameters of a line of dispatcher.list.
+// Returns the set and the URI without parameters of a line of dispatcher.list. A host attribute
+// replaces the IP address.
 std::string parse_dispatcher_entry(const std::string& line) {
   std::string set_id;
   std::string uri;
   std::istringstream(line) >> set_id >> uri;
-  return fmt::format("{} {}", set_id, uri.substr(0, uri.find(';')));
+  uri = uri.substr(0, uri.find(';'));
+  if (const std::size_t index = line.find(" host="); index != std::string::npos)
+    uri = line.substr(index) + uri.substr(uri.rfind(':') + 1);
+  return fmt::format("{} {}", set_id, uri);
 }
 
 }  // namespace

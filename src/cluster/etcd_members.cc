@@ -31,7 +31,7 @@ Result<> try_member_changes(const Plan& plan, const AdminConnection& admin) {
   std::deque<control::EtcdRequest> requests;
   for (const Node& node : plan.nodes) {
     if (node.role != Role::kControl) continue;
-    const std::string peer_url = make_https_url(node.peer_address);
+    const std::string peer_url = make_peer_url(node);
     const auto member = std::ranges::find(list->members, peer_url, &control::EtcdMember::peer_url);
     if (member != list->members.end() && node.is_spare) {
       requests.push_front(control::make_member_remove_request(member->id));

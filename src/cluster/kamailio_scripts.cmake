@@ -1,6 +1,7 @@
 # Compiles deploy/kamailio into sigedge_cluster, so that a plan needs no installed file.
 file(GLOB script_paths CONFIGURE_DEPENDS
-  ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.cfg ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.conf)
+  ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.cfg ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.conf
+  ${PROJECT_SOURCE_DIR}/deploy/kamailio/*.sh)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script_paths})
 foreach(script_path ${script_paths})
   cmake_path(GET script_path FILENAME script_name)

@@ -124,6 +124,7 @@ Result<> append_node(Plan& plan, Role role, bool is_spare, const Host* required_
       allocate_ports(plan, *host, usage_by_host[host->name], count_ports(plan.options, role));
   if (!port) return port.error();
   node.host_name = host->name;
+  node.dns_name = host->dns_name;
   if (required_host != nullptr && is_host_in_one_zone(plan, host->name))
     node.zone_index = get_host_zone(plan, host->name);
   node.zone_index = host->zone_index.value_or(node.zone_index);

@@ -19,6 +19,10 @@ constexpr Duration kProcessExitTimeout = 15s;
 // Empty for a node that is not registered.
 using OptionalLease = std::optional<control::LeaseId>;
 
+Result<service::HttpResponse> fetch_readiness(const Node& node) {
+  return service::fetch_http(node.admin_address, "/ready", 2s, node.name);
+}
+
 Result<> wait_for_lease_change(control::ControlAdmin& control, const Node& node,
                                OptionalLease previous_lease, const OperationOptions& options) {
   return poll_until_success(
@@ -34,8 +38,7 @@ Result<> wait_for_lease_change(control::ControlAdmin& control, const Node& node,
 // A node that cannot reach etcd has no registration either, so only its host or the operator can
 // show this.
 Result<> check_process_stopped(const Node& node, const OperationOptions& options) {
-  const Result<service::HttpResponse> response = service::fetch_http(node.admin_address, "/ready");
-  if (response)
+  if (fetch_readiness(node))
     return make_error(
         "{} is running, but is not registered in etcd; restore its connection to etcd or stop it",
         node.name);
@@ -53,7 +56,7 @@ Result<> check_drained_process_stopped(control::ControlAdmin& control, const Nod
                                        const OperationOptions& options) {
   const Result<bool> has_marker = control.has_exit_marker(node.role, node.name);
   if (!has_marker || !*has_marker) return check_process_stopped(node, options);
-  if (!service::fetch_http(node.admin_address, "/ready")) return {};
+  if (!fetch_readiness(node)) return {};
   return make_error("{} has drained, but its process is still running", node.name);
 }
 
@@ -62,7 +65,7 @@ Result<> check_store_name_unused(control::ControlAdmin& control, const Node& nod
   const Result<std::optional<PartitionMap>> map = control.read_partition_map();
   if (!map) return map.error();
   const std::optional<NodeIndex> index = *map ? (*map)->find_node(node.name) : std::nullopt;
-  if (!index || (*map)->nodes[*index].address == node.address) return {};
+  if (!index || (*map)->nodes[*index].address == make_store_node(node).address) return {};
   return make_error(
       "the cluster has another {} at {}, so this plan is outdated; stop the new process", node.name,
       to_string((*map)->nodes[*index].address));
@@ -199,7 +202,7 @@ Result<> join_node(const Plan& plan, const Node& node, const OperationOptions& o
 }
 
 Result<> check_node_lost(const Node& node) {
-  if (node.is_excluded || !service::fetch_http(node.admin_address, "/ready")) return {};
+  if (node.is_excluded || !fetch_readiness(node)) return {};
   return make_error("cannot declare {} lost: it is running, expected a destroyed node", node.name);
 }
 

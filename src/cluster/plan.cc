@@ -1,15 +1,41 @@
 #include "cluster/plan.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/quote.h"
 #include "cluster/plan_file.h"
+#include "net/address_alias.h"
 #include "net/socket.h"
 #include "service/key_ring_file.h"
 
 namespace sigedge::cluster {
+namespace {
+
+constexpr std::size_t kMaxConcurrentLookups = 64;
+
+bool is_dns_name(const std::string& text) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || byte == '.' || byte == '-' || byte == '_';
+  };
+  return std::ranges::all_of(text, is_allowed) && !text.starts_with('-') &&
+         net::check_address_syntax(text + ":1");
+}
+
+void resolve_host_nodes(const Host& host, std::vector<Node>& nodes) {
+  const auto resolved = net::resolve_addresses(host.dns_name + ":1");
+  for (Node& node : nodes) {
+    if (node.host_name != host.name) continue;
+    node.dns_name = host.dns_name;
+    node.address.ip = node.admin_address.ip = node.peer_address.ip =
+        resolved ? resolved->front().ip : host.ip;
+  }
+}
+
+}  // namespace
 
 Result<Role> parse_role(std::string_view name) {
   const std::optional<Role> role = net::parse_node_role(name);
@@ -36,8 +62,16 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
   const auto known = std::ranges::find(known_hosts, fields.front(), &Host::name);
   if (known != known_hosts.end()) {
     host.ip = known->ip;
+    host.dns_name = known->dns_name;
   } else if (const Result<IpAddress> ip = parse_ip_address(address)) {
     host.ip = *ip;
+  } else if (!name_and_address.second.empty()) {
+    if (!is_dns_name(address)) {
+      return make_error("host {} has address {}, expected an IP address or a DNS name", host.name,
+                        quote_text(address));
+    }
+    host.dns_name = address;
+    host.ip = net::make_address_alias(address);
   } else {
     const auto resolved = net::resolve_addresses(address + ":1");
     if (!resolved) return resolved.error();
@@ -72,6 +106,27 @@ Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_
     host.roles.push_back(*role);
   }
   return host;
+}
+
+std::string Host::format_address() const { return dns_name.empty() ? to_string(ip) : dns_name; }
+
+void resolve_dns_names(Plan& plan) {
+  std::vector<std::future<void>> lookups;  // Destroying one waits for it.
+  for (const Host& host : plan.options.hosts) {
+    if (host.dns_name.empty()) continue;
+    if (lookups.size() == kMaxConcurrentLookups) lookups.clear();
+    lookups.push_back(
+        std::async(std::launch::async, resolve_host_nodes, std::cref(host), std::ref(plan.nodes)));
+  }
+}
+
+std::string Node::format_address(const SocketAddress& own_address) const {
+  return dns_name.empty() ? to_string(own_address)
+                          : fmt::format("{}:{}", dns_name, own_address.port);
+}
+
+bool Node::has_unresolved_name() const {
+  return !dns_name.empty() && address.ip == net::make_address_alias(dns_name);
 }
 
 std::string Node::get_zone_name() const { return fmt::format("zone-{}", zone_index); }
@@ -131,7 +186,8 @@ std::filesystem::path Plan::get_key_ring_path(Role role) const {
 
 std::string Plan::get_gateway_name() const {
   if (!options.gateway_name.empty()) return options.gateway_name;
-  return to_string(std::ranges::find(nodes, Role::kGateway, &Node::role)->address);
+  const Node& gateway = *std::ranges::find(nodes, Role::kGateway, &Node::role);
+  return gateway.format_address(gateway.address);
 }
 
 }  // namespace sigedge::cluster

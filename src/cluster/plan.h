@@ -31,16 +31,20 @@ std::string make_node_name(Role role, std::size_t index);
 
 struct Host {
   std::string name;
-  IpAddress ip;
+  IpAddress ip;  // With `dns_name`, its alias (net/address_alias.h).
   // The host runs `node_names`, and its share of `roles`. If both are empty, it may run any node.
   std::vector<Role> roles;
   std::vector<std::string> node_names;
   std::vector<IpAddress> public_ips;      // Of a one-to-one NAT. Its proxies advertise them.
   std::optional<std::size_t> zone_index;  // If empty, its index in the plan decides.
+  std::string dns_name;                   // If not empty, the host's address can change.
+
+  [[nodiscard]] std::string format_address() const;
 };
 
 // Parses NAME[=ADDRESS][@PUBLIC_IP...][/TARGET+TARGET...], where TARGET is ROLE or ROLE:INDEX.
-// Resolves NAME if there is no ADDRESS, unless one of `known_hosts` has that name.
+// Resolves NAME if there is no ADDRESS, unless one of `known_hosts` has that name. An ADDRESS that
+// is not an IP address becomes `dns_name`.
 Result<Host> resolve_host(std::string_view text, const std::vector<Host>& known_hosts = {});
 
 struct RoleOptions {
@@ -96,7 +100,12 @@ struct Node {
   SocketAddress admin_address;
   // An etcd member's peer port, or the first of a gateway's trunk ports.
   SocketAddress peer_address;
+  // Of its host. The three addresses are then as of the latest resolve_dns_names().
+  std::string dns_name;
 
+  // Returns one of the three addresses as HOST:PORT, with `dns_name` if there is one.
+  [[nodiscard]] std::string format_address(const SocketAddress& own_address) const;
+  [[nodiscard]] bool has_unresolved_name() const;
   [[nodiscard]] std::string get_zone_name() const;
   // Returns ROLE-INDEX, which names the node's files.
   [[nodiscard]] std::string get_file_stem() const;
@@ -136,6 +145,10 @@ struct Plan {
   [[nodiscard]] std::filesystem::path get_key_ring_path(Role role) const;
   [[nodiscard]] std::string get_gateway_name() const;
 };
+
+// Gives the nodes of each host with a `dns_name` its current address, or its alias if it has none.
+// load_plan() calls it. Blocks on DNS.
+void resolve_dns_names(Plan& plan);
 
 // Writes fresh credentials and configuration files. `directory` must hold no plan.
 Result<Plan> create_plan(const PlanOptions& options, const std::filesystem::path& directory);

@@ -30,7 +30,7 @@ Result<> validate_hosts(const PlanOptions& options) {
     if (!names.insert(host.name).second ||
         (options.base_port != 0 && !ips.insert(host.ip).second)) {
       return make_error("host {}={} repeats a name or address, expected distinct hosts", host.name,
-                        to_string(host.ip));
+                        host.format_address());
     }
   }
   return {};
@@ -57,6 +57,7 @@ Result<> assign_nodes(Plan& plan) {
       if (const auto node = plan.find_node(name); !node) return node.error();
     }
   }
+  resolve_dns_names(plan);
   return validate_overrides(plan);
 }
 
@@ -69,7 +70,8 @@ Result<Authority> create_authority(const Plan& plan, std::string_view name) {
 }
 
 CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
-  std::vector<std::string> hosts = {to_string(node.address.ip)};
+  std::vector<std::string> hosts = {node.dns_name.empty() ? to_string(node.address.ip)
+                                                          : node.dns_name};
   if (node.role == Role::kProxy) hosts.push_back(plan.options.service_name);
   // etcd checks a peer's certificate against the source address of its connection.
   if (node.role == Role::kControl && hosts.front().starts_with("127.")) {
@@ -136,7 +138,7 @@ Result<> merge_host(Plan& plan, const Host& host) {
   const std::size_t zone_index = get_host_zone(plan, host.name);
   if (entry->ip != host.ip || host.zone_index.value_or(zone_index) != zone_index) {
     return make_error("host {} is planned at {} in zone {}, expected those values or a new name",
-                      host.name, to_string(entry->ip), zone_index);
+                      host.name, entry->format_address(), zone_index);
   }
   if (host.zone_index) entry->zone_index = zone_index;
   if (!host.public_ips.empty()) entry->public_ips = host.public_ips;
@@ -176,6 +178,7 @@ Result<> append_new_node(Plan& plan, Role role, std::string_view target,
       return parsed.error();
   }
   Result<> result = append_node(plan, role, /*is_spare=*/false, required_host);
+  resolve_dns_names(plan);
   if (result && role == Role::kProxy) result = check_public_address(plan, plan.nodes.back());
   if (result) result = check_new_node(plan.nodes.back());
   if (!result) return result;

@@ -61,7 +61,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Transport, {{Transport::kUdp, "udp"}, {Transport::k
 
 namespace sigedge::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index,
+                                   dns_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, control_count,
                                    zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
@@ -97,6 +98,7 @@ void add_default_members(nlohmann::json& document) {
   for (nlohmann::json& host : document["options"].at("hosts")) {
     host.emplace("public_ips", nlohmann::json::array());
     host.emplace("zone_index", nullptr);
+    host.emplace("dns_name", "");
   }
   const std::size_t zone_count = document["options"].at("zone_count");
   if (zone_count == 0) throw std::invalid_argument("zone_count is 0, expected at least 1");
@@ -130,6 +132,7 @@ Result<Plan> load_plan(const std::filesystem::path& directory) {
       plan.admin_public_key = *key;
     }
     plan.directory = std::filesystem::absolute(directory).lexically_normal();
+    resolve_dns_names(plan);
     return plan;
   });
 }

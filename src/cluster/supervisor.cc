@@ -99,8 +99,9 @@ Result<pid_t> spawn_process(Command command, const std::filesystem::path& log_pa
 }
 
 Result<> check_readiness(const Node& node, Duration timeout) {
+  if (node.has_unresolved_name()) return make_error("cannot resolve {}", node.dns_name);
   const Result<service::HttpResponse> response = service::fetch_http(
-      node.admin_address, node.role == Role::kControl ? "/health" : "/ready", timeout);
+      node.admin_address, node.role == Role::kControl ? "/health" : "/ready", timeout, node.name);
   if (!response) return response.error();
   if (response->status != 200) {
     return Error{std::string(absl::StripAsciiWhitespace(response->body))};
@@ -214,7 +215,10 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
 }
 
 Result<> Supervisor::publish_map(const std::string& map_signer) {
-  Result<> result = publish_initial_partition_map(plan_, map_signer);
+  // Other hosts can have started since the plan was loaded.
+  Plan resolved_plan = plan_;
+  resolve_dns_names(resolved_plan);
+  Result<> result = publish_initial_partition_map(resolved_plan, map_signer);
   has_published_map_ = static_cast<bool>(result);
   if (!result && result.error().message == kLostMapMessage &&
       !std::exchange(has_reported_lost_map_, true)) {
@@ -256,6 +260,8 @@ void Supervisor::stop_cluster(Duration timeout) {
 
 Result<> Supervisor::start_node(const Node& node) {
   if (find_pid(node)) return make_error("cannot start {}: it is running", node.name);
+  if (node.has_unresolved_name())
+    return make_error("cannot start {}: cannot resolve {}", node.name, node.dns_name);
   if (Result<> checked = check_etcd_key_mode(node); !checked) return checked;
   // A refusal would keep the host's other nodes down too.
   if (!check_etcd_authority(node)) {

@@ -12,6 +12,7 @@
 #include "control/partition_map_watch.h"
 #include "control/registration.h"
 #include "control/registration_auditor.h"
+#include "control/store_address_watch.h"
 #include "service/log.h"
 #include "service/node.h"
 #include "service/version.h"
@@ -31,6 +32,8 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
       : config(std::move(node_config)),
         verifier{config.control.admin_public_key, tls_context},
         etcd(loop, config.control.endpoints, tls_context),
+        store_address_watch(shared_mirror, keys.get_node_prefix(net::NodeRole::kStore), files,
+                            verifier, tls_context),
         record_watch(etcd, shared_mirror, files, config, tls_context) {
     const auto has_host_name = [](const auto& entry) { return !parse_socket_address(entry.first); };
     if (std::ranges::any_of(config.control.endpoints_by_name, has_host_name))
@@ -151,6 +154,7 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
        {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kGateway)},
        {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kStore)}}};
 
+  StoreAddressWatch store_address_watch;
   AdminRecordWatch record_watch;
   std::list<MemberWatch> member_watches;
   PartitionMapWatch map_watch{etcd,         shared_mirror, files,

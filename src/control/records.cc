@@ -65,7 +65,9 @@ json encode_member(const Member& member) {
                            {"sip_token_version", 3}};
                  },
                  [](const StoreRegistration& store) -> json {
-                   return {{"zone", store.zone}, {"address", to_string(store.address)}};
+                   json object{{"zone", store.zone}, {"address", to_string(store.address)}};
+                   if (store.alias) object["alias"] = to_string(*store.alias);
+                   return object;
                  }},
       member);
 }
@@ -81,8 +83,10 @@ Member decode_member(const json& object) {
     return GatewayMember{object.at("name"), decode_addresses(object.at("addresses"))};
   }
   if (role == net::NodeRole::kStore) {
-    return StoreRegistration{object.at("name"), object.at("zone"),
-                             decode_address(object.at("address"))};
+    StoreRegistration store{object.at("name"), object.at("zone"),
+                            decode_address(object.at("address"))};
+    if (object.contains("alias")) store.alias = decode_address(object.at("alias"));
+    return store;
   }
   throw std::invalid_argument("invalid role, expected proxy, gateway or store");
 }

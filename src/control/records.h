@@ -19,6 +19,8 @@ struct StoreRegistration {
   std::string name;
   std::string zone;
   SocketAddress address;
+  // If `address` was resolved from a host name, the partition map can list the store under this.
+  std::optional<SocketAddress> alias;
 
   friend bool operator==(const StoreRegistration&, const StoreRegistration&) = default;
 };

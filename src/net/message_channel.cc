@@ -191,8 +191,9 @@ MessageChannel::MessageChannel(EventLoop& loop, FileDescriptor socket,
 
 MessageChannel::MessageChannel(EventLoop& loop, const SocketAddress& remote_address,
                                const ChannelOptions& options, ChannelCallbacks callbacks)
-    : state_(std::make_shared<State>(loop, remote_address, TlsSide::kClient, options,
-                                     std::move(callbacks))) {}
+    : state_(std::make_shared<State>(
+          loop, options.tls_context->resolve_peer_address(options.peer_name, remote_address),
+          TlsSide::kClient, options, std::move(callbacks))) {}
 
 MessageChannel::~MessageChannel() { state_->phase = State::Phase::kClosed; }
 

@@ -148,6 +148,20 @@ void TlsContext::exclude_nodes(std::set<std::string> names) {
   credentials_ = std::move(credentials);
 }
 
+void TlsContext::set_peer_address(std::string name, const SocketAddress& alias,
+                                  const SocketAddress& address) {
+  const std::lock_guard lock(mutex_);
+  peer_addresses_[std::move(name)] = {alias, address};
+}
+
+SocketAddress TlsContext::resolve_peer_address(const std::string& name,
+                                               const SocketAddress& address) const {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peer_addresses_.find(name);
+  return peer != peer_addresses_.end() && peer->second.first == address ? peer->second.second
+                                                                        : address;
+}
+
 CertificateInfo TlsContext::get_certificate_info() const {
   return get_credentials()->certificate_info;
 }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
 #include <string>
 
+#include "base/socket_address.h"
 #include "net/certificate.h"
 
 namespace sigedge::net {
@@ -41,6 +43,12 @@ class TlsContext {
   // Rejects every node certificate that has one of `names`, also after reload().
   void exclude_nodes(std::set<std::string> names);
 
+  // A channel to the node `name` at `alias` (address_alias.h) then connects to `address`.
+  void set_peer_address(std::string name, const SocketAddress& alias, const SocketAddress& address);
+  // Returns `address` unless it is a known alias of the node `name`.
+  [[nodiscard]] SocketAddress resolve_peer_address(const std::string& name,
+                                                   const SocketAddress& address) const;
+
   // An immutable snapshot, for the implementations in this directory.
   struct Credentials;
   [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
@@ -51,6 +59,8 @@ class TlsContext {
   TlsFiles files_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
+  // The alias and the address of each node.
+  std::map<std::string, std::pair<SocketAddress, SocketAddress>> peer_addresses_;
 };
 
 }  // namespace sigedge::net

@@ -48,7 +48,7 @@ std::optional<MetricSample> parse_sample(std::string_view line) {
 }  // namespace
 
 Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view path,
-                                Duration timeout) try {
+                                Duration timeout, std::string_view node_name) try {
   net::EventLoop loop;
   HttpParser parser(/*max_body_size=*/std::size_t{64} << 20);
   ParsedHttpMessage& response = parser.get_message();
@@ -61,11 +61,15 @@ Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view p
                              },
                          .on_close = [&](const Error& reason) { result = reason; }},
                         {.connect_timeout = timeout});
-  stream.write(to_byte_view(fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n",
-                                        path, to_string(address))));
+  stream.write(
+      to_byte_view(fmt::format("GET {}{}{} HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n\r\n", path,
+                               node_name.empty() ? "" : "?node=", node_name, to_string(address))));
   if (!loop.run_until([&] { return response.is_complete || !result; }, timeout)) {
     result = make_error("no response within {} ms", timeout / 1ms);
   }
+  constexpr int kMisdirectedRequest = 421;
+  if (result && response.status == kMisdirectedRequest)
+    result = make_error("another node answers, expected {}", node_name);
   if (!result) {
     return make_error("cannot get http://{}{}: {}", to_string(address), path,
                       result.error().message);
@@ -101,8 +105,9 @@ Result<MetricSamples> parse_metrics(std::string_view text) {
   return metrics;
 }
 
-Result<MetricSamples> fetch_metrics(const SocketAddress& address, Duration timeout) {
-  const Result<HttpResponse> response = fetch_http(address, "/metrics", timeout);
+Result<MetricSamples> fetch_metrics(const SocketAddress& address, Duration timeout,
+                                    std::string_view node_name) {
+  const Result<HttpResponse> response = fetch_http(address, "/metrics", timeout, node_name);
   if (!response) return response.error();
   if (response->status != 200) {
     return make_error("cannot get http://{}/metrics: status is {}, expected 200",

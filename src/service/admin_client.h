@@ -14,9 +14,10 @@ struct HttpResponse {
   std::string body;
 };
 
-// GET /ready returns status 200, or 503 with the reason and a newline as its body.
+// GET /ready returns status 200, or 503 with the reason and a newline as its body. With
+// `node_name`, a request fails if another node has taken over `address`.
 Result<HttpResponse> fetch_http(const SocketAddress& address, std::string_view path,
-                                Duration timeout = 2s);
+                                Duration timeout = 2s, std::string_view node_name = {});
 
 struct MetricSample {
   std::string name;
@@ -33,6 +34,7 @@ struct MetricSamples {
 
 // Parses the Prometheus text format.
 Result<MetricSamples> parse_metrics(std::string_view text);
-Result<MetricSamples> fetch_metrics(const SocketAddress& address, Duration timeout = 2s);
+Result<MetricSamples> fetch_metrics(const SocketAddress& address, Duration timeout = 2s,
+                                    std::string_view node_name = {});
 
 }  // namespace sigedge::service

@@ -90,6 +90,9 @@ struct AdminServer::State {
       return {"405 Method Not Allowed", "unsupported method, expected GET or HEAD\n"};
     }
     const std::string path = request.target.substr(0, request.target.find('?'));
+    const std::string query = request.target.substr(path.size());
+    if (query.starts_with("?node=") && query != "?node=" + node_name)
+      return {"421 Misdirected Request", fmt::format("this node is {}\n", node_name)};
     if (path == "/metrics") return {"200 OK", metrics.render_text()};
     if (path != "/ready") return {"404 Not Found", "unknown path, expected /ready or /metrics\n"};
     const Result<> readiness = check_readiness();
@@ -100,6 +103,7 @@ struct AdminServer::State {
   net::EventLoop& loop;
   const MetricsRegistry& metrics;
   ReadinessCheck check_readiness;
+  std::string node_name;
   TlsConnectionHandler tls_handler;
   std::unique_ptr<net::TcpListener> listener;
   std::uint64_t next_connection_id = 0;
@@ -116,6 +120,8 @@ AdminServer::AdminServer(net::EventLoop& loop, net::FileDescriptor socket,
 }
 
 AdminServer::~AdminServer() = default;
+
+void AdminServer::set_node_name(std::string name) { state_->node_name = std::move(name); }
 
 void AdminServer::set_tls_handler(TlsConnectionHandler handler) {
   state_->tls_handler = std::move(handler);

@@ -24,6 +24,8 @@ class AdminServer {
               ReadinessCheck check_readiness);
   ~AdminServer();
 
+  // A request whose query is "node=" and another name then gets status 421.
+  void set_node_name(std::string name);
   void set_tls_handler(TlsConnectionHandler handler);
 
   [[nodiscard]] SocketAddress get_local_address() const;

@@ -34,6 +34,7 @@ struct Node::State {
       : config(std::move(node_config)),
         credentials(std::move(node_credentials)),
         admin_server(loop, std::move(admin_socket), metrics, [this] { return check_readiness(); }) {
+    admin_server.set_node_name(config.name);
     admin_server.set_tls_handler(
         std::bind_front(&AdminChannels::accept_connection, &admin_channels));
     add_process_metrics(metrics, {{"role", std::string(to_string(config.role))},

@@ -1,5 +1,6 @@
 #include "store/config.h"
 
+#include "net/address_alias.h"
 #include "service/cpu_count.h"
 
 namespace sigedge::store {
@@ -11,6 +12,11 @@ Result<StoreConfig> load_store_config(const std::string& path) {
     config.node = service::read_node_config(root, net::NodeRole::kStore);
     config.cluster_id = root["cluster_id"].read_string("");
     config.listen_address = root["listen_address"].read_address();
+    if (const std::string text = root["listen_address"].read_string();
+        !parse_socket_address(text)) {
+      config.address_alias = {net::make_address_alias(text.substr(0, text.find(':'))),
+                              config.listen_address.port};
+    }
     config.worker_count = root["workers"].read_integer<std::size_t>(
         1, 256, service::compute_default_worker_count(config.node.cpu_share));
     config.reader_count = root["readers"].read_integer<std::size_t>(1, 1024, config.reader_count);

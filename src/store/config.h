@@ -10,7 +10,8 @@ struct StoreConfig {
   service::NodeConfig node;
   std::string cluster_id;  // Labels the data directory. May be empty.
   SocketAddress listen_address;
-  std::size_t worker_count = 1;  // Threads that serve connections.
+  std::optional<SocketAddress> address_alias;  // If `listen_address` is from a host name.
+  std::size_t worker_count = 1;                // Threads that serve connections.
   // Threads that read records, and so the queue depth of reads that miss the page cache.
   std::size_t reader_count = 32;
   // Of the workers; see net::EventLoop::set_batch_interval().

@@ -40,8 +40,8 @@ class StoreProcess {
     });
     node.set_drain_hook([this] { control_.unregister_member([this] { node_.stop(); }); });
     control_.serve_admin_port(node);
-    control_.register_member(
-        control::StoreRegistration{config.node.name, config.node.zone, config.listen_address});
+    control_.register_member(control::StoreRegistration{
+        config.node.name, config.node.zone, config.listen_address, config.address_alias});
     control_.watch_drain_request([this] { node_.start_drain(); });
     control_.watch_partition_map([this](std::shared_ptr<const PartitionMap> map) {
       control_map_ = std::move(map);
