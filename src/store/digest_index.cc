@@ -61,11 +61,21 @@ std::optional<SegmentId> DigestIndex::find_expired_segment(ClusterTime cutoff) c
 ClusterTime DigestIndex::find_latest_creation_time() const {
   CreationSlot latest_slot = 0;
   for (const ChildDigest& segment : get_children({}, PartitionSet().set())) {
-    const ChildDigest slot = get_children(segment.range, PartitionSet().set()).back();
-    const FlowId flow_id = get_first_flow_id(slot.range.prefix * kPartitionCount);
-    latest_slot = std::max(latest_slot, get_creation_slot(flow_id, slot.digest.max_expires_at));
+    const auto& [slot, digests] =
+        *std::prev(slots_.lower_bound((segment.range.prefix + 1) * kSlotsPerSegment));
+    const ClusterTime expires_at =
+        std::ranges::max(digests, {}, &RangeDigest::max_expires_at).max_expires_at;
+    const FlowId flow_id = get_first_flow_id(slot * kPartitionCount);
+    latest_slot = std::max(latest_slot, get_creation_slot(flow_id, expires_at));
   }
   return ClusterTime(latest_slot * kCreationSlotDuration);
+}
+
+ClusterTime DigestIndex::find_latest_expiry_time() const {
+  RangeDigest total;
+  for (const ChildDigest& segment : get_children({}, PartitionSet().set()))
+    total.add_digest(segment.digest);
+  return total.max_expires_at;
 }
 
 std::uint64_t DigestIndex::count_records(const PartitionSet& partitions, ClusterTime cutoff) const {

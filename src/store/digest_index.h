@@ -23,6 +23,8 @@ class DigestIndex {
   [[nodiscard]] std::optional<SegmentId> find_expired_segment(ClusterTime cutoff) const;
   // Returns the start of the newest creation slot that has a record.
   [[nodiscard]] ClusterTime find_latest_creation_time() const;
+  // Returns 0 without records, as the previous method does.
+  [[nodiscard]] ClusterTime find_latest_expiry_time() const;
   // Counts the records of `partitions`, except in buckets that wholly expired before `cutoff`.
   [[nodiscard]] std::uint64_t count_records(const PartitionSet& partitions,
                                             ClusterTime cutoff) const;

@@ -36,6 +36,10 @@ auto tie_fields(T& value) {
     auto& status = value.status;
     return std::tie(status.is_ready, status.is_writable, status.has_cluster_time, status.serving,
                     status.copyable, value.time, value.map);
+  } else if constexpr (std::same_as<Type, TimeGeneration>) {
+    return std::tie(value.number, value.vote, value.has_proof, value.signatures);
+  } else if constexpr (std::same_as<Type, StoreSignature>) {
+    return std::tie(value.store_name, value.value);
   } else if constexpr (std::same_as<Type, OperationResult>) {
     return std::tie(value.id, value.outcome, value.record);
   } else if constexpr (std::same_as<Type, WriteReply> || std::same_as<Type, ReadReply>) {
@@ -52,12 +56,7 @@ auto tie_fields(T& value) {
 }
 
 constexpr std::uint8_t kTimeOriginExtension = 1;
-constexpr std::uint8_t kPendingCorrectionExtension = 2;
-
-struct Extensions {
-  std::optional<ClusterTime> time_origin;
-  bool has_pending_correction = false;
-};
+constexpr std::uint8_t kTimeGenerationExtension = 3;
 
 // Returns null unless `message` is a status request or reply.
 template <typename Message>
@@ -70,17 +69,21 @@ class MessageEncoder {
  public:
   explicit MessageEncoder(Bytes& output) : writer_(output) {}
 
-  void write_time_origin(ClusterTime origin) {
-    writer_.write_u8(kTimeOriginExtension);
-    writer_.write_u32(sizeof(std::uint64_t));
-    writer_.write_time(origin);
+  template <typename T>
+  void write_extension(std::uint8_t type, const std::optional<T>& value) {
+    if (!value) return;
+    Bytes encoded;
+    MessageEncoder(encoded).write_value(*value);
+    writer_.write_u8(type);
+    write_value(encoded);
   }
 
-  void write_pending_correction() {
-    writer_.write_u8(kPendingCorrectionExtension);
-    writer_.write_u32(0);
+  void write_value(const Bytes& bytes) {
+    writer_.write_u32(static_cast<std::uint32_t>(bytes.size()));
+    writer_.write_bytes(bytes);
   }
 
+  void write_value(const std::string& text) { write_value(copy_bytes(to_byte_view(text))); }
   void write_value(bool value) { writer_.write_u8(value ? 1 : 0); }
   void write_value(std::uint64_t value) { writer_.write_u64(value); }
   void write_value(Outcome outcome) { writer_.write_u8(static_cast<std::uint8_t>(outcome)); }
@@ -103,9 +106,7 @@ class MessageEncoder {
   }
 
   void write_value(const std::shared_ptr<const PartitionMap>& map) {
-    const Bytes encoded = map ? encode_partition_map(*map) : Bytes();
-    writer_.write_u32(static_cast<std::uint32_t>(encoded.size()));
-    writer_.write_bytes(encoded);
+    write_value(map ? encode_partition_map(*map) : Bytes());
   }
 
   template <typename T>
@@ -146,19 +147,27 @@ class MessageDecoder {
   [[nodiscard]] bool is_complete() const { return reader_.is_complete(); }
 
   // Skips unknown types.
-  Extensions read_extensions() {
-    Extensions extensions;
+  TimeLabel read_extensions() {
+    TimeLabel label;
     while (reader_.is_valid() && reader_.has_remaining()) {
       const std::uint8_t type = reader_.read_u8();
-      ByteReader value(reader_.read_bytes(reader_.read_u32()));
-      extensions.has_pending_correction |= type == kPendingCorrectionExtension;
-      if (type != kTimeOriginExtension) continue;
-      extensions.time_origin = value.read_time();
+      MessageDecoder value(reader_.read_bytes(reader_.read_u32()));
+      if (type == kTimeOriginExtension) {
+        value.read_value(label.origin.emplace());
+      } else if (type == kTimeGenerationExtension) {
+        value.read_value(label.generation.emplace());
+      } else {
+        continue;
+      }
       if (!value.is_complete()) reader_.set_failed();
     }
-    return extensions;
+    return label;
   }
 
+  void read_value(Bytes& bytes) { bytes = copy_bytes(reader_.read_bytes(reader_.read_u32())); }
+  void read_value(std::string& text) {
+    text = to_string_view(reader_.read_bytes(reader_.read_u32()));
+  }
   void read_value(bool& value) { value = read_at_most(1) != 0; }
   void read_value(std::uint64_t& value) { value = reader_.read_u64(); }
   void read_value(ClusterTime& time) { time = reader_.read_time(); }
@@ -243,11 +252,9 @@ Bytes encode_message(const Message& message) {
   encoded.reserve(512);
   MessageEncoder encoder(encoded);
   encoder.write_value(message);
-  if (const auto* status = find_status(message); status != nullptr && status->time_origin)
-    encoder.write_time_origin(*status->time_origin);
-  if constexpr (std::same_as<Message, Reply>) {
-    const auto* status = find_status(message);
-    if (status != nullptr && status->has_pending_correction) encoder.write_pending_correction();
+  if (const auto* status = find_status(message)) {
+    encoder.write_extension(kTimeOriginExtension, status->label.origin);
+    encoder.write_extension(kTimeGenerationExtension, status->label.generation);
   }
   return encoded;
 }
@@ -257,12 +264,8 @@ std::optional<Message> decode_message(ByteView encoded) {
   MessageDecoder decoder(encoded);
   Message message;
   decoder.read_value(message);
-  const Extensions extensions = decoder.read_extensions();
-  if (auto* status = find_status(message)) {
-    status->time_origin = extensions.time_origin;
-    if constexpr (std::same_as<Message, Reply>)
-      status->has_pending_correction = extensions.has_pending_correction;
-  }
+  TimeLabel label = decoder.read_extensions();
+  if (auto* status = find_status(message)) status->label = std::move(label);
   if (!decoder.is_complete()) return std::nullopt;
   return message;
 }

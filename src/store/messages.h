@@ -10,6 +10,7 @@
 #include "protocol/flow_record.h"
 #include "protocol/timing.h"
 #include "store/key_range.h"
+#include "store/time_label.h"
 
 namespace sigedge::store {
 
@@ -24,17 +25,13 @@ inline constexpr std::size_t kMaxBatchSize = 1024;
 // Chosen by the requester and echoed in the reply.
 using RequestId = std::uint64_t;
 
-inline constexpr ClusterTime kUnknownTimeOrigin{};
-
 struct StatusRequest {
   static constexpr std::uint8_t kTag = 0;
 
   std::optional<ClusterTime> cluster_time;  // The requester's, if it has one.
   std::string client_name;                  // Not encoded: the store takes it from the certificate.
   bool is_from_store = false;               // The same.
-  // An extension: see TimeOrigin. It is kUnknownTimeOrigin if the requester only asks for the
-  // store's.
-  std::optional<ClusterTime> time_origin;
+  TimeLabel label;                          // In extensions.
 };
 
 struct WriteRequest {
@@ -107,8 +104,7 @@ struct StatusReply {
   ReplicaStatus status;
   ClusterTime time;
   std::shared_ptr<const PartitionMap> map;  // Null unless the requester's is older.
-  std::optional<ClusterTime> time_origin;   // Only if the request had one.
-  bool has_pending_correction = false;  // An extension under the same condition: see StoreClock.
+  TimeLabel label;                          // In extensions.
 };
 
 enum class Outcome : std::uint8_t {

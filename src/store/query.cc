@@ -70,7 +70,8 @@ std::optional<Reply> answer_query(MonotonicTime now, const ReplicaSnapshot& snap
     if (auto reply = answer_fetch(storage, *fetch)) return make_reply(*std::move(reply));
   }
   if (const auto* status = std::get_if<StatusRequest>(&request.body);
-      status != nullptr && !snapshot.needs_client_time) {
+      status != nullptr && !snapshot.needs_client_time &&
+      status->label.get_generation_number() <= snapshot.time_label.get_generation_number()) {
     return make_reply(make_status_reply(now, snapshot, *status, request.map_version));
   }
   return std::nullopt;
@@ -81,8 +82,7 @@ StatusReply make_status_reply(MonotonicTime now, const ReplicaSnapshot& snapshot
   return {.status = snapshot.status,
           .time = ClusterTime(now.time_since_epoch() + snapshot.clock_offset),
           .map = requester_map_version < snapshot.get_map_version() ? snapshot.map : nullptr,
-          .time_origin = request.time_origin ? snapshot.time_origin : std::nullopt,
-          .has_pending_correction = request.time_origin && snapshot.has_pending_correction};
+          .label = snapshot.time_label.select_for_peer(request.label)};
 }
 
 }  // namespace sigedge::store

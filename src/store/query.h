@@ -11,8 +11,7 @@ struct ReplicaSnapshot {
   ReplicaStatus status;
   PartitionSet complete;  // Only for these may it answer kAbsent (I11).
   Duration clock_offset{};
-  std::optional<ClusterTime> time_origin;
-  bool has_pending_correction = false;
+  TimeLabel time_label;
   bool is_time_confirmed = false;  // By a majority of the stores.
   bool needs_client_time = true;
   PartitionSet readable;         // Only for these may it answer a read.

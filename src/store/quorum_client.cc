@@ -7,12 +7,6 @@ namespace {
 
 constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxHealthyDelay = 1s;
-// A clock sample is wrong by up to half of its round trip.
-constexpr Duration kMaxClockSampleRoundTrip = 2s;
-
-Duration get_clock_offset(MonotonicTime now, ClusterTime time) {
-  return time.time_since_epoch() - now.time_since_epoch();
-}
 
 constexpr Duration kMinRetryScanInterval = 5ms;
 // Keeps the scans below about 5% of the thread's time, however many operations wait.
@@ -106,13 +100,8 @@ void QuorumClient::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& r
   };
   const auto handle_status = [&](StatusReply& status) {
     const Duration round_trip_time = now - reply.request_sent_at;
-    if (!status.status.has_cluster_time || round_trip_time > kMaxClockSampleRoundTrip) return;
-    const std::uint64_t source_id = std::hash<std::string>()(links_.get_map()->nodes[node].name);
-    const ClusterTime time = status.time + round_trip_time / 2;
-    clock_.add_sample(now, source_id, time);
-    if (!status.time_origin) return;
-    time_origin_.add_sample(get_clock_offset(now, clock_.get_time(now)),
-                            get_clock_offset(now, time), *status.time_origin);
+    if (!status.status.has_cluster_time || round_trip_time > kClockTolerance) return;
+    add_time_sample(now, node, status.time + round_trip_time / 2, std::move(status.label));
   };
   std::visit(Overloaded{handle_status, [&](WriteReply& body) { handle_results(body.results); },
                         [&](ReadReply& body) { handle_results(body.results); }, [](auto&) {}},
@@ -131,9 +120,27 @@ std::optional<ClusterTime> QuorumClient::get_cluster_time(MonotonicTime now) con
   return clock_.is_set() ? std::optional(clock_.get_time(now)) : std::nullopt;
 }
 
-std::optional<ClusterTime> QuorumClient::find_time_origin(MonotonicTime now) const {
-  if (!clock_.is_set()) return std::nullopt;
-  return time_origin_.find_origin(get_clock_offset(now, clock_.get_time(now)));
+TimeLabel QuorumClient::get_time_label(MonotonicTime now) const {
+  const bool is_valid =
+      clock_.is_set() &&
+      do_clocks_agree(compute_offset(now, clock_.get_time(now)), labelled_offset_);
+  return is_valid ? time_label_ : TimeLabel{.generation = TimeGeneration()};
+}
+
+void QuorumClient::add_time_sample(MonotonicTime now, NodeIndex node, ClusterTime time,
+                                   TimeLabel label) {
+  clock_.add_sample(now, std::hash<std::string>()(links_.get_map()->nodes[node].name), time);
+  const Duration offset = compute_offset(now, time);
+  if (!do_clocks_agree(compute_offset(now, clock_.get_time(now)), offset)) return;
+  if (label.get_generation_number() == time_label_.get_generation_number()) {
+    // A reply omits the signatures that the request had.
+    if (time_label_.generation && time_label_.generation->has_proof)
+      label.generation = time_label_.generation;
+    if (label.origin && time_label_.origin && do_clocks_agree(offset, labelled_offset_))
+      label.origin = std::min(label.origin, time_label_.origin);
+  }
+  time_label_ = std::move(label);
+  labelled_offset_ = offset;
 }
 
 void QuorumClient::start_operation(MonotonicTime now, Operation operation) {

@@ -6,7 +6,6 @@
 #include "protocol/cluster_clock.h"
 #include "protocol/store_list.h"
 #include "store/store_links.h"
-#include "store/time_origin.h"
 
 namespace sigedge::store {
 
@@ -85,9 +84,10 @@ class QuorumClient final : private LinkObserver {
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
   [[nodiscard]] std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const override;
-  [[nodiscard]] std::optional<ClusterTime> find_time_origin(MonotonicTime now) const override;
+  [[nodiscard]] TimeLabel get_time_label(MonotonicTime now) const override;
 
   [[nodiscard]] bool is_partition_writable(MonotonicTime now, std::size_t index) const;
+  void add_time_sample(MonotonicTime now, NodeIndex node, ClusterTime time, TimeLabel label);
   void start_operation(MonotonicTime now, Operation operation);
   // Asks replicas that have not been asked in this round. Returns false if there is none.
   bool ask_replicas(MonotonicTime now, RequestId id, Operation& operation);
@@ -102,7 +102,9 @@ class QuorumClient final : private LinkObserver {
   StoreLinks links_;
   std::shared_ptr<const StoreList> store_list_;
   ClusterClock clock_;
-  TimeOrigin time_origin_;
+  TimeLabel time_label_{.generation =
+                            TimeGeneration()};  // Of the latest reply that agreed with `clock_`.
+  Duration labelled_offset_{};                  // Of that reply.
   std::array<std::vector<NodeIndex>, kPartitionCount> holders_;
   std::vector<Batch> batches_;  // By NodeIndex.
   bool has_unsent_batch_ = false;

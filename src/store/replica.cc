@@ -8,7 +8,6 @@ constexpr Duration kMaintenanceInterval = 1s;
 // Reveals a full or stalled disk before a handshake depends on it.
 constexpr Duration kDiskProbeInterval = 5s;
 constexpr Duration kProposalInterval = 200ms;
-constexpr Duration kTimeBoundInterval = 5s;
 
 }  // namespace
 
@@ -20,8 +19,7 @@ Replica::Replica(MonotonicTime now, ClusterTime wall_time, ReplicaOptions option
       output_(output),
       queue_(storage, state.digests),
       links_(options_.name, kPeerStatusInterval, link_output, *this),
-      clock_(now, wall_time, queue_.get_index().find_latest_creation_time(), state.time,
-             options_.name, links_),
+      clock_(now, wall_time, state.time, options_.name, links_, queue_.get_index(), output),
       synchronizer_(now, options_, storage, queue_, links_),
       saved_map_version_(state.map ? state.map->version : 0) {
   adopt_map(now, state.map);
@@ -70,11 +68,15 @@ void Replica::handle_request(MonotonicTime now, ConnectionId connection_id, Requ
   } else if (auto* offer = std::get_if<MapOffer>(&request.body)) {
     set_map(now, std::move(offer->map));
   } else if (const auto* status = std::get_if<StatusRequest>(&request.body)) {
-    clock_.add_client_sample(now, *status);
-    snapshot_.clock_offset = clock_.get_offset();
-    snapshot_.time_origin = clock_.find_origin();
-    snapshot_.has_pending_correction = clock_.has_pending_correction();
-    send_reply(make_status_reply(now, snapshot_, *status, request.map_version));
+    const bool gives_time = clock_.add_request(now, *status);
+    update_snapshot_time(now);
+    StatusReply reply = make_status_reply(now, snapshot_, *status, request.map_version);
+    if (!gives_time) {
+      // The requester asks an unready store again soon.
+      reply.status.has_cluster_time = reply.status.is_ready = false;
+      reply.label.origin.reset();
+    }
+    send_reply(std::move(reply));
   }
 }
 
@@ -88,6 +90,8 @@ void Replica::handle_tick(MonotonicTime now) {
   if (!map) return;
   links_.check_links(now);
   clock_.update_time(now);
+  if (const std::optional<StoredTime> time = clock_.update_stored_time(now))
+    output_.save_time(*time);
   queue_.detect_stall(now);
   advance_state(now);
 
@@ -99,11 +103,6 @@ void Replica::handle_tick(MonotonicTime now) {
       queue_.probe_disk();
     }
     queue_.delete_expired_segment(get_expiry_cutoff(now));
-  }
-  if (clock_.has_cluster_time() && now >= next_time_bound_at_) {
-    next_time_bound_at_ = now + kTimeBoundInterval;
-    if (const auto bound = clock_.update_bound(now, queue_.get_index().find_latest_creation_time()))
-      output_.save_time_bound(*bound);
   }
   const SyncProgress& progress = synchronizer_.get_progress();
   const PartitionSet copied = progress.joining & progress.caught_up;
@@ -155,7 +154,7 @@ std::uint64_t Replica::count_records(MonotonicTime now) const {
 void Replica::handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) {
   if (const auto* status = std::get_if<StatusReply>(&reply.body)) {
     const std::shared_ptr<const PartitionMap>& map = links_.get_map();
-    clock_.add_peer_sample(now, map->nodes[node].name, reply.request_sent_at, *status);
+    clock_.add_reply(now, map->nodes[node].name, reply.request_sent_at, *status);
     if (reply.map_version < map->version) links_.send_request(now, node, MapOffer{map});
     if (synchronizer_.needs_saved_map_version(node))
       links_.send_request(now, node, SavedMapRequest{});
@@ -219,8 +218,7 @@ bool Replica::is_map_confirmed() const {
 }
 
 ClusterTime Replica::get_expiry_cutoff(MonotonicTime now) const {
-  return clock_.may_expire_records(now) ? clock_.get_time(now) - options_.expiry_margin
-                                        : ClusterTime();
+  return std::max(clock_.get_expiry_time(now) - options_.expiry_margin, ClusterTime());
 }
 
 void Replica::save_map() {
@@ -228,6 +226,14 @@ void Replica::save_map() {
   queue_.commit_changes([this, version = links_.get_map()->version](bool is_durable) {
     if (is_durable) saved_map_version_ = version;
   });
+}
+
+void Replica::update_snapshot_time(MonotonicTime now) {
+  snapshot_.status.has_cluster_time = clock_.has_cluster_time();
+  snapshot_.clock_offset = clock_.get_offset();
+  snapshot_.time_label = clock_.get_label();
+  snapshot_.needs_client_time = clock_.needs_requests(now);
+  snapshot_.is_time_confirmed = clock_.is_confirmed();
 }
 
 void Replica::advance_state(MonotonicTime now) {
@@ -241,11 +247,7 @@ void Replica::advance_state(MonotonicTime now) {
   const bool is_ready = may_sync && (progress.owned & ~progress.caught_up).none();
   snapshot_.map = links_.get_map();
   snapshot_.complete = progress.complete;
-  snapshot_.clock_offset = clock_.get_offset();
-  snapshot_.time_origin = clock_.find_origin();
-  snapshot_.has_pending_correction = clock_.has_pending_correction();
-  snapshot_.needs_client_time = clock_.needs_client_samples(now);
-  snapshot_.is_time_confirmed = clock_.is_confirmed();
+  update_snapshot_time(now);
   if (!progress.is_every_peer_copyable) peer_degraded_at_ = now;
   if (!progress.may_rebuild_first) rebuild_blocked_at_ = now;
   const bool is_map_saved = saved_map_version_ == snapshot_.get_map_version();

@@ -10,16 +10,15 @@ namespace sigedge::store {
 using ConnectionId = std::uint64_t;
 
 // The effects of a Replica besides its links. No method may call back into the Replica.
-class ReplicaOutput {
+class ReplicaOutput : public GenerationSigner {
  public:
-  virtual ~ReplicaOutput() = default;
   // The connection may have closed.
   virtual void send_reply(ConnectionId connection_id, Bytes message) = 0;
   // Asks the control plane to store `map` unless it already has that version or a later one. The
   // request may be lost.
   virtual void propose_map(const PartitionMap& map) = 0;
-  // Supplies StoredTime::bound for the next start. The request may be lost.
-  virtual void save_time_bound(const TimeBound& /*bound*/) {}
+  // Supplies StoredState::time for the next start. A crash may lose the request.
+  virtual void save_time(const StoredTime& time) = 0;
   // Whether the administrator has approved the stores and the version of `map`.
   virtual bool is_map_approved(const PartitionMap& /*map*/) { return true; }
   // Until it is true, a requester or peer may be an excluded node, and no record is exchanged.
@@ -79,8 +78,8 @@ class Replica final : private LinkObserver {
  private:
   void handle_link_reply(MonotonicTime now, NodeIndex node, Reply& reply) override;
   void handle_link_failure(MonotonicTime now, NodeIndex node) override;
-  [[nodiscard]] std::optional<ClusterTime> find_time_origin(MonotonicTime /*now*/) const override {
-    return clock_.find_origin();
+  [[nodiscard]] TimeLabel get_time_label(MonotonicTime /*now*/) const override {
+    return clock_.get_label();
   }
 
   void adopt_map(MonotonicTime now, std::shared_ptr<const PartitionMap> map);
@@ -92,6 +91,7 @@ class Replica final : private LinkObserver {
   // Records that expired before it are neither kept nor copied.
   [[nodiscard]] ClusterTime get_expiry_cutoff(MonotonicTime now) const;
   void save_map();
+  void update_snapshot_time(MonotonicTime now);
   // Continues the syncs and updates the snapshot.
   void advance_state(MonotonicTime now);
 
@@ -111,7 +111,6 @@ class Replica final : private LinkObserver {
   MonotonicTime next_maintenance_at_;
   MonotonicTime next_disk_probe_at_;
   MonotonicTime next_proposal_at_;
-  MonotonicTime next_time_bound_at_;
 };
 
 }  // namespace sigedge::store

@@ -1,63 +1,50 @@
 #pragma once
 
-#include <functional>
 #include <map>
-#include <set>
 
+#include "store/digest_index.h"
+#include "store/expiry_clock.h"
+#include "store/generation_tracker.h"
 #include "store/store_links.h"
-#include "store/stored_time.h"
-#include "store/time_origin.h"
+#include "store/wall_clock_choice.h"
 
 namespace sigedge::store {
 
-// A store's cluster time: its monotonic clock plus an offset. It comes from a running store, or
-// else from running proxies, or else from the wall clocks of a majority of the map's stores. The
-// wall clock is read once, at the start. Stores that are lost count nowhere.
-//
-// - A time changes only towards a majority, or while it is provisional, to one of a greater age.
-// - A sample's age is a lower bound, so a late message or a frozen node replaces no time that it
-// shared.
-// - A provisional time yields before the reply to the older one's request, so it gains no follower.
-// - A correction ignores every running time that differs from the wall clock, until it is
-// confirmed. It needs a majority of correcting stores, and its time is never provisional.
-// - A correction is pending until every store agrees with it. Meanwhile it breaks a tie among the
-// proxies, and its stores follow none to a later time.
+// A store's cluster time: its monotonic clock plus an offset. It applies the numbered rules of
+// docs/store.md to the latest sample of each store and proxy, and model/cluster_time.pml checks
+// them. It performs no I/O and reads no clock.
 class StoreClock {
  public:
-  // `record_time` is the newest record's creation time, or 0 without records. `links` must outlive
-  // the clock.
-  StoreClock(MonotonicTime now, ClusterTime wall_time, ClusterTime record_time,
-             const StoredTime& stored_time, std::string own_name, const StoreLinks& links);
+  // The references must outlive the clock.
+  StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTime& stored_time,
+             std::string own_name, const StoreLinks& links, const DigestIndex& records,
+             const GenerationSigner& signer);
 
   // `peer_name` read `reply.time` between `sent_at` and `now`.
-  void add_peer_sample(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
-                       const StatusReply& reply);
-  // Can change the time. Needed only while needs_client_samples().
-  void add_client_sample(MonotonicTime now, const StatusRequest& request);
-  // Starts, corrects and confirms the time from the samples. Requires that the links have a map.
+  void add_reply(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
+                 const StatusReply& reply);
+  // Returns false if the reply must not have this store's time (rule 5).
+  [[nodiscard]] bool add_request(MonotonicTime now, const StatusRequest& request);
+  // Requires that the links have a map.
   void update_time(MonotonicTime now);
-  // Returns the bound for the next start, if it has changed. Requires has_cluster_time().
-  std::optional<TimeBound> update_bound(MonotonicTime now, ClusterTime record_time);
+  // Returns the state for the next start, if it has changed.
+  std::optional<StoredTime> update_stored_time(MonotonicTime now);
 
-  [[nodiscard]] bool has_cluster_time() const { return has_cluster_time_; }
-  // Whether a majority of the stores has this cluster time, or a quorum of every partition
-  // while no store disagrees.
-  [[nodiscard]] bool is_confirmed() const { return !unconfirmed_since_; }
-  [[nodiscard]] bool may_expire_records(MonotonicTime now) const;
-  [[nodiscard]] bool needs_client_samples(MonotonicTime now) const {
-    return !is_confirmed() || is_overridable(now);
+  [[nodiscard]] bool has_cluster_time() const { return origin_.has_value(); }
+  // Whether a majority of the stores has this time, or an unopposed quorum of every partition.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // If it is false, add_request() is needed only for a higher generation.
+  [[nodiscard]] bool needs_requests(MonotonicTime now) const {
+    return !is_confirmed_ || !is_established(now);
   }
-  // A value before has_cluster_time() tells the peers that this store is correcting.
-  [[nodiscard]] std::optional<ClusterTime> find_origin() const {
-    if (is_correcting_ && !has_cluster_time_) return kUnknownTimeOrigin;
-    return origin_.find_origin(offset_);
+  // Returns 0 while no record may expire.
+  [[nodiscard]] ClusterTime get_expiry_time(MonotonicTime now) const {
+    return is_confirmed_ ? expiry_clock_.get_time(now) : ClusterTime();
   }
-  [[nodiscard]] bool has_pending_correction() const {
-    return corrected_offset_ && std::chrono::abs(*corrected_offset_ - offset_) <= kClockTolerance;
-  }
+  [[nodiscard]] TimeLabel get_label() const;
   // Says why there is no cluster time yet.
   [[nodiscard]] Error describe_wait() const;
-  // From the monotonic clock. Before has_cluster_time(), it leads to the wall clock's time.
+  // From the monotonic clock. Without cluster time, it leads to the wall clock's time.
   [[nodiscard]] Duration get_offset() const { return offset_; }
   [[nodiscard]] ClusterTime get_time(MonotonicTime now) const {
     return ClusterTime(now.time_since_epoch() + offset_);
@@ -65,69 +52,63 @@ class StoreClock {
 
  private:
   struct Sample {
+    bool is_store = false;
+    MonotonicTime first_received_at;  // Of a proxy's successive samples that agree.
     MonotonicTime received_at;
-    Duration min_offset;
-    Duration max_offset;
-    bool is_cluster_time;
-    std::optional<ClusterTime> origin;
-    MonotonicTime first_received_at;  // Of a client's successive samples that agree.
+    Duration min_offset{};
+    Duration max_offset{};
+    std::optional<ClusterTime> origin;         // Nothing for a wall clock.
+    std::optional<TimeGeneration> generation;  // As in TimeLabel.
     bool is_correcting = false;
-    bool has_pending_correction = false;
   };
-  using Samples = std::map<std::string, Sample>;  // By node name.
+  // A running clock of this store's generation.
+  struct Reading {
+    bool is_store = false;
+    Duration offset{};
+    Duration age{};  // A lower bound.
+    ClusterTime origin;
+  };
+  using Readings = std::vector<Reading>;
 
-  [[nodiscard]] bool contradicts_correction(const std::string& name, const Sample& sample) const;
-  void save_client_sample(const std::string& name, Sample sample);
-  void adopt_peer_time(const std::vector<Duration>& peer_offsets);
-  void try_start(MonotonicTime now);
-  void follow_majority(MonotonicTime now);
-  // Returns nothing if no store has a pending correction, or if two such stores disagree.
-  [[nodiscard]] std::optional<Duration> find_corrected_offset() const;
-  void update_pending_correction();
-  // Replaces a provisional time with that of `sample`, if its age is greater.
-  void try_override(MonotonicTime now, const Sample& sample, bool is_client);
-  // Returns false if no origin is known for the time, which then starts one.
-  bool update_origin(MonotonicTime now);
-  void update_confirmation(MonotonicTime now);
-  [[nodiscard]] bool is_overridable(MonotonicTime now) const { return now < provisional_until_; }
-  // Whether this store and the peers with an accepted sample are a quorum of every partition.
-  [[nodiscard]] bool has_every_quorum(
-      const std::function<bool(const Sample&)>& accept_sample) const;
+  void update_generation(MonotonicTime now);
+  void start_time(MonotonicTime now);
+  void follow_other_clocks(MonotonicTime now);
+  void update_agreement(MonotonicTime now, const Readings& readings);
+  void set_time(MonotonicTime now, Duration offset, std::optional<ClusterTime> origin);
 
-  // Returns the time of running proxies, unless it is implausible.
-  [[nodiscard]] std::optional<Duration> choose_client_offset() const;
-  // Returns the wall clocks that no majority contradicts, or nothing if too few have answered.
-  [[nodiscard]] std::optional<std::pair<Duration, Duration>> find_wall_clock_range() const;
-  // Whether the stores that have answered share a host or a zone, which a silent store is not in.
-  [[nodiscard]] bool has_single_failure_domain() const;
-  [[nodiscard]] std::size_t count_stores() const;
-  // Returns the sorted offsets of one kind of `samples`.
-  [[nodiscard]] std::vector<Duration> list_offsets(const Samples& samples,
-                                                   bool is_cluster_time) const;
-  // Returns the sorted offsets of this clock and of the peers' clocks of its kind.
-  [[nodiscard]] std::vector<Duration> list_store_offsets() const;
+  [[nodiscard]] std::optional<Reading> find_reading(MonotonicTime now, const Sample& sample) const;
+  // The first is this store's own clock, which is its wall clock without cluster time.
+  [[nodiscard]] Readings list_readings(MonotonicTime now) const;
+  // Whether `sample` is a proxy's time that may only have waited in a socket.
+  [[nodiscard]] bool awaits_repetition(const Sample& sample) const;
+  [[nodiscard]] bool is_outranked(MonotonicTime now, const Reading& reading) const;
+  [[nodiscard]] bool has_majority(std::span<const Reading> readings, Duration offset) const;
+  // Returns the candidate with a majority of the stores, or else most nodes, or else the oldest.
+  [[nodiscard]] std::optional<Reading> select_reading(const Readings& readings,
+                                                      const auto& is_candidate) const;
+  [[nodiscard]] Result<WallClockChoice> choose_new_time() const;
+  [[nodiscard]] bool is_established(MonotonicTime now) const;
+  [[nodiscard]] const PartitionMap& get_map() const { return *links_.get_map(); }
+  [[nodiscard]] std::size_t get_majority_size() const { return count_stores(get_map()) / 2 + 1; }
 
   std::string own_name_;
   const StoreLinks& links_;
-  MonotonicTime started_at_;
-  // Since when the samples have sufficed to start cluster time.
-  std::optional<MonotonicTime> startable_since_;
-  std::optional<MonotonicTime> unconfirmed_since_;
+  const DigestIndex& records_;
+  StoredTime stored_time_;
+  const Duration wall_offset_;
+  const Duration min_offset_;  // Of a time that cluster time had reached before the start.
+  GenerationTracker tracker_;
+  ExpiryClock expiry_clock_;
+  std::map<std::string, Sample> samples_;  // By node name.
+
+  std::uint64_t generation_number_;  // Of the next two members.
   Duration offset_;
-  TimeBound bound_;
-  Duration record_offset_;  // Of the newest record at the start.
-  Duration min_offset_;     // Lower than `record_offset_` if the time had stepped back.
-  Duration max_client_offset_;
-  bool had_records_;
-  bool is_correcting_;
-  std::optional<Duration> corrected_offset_;  // Of a correction that some store has not taken.
-  bool has_cluster_time_ = false;
-  // A new time may stem from wrong wall clocks, while the nodes with the right one are cut off.
-  MonotonicTime provisional_until_;
-  TimeOrigin origin_;
-  std::set<std::string> correcting_peer_names_;  // Peers that started with `correct-time`.
-  Samples samples_;
-  Samples client_samples_;
+  std::optional<ClusterTime> origin_;
+  MonotonicTime stepped_at_;
+  // Since when the stores have differed without a majority, and since when all have agreed.
+  std::optional<MonotonicTime> disputed_since_;
+  std::optional<MonotonicTime> unanimous_since_;
+  bool is_confirmed_ = false;
 };
 
 }  // namespace sigedge::store

@@ -46,6 +46,7 @@ void StoreLinks::handle_reply(MonotonicTime now, std::string_view store_name, By
     }
     link.state = LinkState::kUp;
     link.status = status->status;
+    link.time_label = status->label;
     link.map_version = reply->map_version;
     newer_map = status->map;
   } else if (const auto* saved = std::get_if<SavedMapReply>(&reply->body)) {
@@ -140,7 +141,9 @@ void StoreLinks::request_status(MonotonicTime now, NodeIndex node) {
   links_[node].status_requested_at = now;
   links_[node].is_status_pending = true;
   StatusRequest request{observer_.get_cluster_time(now)};
-  request.time_origin = observer_.find_time_origin(now).value_or(kUnknownTimeOrigin);
+  request.label = observer_.get_time_label(now).select_for_peer(links_[node].time_label);
+  // Release 0.4.0 sends its origin only in reply to one.
+  request.label.origin = request.label.origin.value_or(kUnknownTimeOrigin);
   send_request(now, node, std::move(request));
 }
 

@@ -30,9 +30,7 @@ class LinkObserver {
   // No earlier request to `node` will be answered.
   virtual void handle_link_failure(MonotonicTime now, NodeIndex node) = 0;
   [[nodiscard]] virtual std::optional<ClusterTime> get_cluster_time(MonotonicTime now) const = 0;
-  [[nodiscard]] virtual std::optional<ClusterTime> find_time_origin(MonotonicTime /*now*/) const {
-    return std::nullopt;
-  }
+  [[nodiscard]] virtual TimeLabel get_time_label(MonotonicTime /*now*/) const { return {}; }
 };
 
 enum class LinkState : std::uint8_t { kUnknown, kUp, kDown };
@@ -43,6 +41,7 @@ struct StoreLink {
   // From the latest status reply on the current connection. Valid in kUp.
   ReplicaStatus status;
   std::uint64_t map_version = 0;
+  TimeLabel time_label;
   std::shared_ptr<const PartitionMap> map;  // Only a store keeps its peers' maps.
   std::uint64_t saved_map_version = 0;      // From the latest SavedMapReply on the connection.
 

@@ -1,5 +1,6 @@
 #include "store/store_server.h"
 
+#include "net/node_signature.h"
 #include "service/log.h"
 
 namespace sigedge::store {
@@ -10,6 +11,10 @@ constexpr std::size_t kMaxForwardedBytes = std::size_t{32} << 20;
 constexpr int kMaxReadRepeatCount = 60;
 constexpr int kMaxReadRepeatCountWithDegradedPeer = 90;
 
+std::string make_generation_text(std::uint64_t number) {
+  return fmt::format("sigedge time generation {}", number);
+}
+
 }  // namespace
 
 StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
@@ -17,6 +22,7 @@ StoreServer::StoreServer(const StoreConfig& config, service::Node& node,
                          TimeFiles& time_files, std::unique_ptr<RecordDatabase> database,
                          const StoredState& state)
     : loop_(node.get_loop()),
+      tls_context_(node.get_tls_context()),
       control_(control),
       metrics_(metrics),
       time_files_(time_files),
@@ -113,6 +119,17 @@ void StoreServer::propose_map(const PartitionMap& map) {
   });
 }
 
+Bytes StoreServer::sign_generation(std::uint64_t number) const {
+  return net::sign_as_node(*tls_context_, to_byte_view(make_generation_text(number)));
+}
+
+bool StoreServer::verify_generation(std::uint64_t number, const StoreSignature& signature) const {
+  // An empty name would accept any store.
+  return !signature.store_name.empty() &&
+         net::verify_node_signature(*tls_context_, to_byte_view(make_generation_text(number)),
+                                    signature.value, {net::NodeRole::kStore}, signature.store_name);
+}
+
 bool StoreServer::is_map_approved(const PartitionMap& map) {
   const Result<> approval = control_.check_offered_map(map);
   if (!approval) service::log_warning("partition map ignored", {{"error", approval.error()}});
@@ -145,7 +162,10 @@ void StoreServer::publish_snapshot() {
   const std::shared_ptr<const ReplicaSnapshot> published = snapshot_.get_value();
   if (current == *published) return;
   snapshot_.set_value(current);
-  if (current.is_time_confirmed) time_files_.finish_correction();
+  if (const std::uint64_t number = current.time_label.get_generation_number();
+      number != published->time_label.get_generation_number()) {
+    service::log_info("generation of cluster time adopted", {{"generation", number}});
+  }
   if (current.map != published->map) {
     service::log_info("partition map adopted", {{"version", current.get_map_version()}});
   }

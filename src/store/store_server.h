@@ -39,7 +39,10 @@ class StoreServer final : private ReplicaOutput {
  private:
   void send_reply(ConnectionId connection_id, Bytes message) override;
   void propose_map(const PartitionMap& map) override;
-  void save_time_bound(const TimeBound& bound) override { time_files_.save_bound(bound); }
+  void save_time(const StoredTime& time) override { time_files_.save_time(time); }
+  [[nodiscard]] Bytes sign_generation(std::uint64_t number) const override;
+  [[nodiscard]] bool verify_generation(std::uint64_t number,
+                                       const StoreSignature& signature) const override;
   bool is_map_approved(const PartitionMap& map) override;
   [[nodiscard]] bool knows_exclusions() const override { return control_.knows_exclusions(); }
 
@@ -49,6 +52,7 @@ class StoreServer final : private ReplicaOutput {
   void publish_snapshot();
 
   net::EventLoop& loop_;
+  std::shared_ptr<const net::TlsContext> tls_context_;
   control::ControlClient& control_;
   StoreMetrics& metrics_;
   TimeFiles& time_files_;

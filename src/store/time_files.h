@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "control/value_file.h"
@@ -7,21 +8,19 @@
 
 namespace sigedge::store {
 
-// Keeps a StoredTime in the data directory. It is not in the database, because earlier releases
-// parse every unknown key as a digest.
+// Keeps a StoredTime in the data directory, outside the database, which a quarantine removes.
 class TimeFiles {
  public:
   explicit TimeFiles(const std::string& data_directory);
 
   StoredTime load_time();
-  // Does not block.
-  void save_bound(const TimeBound& bound);
-  // Deletes the operator's file, if load_time() has found it.
-  void finish_correction();
+  // Does not block. After the write of a `time` that is no correction, it deletes the operator's
+  // file, if load_time() has found it.
+  void save_time(const StoredTime& time);
 
  private:
   std::filesystem::path correction_path_;
-  bool is_correction_ = false;
+  std::atomic<bool> is_correction_ = false;
   control::StateFiles files_;
 };
 

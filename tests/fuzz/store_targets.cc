@@ -26,9 +26,9 @@ void test_partition_map(ByteView input) {
 }
 
 // A replica and a quorum client with operations in progress, whose peers send arbitrary messages.
-class StoreHarness final : store::LinkOutput, store::ReplicaOutput {
+class StoreHarness final : store::LinkOutput, store::MemoryTimeOutput {
  public:
-  StoreHarness() {
+  StoreHarness() : MemoryTimeOutput(disk_, "a") {
     replica_.set_map(now_, get_partition_map());
     client_.set_map(now_, get_partition_map());
     for (const char* peer_name : kPeerNames) {
@@ -78,14 +78,22 @@ class StoreHarness final : store::LinkOutput, store::ReplicaOutput {
   store::QuorumClient client_{*this};
 };
 
+store::TimeLabel make_time_label() {
+  const auto sign = [](const char* name) {
+    return store::MemoryTimeOutput::make_signature(name, 1);
+  };
+  return {kStartClusterTime - 1h, store::TimeGeneration{1, 1, true, {sign("b"), sign("c")}}};
+}
+
 std::vector<Bytes> make_store_requests() {
   using namespace store;
   const SealedRecord record = make_sealed_record(0);
   std::vector<Bytes> requests;
   for (const Request::Body& body : std::initializer_list<Request::Body>{
-           StatusRequest{kStartClusterTime}, WriteRequest{{1}, {record}},
-           ReadRequest{{2}, {record.flow_id}}, MapOffer{get_partition_map()},
-           DigestRequest{3, {}, PartitionSet().set()}, FetchRequest{4, record.flow_id, {{}}}}) {
+           StatusRequest{.cluster_time = kStartClusterTime, .label = make_time_label()},
+           WriteRequest{{1}, {record}}, ReadRequest{{2}, {record.flow_id}},
+           MapOffer{get_partition_map()}, DigestRequest{3, {}, PartitionSet().set()},
+           FetchRequest{4, record.flow_id, {{}}}}) {
     requests.push_back(encode_request({get_partition_map()->version, kStartTime, body}));
   }
   return requests;
@@ -99,9 +107,9 @@ std::vector<Bytes> make_store_replies() {
                           {1, 1, record.expires_at}};
   std::vector<Bytes> replies;
   for (const Reply::Body& body : std::initializer_list<Reply::Body>{
-           StatusReply{status, kStartClusterTime}, WriteReply{{{1, Outcome::kStored}}},
-           ReadReply{{{2, Outcome::kFound, record}}}, DigestReply{1, {child}},
-           FetchReply{2, {record}, record.flow_id}}) {
+           StatusReply{status, kStartClusterTime, nullptr, make_time_label()},
+           WriteReply{{{1, Outcome::kStored}}}, ReadReply{{{2, Outcome::kFound, record}}},
+           DigestReply{1, {child}}, FetchReply{2, {record}, record.flow_id}}) {
     replies.push_back(encode_reply({get_partition_map()->version, kStartTime, body}));
   }
   return replies;

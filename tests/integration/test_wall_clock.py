@@ -91,3 +91,28 @@ def test_corrected_time_outranks_restarted_stores_despite_a_future_record(start_
     running_store.pause()
     restart_together(stores, prefix)
     resume_and_wait_for_offsets(cluster, [running_store], [-7200, -7200, 0])
+
+
+def test_one_restarted_store_passes_a_correction_to_the_nodes_that_missed_it(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(proxies=2)
+    restart_together(cluster.stores + cluster.proxies, build_clock_prefix(tmp_path, offset_s=-3600))
+    first, second, last = cluster.stores
+    paused_nodes = [last, *cluster.proxies]
+    for node in paused_nodes:
+        node.pause()
+    paths = [store.data_directory / "correct-time" for store in (first, second)]
+    for path in paths:
+        path.touch()
+    restart_together([first, second])
+    wait_until(lambda: not any(path.exists() for path in paths), "each store has deleted its file")
+    restart_together([first, second])
+    second.kill()
+    for node in paused_nodes:
+        node.resume()
+    wait_until(
+        lambda: last.get_metric("sigedge_store_clock_offset_seconds") == pytest.approx(3600, abs=5),
+        f"{last} has the corrected time",
+    )
+    assert first.get_metric("sigedge_store_clock_offset_seconds") == pytest.approx(0, abs=5)

@@ -12,7 +12,8 @@ store::ReplicaOptions make_replica_options(const World& world, const Host& host)
 }  // namespace
 
 StoreProcess::StoreProcess(World& world, Host& host)
-    : world_(world),
+    : MemoryTimeOutput(world.store_hardware[host.index].disk, host.name),
+      world_(world),
       host_(host),
       hardware_(world.store_hardware[host.index]),
       peer_connections_(

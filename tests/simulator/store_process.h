@@ -6,7 +6,7 @@
 namespace sigedge::simulator {
 
 // Runs a store::Replica on its host's disk. A crash loses the commit that has not been synced.
-class StoreProcess final : public Process, private store::Storage, private store::ReplicaOutput {
+class StoreProcess final : public Process, private store::Storage, private store::MemoryTimeOutput {
  public:
   StoreProcess(World& world, Host& host);
 

@@ -40,11 +40,14 @@ class FourStoreTimeTest : public testing::Test, public TestCluster {
     start_stores({0, 3});
   }
 
-  // Stores of release 0.3.0 start such a time, and pass it on.
+  // Gives two stores an established time that is younger than that of the others.
   void start_second_time(Duration error) {
+    run_for(80s);
     restart_zone_on_other_side(error);
     run_for(4s);
-    const StatusReply status{.status = {.has_cluster_time = true}, .time = get_true_time() + error};
+    const StatusReply status{.status = {.has_cluster_time = true},
+                             .time = get_true_time() + error,
+                             .label = {get_true_time() + error - 1h, TimeGeneration()}};
     stores[0].replica->get_links().handle_reply(now, "store:3", encode_reply({1, now, status}));
     stores[0].replica->handle_tick(now);
     run_for(10s);
@@ -95,7 +98,7 @@ TEST_F(FourStoreTimeTest, EvenSplitDeletesNothingAndConvergesOnTheClientsTime) {
   }
 }
 
-TEST_F(FourStoreTimeTest, EvenSplitWithoutClientsConvergesOnTheEarlierTime) {
+TEST_F(FourStoreTimeTest, EvenSplitWithoutClientsConvergesOnTheOlderTime) {
   client_connections.network_side = 2;
   start_second_time(7h);
   heal_network();
@@ -193,7 +196,7 @@ TEST_F(ThreeStoreTimeTest, RunningStoreOverridesAMajorityThatRestartedWhileCutOf
   }
 }
 
-TEST_F(ThreeStoreTimeTest, RunningStoreThatReconnectsFirstDoesNotFollowAProvisionalTime) {
+TEST_F(ThreeStoreTimeTest, RunningStoreThatReconnectsFirstDoesNotFollowANewTime) {
   for (const Duration error : {7h, -7h}) {
     client_connections.network_side = 2;
     for (const std::size_t index : {0, 1}) {

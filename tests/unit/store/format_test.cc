@@ -148,6 +148,15 @@ TEST(StoreMessageTest, EncodingsMatchTheSpecification) {
   }
 }
 
+TEST(StoreMessageTest, TimeLabelHasTheDocumentedBytes) {
+  const TimeLabel label{ClusterTime(5us), TimeGeneration{1, 2, true, {{"a", {0xbc}}}}};
+  const Bytes message = parse_spaced_hex(
+      "0000000000000009 0000000000000008 00 00 01 00000008 0000000000000005 "
+      "03 0000001d 0000000000000001 0000000000000002 01 0001 00000001 61 00000001 bc");
+  EXPECT_EQ(encode_request({9, MonotonicTime(8us), StatusRequest{.label = label}}), message);
+  EXPECT_EQ(std::get<StatusRequest>(decode_request(message).value().body).label, label);
+}
+
 TEST(StoreMessageTest, SkipsUnknownExtensionsAndDropsUnknownTags) {
   const std::string header = "0000000000000009 0000000000000008 ";
   const auto extended =

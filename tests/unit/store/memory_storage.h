@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "store/storage.h"
+#include "store/replica.h"
 
 namespace sigedge::store {
 
@@ -68,6 +68,29 @@ class MemoryStorage final : public Storage {
  private:
   MemoryDisk& disk_;
   std::shared_ptr<const Commit> pending_commit_;
+};
+
+// Saves the time on `disk` at once, and signs with a text that anybody can write.
+class MemoryTimeOutput : public ReplicaOutput {
+ public:
+  MemoryTimeOutput(MemoryDisk& disk, std::string name) : disk_(disk), name_(std::move(name)) {}
+
+  static StoreSignature make_signature(const std::string& name, std::uint64_t number) {
+    return {name, copy_bytes(to_byte_view(fmt::format("{} has generation {}", name, number)))};
+  }
+
+  void save_time(const StoredTime& time) override { disk_.state.time = time; }
+  [[nodiscard]] Bytes sign_generation(std::uint64_t number) const override {
+    return make_signature(name_, number).value;
+  }
+  [[nodiscard]] bool verify_generation(std::uint64_t number,
+                                       const StoreSignature& signature) const override {
+    return signature == make_signature(signature.store_name, number);
+  }
+
+ private:
+  MemoryDisk& disk_;
+  std::string name_;
 };
 
 }  // namespace sigedge::store

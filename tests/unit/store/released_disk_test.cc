@@ -1,10 +1,12 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "service/key_ring_file.h"
 #include "store/record_database.h"
 #include "store/record_listing.h"
+#include "store/time_files.h"
 #include "support/temporary_directory.h"
 
 namespace sigedge::store {
@@ -34,6 +36,17 @@ TEST(ReleasedDiskTest, MapAndRecordOfFirstReleaseAreReadable) {
     identities.push_back(open_record(**key_ring, sealed).value().identity);
   }));
   EXPECT_EQ(identities, std::vector<std::string>{"sip:alice@sigedge.test"});
+}
+
+TEST(ReleasedDiskTest, TimeFilesWithoutAGenerationAreReadable) {
+  const test::TemporaryDirectory directory;
+  std::ofstream(directory.get_path("time-bound"))
+      << "past_time_s\t1800000000\nrecord_time_s\t1800007200\n";
+  std::ofstream(directory.get_path("correct-time")).flush();
+  const StoredTime expected{.record_time = ClusterTime(1'800'007'200s),
+                            .past_time = ClusterTime(1'800'000'000s),
+                            .is_correction = true};
+  EXPECT_EQ(TimeFiles(directory.get_path("")).load_time(), expected);
 }
 
 }  // namespace

@@ -36,7 +36,6 @@ void TestCluster::start_stores(std::initializer_list<std::size_t> indexes) {
         .name = make_test_node(index).name, .expiry_margin = 1s, .move_records_per_s = 1000};
     store.replica.emplace(now, get_true_time() + store.wall_clock_error, options, store.disk.state,
                           store.storage.emplace(store.disk), store.connections, store);
-    store.disk.state.time.is_correction = false;
   }
 }
 

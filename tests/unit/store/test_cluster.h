@@ -30,7 +30,9 @@ class TestCluster {
     void send_request(const StoreNode& store, ByteView message) override;
   };
 
-  struct Store final : ReplicaOutput {
+  struct Store final : MemoryTimeOutput {
+    explicit Store(std::size_t index) : MemoryTimeOutput(disk, make_test_node(index).name) {}
+
     MemoryDisk disk;
     bool is_paused = false;
     bool is_disk_full = false;
@@ -47,7 +49,6 @@ class TestCluster {
 
     void send_reply(ConnectionId connection_id, Bytes message) override;
     void propose_map(const PartitionMap& proposed) override { proposal = proposed; }
-    void save_time_bound(const TimeBound& bound) override { disk.state.time.bound = bound; }
     [[nodiscard]] bool knows_exclusions() const override { return has_exclusions; }
   };
 
@@ -79,7 +80,7 @@ class TestCluster {
   [[nodiscard]] std::size_t count_copies(const SealedRecord& record) const;
 
   MonotonicTime now{100s};
-  std::array<Store, kMaxStores> stores;
+  std::array<Store, kMaxStores> stores{Store(0), Store(1), Store(2), Store(3), Store(4), Store(5)};
   // The control plane's. Stores watch it, and the client learns later versions from the stores.
   std::shared_ptr<const PartitionMap> map;
   bool is_control_down = false;

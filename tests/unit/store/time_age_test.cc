@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "unit/store/test_cluster.h"
+#include "unit/store/time_fixture.h"
 
 namespace sigedge::store {
 namespace {
@@ -41,7 +41,7 @@ void deliver_request(TestCluster& cluster, std::size_t index, const Request& req
   cluster.stores[index].replica->handle_request(cluster.now, 0, request);
 }
 
-TEST(TimeOriginTest, RequestThatWaitedDuringAPauseDoesNotSetTheTimeBack) {
+TEST(TimeAgeTest, RequestThatWaitedDuringAPauseDoesNotSetTheTimeBack) {
   TestCluster cluster;
   cluster.start_stores({1, 2});
   ASSERT_TRUE(cluster.wait_until_ready());
@@ -55,7 +55,7 @@ TEST(TimeOriginTest, RequestThatWaitedDuringAPauseDoesNotSetTheTimeBack) {
   for (const std::size_t index : {1, 2}) EXPECT_LT(get_time_error(cluster, index), 50ms);
 }
 
-TEST(TimeOriginTest, MajorityThatRestartsWithASmallClockErrorYields) {
+TEST(TimeAgeTest, MajorityThatRestartsWithASmallClockErrorYields) {
   for (const Duration error : {-45s, -15s, -5s, 5s, 45s}) {
     TestCluster cluster;
     cluster.start_stores({0, 1, 2});
@@ -73,6 +73,116 @@ TEST(TimeOriginTest, MajorityThatRestartsWithASmallClockErrorYields) {
       EXPECT_LT(get_time_error(cluster, index), 50ms) << error / 1s;
     EXPECT_LT(get_client_time_error(cluster), 50ms) << error / 1s;
   }
+}
+
+using NewTimeTest = TimeFixture;
+
+TEST_F(NewTimeTest, StartingStoreIgnoresLateRequestsOfProxiesThatHaveEnded) {
+  client_connections.network_side = 1;
+  for (const bool has_running_peers : {false, true}) {
+    for (const std::size_t index : {1, 2}) kill_store(index);
+    start_stores({0});
+    run_for(1s);
+    const ClusterTime sent_time = get_true_time();
+    stores[0].is_paused = true;
+    start_stores({1});
+    if (has_running_peers) start_stores({2});
+    run_for(70s);
+    stores[0].is_paused = false;
+    for (const Duration interval : {0ms, 500ms, 1000ms}) {
+      for (const char* name : {"proxy:0", "proxy:1"})
+        deliver_request(0, {sent_time + interval, name, false, make_established_label()});
+    }
+    run_for(10s);
+    expect_true_time({0, 1});
+  }
+}
+
+TEST_F(NewTimeTest, StartingStoreWithASlowClockIgnoresLateRequests) {
+  client_connections.network_side = 1;
+  stores[0].wall_clock_error = stores[1].wall_clock_error = -5min;
+  start_stores({0});
+  run_for(1s);
+  start_stores({1});
+  for (const Duration error : {-8s, 0s, 0s})
+    run_proxies({error, error}, make_established_label(), 500ms);
+  run_for(5s);
+  expect_true_time({0, 1});
+}
+
+TEST_F(NewTimeTest, IsWithheldFromAnOlderClockOfAnyRelease) {
+  client_connections.network_side = 1;
+  stores[0].wall_clock_error = stores[1].wall_clock_error = 10h;
+  start_stores({0, 1});
+  run_for(5s);
+  const TimeLabel label{.origin = get_true_time() - 1min};
+  for (const bool is_from_store : {false, true}) {
+    const StatusRequest request{get_true_time(), "node", is_from_store, label};
+    EXPECT_FALSE(deliver_request(0, request).status.has_cluster_time);
+  }
+  EXPECT_TRUE(deliver_request(0, {}).status.has_cluster_time);
+  run_proxies({0s}, label, 2s);
+  expect_true_time({0, 1});
+}
+
+TEST_F(NewTimeTest, DoesNotYieldToAClockThatWasFrozenBeforeTheNewestRecord) {
+  write_record_with_clock_error(0s);
+  kill_store(2);
+  client_connections.network_side = 2;
+  restart_majority(0s);
+  run_false_store(0, 2, -3h, make_established_label(), 20s);
+  run_proxies({-3h}, make_established_label(), 20s);
+  expect_true_time({0, 1});
+}
+
+TEST_F(NewTimeTest, DoesNotYieldToAClockThatWasFrozenAfterAStepBack) {
+  write_record_with_clock_error(10h);
+  restart_all_stores(0s);
+  run_for(30s);
+  kill_store(2);
+  restart_majority(0s);
+  run_false_store(0, 2, -60s, make_established_label(), 20s);
+  expect_true_time({0, 1});
+}
+
+TEST_F(NewTimeTest, YieldsDespiteARecordFromBeforeAStepBack) {
+  write_record_with_clock_error(10h);
+  for (const Duration error : {Duration(10h), Duration(-45s)}) {
+    restart_all_stores(0s);
+    restart_majority(error);
+    expect_true_time();
+  }
+}
+
+using ExpiryClockTest = TimeFixture;
+
+TEST_F(ExpiryClockTest, ProxyThatMovesANewTimeDeletesNoRecord) {
+  const SealedRecord record = write_record_with_clock_error(0s);
+  client_connections.network_side = 1;
+  start_stores({0, 1, 2});
+  run_proxies({10h}, make_established_label(), 2min);
+  ASSERT_EQ(get_time_error_s(0), 10h / 1s);
+  EXPECT_EQ(count_copies(record), 3);
+}
+
+TEST_F(ExpiryClockTest, RecordsExpireOnceTheTimeAfterAnOutageIsEstablished) {
+  const SealedRecord record = write_record_with_clock_error(-10h);
+  restart_all_stores(0s);
+  EXPECT_EQ(count_copies(record), 0);
+}
+
+TEST_F(ExpiryClockTest, StoreWithAWrongWallClockKeepsARecordForItsRemainingLifetime) {
+  start_stores({0, 1, 2});
+  const SealedRecord record = make_record(100s);
+  ASSERT_TRUE(wait_until_ready() && write_record(record));
+  kill_store(0);
+  run_for(110s);
+  stores[0].wall_clock_error = -1h;
+  start_stores({0});
+  run_for(95s);
+  EXPECT_EQ(count_copies(record), 1);
+  run_for(10s);
+  EXPECT_EQ(count_copies(record), 0);
 }
 
 class RandomClockFaultTest : public testing::TestWithParam<unsigned> {};
