@@ -28,7 +28,7 @@ include(cmake/targets.cmake)
 foreach(directory
     src/base src/crypto src/protocol src/messaging src/sip src/net src/service src/sip_transport
     src/control
-    src/store src/client src/proxy src/gateway src/agent src/cluster src/cli
+    src/store src/client src/proxy src/gateway src/listener src/agent src/cluster src/cli
     tools/checker tools/load
     bench/data_path bench/handshake bench/peers bench/store deploy)
   add_subdirectory(${directory})

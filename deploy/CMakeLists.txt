@@ -6,7 +6,7 @@ function(add_systemd_unit role description command settings)
   install(FILES ${unit} DESTINATION lib/systemd/system COMPONENT server)
 endfunction()
 
-foreach(role proxy store gateway)
+foreach(role proxy store gateway listener)
   add_systemd_unit(${role} ${role} "${role} --config /etc/sigedge/config/${role}-%i.toml"
     "ExecReload=/bin/kill -HUP $MAINPID
 # This reports files with which the node would not start. The node itself judges the reload.
@@ -42,7 +42,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME sigedge)
-set(CPACK_DEBIAN_SERVER_DESCRIPTION "The proxy, store, gateway and agent, and the operator's commands.")
+set(CPACK_DEBIAN_SERVER_DESCRIPTION "The proxy, store, gateway, listener and agent, and the operator's commands.")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS procps)
 set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS etcd-server)

@@ -187,3 +187,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Phones use certificates that expire within 14 days. Check their renewal."
+
+      - alert: SigedgeListenerHasNoTrunk
+        expr: sigedge_listener_trunks == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no gateway, and refuses all connections."
+
+      - alert: SigedgeListenerRefusing
+        expr: >
+          sum by (instance) (rate(sigedge_listener_closed_connections_total{reason="refused"}[5m]))
+          > sum by (instance) (rate(sigedge_listener_handshakes_total[5m])) / 9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses over 10% of its connections."
+
+      - alert: SigedgeListenerCertificateExpiring
+        expr: sigedge_listener_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate that the clients of {{ $labels.instance }} see expires within 14 days."

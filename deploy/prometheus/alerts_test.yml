@@ -301,3 +301,43 @@ tests:
       - expr: *firing
         eval_time: 30m
         exp_samples: [{labels: '{alertname="SigedgePhoneCertificatesExpiring"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_listener_trunks{instance="a"}
+        values: 0x30
+      - series: sigedge_listener_trunks{instance="b"}
+        values: 2x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeListenerHasNoTrunk", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_listener_closed_connections_total{instance="a", reason="refused"}
+        values: 0+20x30
+      - series: sigedge_listener_handshakes_total{instance="a", kind="full"}
+        values: 0+100x30
+      - series: sigedge_listener_closed_connections_total{instance="b", reason="refused"}
+        values: 0+5x30
+      - series: sigedge_listener_handshakes_total{instance="b", kind="full"}
+        values: 0+100x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeListenerRefusing", instance="a"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - series: sigedge_listener_certificate_expiry_timestamp_seconds{instance="a"}
+        values: 1000000x30
+      - series: sigedge_listener_certificate_expiry_timestamp_seconds{instance="b"}
+        values: 2000000x30
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SigedgeListenerCertificateExpiring", instance="a"}', value: 1}

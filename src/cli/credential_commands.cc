@@ -69,7 +69,8 @@ Result<> issue_node_certificate(const CertificateArguments& arguments) {
   const std::optional<net::NodeRole> role = net::parse_node_role(name.substr(0, name.find(':')));
   if (!role) {
     return make_error(
-        "node is {}, expected ROLE:INDEX with role proxy, store, gateway, control or admin",
+        "node is {}, expected ROLE:INDEX with role proxy, store, gateway, listener, control or "
+        "admin",
         quote_text(name));
   }
   if (arguments.hosts.empty() &&

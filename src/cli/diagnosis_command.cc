@@ -122,6 +122,7 @@ Result<> diagnose_phone(const cluster::Plan& plan, const std::string& identity) 
     // A gateway knows only the endpoint of a downlink message.
     diagnosis.endpoints.clear();
     query_nodes(plan, *admin, cluster::Role::kProxy, {alias}, diagnosis);
+    query_nodes(plan, *admin, cluster::Role::kListener, {alias}, diagnosis);
     query_nodes(plan, *admin, cluster::Role::kGateway,
                 {alias, {diagnosis.endpoints.begin(), diagnosis.endpoints.end()}}, diagnosis);
   }

@@ -197,6 +197,9 @@ void CommandLine::add_node_commands() {
   add_node_command(
       {"gateway", "Run a gateway to the SIP core", "--config edge/config/gateway-0.toml"},
       [this] { return run_node(net::NodeRole::kGateway, node_); });
+  add_node_command({"listener", "Serve standard SIP over TLS and secure WebSocket",
+                    "--config edge/config/listener-0.toml"},
+                   [this] { return run_node(net::NodeRole::kListener, node_); });
   CLI::App& agent = add_node_command({"agent", "Connect a local SIP phone to a cluster",
                                       "--config edge/agent.toml --listen 127.0.0.1:5070"},
                                      [this] { return run_agent(node_); });
@@ -225,6 +228,8 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
   add_count_option(command, "--stores", options.stores.count, kReplicaCount, kMaxStoreCount,
                    "Stores");
   add_count_option(command, "--gateways", options.gateways.count, 1, kMaxNodeCount, "Gateways");
+  add_count_option(command, "--listeners", options.listeners.count, 0, kMaxNodeCount,
+                   "Listeners, for SIP over TLS and WSS");
   add_count_option(command, "--etcd-members", options.control_count, 1, 9, "etcd members");
   add_count_option(command, "--zones", options.zone_count, 1, kMaxNodeCount,
                    "Zones; node i of a role is in zone i % COUNT");
@@ -234,9 +239,11 @@ CLI::Option* CommandLine::add_plan_options(CLI::App& command) {
                    "Worker threads per store; 0 follows its CPUs");
   add_count_option(command, "--gateway-workers", options.gateways.worker_count, 0, kMaxWorkerCount,
                    "Worker threads per gateway; 0 follows its CPUs");
+  add_count_option(command, "--listener-workers", options.listeners.worker_count, 0,
+                   kMaxWorkerCount, "Worker threads per listener; 0 follows its CPUs");
   for (const auto& [name, role] :
        {std::pair("proxies", &options.proxies), std::pair("stores", &options.stores),
-        std::pair("gateways", &options.gateways)}) {
+        std::pair("gateways", &options.gateways), std::pair("listeners", &options.listeners)}) {
     add_count_option(command, fmt::format("--spare-{}", name), role->spare_count, 0, kMaxNodeCount,
                      "Configured for a later `sigedge add`");
   }
@@ -363,7 +370,8 @@ void CommandLine::add_operation_commands() {
 
   CLI::App& add = add_plan_command(
       root_,
-      {"add", "Add a proxy, gateway, store or etcd member (control) to a running cluster", "store"},
+      {"add", "Add a proxy, gateway, listener, store or etcd member (control) to a running cluster",
+       "store"},
       [this](cluster::Plan& plan) { return add_member(plan, membership_); });
   add_text_option(add, "node", "ROLE[:INDEX]", membership_.target, "A spare or new node")
       ->required();

@@ -3,6 +3,7 @@
 #include "agent/agent_process.h"
 #include "client/probe.h"
 #include "gateway/gateway_process.h"
+#include "listener/listener_process.h"
 #include "net/socket.h"
 #include "proxy/proxy_process.h"
 #include "store/store_process.h"
@@ -32,6 +33,8 @@ Result<> run_node(net::NodeRole role, const NodeArguments& arguments) {
       return load_and_run(arguments, proxy::load_proxy_config, proxy::run_proxy);
     case net::NodeRole::kStore:
       return load_and_run(arguments, store::load_store_config, store::run_store);
+    case net::NodeRole::kListener:
+      return load_and_run(arguments, listener::load_listener_config, listener::run_listener);
     default:
       SIGEDGE_CHECK(role == net::NodeRole::kGateway);
       return load_and_run(arguments, gateway::load_gateway_config, gateway::run_gateway);

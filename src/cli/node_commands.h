@@ -15,7 +15,7 @@ struct NodeArguments {
   std::string admin_address;
 };
 
-// `role` is kProxy, kStore or kGateway.
+// `role` is kProxy, kStore, kGateway or kListener.
 Result<> run_node(net::NodeRole role, const NodeArguments& arguments);
 Result<> run_agent(const NodeArguments& arguments);
 Result<> probe_cluster(const std::string& agent_config_path, Duration timeout);

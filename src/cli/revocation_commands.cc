@@ -90,7 +90,7 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
   }
   if (node.role == cluster::Role::kGateway) {
     fmt::print("- Remove its address from the SIP core's configuration.\n");
-  } else if (node.role == cluster::Role::kProxy) {
+  } else if (node.role == cluster::Role::kProxy || node.role == cluster::Role::kListener) {
     fmt::print("- Rotate the node authority: phones trust its certificate until then.\n");
   }
 }

@@ -69,6 +69,8 @@ void query_node(NodeStatus& status) {
   for (const service::MetricSample& sample : metrics->samples) {
     if (sample.name == "sigedge_workers") status.counts["workers"] = std::llround(sample.value);
     if (sample.name == "sigedge_flows") status.counts["flows"] += std::llround(sample.value);
+    if (sample.name == "sigedge_listener_connections")
+      status.counts["connections"] += std::llround(sample.value);
     if (sample.name == "sigedge_store_records")
       status.counts["records"] += std::llround(sample.value);
     for (const HealthCheck& check : kHealthChecks) {
@@ -274,7 +276,7 @@ void check_redundancy(const Plan& plan, ClusterStatus& status) {
   for (const NodeStatus& entry : status.nodes) {
     if (entry.load.node != nullptr) loads.push_back(entry.load);
   }
-  for (const Role role : {Role::kProxy, Role::kGateway}) {
+  for (const Role role : {Role::kProxy, Role::kGateway, Role::kListener}) {
     std::ranges::move(find_capacity_shortages(role, loads), std::back_inserter(status.warnings));
   }
 }

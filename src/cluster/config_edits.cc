@@ -24,6 +24,7 @@ constexpr std::array kNodeSpecificKeys = {"name",
                                           "tls.certificate",
                                           "tls.key",
                                           "sip.listen_address",
+                                          "websocket.listen_address",
                                           "trunk.listen_address",
                                           "trunk.advertised_address"};
 

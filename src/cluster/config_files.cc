@@ -136,6 +136,19 @@ void add_gateway_settings(const Plan& plan, const Node& node, Settings& settings
       format_value(plan.options.core_transport == Transport::kTcp ? "tcp" : "udp");
 }
 
+void add_listener_settings(const Plan& plan, const Node& node, Settings& settings) {
+  add_worker_settings(plan, node, plan.options.listeners, settings);
+  settings["listen_address"] = format_value(node.format_address(node.address));
+  settings["websocket.listen_address"] = format_value(node.format_address(node.peer_address));
+  if (const auto addresses = list_public_addresses(plan, node); !addresses.empty()) {
+    settings["advertised_address"] = format_value(addresses.front());
+    settings["websocket.advertised_address"] =
+        format_value(SocketAddress{addresses.front().ip, node.peer_address.port});
+  }
+  settings["tls.phone_authority"] =
+      format_path(plan, plan.get_config_path(node), plan.get_credential_path("phone-ca.crt"));
+}
+
 Result<> write_toml_file(const std::filesystem::path& path, const Settings& settings) {
   return net::write_file_atomically(path, format_toml(settings), 0644, net::IfExists::kFail);
 }
@@ -200,6 +213,7 @@ Settings make_node_settings(const Plan& plan, const Node& node) {
   if (node.role == Role::kProxy) add_proxy_settings(plan, node, settings);
   if (node.role == Role::kStore) add_store_settings(plan, node, settings);
   if (node.role == Role::kGateway) add_gateway_settings(plan, node, settings);
+  if (node.role == Role::kListener) add_listener_settings(plan, node, settings);
   apply_overrides(plan, node, settings);
   return settings;
 }

@@ -25,7 +25,7 @@ std::size_t count_ports(const PlanOptions& options, Role role) {
     const std::size_t worker_count = options.gateways.worker_count;
     return kPeerPortOffset + (worker_count != 0 ? worker_count : service::kMaxDefaultWorkerCount);
   }
-  return kPeerPortOffset + (role == Role::kControl ? 1 : 0);
+  return kPeerPortOffset + (role == Role::kControl || role == Role::kListener ? 1 : 0);
 }
 
 Host make_loopback_host(const Plan& plan) {

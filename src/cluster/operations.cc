@@ -208,7 +208,7 @@ Result<> check_node_lost(const Node& node) {
 
 Result<> drain_node(const Plan& plan, const Node& node, const OperationOptions& options) {
   if (node.role == Role::kControl) {
-    return make_error("node is {}, expected a proxy, store or gateway", node.name);
+    return make_error("node is {}, expected a proxy, store, gateway or listener", node.name);
   }
   if (Result<> lost = options.is_lost ? check_node_lost(node) : Result<>(); !lost) return lost;
   Result<AdminConnection> admin = open_admin_connection(plan);

@@ -40,7 +40,8 @@ void resolve_host_nodes(const Host& host, std::vector<Node>& nodes) {
 Result<Role> parse_role(std::string_view name) {
   const std::optional<Role> role = net::parse_node_role(name);
   if (!role || role == Role::kAdmin) {
-    return make_error("role is {}, expected proxy, store, gateway or control", quote_text(name));
+    return make_error("role is {}, expected proxy, store, gateway, listener or control",
+                      quote_text(name));
   }
   return *role;
 }

@@ -58,6 +58,7 @@ struct PlanOptions {
   RoleOptions proxies{.count = 3};
   RoleOptions stores{.count = 3};
   RoleOptions gateways;
+  RoleOptions listeners{.count = 0};
   std::size_t control_count = 1;
   // Node i of each role, and host i, are in zone i % zone_count. A node runs on a host of its
   // zone if one accepts its role, and otherwise on any that does.
@@ -95,10 +96,11 @@ struct Node {
   bool is_joining = false;           // Added, and not yet seen ready by `sigedge add`.
   bool has_entered_map = false;      // `sigedge add` has put this store into the partition map.
   std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
-  // A proxy's UDP and handshake port, a gateway's SIP port, a store's or etcd's client port.
+  // A proxy's UDP and handshake port, a gateway's or listener's SIP port, a store's or etcd's
+  // client port.
   SocketAddress address;
   SocketAddress admin_address;
-  // An etcd member's peer port, or the first of a gateway's trunk ports.
+  // An etcd member's peer port, the first of a gateway's trunk ports, or a listener's WSS port.
   SocketAddress peer_address;
   // Of its host. The three addresses are then as of the latest resolve_dns_names().
   std::string dns_name;
@@ -141,7 +143,7 @@ struct Plan {
   [[nodiscard]] std::optional<std::filesystem::path> get_data_directory(const Node& node) const;
   // Returns where a proxy, store or gateway saves what eases its restart.
   [[nodiscard]] std::filesystem::path get_state_directory(const Node& node) const;
-  // Returns the file with the cluster keys of a proxy or gateway.
+  // Returns the file with the cluster keys of a proxy, gateway or listener.
   [[nodiscard]] std::filesystem::path get_key_ring_path(Role role) const;
   [[nodiscard]] std::string get_gateway_name() const;
 };

@@ -47,7 +47,7 @@ Result<> assign_nodes(Plan& plan) {
   for (const auto& [role, counts] :
        {std::pair(Role::kControl, RoleOptions{.count = options.control_count}),
         std::pair(Role::kStore, options.stores), std::pair(Role::kGateway, options.gateways),
-        std::pair(Role::kProxy, options.proxies)}) {
+        std::pair(Role::kProxy, options.proxies), std::pair(Role::kListener, options.listeners)}) {
     for (std::size_t index = 0; index < counts.count + counts.spare_count; ++index) {
       if (Result<> added = append_node(plan, role, index >= counts.count); !added) return added;
     }
@@ -72,7 +72,8 @@ Result<Authority> create_authority(const Plan& plan, std::string_view name) {
 CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
   std::vector<std::string> hosts = {node.dns_name.empty() ? to_string(node.address.ip)
                                                           : node.dns_name};
-  if (node.role == Role::kProxy) hosts.push_back(plan.options.service_name);
+  if (node.role == Role::kProxy || node.role == Role::kListener)
+    hosts.push_back(plan.options.service_name);
   // etcd checks a peer's certificate against the source address of its connection.
   if (node.role == Role::kControl && hosts.front().starts_with("127.")) {
     hosts.emplace_back("127.0.0.1");
@@ -81,6 +82,15 @@ CertificateProfile make_planned_profile(const Plan& plan, const Node& node) {
 }
 
 Result<> write_node_files(const Plan& plan, const Node& node, const Authority& authority) {
+  // A plan of release 0.4.0 has no keys for listeners.
+  if (const fs::path path = plan.get_credential_path(kKeyRingFileName);
+      node.role == Role::kListener && fs::exists(path) &&
+      !fs::exists(plan.get_key_ring_path(node.role))) {
+    const Result<service::KeyRingFile> keys = service::read_key_ring_file(path);
+    Result<> written =
+        keys ? service::write_key_ring_file(path, *keys, net::IfExists::kReplace) : keys.error();
+    if (!written) return written;
+  }
   // An interrupted `add` leaves files of a node that the plan lacks.
   Result<> issued;
   if (const fs::path path = plan.get_credential_path(node.get_file_stem() + ".crt");
@@ -365,8 +375,9 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
         node->role == Role::kControl && fs::exists(path)) {
       paths.insert(path);
     }
-    if (node->role == Role::kProxy) paths.insert(plan.get_credential_path("phone-ca.crt"));
-    if (node->role == Role::kProxy || node->role == Role::kGateway) {
+    const bool faces_phones = node->role == Role::kProxy || node->role == Role::kListener;
+    if (faces_phones) paths.insert(plan.get_credential_path("phone-ca.crt"));
+    if (faces_phones || node->role == Role::kGateway) {
       paths.insert(plan.get_key_ring_path(node->role));
     }
   }
@@ -400,7 +411,7 @@ Result<ActivatedNode> activate_node(
     const std::function<Result<>(const Node&)>& check_new_node) {
   const Result<Role> role = parse_role(target.substr(0, target.find(':')));
   if (!role)
-    return make_error("node is {}, expected a proxy, store, gateway or control",
+    return make_error("node is {}, expected a proxy, store, gateway, listener or control",
                       quote_text(target));
   auto node = plan.nodes.end();
   net::FileDescriptor lock;

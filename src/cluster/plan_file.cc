@@ -64,7 +64,7 @@ namespace sigedge::cluster {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Host, name, ip, roles, node_names, public_ips, zone_index,
                                    dns_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleOptions, count, spare_count, worker_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, control_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanOptions, proxies, stores, gateways, listeners, control_count,
                                    zone_count, hosts, use_ipv6, use_distinct_ips, base_port,
                                    service_name, core_transport, gateway_name, standby_keepalive,
                                    keepalive_interval, flow_lifetime, overrides)
@@ -95,6 +95,7 @@ Result<> write_json_file(const std::filesystem::path& path, const nlohmann::json
 void add_default_members(nlohmann::json& document) {
   document.emplace("cluster_id", "");
   document.at("options").emplace("gateway_name", "");
+  document["options"].emplace("listeners", PlanOptions().listeners);
   for (nlohmann::json& host : document["options"].at("hosts")) {
     host.emplace("public_ips", nlohmann::json::array());
     host.emplace("zone_index", nullptr);
@@ -162,6 +163,7 @@ Result<> save_process_list(const Plan& plan, std::span<const ProcessEntry> proce
                        {"admin_address", node->admin_address},
                        {"command", command},
                        {"data_directory", plan.get_data_directory(*node)}});
+    if (node->role == Role::kListener) entries.back()["websocket_address"] = node->peer_address;
   }
   return write_json_file(plan.directory / kProcessListFileName, {{"processes", entries}});
 }

@@ -32,6 +32,9 @@ std::vector<std::string_view> list_consequences(const Plan& plan,
   std::vector<std::string_view> consequences;
   if (count_remaining(Role::kProxy) == 0) consequences.emplace_back("every proxy");
   if (count_remaining(Role::kGateway) == 0) consequences.emplace_back("every gateway");
+  if (count_failed(Role::kListener) != 0 && count_remaining(Role::kListener) == 0) {
+    consequences.emplace_back("every listener");
+  }
   if (lost_replica_count > 1) consequences.emplace_back("the stores' quorum");
   if (count_remaining(Role::kControl) <= count_failed(Role::kControl)) {
     consequences.emplace_back("etcd's quorum");

@@ -137,7 +137,8 @@ bool Supervisor::continue_start() {
   });
   // A first start continues only if it may be waiting for other hosts.
   if (!is_restart_ && (options_.host_name.empty() || has_exited_child)) return false;
-  return start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy}) &&
+  return start_roles(
+             {Role::kControl, Role::kStore, Role::kGateway, Role::kProxy, Role::kListener}) &&
          write_process_list();
 }
 
@@ -182,11 +183,13 @@ Result<> Supervisor::start_in_stages(const std::optional<std::string>& map_signe
     if (result) result = wait_until_ready(*store);
   }
   if (result) result = start_roles_and_wait({Role::kGateway, Role::kProxy});
+  if (result) result = start_roles_and_wait({Role::kListener});
   return result;
 }
 
 Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer) {
-  const auto nodes = start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy});
+  const auto nodes =
+      start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy, Role::kListener});
   if (!nodes) return nodes.error();
   const auto check_nodes = [&](bool selects_etcd) -> Result<> {
     for (const Node* node : *nodes) {
@@ -238,7 +241,8 @@ Result<> Supervisor::start_added_nodes() {
                                               node.activation_count) != node.activation_count;
     if (is_reactivated && !find_pid(node)) children_.erase(child);
   }
-  const auto started = start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy});
+  const auto started =
+      start_roles({Role::kControl, Role::kStore, Role::kGateway, Role::kProxy, Role::kListener});
   const Result<> written = write_process_list();
   return started ? written : started.error();
 }

@@ -13,7 +13,7 @@ namespace sigedge::control {
 namespace {
 
 constexpr std::array kRegisteredRoles = {net::NodeRole::kProxy, net::NodeRole::kGateway,
-                                         net::NodeRole::kStore};
+                                         net::NodeRole::kStore, net::NodeRole::kListener};
 // Any node's key can make every write conflict.
 constexpr int kMaxRecordWriteAttempts = 10;
 

@@ -111,8 +111,12 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
     });
   }
 
+  [[nodiscard]] bool faces_phones() const {
+    return config.role == net::NodeRole::kProxy || config.role == net::NodeRole::kListener;
+  }
+
   void run_maintenance() {
-    if (config.role == net::NodeRole::kProxy && !std::exchange(has_restored_views, true)) {
+    if (faces_phones() && !std::exchange(has_restored_views, true)) {
       for (MemberWatch& watch : member_watches) watch.restore_saved_members();
       map_watch.restore_saved_map();
     }
@@ -280,9 +284,13 @@ void ControlClient::watch_gateways(ViewCallback<std::vector<GatewayMember>> call
   state_->watch_members(state_->shared_mirror, net::NodeRole::kGateway, std::move(callback));
 }
 
+void ControlClient::watch_listeners(ViewCallback<std::vector<ListenerMember>> callback) {
+  state_->watch_members(state_->shared_mirror, net::NodeRole::kListener, std::move(callback));
+}
+
 void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
   const auto publish_view = [&state = *state_, callback = std::move(callback)] {
-    if (!state.record_watch.is_current() && state.config.role == net::NodeRole::kProxy) return;
+    if (!state.record_watch.is_current() && state.faces_phones()) return;
     state.post_callback(callback, std::make_shared<const Revocations>(
                                       state.record_watch.get_records().make_revocations()));
   };

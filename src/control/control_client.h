@@ -61,6 +61,7 @@ class ControlClient {
   // empties a view.
   void watch_proxies(ViewCallback<std::vector<ProxyMember>> callback);
   void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
+  void watch_listeners(ViewCallback<std::vector<ListenerMember>> callback);
 
   // These two views never go back to an older state. If an etcd restore loses a change, the
   // watchers write it again. While etcd is unavailable, a node gets revocations from the stores. A

@@ -73,11 +73,11 @@ RecordFetcher::RecordFetcher(net::EventLoop& loop,
     source.known_digest = digest;
     source.channel.emplace(
         loop, store.address,
-        net::ChannelOptions{
-            .tls_context = tls_context,
-            .peer_roles = {net::NodeRole::kStore, net::NodeRole::kProxy, net::NodeRole::kGateway},
-            .peer_name = store.name,
-            .alpn = kRecordAlpn},
+        net::ChannelOptions{.tls_context = tls_context,
+                            .peer_roles = {net::NodeRole::kStore, net::NodeRole::kProxy,
+                                           net::NodeRole::kGateway, net::NodeRole::kListener},
+                            .peer_name = store.name,
+                            .alpn = kRecordAlpn},
         net::ChannelCallbacks{
             .on_open = [&source](const net::CertificateInfo&) { request_page(source, ""); },
             .on_message = [this, &source](ByteView reply) { handle_reply(source, reply); }});

@@ -64,6 +64,11 @@ json encode_member(const Member& member) {
                    return {{"addresses", encode_addresses(gateway.trunk_addresses)},
                            {"sip_token_version", 3}};
                  },
+                 [](const ListenerMember& listener) -> json {
+                   return {{"zone", listener.zone},
+                           {"address", to_string(listener.address)},
+                           {"workers", listener.worker_count}};
+                 },
                  [](const StoreRegistration& store) -> json {
                    json object{{"zone", store.zone}, {"address", to_string(store.address)}};
                    if (store.alias) object["alias"] = to_string(*store.alias);
@@ -88,7 +93,12 @@ Member decode_member(const json& object) {
     if (object.contains("alias")) store.alias = decode_address(object.at("alias"));
     return store;
   }
-  throw std::invalid_argument("invalid role, expected proxy, gateway or store");
+  if (role == net::NodeRole::kListener) {
+    return ListenerMember{object.at("name"), object.at("zone"),
+                          decode_address(object.at("address")),
+                          decode_integer<std::uint32_t>(object, "workers")};
+  }
+  throw std::invalid_argument("invalid role, expected proxy, gateway, store or listener");
 }
 
 }  // namespace
@@ -96,6 +106,7 @@ Member decode_member(const json& object) {
 net::NodeRole NodeRecord::get_role() const {
   return std::visit(Overloaded{[](const ProxyMember&) { return net::NodeRole::kProxy; },
                                [](const GatewayMember&) { return net::NodeRole::kGateway; },
+                               [](const ListenerMember&) { return net::NodeRole::kListener; },
                                [](const StoreRegistration&) { return net::NodeRole::kStore; }},
                     member);
 }

@@ -25,7 +25,7 @@ struct StoreRegistration {
   friend bool operator==(const StoreRegistration&, const StoreRegistration&) = default;
 };
 
-using Member = std::variant<ProxyMember, GatewayMember, StoreRegistration>;
+using Member = std::variant<ProxyMember, GatewayMember, StoreRegistration, ListenerMember>;
 
 struct NodeRecord {
   Member member;

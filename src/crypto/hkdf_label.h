@@ -10,12 +10,11 @@ using HkdfLabelBuffer = ByteArray<128>;
 
 // Returns the `info` input of expand_label(), which is in `buffer`.
 inline ByteView encode_hkdf_label(std::size_t output_size, std::string_view label, ByteView context,
-                                  HkdfLabelBuffer& buffer) {
-  constexpr std::string_view kLabelPrefix = "sigedge ";
+                                  HkdfLabelBuffer& buffer, std::string_view prefix = "sigedge ") {
   ByteWriter info(buffer);
   info.write_u16(output_size);
-  info.write_u8(kLabelPrefix.size() + label.size());
-  info.write_bytes(to_byte_view(kLabelPrefix));
+  info.write_u8(prefix.size() + label.size());
+  info.write_bytes(to_byte_view(prefix));
   info.write_bytes(to_byte_view(label));
   info.write_u8(context.size());
   info.write_bytes(context);

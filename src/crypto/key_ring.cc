@@ -5,11 +5,12 @@
 namespace sigedge {
 
 PurposeKeys derive_purpose_keys(const ClusterKey& key) {
-  return {key.id,
-          {derive_key<SecretKey>(key.secret, "flow id"),
-           derive_key<SecretKey>(key.secret, "flow record"),
-           derive_key<SecretKey>(key.secret, "sip token"),
-           derive_key<SecretKey>(key.secret, "renewal")}};
+  return {
+      key.id,
+      {derive_key<SecretKey>(key.secret, "flow id"),
+       derive_key<SecretKey>(key.secret, "flow record"),
+       derive_key<SecretKey>(key.secret, "sip token"), derive_key<SecretKey>(key.secret, "renewal"),
+       derive_key<SecretKey>(key.secret, "session ticket")}};
 }
 
 Result<KeyRing> KeyRing::create(std::span<const ClusterKey> keys, KeyId active_key_id) {

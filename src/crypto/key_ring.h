@@ -16,8 +16,8 @@ struct ClusterKey {
   SecretKey secret;
 };
 
-enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken, kRenewal };
-inline constexpr std::size_t kKeyPurposeCount = 4;
+enum class KeyPurpose : std::uint8_t { kFlowId, kFlowRecord, kSipToken, kRenewal, kSessionTicket };
+inline constexpr std::size_t kKeyPurposeCount = 5;
 
 // The keys that derive from one cluster key. A node has only those that its role uses.
 struct PurposeKeys {

@@ -56,8 +56,9 @@ void EndpointState::erase_holder(ProxyId proxy_id) {
   if (holder != holders.end()) holders.erase(holder);
 }
 
-EndpointLocator::EndpointLocator(ProxyTrunks& trunks)
-    : trunks_(trunks),
+EndpointLocator::EndpointLocator(ProxyTrunks& proxy_trunks, ProxyTrunks& listener_trunks)
+    : proxy_trunks_(proxy_trunks),
+      listener_trunks_(listener_trunks),
       full_search_limiter_(kFullSearchQueryLimit, kMaxQueryShare),
       speculative_limiter_(kSpeculativeQueryLimit, kMaxQueryShare) {}
 
@@ -86,9 +87,10 @@ ProxyIdList EndpointLocator::list_candidates(const EndpointId& endpoint,
   // The latest holders are the phone's active routes. Older ones come last: the next proxy by
   // placement is in another zone.
   const std::size_t active_count =
-      std::min<std::size_t>(state.holders.size(), trunks_.get_active_route_count());
+      std::min<std::size_t>(state.holders.size(), get_trunks(endpoint).get_active_route_count());
   ProxyIdList candidates(state.holders.begin(), state.holders.begin() + active_count);
-  for (const ProxyId proxy_id : trunks_.list_routes(endpoint)) append_unique(candidates, proxy_id);
+  for (const ProxyId proxy_id : get_trunks(endpoint).list_routes(endpoint))
+    append_unique(candidates, proxy_id);
   for (const ProxyId proxy_id : state.holders) append_unique(candidates, proxy_id);
   return candidates;
 }
@@ -100,10 +102,10 @@ RankedProxies EndpointLocator::rank_proxies(MonotonicTime now, const EndpointId&
   for (const ProxyId proxy_id : list_candidates(endpoint, state)) {
     if (is_absent(state, proxy_id)) continue;
     const bool is_latest_holder = !state.holders.empty() && state.holders.front() == proxy_id;
-    if (!trunks_.is_flow_checked(proxy_id, endpoint,
-                                 is_latest_holder ? state.revocation_version : 0))
+    if (!get_trunks(endpoint).is_flow_checked(proxy_id, endpoint,
+                                              is_latest_holder ? state.revocation_version : 0))
       continue;
-    const TrunkHealth health = trunks_.get_health(now, proxy_id, endpoint);
+    const TrunkHealth health = get_trunks(endpoint).get_health(now, proxy_id, endpoint);
     if (health == TrunkHealth::kMissing) continue;
     auto* const position = std::ranges::upper_bound(healths, health);
     ranked.proxies.insert(ranked.proxies.begin() + (position - healths.begin()), proxy_id);
@@ -125,14 +127,14 @@ void EndpointLocator::confirm_holder(MonotonicTime now, const EndpointId& endpoi
     if (state.holders.size() == kMaxHolderCount) state.holders.pop_back();
     state.holders.insert(state.holders.begin(), proxy_id);
   }
-  state.revocation_version = trunks_.get_revocation_version();
+  state.revocation_version = get_trunks(endpoint).get_revocation_version();
 }
 
 void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint) {
   EndpointState& state = get_state(now, endpoint);
   const IdentityHash identity = state.identity;
   SearchState& search = get_search_state(state);
-  const std::size_t proxy_count = trunks_.get_proxy_count();
+  const std::size_t proxy_count = get_trunks(endpoint).get_proxy_count();
   if (now < search.next_search_at || proxy_count == 0) return;
   const bool should_ask_all = proxy_count > kPartialSearchProxyCount && search.search_count > 0;
   const std::size_t query_count =
@@ -144,16 +146,16 @@ void EndpointLocator::start_search(MonotonicTime now, const EndpointId& endpoint
   search.last_search_at = now;
   search.next_search_at = now + kSearchInterval;
   search.awaited_absence_count = 0;
-  search.has_skipped_proxy = trunks_.get_route_losses(now, endpoint).has_missing_trunk;
+  search.has_skipped_proxy = get_trunks(endpoint).get_route_losses(now, endpoint).has_missing_trunk;
   search.is_exhaustive = is_full || proxy_count <= kPartialSearchProxyCount;
 
   const PresenceQuery query{endpoint, ++search.search_count};
-  for (const ProxyId proxy_id : is_full
-                                    ? trunks_.list_proxies()
-                                    : trunks_.rank_proxies(endpoint, kPartialSearchProxyCount)) {
-    if (trunks_.get_health(now, proxy_id, endpoint) == TrunkHealth::kMissing) continue;
+  for (const ProxyId proxy_id :
+       is_full ? get_trunks(endpoint).list_proxies()
+               : get_trunks(endpoint).rank_proxies(endpoint, kPartialSearchProxyCount)) {
+    if (get_trunks(endpoint).get_health(now, proxy_id, endpoint) == TrunkHealth::kMissing) continue;
     ++search.awaited_absence_count;
-    trunks_.send_message(proxy_id, endpoint, query, identity);
+    get_trunks(endpoint).send_message(proxy_id, endpoint, query, identity);
   }
 }
 
@@ -174,6 +176,10 @@ SearchResult EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
   if (report.query_number == 0) {
     if (search.absent_proxies.empty()) search.absence_expires_at = now + kAbsenceLifetime;
     append_unique(search.absent_proxies, proxy_id);
+    if (report.holder && state.holders.size() < kMaxHolderCount &&
+        !absl::c_linear_search(state.holders, *report.holder)) {
+      state.holders.push_back(*report.holder);
+    }
     return SearchResult::kUndecided;
   }
   if (report.query_number != search.search_count || search.awaited_absence_count == 0 ||
@@ -196,7 +202,7 @@ SearchResult EndpointLocator::handle_report(MonotonicTime now, ProxyId proxy_id,
 }
 
 SearchResult EndpointLocator::interpret_absence(MonotonicTime now, const EndpointId& endpoint) {
-  const RouteLosses losses = trunks_.get_route_losses(now, endpoint);
+  const RouteLosses losses = get_trunks(endpoint).get_route_losses(now, endpoint);
   if (losses.is_reconnecting) return SearchResult::kUndecided;
   if (losses.has_missing_trunk) return SearchResult::kNoTrunk;
   return losses.may_lack_routes ? SearchResult::kUndecided : SearchResult::kNoFlow;
@@ -204,8 +210,8 @@ SearchResult EndpointLocator::interpret_absence(MonotonicTime now, const Endpoin
 
 bool EndpointLocator::lacks_trunk(MonotonicTime now, const EndpointId& endpoint) {
   const SearchState& search = get_search_state(get_state(now, endpoint));
-  const bool has_asked_all =
-      trunks_.get_proxy_count() == 0 || (search.is_exhaustive && search.awaited_absence_count == 0);
+  const bool has_asked_all = get_trunks(endpoint).get_proxy_count() == 0 ||
+                             (search.is_exhaustive && search.awaited_absence_count == 0);
   return has_asked_all && rank_proxies(now, endpoint).proxies.empty() &&
          interpret_absence(now, endpoint) == SearchResult::kNoTrunk;
 }

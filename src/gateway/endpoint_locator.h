@@ -9,6 +9,7 @@
 #include "base/fair_pool.h"
 #include "gateway/proxy_trunks.h"
 #include "messaging/message_sender.h"
+#include "protocol/listener_endpoint.h"
 
 namespace sigedge::gateway {
 
@@ -52,10 +53,15 @@ struct RankedProxies {
 
 // Finds the proxies through which an endpoint is reachable. Placement is almost always right. When
 // it is not, because the phone has another view or cannot reach its routes, a search asks the other
-// proxies (I9).
+// proxies (I9). For a listener's endpoint, placement selects its directory, which names the holder.
 class EndpointLocator {
  public:
-  explicit EndpointLocator(ProxyTrunks& trunks);
+  EndpointLocator(ProxyTrunks& proxy_trunks, ProxyTrunks& listener_trunks);
+
+  // Returns the trunks of the role that serves `endpoint`.
+  [[nodiscard]] ProxyTrunks& get_trunks(const EndpointId& endpoint) const {
+    return is_listener_endpoint(endpoint) ? listener_trunks_ : proxy_trunks_;
+  }
 
   // Creates the state if necessary. The reference is valid until the next call.
   EndpointState& get_state(MonotonicTime now, const EndpointId& endpoint);
@@ -82,7 +88,8 @@ class EndpointLocator {
   void remove_unused_states(MonotonicTime now);
 
  private:
-  ProxyTrunks& trunks_;
+  ProxyTrunks& proxy_trunks_;
+  ProxyTrunks& listener_trunks_;
   // Segments grow and are swept independently, so that neither stalls the worker.
   std::array<absl::flat_hash_map<EndpointId, EndpointState>, 256> segments_;
   std::size_t sweep_segment_index_ = 0;

@@ -70,8 +70,8 @@ void GatewayWorker::start_drain(MonotonicTime now) {
 }
 
 void GatewayWorker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
-                                      std::optional<ProxyId> certified_id) {
-  relay_.handle_trunk_open(now, trunk_id, certified_id);
+                                      std::optional<ProxyId> certified_id, PeerRole role) {
+  relay_.handle_trunk_open(now, trunk_id, certified_id, role);
 }
 
 void GatewayWorker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {

@@ -46,7 +46,8 @@ class GatewayWorker final : private RelayOutput,
 
   // These four are as in Relay.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
-                         std::optional<ProxyId> certified_id = {});
+                         std::optional<ProxyId> certified_id = {},
+                         PeerRole role = PeerRole::kProxy);
   void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
   void prefetch_for_trunk_message(ByteView message) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/limits.h"
+#include "protocol/listener_endpoint.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -47,7 +48,12 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   const auto entry = trunks_.find(trunk_id);
   if (entry == trunks_.end()) return false;
   Trunk& trunk = entry->second;
-  if (trunk.proxy_id.value_or(status.proxy_id) != status.proxy_id) return false;
+  const ProxyId expected_id = trunk.proxy_id.value_or(status.proxy_id);
+  const bool names_worker = role_ == PeerRole::kListener && !trunk.is_identified;
+  if (names_worker ? !is_listener_worker_id(expected_id, status.proxy_id)
+                   : expected_id != status.proxy_id) {
+    return false;
+  }
   trunk.proxy_id = status.proxy_id;
   trunk.revocations = {status.revocation_version, status.revocation_digest};
   compare_revocations(trunk);
@@ -71,8 +77,8 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
   placement_.reset();
   recent_placement_.reset();
   if (previous_trunk != nullptr) losses_[status.proxy_id] = {proxy.zone, now};
-  if (was_live) broadcast_message(ProxyReport{false, {status.proxy_id}});
-  if (proxy.is_live()) broadcast_message(ProxyReport{true, {status.proxy_id}});
+  if (was_live) report_liveness(status.proxy_id, false);
+  if (proxy.is_live()) report_liveness(status.proxy_id, true);
   return true;
 }
 
@@ -255,6 +261,7 @@ std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::
 }
 
 std::vector<ProxyId> ProxyTrunks::list_routes(const EndpointId& endpoint) {
+  if (role_ == PeerRole::kListener) return rank_proxies(endpoint, 1);  // Its directory.
   if (losses_.empty()) return rank_proxies(endpoint, kRouteCount);
   std::vector<ProxyId> routes = get_recent_placement().rank_proxies(endpoint, kRouteCount);
   for (const ProxyId proxy_id : rank_proxies(endpoint, kRouteCount)) {
@@ -277,6 +284,12 @@ std::vector<ProxyId> ProxyTrunks::list_proxies() const {
 }
 
 RouteLosses ProxyTrunks::get_route_losses(MonotonicTime now, const EndpointId& endpoint) {
+  // Any listener may have any endpoint.
+  if (role_ == PeerRole::kListener) {
+    const bool is_missing = proxies_.empty() || may_lack_proxy();
+    return {.has_missing_trunk = is_missing,
+            .is_reconnecting = is_missing && now < reconnect_deadline_};
+  }
   const std::size_t known_count =
       proxies_.size() + std::ranges::count_if(losses_, [&](const auto& loss) {
         return !proxies_.contains(loss.first);
@@ -310,7 +323,7 @@ void ProxyTrunks::detach_trunk(MonotonicTime now, const Trunk& trunk) {
   Proxy& proxy = entry->second;
   if (std::ranges::count(proxy.trunks_by_worker, &trunk) == 0) return;
 
-  if (proxy.is_live()) broadcast_message(ProxyReport{false, {entry->first}});
+  if (proxy.is_live()) report_liveness(entry->first, false);
   const bool was_silent = now - trunk.last_heard_at > timing::kTrunkSilenceTimeout;
   losses_[entry->first] = {proxy.zone, now, was_silent ? now : now + kReconnectTime};
   std::ranges::replace(proxy.trunks_by_worker, &trunk, nullptr);
@@ -328,7 +341,12 @@ std::size_t ProxyTrunks::count_responsive_zones() const {
   return zones.size();
 }
 
+void ProxyTrunks::report_liveness(ProxyId proxy_id, bool is_live) {
+  if (role_ == PeerRole::kProxy) broadcast_message(ProxyReport{is_live, {proxy_id}});
+}
+
 void ProxyTrunks::send_live_proxies(Trunk& trunk) {
+  if (role_ != PeerRole::kProxy) return;
   ProxyReport report{.is_live = true};
   for (const ProxyId proxy_id : list_proxies()) {
     if (!proxies_.at(proxy_id).is_live()) continue;

@@ -32,14 +32,20 @@ struct RouteLosses {
   bool may_lack_routes = false;
 };
 
+// Each worker of a listener is a peer of its own, with a single trunk.
+enum class PeerRole : std::uint8_t { kProxy, kListener };
+
 // The proxies that have a live trunk to one gateway worker. This, not etcd, is the gateway's
 // membership: a proxy that can carry a message is in it, whatever the control plane says (I9).
+// Listeners have an instance of their own, which keeps them out of the phones' placement.
 class ProxyTrunks {
  public:
-  explicit ProxyTrunks(TrunkOutput& output) : output_(output) {}
+  explicit ProxyTrunks(TrunkOutput& output, PeerRole role = PeerRole::kProxy)
+      : output_(output), role_(role) {}
 
   // `certified_id`, if any, is the only proxy that the trunk may name.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, std::optional<ProxyId> certified_id = {});
+  [[nodiscard]] bool has_trunk(TrunkId trunk_id) const { return trunks_.contains(trunk_id); }
   // Records activity on the trunk. Returns its proxy, or nothing before its first ProxyStatus.
   std::optional<ProxyId> touch_trunk(MonotonicTime now, TrunkId trunk_id);
   // Returns false if the trunk is unknown, or belongs to another proxy.
@@ -150,10 +156,12 @@ class ProxyTrunks {
   void update_avoidance();
   const Placement& get_recent_placement();
   void send_live_proxies(Trunk& trunk);
+  void report_liveness(ProxyId proxy_id, bool is_live);
   void compare_revocations(Trunk& trunk) const;
   [[nodiscard]] Placement make_placement(bool includes_lost_proxies) const;
 
   TrunkOutput& output_;
+  PeerRole role_;
   std::map<TrunkId, Trunk> trunks_;
   absl::flat_hash_map<ProxyId, Proxy> proxies_;  // Each has at least one trunk.
   std::map<ProxyId, TrunkLoss> losses_;  // The latest of each proxy, until its phones have moved.

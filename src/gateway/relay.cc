@@ -38,13 +38,22 @@ ClusterTime compute_handover_deadline(ClusterTime now) {
   return now + timing::kDrainPropagationTime + timing::kSendTimeout;
 }
 
+// Returns null unless `message` concerns an endpoint.
+const EndpointId* find_endpoint(const TrunkMessage& message) {
+  if (const auto* relayed = find_relayed_frame(message)) return &relayed->endpoint;
+  if (const auto* report = std::get_if<PresenceReport>(&message)) return &report->endpoint;
+  const auto* notice = std::get_if<LocationNotice>(&message);
+  return notice != nullptr ? &notice->endpoint : nullptr;
+}
+
 }  // namespace
 
 Relay::Relay(RandomSource& random, RelayOutput& output, std::optional<GatewayWorkerId> worker,
              std::string zone, RateLimit retransmission_limit)
     : output_(output),
       trunks_(output),
-      locator_(trunks_),
+      listener_trunks_(output, PeerRole::kListener),
+      locator_(trunks_, listener_trunks_),
       sender_(random.generate_u64(), SIZE_MAX, *this),
       pending_bytes_(kPendingDownlinkLimits),
       retransmission_budget_(retransmission_limit),
@@ -70,37 +79,42 @@ Result<std::uint64_t, SendError> Relay::send_message(MonotonicTime now, const En
 }
 
 void Relay::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
-                              std::optional<ProxyId> certified_id) {
+                              std::optional<ProxyId> certified_id, PeerRole role) {
   advance_time(now);
-  trunks_.add_trunk(now, trunk_id, certified_id);
+  (role == PeerRole::kProxy ? trunks_ : listener_trunks_).add_trunk(now, trunk_id, certified_id);
 }
 
 void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
   advance_time(now);
-  const std::optional<ProxyId> proxy_id = trunks_.touch_trunk(now, trunk_id);
+  ProxyTrunks& trunks = find_trunks(trunk_id);
+  const std::optional<ProxyId> proxy_id = trunks.touch_trunk(now, trunk_id);
   const std::optional<TrunkMessage> decoded = decode_trunk_message(message);
   if (!decoded || (!proxy_id && !std::holds_alternative<ProxyStatus>(*decoded))) {
-    return trunks_.close_trunk(now, trunk_id);
+    return trunks.close_trunk(now, trunk_id);
   }
+  // Neither role may speak for the other's endpoints.
+  const EndpointId* const endpoint = find_endpoint(*decoded);
+  if (endpoint != nullptr && &locator_.get_trunks(*endpoint) != &trunks) return;
   if (const RelayedFrame* relayed = find_relayed_frame(*decoded)) {
-    if (!trunks_.try_return_frame(now, trunk_id, *relayed))
+    if (!trunks.try_return_frame(now, trunk_id, *relayed))
       return handle_relayed_frame(*proxy_id, *decoded);
     ++statistics_.returned_fragment_count;
     return;
   }
   std::visit(
-      Overloaded{[&](const DetourReport& report) { trunks_.set_detours(trunk_id, report.detours); },
+      Overloaded{[&](const DetourReport& report) { trunks.set_detours(trunk_id, report.detours); },
                  [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
-                 [&](const Ping& ping) { trunks_.answer_ping(now, trunk_id, ping); },
+                 [&](const Ping& ping) { trunks.answer_ping(now, trunk_id, ping); },
                  [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
                  [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+                 [&](const LocationNotice& notice) { forward_location(notice); },
                  [](const UnknownTrunkMessage& /*ignored*/) {},
-                 [&](const auto& /*unexpected*/) { trunks_.close_trunk(now, trunk_id); }},
+                 [&](const auto& /*unexpected*/) { trunks.close_trunk(now, trunk_id); }},
       *decoded);
 }
 
 void Relay::handle_trunk_close(MonotonicTime now, TrunkId trunk_id) {
-  trunks_.remove_trunk(now, trunk_id);
+  find_trunks(trunk_id).remove_trunk(now, trunk_id);
 }
 
 void Relay::prefetch_for_trunk_message(ByteView message) const {
@@ -113,8 +127,10 @@ void Relay::handle_timeout(MonotonicTime now) {
   advance_time(now);
   if (next_maintenance_at_ <= now) {
     next_maintenance_at_ = now + kMaintenanceInterval;
-    trunks_.remove_expired(now);
-    trunks_.answer_delayed_heartbeats(make_status());
+    for (ProxyTrunks* trunks : {&trunks_, &listener_trunks_}) {
+      trunks->remove_expired(now);
+      trunks->answer_delayed_heartbeats(make_status());
+    }
     locator_.remove_unused_states(now);
     diversions_.remove_expired(now);
     if (clock_.is_set()) receiver_.forget_expired(clock_.get_time(now));
@@ -137,12 +153,14 @@ void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
     status_.min_deadline =
         std::max(status_.min_deadline, compute_handover_deadline(clock_.get_time(now)));
   }
-  trunks_.broadcast_message(make_status());
+  broadcast_message(make_status());
 }
 
 void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
-  trunks_.set_revocations({revocations_->version, revocations_->digest});
+  for (ProxyTrunks* trunks : {&trunks_, &listener_trunks_}) {
+    trunks->set_revocations({revocations_->version, revocations_->digest});
+  }
 }
 
 void Relay::set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node) {
@@ -150,13 +168,13 @@ void Relay::set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_n
   nodes.resize(std::min(nodes.size(), kMaxReportedCoreNodeCount));
   if (nodes == status_.core_nodes) return;
   status_.core_nodes = std::move(nodes);
-  trunks_.broadcast_message(make_status());
+  broadcast_message(make_status());
 }
 
 void Relay::start_drain(MonotonicTime now) {
   status_.max_deadline =
       clock_.is_set() ? compute_handover_deadline(clock_.get_time(now)) : ClusterTime{};
-  trunks_.broadcast_message(make_status());
+  broadcast_message(make_status());
 }
 
 RelayStatistics Relay::get_statistics() const {
@@ -166,7 +184,8 @@ RelayStatistics Relay::get_statistics() const {
   statistics.pending_send_count = sender_.get_pending_count();
   statistics.retransmission_count = sender_.get_retransmission_count();
   statistics.second_copy_count = sender_.get_second_copy_count();
-  statistics.trunk_overflow_count = trunks_.get_overflow_count();
+  statistics.trunk_overflow_count =
+      trunks_.get_overflow_count() + listener_trunks_.get_overflow_count();
   return statistics;
 }
 
@@ -176,6 +195,12 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
   constexpr Duration kTimeoutWithoutEstimate = 500ms;
   RankedProxies ranked = locator_.rank_proxies(now, peer);
   const RttEstimator rtt = locator_.get_state(now, peer).rtt;
+  // A listener acknowledges over TCP, so only its failure or backlog calls for a retransmission.
+  if (is_listener_endpoint(peer)) {
+    return {.proxies = std::move(ranked.proxies),
+            .cluster_time = clock_.get_time(now),
+            .min_timeout = kTimeoutWithoutEstimate};
+  }
   const bool has_standby = trunks_.has_standby();
   return {.proxies = std::move(ranked.proxies),
           .rtt = rtt,
@@ -191,14 +216,15 @@ void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& fr
   write_frame(encoded, frame);
   // Only a backlog needs the identity, whose lookup would cost an acknowledgement a cache miss.
   std::optional<IdentityHash> identity;
-  if (trunks_.get_health(now_, proxy_id, peer) == TrunkHealth::kCongested) {
+  ProxyTrunks& trunks = locator_.get_trunks(peer);
+  if (trunks.get_health(now_, proxy_id, peer) == TrunkHealth::kCongested) {
     identity = locator_.get_state(now_, peer).identity;
   }
-  trunks_.send_message(proxy_id, peer,
-                       RelayedFrame{.endpoint = peer,
-                                    .frame = encoded.get_written(),
-                                    .needs_live_path = trunks_.may_lack_proxy()},
-                       identity);
+  trunks.send_message(proxy_id, peer,
+                      RelayedFrame{.endpoint = peer,
+                                   .frame = encoded.get_written(),
+                                   .needs_live_path = trunks.may_lack_proxy()},
+                      identity);
 }
 
 void Relay::handle_route_timeout(MonotonicTime now, const EndpointId& peer, ProxyId proxy_id) {
@@ -227,8 +253,9 @@ void Relay::handle_late_ack(MonotonicTime now, const EndpointId& peer) {
 }
 
 SendOutcome Relay::get_unsent_outcome(const EndpointId& peer) {
-  return trunks_.get_route_losses(now_, peer).has_missing_trunk ? SendOutcome::kNoTrunk
-                                                                : SendOutcome::kTimedOut;
+  return locator_.get_trunks(peer).get_route_losses(now_, peer).has_missing_trunk
+             ? SendOutcome::kNoTrunk
+             : SendOutcome::kTimedOut;
 }
 
 void Relay::handle_routes_exhausted(MonotonicTime now, const EndpointId& peer) {
@@ -253,11 +280,21 @@ void Relay::complete_send(const EndpointId& peer, std::uint64_t message_number, 
 // The first call counts as a pause too, since the proxies have yet to connect.
 void Relay::advance_time(MonotonicTime now) {
   const Duration pause = now - std::exchange(now_, now);
-  if (pause > timing::kPauseThreshold) trunks_.close_all_trunks(now);
+  if (pause > timing::kPauseThreshold) close_all_trunks();
   // By now they all have, and the remaining copies of those messages must follow.
   if (pause > timing::kTrunkSilenceTimeout && clock_.is_set()) {
     status_.min_deadline = compute_join_deadline(clock_.get_time(now));
   }
+}
+
+void Relay::close_all_trunks() {
+  trunks_.close_all_trunks(now_);
+  listener_trunks_.close_all_trunks(now_);
+}
+
+void Relay::broadcast_message(const TrunkMessage& message) {
+  trunks_.broadcast_message(message);
+  listener_trunks_.broadcast_message(message);
 }
 
 GatewayStatus Relay::make_status() const {
@@ -273,12 +310,14 @@ GatewayStatus Relay::make_status() const {
 
 void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
   const Duration timeout = output_.report_queue_delay(trunk_id, probe.queue_delay);
-  trunks_.send_reply(trunk_id, DelayProbe{.fragment_count = probe.fragment_count,
-                                          .is_input_delayed = overload_.is_input_delayed,
-                                          .queue_timeout = timeout});
+  find_trunks(trunk_id).send_reply(trunk_id,
+                                   DelayProbe{.fragment_count = probe.fragment_count,
+                                              .is_input_delayed = overload_.is_input_delayed,
+                                              .queue_timeout = timeout});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
+  if (listener_trunks_.has_trunk(trunk_id)) return handle_listener_status(trunk_id, status);
   if (!trunks_.identify_trunk(now_, trunk_id, status)) return trunks_.close_trunk(now_, trunk_id);
   if (!clock_.is_set()) status_.min_deadline = compute_join_deadline(status.cluster_time);
   const ClusterTime previous_time = clock_.is_set() ? clock_.get_time(now_) : ClusterTime{};
@@ -288,9 +327,27 @@ void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {
   // The cluster time has been corrected. A copy of a forgotten message can be in a trunk, or in a
   // withheld datagram, which the proxies' new epochs invalidate.
   stepped_back_at_ = now_;
-  trunks_.close_all_trunks(now_);
+  close_all_trunks();
   status_.min_deadline = compute_join_deadline(clock_.get_time(now_));
   receiver_.handle_clock_correction(clock_.get_time(now_));
+}
+
+// A listener follows the gateways' cluster time, so it is no source of that time.
+void Relay::handle_listener_status(TrunkId trunk_id, const ProxyStatus& status) {
+  if (!clock_.is_set() || !listener_trunks_.identify_trunk(now_, trunk_id, status)) {
+    return listener_trunks_.close_trunk(now_, trunk_id);
+  }
+  listener_trunks_.send_reply(trunk_id,
+                              GatewayTime{status_.worker.process_id, clock_.get_time(now_)});
+  listener_trunks_.send_status(trunk_id, make_status());
+}
+
+void Relay::forward_location(const LocationNotice& notice) {
+  if (!is_listener_endpoint(notice.endpoint)) return;
+  for (const ProxyId directory : listener_trunks_.rank_proxies(notice.endpoint, 1)) {
+    listener_trunks_.send_message(notice.recipient.value_or(directory), notice.endpoint, notice,
+                                  find_identity(notice.endpoint));
+  }
 }
 
 void Relay::handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message) {

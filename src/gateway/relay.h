@@ -92,7 +92,8 @@ class Relay final : private SenderLink {
 
   // `certified_id` is the proxy that the peer's certificate names.
   void handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
-                         std::optional<ProxyId> certified_id = {});
+                         std::optional<ProxyId> certified_id = {},
+                         PeerRole role = PeerRole::kProxy);
   void handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message);
   void handle_trunk_close(MonotonicTime now, TrunkId trunk_id);
 
@@ -139,9 +140,16 @@ class Relay final : private SenderLink {
                      Bytes message) override;
 
   void advance_time(MonotonicTime now);
+  ProxyTrunks& find_trunks(TrunkId trunk_id) {
+    return listener_trunks_.has_trunk(trunk_id) ? listener_trunks_ : trunks_;
+  }
+  void close_all_trunks();
+  void broadcast_message(const TrunkMessage& message);
   [[nodiscard]] GatewayStatus make_status() const;
   void answer_probe(TrunkId trunk_id, const DelayProbe& probe);
   void handle_status(TrunkId trunk_id, const ProxyStatus& status);
+  void handle_listener_status(TrunkId trunk_id, const ProxyStatus& status);
+  void forward_location(const LocationNotice& notice);
   // Requires find_relayed_frame(message).
   void handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message);
   bool admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
@@ -158,6 +166,7 @@ class Relay final : private SenderLink {
 
   RelayOutput& output_;
   ProxyTrunks trunks_;
+  ProxyTrunks listener_trunks_;
   EndpointLocator locator_;
   MessageSender sender_;
   FairPool pending_bytes_;

@@ -12,7 +12,8 @@ void Relay::confirm_delivery(MonotonicTime /*now*/, const MessageKey& key, CoreN
 
 std::optional<GatewayId> Relay::find_detour(ProxyId proxy_id, const EndpointId& endpoint,
                                             CoreNodeId node) const {
-  const std::optional<GatewayId> gateway_id = trunks_.find_detour(proxy_id, endpoint, node);
+  const std::optional<GatewayId> gateway_id =
+      locator_.get_trunks(endpoint).find_detour(proxy_id, endpoint, node);
   return gateway_id == make_gateway_id(status_.worker.process_id) ? std::nullopt : gateway_id;
 }
 
@@ -25,12 +26,13 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
     ByteWriter encoded(buffer);
     write_frame(encoded, FragmentFrame{message.key.id, message.key.deadline, index, count,
                                        remainder.first(std::min(remainder.size(), kFragmentSize))});
-    trunks_.send_message(
-        message.proxy_id, message.key.peer,
-        DetouredFrame{detour,
-                      {message.key.peer, message.identity, encoded.get_written(),
-                       message.flow_created_at, message.phone_address, message.certificate_tag}},
-        hash_identity(message.identity));
+    locator_.get_trunks(message.key.peer)
+        .send_message(message.proxy_id, message.key.peer,
+                      DetouredFrame{detour,
+                                    {message.key.peer, message.identity, encoded.get_written(),
+                                     message.flow_created_at, message.phone_address,
+                                     message.certificate_tag}},
+                      hash_identity(message.identity));
   }
 }
 

@@ -33,7 +33,7 @@ WorkerRuntime::WorkerRuntime(net::EventLoop& loop, WorkerContext& context, std::
               context.node.get_key_ring(), get_system_random(), context.node.get_metrics(), *this),
       trunks_(loop, std::move(trunk_listener),
               {.tls_context = context.node.get_tls_context(),
-               .peer_roles = {net::NodeRole::kProxy},
+               .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kListener},
                .alpn = std::string(kTrunkAlpn),
                .max_message_size = kMaxTrunkMessageSize,
                .max_queued_bytes = kMaxTrunkQueueSize},
@@ -182,7 +182,9 @@ net::ChannelServerCallbacks WorkerRuntime::make_trunk_callbacks() {
   net::ChannelServerCallbacks callbacks;
   callbacks.on_open = [this](TrunkId trunk_id, const net::CertificateInfo& peer) {
     service::log_info("trunk opened", {{"trunk", trunk_id}, {"proxy", peer.identity}});
-    worker_.handle_trunk_open(prepare_worker_call(), trunk_id, make_proxy_id(peer.identity));
+    worker_.handle_trunk_open(
+        prepare_worker_call(), trunk_id, make_proxy_id(peer.identity),
+        peer.role == net::NodeRole::kListener ? PeerRole::kListener : PeerRole::kProxy);
   };
   callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
     worker_.handle_trunk_message(prepare_worker_call(), trunk_id, message);

@@ -17,8 +17,8 @@
 namespace sigedge::net {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRoleNames = {"proxy", "store", "gateway", "control",
-                                                        "admin"};
+constexpr std::array<std::string_view, 6> kRoleNames = {"proxy",   "store", "gateway",
+                                                        "control", "admin", "listener"};
 constexpr const char* kNodeUriPrefix = "sigedge://";
 
 void free_openssl_buffer(unsigned char* buffer) { OPENSSL_free(buffer); }
@@ -118,7 +118,7 @@ Result<CertificateInfo> read_certificate_info(const X509& certificate) {
     if (!info.role || slash_index == std::string_view::npos) {
       return make_error(
           "certificate URI is \"{}\", expected sigedge://ROLE/NAME with the role proxy, store, "
-          "gateway, control or admin",
+          "gateway, listener, control or admin",
           *uri);
     }
     info.identity = path.substr(slash_index + 1);

@@ -19,10 +19,10 @@ struct x509_st;
 
 namespace sigedge::net {
 
-enum class NodeRole : std::uint8_t { kProxy, kStore, kGateway, kControl, kAdmin };
+enum class NodeRole : std::uint8_t { kProxy, kStore, kGateway, kControl, kAdmin, kListener };
 
 using sigedge::to_string;
-// Returns "proxy", "store", "gateway", "control" or "admin".
+// Returns "proxy", "store", "gateway", "control", "admin" or "listener".
 std::string_view to_string(NodeRole role);
 std::optional<NodeRole> parse_node_role(std::string_view text);
 // Returns "sigedge://ROLE/NAME".

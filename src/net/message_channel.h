@@ -22,7 +22,8 @@ struct ChannelOptions {
   std::string alpn;                  // Names the protocol and version, as in "sigedge-trunk/2".
   // Older versions, in order of preference. The server's order decides; see get_alpn().
   std::vector<std::string> fallback_alpns;
-  std::map<std::string, NodeRole, std::less<>> extra_roles_by_alpn;  // As in TlsSessionOptions.
+  std::multimap<std::string, NodeRole, std::less<>>
+      extra_roles_by_alpn;  // As in TlsSessionOptions.
   std::size_t max_message_size = std::size_t{4} << 20;
   std::size_t max_queued_bytes = std::size_t{16} << 20;
   Duration connect_timeout = 1s;    // For TCP.

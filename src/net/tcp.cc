@@ -206,6 +206,7 @@ struct TcpStream::State : std::enable_shared_from_this<State> {
     queue.erase(queue.begin(), queue.begin() + static_cast<std::ptrdiff_t>(queue_offset));
     queue_offset = 0;
     if (queue.empty()) reset_buffer(queue);
+    if (queue.empty() && !options.retains_queue_capacity) queue.shrink_to_fit();
   }
 
   void cancel_events() {

@@ -37,6 +37,8 @@ struct TcpStreamOptions {
   std::size_t max_queued_bytes = std::size_t{4} << 20;
   // The stream fails if on_data leaves more than this unconsumed.
   std::size_t max_unconsumed_bytes = std::size_t{1} << 20;
+  // Saves an allocation for each write, at the cost of an idle connection's memory.
+  bool retains_queue_capacity = true;
   // For outgoing connections only.
   Duration connect_timeout = 3s;
   std::optional<IpAddress> source_ip;

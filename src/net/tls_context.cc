@@ -88,7 +88,8 @@ std::string take_openssl_error() {
 }
 
 Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
-    const TlsPem& pem, const TlsFiles& names, const KeyFactory& create_key) {
+    const TlsPem& pem, const TlsFiles& names, const KeyFactory& create_key,
+    bool requires_identity) {
   const auto chain = parse_certificates(pem.certificate, names.certificate);
   if (!chain) return chain.error();
   const auto key = create_key ? create_key(*chain->front()) : parse_private_key(pem.key, names.key);
@@ -102,7 +103,9 @@ Result<std::shared_ptr<TlsContext::Credentials>> TlsContext::Credentials::parse(
     return make_error("cannot load {}: private key does not match the first certificate in {}",
                       names.key, names.certificate);
   }
-  Result<CertificateInfo> info = read_certificate_info(*leaf);
+  Result<CertificateInfo> info = requires_identity
+                                     ? read_certificate_info(*leaf)
+                                     : CertificateInfo{.not_after = read_expiry_time(*leaf)};
   if (!info) return make_error("cannot load {}: {}", names.certificate, info.error().message);
 
   auto context = create_native_context();

@@ -15,9 +15,11 @@ struct TlsContext::Credentials {
   // If set, provides the private key of `certificate` in place of TlsPem::key.
   using KeyFactory = std::function<Result<PrivateKeyPointer>(X509& certificate)>;
 
-  // `names` identifies the three inputs in errors.
+  // `names` identifies the three inputs in errors. A certificate that only web clients verify needs
+  // no identity, and `certificate_info` then has only its expiry time.
   static Result<std::shared_ptr<Credentials>> parse(const TlsPem& pem, const TlsFiles& names,
-                                                    const KeyFactory& create_key = {});
+                                                    const KeyFactory& create_key = {},
+                                                    bool requires_identity = true);
   static Result<std::shared_ptr<TlsContext>> create_context(const TlsPem& pem,
                                                             const KeyFactory& create_key);
 

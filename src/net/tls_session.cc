@@ -8,53 +8,22 @@
 
 #include "base/byte_io.h"
 #include "net/buffer.h"
+#include "net/memory_bio.h"
 #include "net/tls_credentials.h"
 
 namespace sigedge::net {
 namespace {
 
 // What OpenSSL's callbacks read and write.
-struct SessionData {
+struct SessionData : BioBuffers {
   std::shared_ptr<const TlsContext::Credentials> credentials;
   TlsSessionOptions options;
-  ByteView input;
-  Bytes output;
   CertificateInfo peer;
   std::optional<Error> verification_error;
   std::exception_ptr verification_exception;
 };
 
-SessionData& get_session_data(BIO* bio) { return *static_cast<SessionData*>(BIO_get_data(bio)); }
-
-// Unlike a memory BIO, this one reads the caller's bytes in place.
-const BIO_METHOD* get_session_bio_method() {
-  static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* const method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "sigedge session");
-    BIO_meth_set_read_ex(method,
-                         [](BIO* bio, char* buffer, std::size_t capacity, std::size_t* size) {
-                           ByteView& input = get_session_data(bio).input;
-                           BIO_clear_retry_flags(bio);
-                           *size = std::min(capacity, input.size());
-                           if (*size == 0) {
-                             BIO_set_retry_read(bio);
-                             return 0;
-                           }
-                           std::memcpy(buffer, input.data(), *size);
-                           input = input.subspan(*size);
-                           return 1;
-                         });
-    BIO_meth_set_write_ex(
-        method, [](BIO* bio, const char* data, std::size_t size, std::size_t* written_size) {
-          append_bytes(get_session_data(bio).output, to_byte_view({data, size}));
-          *written_size = size;
-          return 1;
-        });
-    BIO_meth_set_ctrl(
-        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
-    return method;
-  }();
-  return kMethod;
-}
+SessionData& get_session_data(BIO* bio) { return static_cast<SessionData&>(get_buffers(bio)); }
 
 Result<> check_peer_role(const CertificateInfo& peer, const std::vector<NodeRole>& roles) {
   if (roles.empty() ? !peer.role : std::count(roles.begin(), roles.end(), peer.role) > 0) return {};
@@ -158,8 +127,9 @@ int select_alpn(SSL* ssl, const unsigned char** selected, unsigned char* selecte
       if (to_string_view(protocol) == alpn) {
         *selected = protocol.data();
         *selected_size = protocol.size();
-        const auto role = options.extra_roles_by_alpn.find(alpn);
-        if (role != options.extra_roles_by_alpn.end()) options.peer_roles.push_back(role->second);
+        for (const auto& [extra_alpn, role] : options.extra_roles_by_alpn) {
+          if (extra_alpn == alpn) options.peer_roles.push_back(role);
+        }
         return true;
       }
     }
@@ -306,11 +276,8 @@ TlsSession::TlsSession(const TlsContext& context, TlsSide side, TlsSessionOption
   state_->data.credentials = context.get_credentials();
   state_->ssl.reset(SSL_new(state_->data.credentials->native_context.get()));
   SSL* const ssl = state_->ssl.get();
-  BIO* const bio = BIO_new(get_session_bio_method());
-  SIGEDGE_CHECK(ssl != nullptr && bio != nullptr);
-  BIO_set_data(bio, &state_->data);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl, bio, bio);
+  SIGEDGE_CHECK(ssl != nullptr);
+  attach_buffers(*ssl, state_->data);
   if (options.verification_time) {
     X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl),
                                options.verification_time->time_since_epoch() / 1s);

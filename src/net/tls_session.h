@@ -24,8 +24,8 @@ struct TlsSessionOptions {
   // selects the first of its protocols that the client offers.
   std::string alpn;
   std::vector<std::string> fallback_alpns;
-  // Servers only. A role that is accepted, besides `peer_roles`, for one ALPN protocol.
-  std::map<std::string, NodeRole, std::less<>> extra_roles_by_alpn;
+  // Servers only. Roles that are accepted, besides `peer_roles`, for one ALPN protocol.
+  std::multimap<std::string, NodeRole, std::less<>> extra_roles_by_alpn;
   // Clients only. If not empty, a DNS name or IP address that the server's certificate must have.
   std::string server_name;
   // The Unix time at which the peer's chain must be valid. Defaults to this machine's clock.

@@ -28,4 +28,13 @@ struct GatewayMember {
   friend bool operator==(const GatewayMember&, const GatewayMember&) = default;
 };
 
+struct ListenerMember {
+  std::string name;
+  std::string zone;
+  SocketAddress address;  // Of SIP over TLS.
+  std::uint32_t worker_count = 1;
+
+  friend bool operator==(const ListenerMember&, const ListenerMember&) = default;
+};
+
 }  // namespace sigedge

@@ -33,6 +33,7 @@ enum class ExtensionType : std::uint8_t {
   kRevocationVersion = 0x21,
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
+  kHolder = 0x48,
 };
 
 void encode_monotonic_time(ByteWriter& writer, MonotonicTime time) {
@@ -100,6 +101,16 @@ struct TrunkBodyWriter {
     writer.write_u16(static_cast<std::uint16_t>(probe.queue_delay / 1ms));
     write_flag(writer, probe.is_input_delayed);
     writer.write_u16(static_cast<std::uint16_t>(probe.queue_timeout / 1ms));
+  }
+  void operator()(const LocationNotice& notice) const {
+    writer.write_bytes(notice.endpoint.bytes);
+    writer.write_u64(static_cast<std::uint64_t>(notice.holder));
+    writer.write_time(notice.attached_at);
+    if (notice.recipient) writer.write_u64(static_cast<std::uint64_t>(*notice.recipient));
+  }
+  void operator()(const GatewayTime& time) const {
+    writer.write_u64(time.process_id);
+    writer.write_time(time.cluster_time);
   }
   void operator()(const ProxyReport& report) const {
     write_flag(writer, report.is_live);
@@ -180,6 +191,10 @@ struct TrunkExtensionWriter {
     write_flow_fields(relayed);
   }
   void operator()(const PresenceReport& report) const {
+    if (report.holder) {
+      write_header(ExtensionType::kHolder, 8);
+      writer.write_u64(static_cast<std::uint64_t>(*report.holder));
+    }
     if (report.discarded_message_number != 0) {
       write_header(ExtensionType::kDiscardedMessage, 8);
       writer.write_u64(report.discarded_message_number);
@@ -245,6 +260,7 @@ struct TrunkExtensionReader {
   void operator()(ReturnedFrame& returned) const { (*this)(returned.relayed); }
   void operator()(PresenceReport& report) const {
     read_flow_field(report);
+    if (type == ExtensionType::kHolder) report.holder = ProxyId{value.read_u64()};
     if (type == ExtensionType::kDiscardedMessage)
       report.discarded_message_number = value.read_u64();
     if (type == ExtensionType::kIdentity) report.identity = to_string_view(value.read_remaining());
@@ -307,6 +323,14 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
     case DelayProbe::kType:
       return DelayProbe{reader.read_u32(), reader.read_u16() * 1ms, read_flag(reader),
                         reader.read_u16() * 1ms};
+    case LocationNotice::kType: {
+      LocationNotice notice{EndpointId::read_from(reader), ProxyId{reader.read_u64()},
+                            reader.read_time()};
+      if (reader.has_remaining()) notice.recipient = ProxyId{reader.read_u64()};
+      return notice;
+    }
+    case GatewayTime::kType:
+      return GatewayTime{reader.read_u64(), reader.read_time()};
     case DetouredFrame::kType:
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     case Ping::kType:

@@ -142,6 +142,8 @@ struct PresenceReport {
   // In the answer to a PresenceQuery.
   std::optional<ClusterTime> flow_created_at;
   std::optional<std::uint32_t> certificate_tag;
+  // From a listener that lacks the endpoint: where its directory says that it is.
+  std::optional<ProxyId> holder;
 };
 
 // Returns the answer of a proxy that has discarded `relayed` for lack of a flow.
@@ -218,6 +220,24 @@ struct ReturnedFrame {
   RelayedFrame relayed;
 };
 
+// Between listener workers, through a gateway: `holder` has had the endpoint since `attached_at`.
+struct LocationNotice {
+  static constexpr std::uint8_t kType = 0x28;
+
+  EndpointId endpoint;
+  ProxyId holder{};
+  ClusterTime attached_at;
+  std::optional<ProxyId> recipient;  // By default, the endpoint's directory.
+};
+
+// Gateway to listener, before each GatewayStatus that answers a heartbeat.
+struct GatewayTime {
+  static constexpr std::uint8_t kType = 0x29;
+
+  std::uint64_t process_id = 0;
+  ClusterTime cluster_time;
+};
+
 // A message of a later version, which the receiver ignores.
 struct UnknownTrunkMessage {
   ByteView encoding;
@@ -226,7 +246,7 @@ struct UnknownTrunkMessage {
 using TrunkMessage =
     std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
                  ProxyReport, DivertedFrame, DetourReport, DetouredFrame, DelayProbe, Ping,
-                 ReturnedFrame, UnknownTrunkMessage>;
+                 ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

@@ -55,6 +55,10 @@ class GatewayTrunks {
   [[nodiscard]] std::optional<TrunkId> find_sender_trunk(std::uint64_t sender_instance) const {
     return selector_.find_sender_trunk(sender_instance);
   }
+  [[nodiscard]] std::optional<TrunkId> find_gateway_trunk(const EndpointId& endpoint,
+                                                          GatewayId gateway_id) const {
+    return selector_.find_gateway_trunk(endpoint, gateway_id);
+  }
 
   [[nodiscard]] bool has_trunk(TrunkId trunk_id) const;
   // A trunk is live once it has a status.

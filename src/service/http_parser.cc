@@ -15,6 +15,18 @@ int append_to_field(http_parser* parser, const char* data, std::size_t size) {
   return 0;
 }
 
+// A name that arrives in parts is split, so a caller that reads headers passes them at once.
+int add_header_name(http_parser* parser, const char* data, std::size_t size) {
+  get_parsed_message(parser).headers.emplace_back(std::string(data, size), "");
+  return 0;
+}
+
+int append_to_header_value(http_parser* parser, const char* data, std::size_t size) {
+  auto& headers = get_parsed_message(parser).headers;
+  if (!headers.empty()) headers.back().second.append(data, size);
+  return 0;
+}
+
 int handle_headers_end(http_parser* parser) {
   get_parsed_message(parser).method = http_method_str(static_cast<http_method>(parser->method));
   get_parsed_message(parser).status = parser->status_code;
@@ -29,6 +41,8 @@ int handle_message_end(http_parser* parser) {
 
 constexpr http_parser_settings kParserSettings{
     .on_url = append_to_field<&ParsedHttpMessage::target>,
+    .on_header_field = add_header_name,
+    .on_header_value = append_to_header_value,
     .on_headers_complete = handle_headers_end,
     .on_body = append_to_field<&ParsedHttpMessage::body>,
     .on_message_complete = handle_message_end};

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -14,6 +15,7 @@ struct ParsedHttpMessage {
   std::string target;  // Of a request.
   int status = 0;      // Of a response.
   std::string body;    // The reader of a stream may erase what it has consumed.
+  std::vector<std::pair<std::string, std::string>> headers;  // Names and values.
   bool is_complete = false;
 };
 

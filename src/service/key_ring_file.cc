@@ -24,7 +24,8 @@ constexpr std::array<PurposeDescription, kKeyPurposeCount> kPurposeDescriptions 
     {{KeyPurpose::kFlowId, "flow_id", net::NodeRole::kProxy},
      {KeyPurpose::kFlowRecord, "flow_record", net::NodeRole::kProxy},
      {KeyPurpose::kRenewal, "renewal", net::NodeRole::kProxy},
-     {KeyPurpose::kSipToken, "sip_token", net::NodeRole::kGateway}}};
+     {KeyPurpose::kSipToken, "sip_token", net::NodeRole::kGateway},
+     {KeyPurpose::kSessionTicket, "session_ticket", net::NodeRole::kListener}}};
 
 KeyId read_key_id(const ConfigValue& value, std::optional<KeyId> default_value = {}) {
   return value.read_integer<KeyId>(0, std::numeric_limits<KeyId>::max(), default_value);
@@ -94,7 +95,9 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
   KeyId highest_written_id = role == net::NodeRole::kAdmin ? contents.highest_removed_key_id : 0;
   for (const ClusterKey& key : contents.keys) {
     const KeyPhase phase = contents.get_phase(key.id);
-    if (phase == KeyPhase::kRetired && role == net::NodeRole::kProxy) continue;
+    if (phase == KeyPhase::kRetired && role != net::NodeRole::kGateway &&
+        role != net::NodeRole::kAdmin)
+      continue;
     highest_written_id = std::max(highest_written_id, key.id);
     text += fmt::format("\n[[key]]\nid = {}\n", key.id);
     if (phase != KeyPhase::kAccepted && role != net::NodeRole::kGateway) {
@@ -150,8 +153,9 @@ Result<> write_key_ring_file(const std::string& path, const KeyRingFile& content
   if (!ring) return make_error("cannot write {}: {}", path, ring.error().message);
   using enum net::NodeRole;
   // A change reaches the administrator's file last, so that an interrupted one can be repeated.
-  const auto roles = if_exists == net::IfExists::kReplace ? std::array{kProxy, kGateway, kAdmin}
-                                                          : std::array{kAdmin, kProxy, kGateway};
+  const auto roles = if_exists == net::IfExists::kReplace
+                         ? std::array{kProxy, kGateway, kListener, kAdmin}
+                         : std::array{kAdmin, kProxy, kGateway, kListener};
   for (const net::NodeRole role : roles) {
     Result<> written =
         net::write_file_atomically(role == kAdmin ? path : get_role_key_ring_path(path, role),

@@ -6,10 +6,11 @@
 //   id = 1
 //   secret = "<64 hexadecimal digits>"
 //
-// It stays with the administrator. Beside NAME.toml are NAME.proxy.toml and NAME.gateway.toml,
-// which have only the role's derived keys, such as `sip_token.secret`, in place of `secret`. One
-// that lacks the newest key ever added starts with `# highest_key_id = ID`, which distinguishes it
-// from a backup. That is a comment because releases up to 0.3.0 reject unknown settings.
+// It stays with the administrator. Beside NAME.toml is NAME.ROLE.toml for proxies, gateways and
+// listeners, which has only the role's derived keys, such as `sip_token.secret`, in place of
+// `secret`. One that lacks the newest key ever added starts with `# highest_key_id = ID`, which
+// distinguishes it from a backup. That is a comment because releases up to 0.3.0 reject unknown
+// settings.
 #pragma once
 
 #include <map>
@@ -49,7 +50,7 @@ struct KeyRingFile {
 ClusterKey generate_cluster_key(KeyId key_id);
 
 Result<KeyRingFile> read_key_ring_file(const std::string& path);
-// Validates `contents`, and writes them and both roles' files, each atomically with mode 0600.
+// Validates `contents`, and writes them and the roles' files, each atomically with mode 0600.
 Result<> write_key_ring_file(const std::string& path, const KeyRingFile& contents,
                              net::IfExists if_exists);
 

@@ -38,8 +38,9 @@ std::optional<KeyRingSummary> read_saved_summary(const NodeConfig& config) {
 }  // namespace
 
 KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring) {
-  const KeyPurpose purpose =
-      config.role == net::NodeRole::kGateway ? KeyPurpose::kSipToken : KeyPurpose::kFlowRecord;
+  KeyPurpose purpose = KeyPurpose::kFlowRecord;
+  if (config.role == net::NodeRole::kGateway) purpose = KeyPurpose::kSipToken;
+  if (config.role == net::NodeRole::kListener) purpose = KeyPurpose::kSessionTicket;
   KeyRingSummary summary{.active_key_id = ring.get_active_key_id(),
                          .highest_key_id = ring.get_highest_key_id()};
   for (const KeyId key_id : ring.get_key_ids()) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/listener_endpoint.h"
 #include "sip/binding_owner.h"
 #include "sip/call_alias.h"
 #include "sip/contact_alias.h"
@@ -147,7 +148,17 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
   MessageEditor& editor = proxied.get_editor();
   const std::string identity_uri = make_identity_uri(identity, options_.identity_domain);
   remove_trusted_headers(editor, identity_uri, options_.unverified_headers);
-  editor.add_header(HeaderType::kAssertedIdentity, {"<", identity_uri, ">"});
+  const bool has_certificate = get_endpoint_kind(endpoint) != EndpointKind::kPasswordClient;
+  if (has_certificate) {
+    editor.add_header(HeaderType::kAssertedIdentity, {"<", identity_uri, ">"});
+  } else {
+    // Only a core that knows this header removes it, so it never has a private identity.
+    const bool is_withheld = message.method == "REGISTER" || is_privacy_requested(message);
+    editor.add_header(
+        HeaderType::kRegisteredIdentity,
+        {"<", is_withheld ? "sip:anonymous@anonymous.invalid" : std::string_view(identity_uri),
+         ">"});
+  }
   if (flow.phone_address && needs_phone_address(text)) {
     editor.add_header(HeaderType::kPhoneAddress, {to_string(*flow.phone_address)});
   }
@@ -162,9 +173,11 @@ UplinkDecision GatewayRules::route_uplink(const EndpointId& endpoint, std::strin
                         ? make_contact_tag_parameter(*key_ring_, endpoint, message)
                         : "");
     editor.add_header(HeaderType::kPath,
-                      {make_path(uri, {identity, flow.created_at, flow.certificate_tag})});
+                      {make_path(uri, has_certificate ? BindingOwner{identity, flow.created_at,
+                                                                     flow.certificate_tag}
+                                                      : BindingOwner{})});
     if (is_owner_update) {
-      if (!core_supports_owner_updates_) {
+      if (!core_supports_owner_updates_ || !has_certificate) {
         return {proxied.answer_message(Outcome::kLocal, kBadExtension,
                                        fmt::format("Unsupported: {}\r\n", kOwnerUpdateOption))};
       }
@@ -217,6 +230,7 @@ DownlinkDecision GatewayRules::route_downlink(const Peer& source, const Frame& f
     // A phone is outside the trust domain (RFC 3325 section 7).
     MessageEditor& editor = proxied.get_editor();
     editor.remove_headers(HeaderType::kPhoneAddress);
+    editor.remove_headers(HeaderType::kRegisteredIdentity);
     if (is_privacy_requested(message)) {
       editor.remove_headers(HeaderType::kAssertedIdentity);
       editor.remove_headers(HeaderType::kPreferredIdentity);

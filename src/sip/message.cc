@@ -38,8 +38,9 @@ constexpr auto kHeaderDefinitions = std::to_array<HeaderDefinition>({
     {"Remote-Party-ID"},
     {"Proxy-Require"},
     {"Sigedge-Phone-Address"},
+    {"Sigedge-Registered"},
 });
-static_assert(kHeaderDefinitions.size() == static_cast<int>(HeaderType::kPhoneAddress) + 1);
+static_assert(kHeaderDefinitions.size() == static_cast<int>(HeaderType::kRegisteredIdentity) + 1);
 
 // A header with nothing but parameters would be empty once a rule has removed its tag.
 bool lacks_value(HeaderType type, std::string_view value) {

@@ -31,6 +31,7 @@ enum class HeaderType : std::uint8_t {
   kRemotePartyId,
   kProxyRequire,
   kPhoneAddress,
+  kRegisteredIdentity,
 };
 
 // Ignores letter case and accepts compact forms.

@@ -53,6 +53,12 @@ std::optional<Frame> StreamFramer::read_frame() {
   return consume_frame(FrameType::kMessage, scan_.message_size);
 }
 
+void StreamFramer::release_empty_buffer() {
+  if (get_unread_size() != 0) return;
+  std::string().swap(buffer_);
+  read_offset_ = 0;
+}
+
 std::string_view StreamFramer::get_unread_bytes() const {
   return std::string_view{buffer_}.substr(read_offset_);
 }

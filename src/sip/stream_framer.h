@@ -42,6 +42,9 @@ class StreamFramer {
   // Whether the next message cannot be located, so that the connection must be closed: after
   // kUnframed, or a message over kMaxHeaderSectionSize or kMaxSkippedBodySize.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  [[nodiscard]] std::size_t get_unread_size() const { return buffer_.size() - read_offset_; }
+  // Frees the buffer unless it has a partial message. Invalidates the text of earlier frames.
+  void release_empty_buffer();
 
  private:
   // Offsets are relative to the start of the message.

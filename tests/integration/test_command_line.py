@@ -12,7 +12,7 @@ from harness.ports import Address
 from harness.processes import REPOSITORY_ROOT, SIGEDGE, run_sigedge
 from harness.sip_socket import Peer, SipSocket
 
-ROLES = ["proxy", "store", "gateway", "agent"]
+ROLES = ["proxy", "store", "gateway", "listener", "agent"]
 
 
 @pytest.fixture
@@ -20,7 +20,7 @@ def config_paths(tmp_path, ports):
     run_sigedge(
         "cluster", "plan", "--dir", tmp_path, "--hosts", "a=127.0.0.1",
         "--base-port", ports.allocate_base_port(), "--core", ports.allocate_address(),
-        "--set", f'agent.admin_address="{ports.allocate_address()}"',
+        "--listeners", 1, "--set", f'agent.admin_address="{ports.allocate_address()}"',
     )
     paths = {role: tmp_path / f"config/{role}-0.toml" for role in ROLES}
     return paths | {"agent": tmp_path / "agent.toml"}

@@ -17,12 +17,12 @@ PROMETHEUS_DIRECTORY = REPOSITORY_ROOT / "deploy/prometheus"
 
 
 def get_servers(cluster):
-    return cluster.proxies + cluster.stores + cluster.gateways
+    return cluster.proxies + cluster.stores + cluster.gateways + cluster.listeners
 
 
 @pytest.fixture(scope="module")
 def busy_cluster(start_module_cluster):
-    cluster = start_module_cluster(proxies=2)
+    cluster = start_module_cluster(proxies=2, listeners=1, listener_workers=1)
     with RegisteredPhone(cluster, cluster.start_agent()) as phone, phone.run_traffic():
         yield cluster
 

@@ -34,7 +34,9 @@ module_app ctrl_tcp.so
 class Baresip(ChildProcess):
     """The phone of `user`. It uses the port of `address` and the next two."""
 
-    def __init__(self, directory: Path, user: str, address: Address) -> None:
+    failure_event_types: tuple[str, ...] = ("CALL_CLOSED", "REGISTER_FAIL")
+
+    def __init__(self, directory: Path, user: str, address: Address, settings: str = "") -> None:
         self.uri = f"sip:{user}@{DOMAIN}"
         self._control_address = address._replace(port=address.port + 2)
         self._control = socket.socket(address.family)
@@ -43,6 +45,7 @@ class Baresip(ChildProcess):
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "config").write_text(
             CONFIG_TEMPLATE.format(address=address, control_address=self._control_address)
+            + settings
         )
         super().__init__(["baresip", "-s", "-f", directory], directory / "baresip.log")
 
@@ -54,25 +57,32 @@ class Baresip(ChildProcess):
         self._control.close()
 
     def register_account(self, outbound_proxy: Peer) -> None:
+        self.add_account(outbound_proxy)
+        self.wait_for_event("REGISTER_OK")
+
+    def add_account(self, outbound_proxy: Peer, parameters: str = "") -> None:
         self.wait_for_log("baresip is ready")
         self._control.connect(self._control_address)
         self._control.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         proxy_uri = f"sip:{outbound_proxy.address};transport={outbound_proxy.transport}"
-        self.send_command("uanew", f'<{self.uri}>;outbound="{proxy_uri}";regint=3600')
-        self.wait_for_event("REGISTER_OK")
+        self.send_command("uanew", f'<{self.uri}>;outbound="{proxy_uri}";regint=3600{parameters}')
 
     def send_command(self, command: str, parameters: str = "") -> None:
         text = json.dumps({"command": command, "params": parameters})
         self._control.sendall(f"{len(text)}:{text},".encode())
 
-    def wait_for_event(self, event_type: str) -> None:
+    def wait_for_event(self, event_type: str, timeout_s: float = 30) -> None:
         """Discard events up to one of `event_type`. A failure or a closed call is an error."""
+        self._control.settimeout(timeout_s)
         with contextlib.suppress(TimeoutError):
             while (event := self._read_netstring()).get("type") != event_type:
-                has_failed = event.get("type") in ("CALL_CLOSED", "REGISTER_FAIL")
+                has_failed = event.get("type") in self.failure_event_types
                 if has_failed or event.get("ok") is False:
                     raise RuntimeError(f"{self.uri}: event is {event}, expected {event_type}")
             return
+        # A file refuses to read after a timeout.
+        self._control_input.close()
+        self._control_input = self._control.makefile("rb")
         raise TimeoutError(f"{self.uri}: no {event_type} event; see {self.log_path}")
 
     def get_sip_trace(self) -> list[tuple[set[Address], str]]:

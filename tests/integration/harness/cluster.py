@@ -112,6 +112,10 @@ class Cluster:
     def gateways(self) -> list[Node]:
         return self.get_nodes("gateway")
 
+    @property
+    def listeners(self) -> list[Node]:
+        return self.get_nodes("listener")
+
     def restart_servers(self) -> None:
         """Restart the stores, gateways and proxies, one at a time."""
         for node in self.stores + self.gateways + self.proxies:

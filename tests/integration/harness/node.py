@@ -15,12 +15,13 @@ from harness.waiting import wait_until
 
 
 class Node:
-    """A proxy, store, gateway, etcd member or agent, described by an entry of cluster.json."""
+    """A proxy, store, gateway, listener, etcd member or agent of cluster.json."""
 
     def __init__(self, entry: dict[str, Any], log_directory: Path) -> None:
         self.name: str = entry["name"]
         self.role: str = entry["role"]
         self.address = Address.parse(entry["address"])
+        self.websocket_address = Address.parse(entry.get("websocket_address", entry["address"]))
         self.admin_address = Address.parse(entry["admin_address"])
         self.command: list[str] = entry["command"]
         self.data_directory = Path(entry["data_directory"]) if entry["data_directory"] else None

@@ -44,14 +44,14 @@ class ConsolePhone(ChildProcess):
     def send_command(self, command: str) -> None:
         print(command, file=self._input, flush=True)
 
-    def wait_for_event(self, event_name: str) -> None:
+    def wait_for_event(self, event_name: str, timeout_s: float = 30) -> None:
         pattern = re.compile(self.event_patterns[event_name])
 
         def find_event() -> re.Match[str] | None:
             self.check_running()
             return pattern.search(self.read_log(), self._consumed_log_size)
 
-        match = wait_until(find_event, f"{self.log_path} shows the event {event_name}", 30)
+        match = wait_until(find_event, f"{self.log_path} shows the event {event_name}", timeout_s)
         self._consumed_log_size = match.end()
 
 

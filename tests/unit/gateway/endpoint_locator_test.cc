@@ -57,7 +57,7 @@ class EndpointLocatorTest : public testing::Test {
   MonotonicTime now_{1h};
   CountingTrunkOutput output_;
   ProxyTrunks trunks_{output_};
-  EndpointLocator locator_{trunks_};
+  EndpointLocator locator_{trunks_, trunks_};
   EndpointId endpoint_ = make_endpoint_id("sip:alice@example.com", {});
 };
 

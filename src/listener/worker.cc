@@ -1,0 +1,86 @@
+#include "listener/worker.h"
+
+#include "crypto/system_random.h"
+#include "protocol/listener_endpoint.h"
+
+namespace sigedge::listener {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+// Lets the input of a busy worker share a wake-up, and its output a write to each trunk.
+constexpr Duration kBatchInterval = 1ms;
+
+RouterOptions make_router_options(const ListenerConfig& config, std::size_t worker_index) {
+  RouterOptions options = config.router;
+  options.link = {make_listener_worker_id(make_proxy_id(config.node.name), worker_index),
+                  config.node.zone};
+  return options;
+}
+
+}  // namespace
+
+Worker::Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
+               std::vector<net::FileDescriptor> sockets, service::Node& node,
+               control::PhoneDiagnostics& diagnostics)
+    : trunks_(loop, node.get_tls_context(), make_trunk_callbacks()),
+      server_(loop, config, std::move(sockets), router_, node.get_metrics(), diagnostics),
+      router_(make_router_options(config, index), get_system_random(), node.get_metrics(), *this,
+              server_),
+      trunk_count_(node.get_metrics().add_gauge("sigedge_listener_trunks",
+                                                "Live trunks from this listener's workers.")),
+      directory_size_(
+          node.get_metrics().add_gauge("sigedge_listener_directory_entries",
+                                       "Endpoints of any listener whose location this one keeps.")),
+      tick_timer_(loop, [this] { handle_tick(); }) {
+  loop.set_batch_interval(kBatchInterval);
+  router_.set_view({.revocations = std::make_shared<Revocations>()});
+  tick_timer_.start_periodic(kTickInterval);
+}
+
+void Worker::set_view(const WorkerView& view) {
+  router_.set_view(view.link);
+  server_.set_keys(view.keys);
+  trunks_.set_gateways(view.trunk_addresses);
+}
+
+void Worker::start_drain() { server_.start_drain(net::read_monotonic_time()); }
+
+std::vector<control::FlowReport> Worker::find_flows(std::string_view identity) const {
+  std::vector<control::FlowReport> flows;
+  for (const Router::EndpointSummary& summary : router_.find_endpoints(identity)) {
+    flows.push_back(
+        {.endpoint = summary.endpoint,
+         .address = to_string(summary.address),
+         .transport = Transport::kTcp,
+         .idle_time = server_.get_idle_time(net::read_monotonic_time(), summary.connection),
+         .created_at = summary.authenticated_at,
+         .certificate_expires_at = summary.certificate_expires_at});
+  }
+  return flows;
+}
+
+proxy::TrunkCallbacks Worker::make_trunk_callbacks() {
+  proxy::TrunkCallbacks callbacks;
+  callbacks.on_open = [this](TrunkId trunk_id) {
+    router_.handle_trunk_open(net::read_monotonic_time(), trunk_id);
+  };
+  callbacks.on_message = [this](TrunkId trunk_id, ByteView message) {
+    router_.handle_trunk_message(net::read_monotonic_time(), trunk_id, message);
+  };
+  callbacks.on_close = [this](TrunkId trunk_id) { router_.handle_trunk_close(trunk_id); };
+  return callbacks;
+}
+
+void Worker::handle_tick() {
+  const MonotonicTime now = net::read_monotonic_time();
+  router_.handle_tick(now);
+  server_.handle_tick(now);
+  trunks_.remove_unlisted_connections();
+  const GatewayLink& link = router_.get_link();
+  trunk_count_.set_value(link.count_live_trunks());
+  directory_size_.set_value(link.get_directory_size());
+  is_serving_ = link.is_serving();
+  has_connections_ = server_.has_connections();
+}
+
+}  // namespace sigedge::listener

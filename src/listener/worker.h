@@ -1,0 +1,57 @@
+#pragma once
+
+#include <atomic>
+
+#include "listener/connection_server.h"
+#include "proxy/trunk_connector.h"
+#include "service/node.h"
+
+namespace sigedge::listener {
+
+// What the main thread passes to each worker.
+struct WorkerView {
+  std::map<SocketAddress, std::string> trunk_addresses;  // As in TrunkConnector::set_gateways().
+  LinkView link;
+  ServerKeys keys;
+};
+
+// One thread's share of a listener: it joins connections, a Router and trunks. Workers share
+// nothing. Use it on the thread of `loop`, except where noted.
+class Worker final : private TrunkOutput {
+ public:
+  Worker(net::EventLoop& loop, std::size_t index, const ListenerConfig& config,
+         std::vector<net::FileDescriptor> sockets, service::Node& node,
+         control::PhoneDiagnostics& diagnostics);
+
+  // It refuses all connections until the first call.
+  void set_view(const WorkerView& view);
+  void start_drain();
+  [[nodiscard]] std::vector<control::FlowReport> find_flows(std::string_view identity) const;
+
+  // These two are thread-safe.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] bool has_connections() const { return has_connections_; }
+
+ private:
+  bool send_trunk_message(TrunkId trunk_id, ByteView message) override {
+    return trunks_.send_message(trunk_id, message);
+  }
+  void close_trunk(TrunkId trunk_id) override { trunks_.close_trunk(trunk_id); }
+  [[nodiscard]] std::size_t get_queued_byte_count(TrunkId trunk_id) const override {
+    return trunks_.get_queued_byte_count(trunk_id);
+  }
+
+  proxy::TrunkCallbacks make_trunk_callbacks();
+  void handle_tick();
+
+  proxy::TrunkConnector trunks_;
+  ConnectionServer server_;
+  Router router_;
+  service::Gauge& trunk_count_;
+  service::Gauge& directory_size_;
+  std::atomic<bool> is_serving_ = false;
+  std::atomic<bool> has_connections_ = false;
+  net::Timer tick_timer_;
+};
+
+}  // namespace sigedge::listener
