@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "cluster/plan_file.h"
 #include "cluster/polling.h"
+#include "control/control_client.h"
 #include "net/file.h"
+#include "service/admin_client.h"
 #include "store/map_query.h"
 #include "store/rebalance.h"
 
@@ -73,6 +77,20 @@ Result<> check_stores_lack_map(const AdminConnection& admin, const std::vector<S
       fmt::join(silent_names, ", "));
 }
 
+// Nodes keep the map in their state directories, from which they do not write it back.
+bool has_node_with_later_map(const Plan& plan) {
+  constexpr std::size_t kMaxQueryCount = 256;
+  std::vector<std::future<bool>> answers;
+  for (const Node& node : plan.nodes) {
+    if (node.role == Role::kControl || node.is_spare || answers.size() == kMaxQueryCount) continue;
+    answers.push_back(std::async(std::launch::async, [&node] {
+      const Result<service::MetricSamples> metrics = service::fetch_metrics(node.admin_address);
+      return metrics && metrics->sum_values(control::kMapVersionMetric) > 1;
+    }));
+  }
+  return std::ranges::any_of(answers, [](std::future<bool>& answer) { return answer.get(); });
+}
+
 // Stores with new disks take this request as proof that etcd has the plan's records. Without it,
 // they wait for a silent zone.
 void request_store_records(AdminConnection& admin) {
@@ -106,6 +124,7 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is
   if (has_had_map && !is_map_lost && local_stores != LocalStores::kAllActive) {
     return Error{kLostMapMessage};
   }
+  if (is_original && !is_map_lost && has_node_with_later_map(plan)) return Error{kLostMapMessage};
   Result<PartitionMap> map = make_initial_partition_map(stores);
   if (!map) return map.error();
   if (!is_original || is_map_lost) {

@@ -266,12 +266,16 @@ void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
       "sigedge_name_conflicts_total", "Registrations of this node's name by another process.");
   service::Gauge& writable = metrics.add_gauge(
       "sigedge_state_writable", "Whether the node can save its files in state_directory.");
+  service::Gauge& map_version = metrics.add_gauge(
+      kMapVersionMetric, "Version of the partition map from etcd or state_directory.");
   metrics.add_scrape_hook([&, weak_state = std::weak_ptr(state_)] {
     const auto state = weak_state.lock();
     connected.set_value(state && state->etcd.is_connected());
     if (!state) return;
     digest.set_value(state->record_watch.get_saved_digest());
     writable.set_value(state->files.is_writable());
+    const PartitionMap* const map = state->map_watch.find_latest_map();
+    map_version.set_value(map != nullptr ? map->version : 0);
     conflicts.set_total(state->conflict_count);
   });
 }

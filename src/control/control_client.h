@@ -20,6 +20,7 @@ class RecordServer;
 
 // In `state_directory`, from a request of `sigedge drain` until the node's next start.
 inline constexpr const char* kDrainedFileName = "drained";
+inline constexpr const char* kMapVersionMetric = "sigedge_control_map_version";
 
 template <typename View>
 using ViewCallback = std::function<void(std::shared_ptr<const View>)>;

@@ -32,7 +32,7 @@ Result<bool> DiskVerifier::verify_map(
 
   if (peer_maps_.valid()) {
     if (peer_maps_.wait_for(0s) != std::future_status::ready) return false;
-    return check_peer_maps(get_store_maps(peer_maps_.get()),
+    return check_peer_maps(peer_maps_.get(), etcd_map.get(),
                            /*is_etcd_empty=*/control_map && !etcd_map);
   }
   std::vector<StoreNode> peers = disk_map_->nodes;
@@ -59,23 +59,40 @@ void DiskVerifier::add_connection(net::FileDescriptor socket) {
                    net::ChannelCallbacks{.on_message = on_message, .on_close = on_close});
 }
 
-Result<bool> DiskVerifier::check_peer_maps(const StoreMaps& peer_maps, bool is_etcd_empty) const {
+Result<bool> DiskVerifier::check_peer_maps(const StoreReports& reports,
+                                           const PartitionMap* etcd_map, bool is_etcd_empty) const {
+  const StoreMaps peer_maps = get_store_maps(reports);
   if (has_unknown_move(*disk_map_, peer_maps)) {
     return make_error(
         "data_directory belongs to another cluster: partition map {} in {} has a move that the "
         "other replicas never saw",
         disk_map_->version, config_.disk.data_directory);
   }
-  const auto corroborates_map = [&](const auto& entry) {
-    return entry.second && is_map_corroborated(*disk_map_, *entry.second);
-  };
-  const auto lacks_other_map = [&](const StoreNode& store) {
-    const auto entry = peer_maps.find(store.name);
+  const auto has_answered = [&](const StoreNode& store) {
     return store.name == config_.node.name || store.state == StoreState::kLost ||
-           (entry != peer_maps.end() && !entry->second);
+           reports.contains(store.name);
   };
-  return std::ranges::any_of(peer_maps, corroborates_map) ||
-         (is_etcd_empty && std::ranges::all_of(disk_map_->nodes, lacks_other_map));
+  const bool has_every_answer =
+      std::ranges::all_of(disk_map_->nodes, has_answered) &&
+      (etcd_map == nullptr || std::ranges::all_of(etcd_map->nodes, has_answered));
+  // etcd's map matters only as that of a store which has not answered.
+  std::vector<const PartitionMap*> opposing_maps{has_every_answer ? nullptr : etcd_map};
+  for (const auto& [name, map] : peer_maps) opposing_maps.push_back(map.get());
+  std::erase_if(opposing_maps, [&](const PartitionMap* map) {
+    return map == nullptr || is_map_corroborated(*disk_map_, *map);
+  });
+  // An unverified peer can have a disk of the same other cluster. A store that the opposing maps
+  // lack shows that this cluster has changed since.
+  const auto corroborates_map = [&](const auto& entry) {
+    const auto lists_peer = [&](const PartitionMap* map) {
+      return map->find_node(entry.first).has_value();
+    };
+    return entry.second.map && is_map_corroborated(*disk_map_, *entry.second.map) &&
+           (entry.second.is_verified || std::ranges::none_of(opposing_maps, lists_peer));
+  };
+  const auto has_map = [](const auto& entry) { return entry.second != nullptr; };
+  return std::ranges::any_of(reports, corroborates_map) ||
+         (is_etcd_empty && has_every_answer && std::ranges::none_of(peer_maps, has_map));
 }
 
 }  // namespace sigedge::store

@@ -24,7 +24,8 @@ class DiskVerifier {
   void add_connection(net::FileDescriptor socket);
 
  private:
-  Result<bool> check_peer_maps(const StoreMaps& peer_maps, bool is_etcd_empty) const;
+  Result<bool> check_peer_maps(const StoreReports& reports, const PartitionMap* etcd_map,
+                               bool is_etcd_empty) const;
 
   net::EventLoop& loop_;
   const StoreConfig& config_;

@@ -31,7 +31,8 @@ StoreReports fetch_store_reports(const std::shared_ptr<const net::TlsContext>& t
     const auto on_message = [&](ByteView message) {
       const std::optional<Reply> reply = decode_reply(message);
       if (const auto* status = reply ? std::get_if<StatusReply>(&reply->body) : nullptr) {
-        reports[store.name] = {status->map, status->status.copyable};
+        reports[store.name] = {status->map, status->status.copyable,
+                               channel->get_alpn() != kUnverifiedMapAlpn};
       }
       std::erase_if(pending, [&](const auto& entry) { return entry.first == store.name; });
     };

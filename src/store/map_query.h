@@ -19,7 +19,8 @@ enum class UnverifiedMaps : std::uint8_t { kOmit, kInclude };
 
 struct StoreReport {
   std::shared_ptr<const PartitionMap> map;
-  PartitionSet copyable;  // As in ReplicaStatus.
+  PartitionSet copyable;    // As in ReplicaStatus.
+  bool is_verified = true;  // False for an answer under kUnverifiedMapAlpn.
 };
 using StoreReports = std::map<std::string, StoreReport>;  // Of the stores that answered, by name.
 

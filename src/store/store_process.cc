@@ -78,7 +78,8 @@ class StoreProcess {
     is_disk_verified_ = is_verified && *is_verified;
     open_error_ = Error{
         "waiting for etcd's partition map, or a store that has this disk's, to verify "
-        "data_directory"};
+        "data_directory; if it is this cluster's, write cluster_id to its file cluster-id and "
+        "restart the store"};
     return is_disk_verified_;
   }
 

@@ -36,6 +36,16 @@ def start_servers(cluster):
             node.restart(wait=node.role == "control")
 
 
+def wait_for_map_version(node, metric_name, timeout_s):
+    """Wait until the gauge `metric_name` of `node` is above 1."""
+
+    def has_later_map():
+        with contextlib.suppress(OSError):
+            return node.get_metric(metric_name) > 1
+
+    wait_until(has_later_map, f"{node} has a later map than the first", timeout_s)
+
+
 def delete_store_lists(cluster):
     """Leave the files as they are if a store has signed the first map."""
     for path in cluster.directory.rglob("admin-records"):
@@ -245,13 +255,8 @@ def test_peers_that_start_later_refuse_the_map_of_a_foreign_disk(
     for node in peers if is_etcd_running else peers + cluster.get_nodes("control"):
         node.kill()
     store.restart(wait=False)
-
-    def has_opened_disk():
-        with contextlib.suppress(OSError):
-            return store.get_metric("sigedge_store_map_version") > 1
-
     with pytest.raises(TimeoutError):
-        wait_until(has_opened_disk, f"{store} has opened the disk", timeout_s=4)
+        wait_for_map_version(store, "sigedge_store_map_version", timeout_s=4)
     for peer in peers:
         peer.restart(wait=False)
     store.wait_for_exit()
@@ -323,13 +328,32 @@ def test_plan_from_before_the_first_start_publishes_no_map(cluster_with_stale_pl
     assert "cluster init --lost" in result.stderr
 
 
+def hide_added_store_and_first_start(cluster):
+    shutil.rmtree(cluster.nodes["store:3"].data_directory)
+    (cluster.directory / "initialized").unlink()
+
+
+@pytest.mark.slow
+def test_first_plan_publishes_no_map_while_the_added_store_is_elsewhere(cluster_with_stale_plan):
+    cluster = cluster_with_stale_plan
+    hide_added_store_and_first_start(cluster)
+    wait_for_map_version(cluster.proxies[0], "sigedge_control_map_version", timeout_s=30)
+    result = cluster.run_admin_command("cluster", "init", expected_status=1)
+    assert "cluster init --lost" in result.stderr
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="every input equals that of the first start"
 )
-def test_first_plan_publishes_no_map_while_the_added_store_is_elsewhere(cluster_with_stale_plan):
-    shutil.rmtree(cluster_with_stale_plan.nodes["store:3"].data_directory)
-    (cluster_with_stale_plan.directory / "initialized").unlink()
-    cluster_with_stale_plan.run_admin_command("cluster", "init", expected_status=1)
+def test_first_plan_publishes_no_map_while_no_running_node_has_state(cluster_with_stale_plan):
+    cluster = cluster_with_stale_plan
+    hide_added_store_and_first_start(cluster)
+    kill_servers(cluster)
+    for path in cluster.directory.rglob("partition-map"):
+        path.unlink()
+    cluster.nodes.pop("store:3").close()
+    start_servers(cluster)
+    cluster.run_admin_command("cluster", "init", expected_status=1)
 
 
 def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
@@ -362,16 +386,51 @@ def test_host_that_has_lost_its_disk_publishes_no_map(tmp_path, ports):
         host.wait_until_started()
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disks confirm each other")
 @pytest.mark.parametrize("foreign_disk_count", [2])
-def test_store_refuses_the_map_of_two_foreign_disks(cluster_with_foreign_disk):
-    *foreign_stores, store = cluster_with_foreign_disk.stores
-    for foreign_store in foreign_stores:
-        foreign_store.restart(wait=False)
+@pytest.mark.parametrize(
+    "stopped_names",
+    [
+        [],
+        ["control:0"],
+        ["store:2"],
+        pytest.param(
+            ["control:0", "store:2"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="every input equals that of a restart"
+            ),
+        ),
+    ],
+    ids=str,
+)
+def test_stores_refuse_two_foreign_disks(cluster_with_foreign_disk, stopped_names):
+    cluster = cluster_with_foreign_disk
+    for name in stopped_names:
+        cluster.nodes[name].kill()
+    for store in cluster.stores[:2]:
+        store.restart(wait=False)
     with contextlib.suppress(TimeoutError):
-        wait_until(lambda: store.get_metric("sigedge_store_map_version") > 1, "the map changes", 30)
-    assert store.get_metric("sigedge_store_map_version") == 1
+        wait_for_map_version(cluster.stores[0], "sigedge_store_map_version", timeout_s=5)
+    for store in cluster.stores:
+        assert not store.is_running() or store.get_metric("sigedge_store_map_version") <= 1
+
+
+def test_unlabelled_stores_start_although_one_and_etcd_have_missed_a_change(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(proxies=1)
+    restored_nodes = [cluster.nodes["control:0"], cluster.stores[2]]
+    for node in restored_nodes:
+        take_disk_snapshot(node, tmp_path / node.role)
+    cluster.wait_until_healthy()
+    cluster.run_admin_command("add", "store:3")
+    cluster.load_nodes()
+    kill_servers(cluster)
+    for node in restored_nodes:
+        replace_disk(node, tmp_path / node.role)
+    for store in cluster.stores:
+        (store.data_directory / "cluster-id").unlink()
+    start_servers(cluster)
+    cluster.wait_until_healthy()
 
 
 def test_new_cluster_serves_with_two_of_three_stores(start_cluster):
