@@ -76,7 +76,6 @@ void GatewayWorker::handle_trunk_open(MonotonicTime now, TrunkId trunk_id,
 
 void GatewayWorker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView message) {
   now_ = now;
-  overload_.record_trunk_message(now, trunk_id, message.size());
   relay_.handle_trunk_message(now, trunk_id, message);
 }
 
@@ -121,14 +120,14 @@ void GatewayWorker::complete_delivery(MonotonicTime now, DeliveryId id, Delivery
 
 void GatewayWorker::handle_timeout(MonotonicTime now) {
   now_ = now;
-  overload_.start_batch(now);
   relay_.handle_timeout(now);
   if (next_tick_at_ <= now) handle_tick();
 }
 
-void GatewayWorker::finish_batch(MonotonicTime now) {
+void GatewayWorker::finish_batch(MonotonicTime now, bool has_unread_input) {
   now_ = now;
-  serve_queued_requests();
+  requests_.finish_batch(now, has_unread_input);
+  relay_.publish_overload(now, requests_.get_controller());
   send_ready_requests();
   for (const Confirmation& entry : std::exchange(queued_confirmations_, {})) {
     relay_.confirm_delivery(now, entry.key, entry.core_node);
@@ -140,9 +139,6 @@ void GatewayWorker::finish_batch(MonotonicTime now) {
       queued_messages_,
       [&](const QueuedMessage& message) { relay_.prefetch_endpoint(message.key.endpoint); },
       std::bind_front(&GatewayWorker::submit_downlink, this));
-
-  overload_.finish_batch(now);
-  relay_.set_overload_state(overload_.get_state());
 }
 
 MonotonicTime GatewayWorker::get_next_deadline() const {
@@ -234,9 +230,8 @@ void GatewayWorker::handle_tick() {
   }
   const RelayStatistics statistics = relay_.get_statistics();
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
-  overload_.set_trunk_count(statistics.trunk_count);
   metrics_.publish_statistics(statistics);
-  metrics_.overloaded_worker_count.set_value(overload_.get_state().is_overloaded);
+  metrics_.overloaded_worker_count.set_value(requests_.get_controller().is_overloaded());
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }

@@ -12,11 +12,10 @@
 #include "gateway/deferred_cancels.h"
 #include "gateway/drain_policy.h"
 #include "gateway/local_responses.h"
-#include "gateway/overload_monitor.h"
 #include "gateway/relay.h"
+#include "gateway/request_queue.h"
 #include "gateway/worker_metrics.h"
 #include "gateway/worker_types.h"
-#include "protocol/admission_queue.h"
 #include "protocol/membership.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_transactions.h"
@@ -29,6 +28,7 @@ namespace sigedge::gateway {
 //
 // Call finish_batch() after any other calls, before waiting for input.
 class GatewayWorker final : private RelayOutput,
+                            private RequestQueueOutput,
                             private CorePoolOutput,
                             private sip::GatewayTransactionOutput {
  public:
@@ -66,12 +66,13 @@ class GatewayWorker final : private RelayOutput,
 
   void handle_timeout(MonotonicTime now);
   // Sends the acknowledgements and downlink messages that the preceding calls have queued.
-  void finish_batch(MonotonicTime now);
+  // `has_unread_input` says that the batch has not emptied every socket.
+  void finish_batch(MonotonicTime now, bool has_unread_input = false);
   // Any other call may change the result.
   [[nodiscard]] MonotonicTime get_next_deadline() const;
 
   [[nodiscard]] bool has_trunk() const { return relay_.has_trunk(); }
-  [[nodiscard]] bool has_queued_requests() const { return !core_requests_.is_empty(); }
+  [[nodiscard]] bool has_queued_requests() const { return !requests_.is_empty(); }
   [[nodiscard]] const CorePool& get_core_pool() const { return pool_; }
   [[nodiscard]] MonotonicTime get_last_busy_time() const { return last_busy_time_; }
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -101,18 +102,18 @@ class GatewayWorker final : private RelayOutput,
     CoreNodeId core_node{};  // As in AckFrame.
   };
 
-  struct QueuedRequest {
-    sip::Peer source;
-    std::string text;
-    std::uint32_t copy_count = 1;  // Of those that are neither forwarded nor refused.
-  };
-
   struct QueuedMessage : sip::FlowMessage {
     MonotonicTime queued_at;
   };
 
   // gateway_worker_uplink.cc
-  void deliver_message(const UplinkMessage& message) override;
+  void deliver_message(const UplinkMessage& message) override {
+    requests_.submit_phone_message(now_, message);
+  }
+  void route_phone_message(const UplinkMessage& message) override;
+  void discard_phone_message(const MessageKey& key) override {
+    queued_cancellations_.push_back(key);
+  }
   void forward_response(sip::UplinkDecision decision, Delivery delivery);
   // Returns whether another gateway now delivers `message`.
   bool try_detour(const UplinkMessage& message, const sip::UplinkDecision& decision);
@@ -137,22 +138,15 @@ class GatewayWorker final : private RelayOutput,
   void await_retransmission(const Delivery& delivery);
   [[nodiscard]] bool should_leave_to_majority(const UplinkMessage& message,
                                               const sip::Message& request);
-  Duration report_queue_delay(TrunkId trunk_id, Duration delay) override {
-    return overload_.record_trunk_delay(trunk_id, delay);
-  }
   void report_response(const sip::FirstResponse& response) override;
   void resend_unanswered_byes();
   void send_deferred_cancels();
   void send_ready_requests();
 
-  // gateway_worker_admission.cc
-  void admit_core_request(const sip::Peer& source, const sip::Frame& frame);
-  void serve_queued_requests();
-  void forward_queued_request(QueuedRequest& request);
-  void refuse_core_request(const sip::Peer& source, const sip::Message& request);
-
   // gateway_worker_downlink.cc
-  void route_core_frame(const sip::Peer& source, const sip::Frame& frame);
+  void route_core_frame(const sip::Peer& source, const sip::Frame& frame) override;
+  void send_refusal(const sip::Peer& source, const sip::Message& request,
+                    int admitted_percent) override;
   bool may_have_moved_emergency_call(const EndpointId& endpoint, ByteView response_content);
   void share_response(const EndpointId& endpoint, ByteView content);
   void send_to_phone(const EndpointId& endpoint, Bytes message);
@@ -190,10 +184,7 @@ class GatewayWorker final : private RelayOutput,
   CorePool pool_;
   CoreProbes probes_;
   ConnectionSelector connection_selector_;
-  OverloadMonitor overload_;
-  // It holds what a worker forwards in 5 s.
-  AdmissionQueue<QueuedRequest> core_requests_{
-      {.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
+  RequestQueue requests_{*this};
   WorkerActivity activity_;
   ByeFailover bye_failover_;
   DeferredCancels deferred_cancels_;

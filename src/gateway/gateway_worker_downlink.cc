@@ -16,10 +16,17 @@ bool is_response(const sip::Frame& frame) { return frame.text.starts_with("SIP/"
 void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source,
                                       const sip::Frame& frame) {
   now_ = now;
-  overload_.record_core_message(now, source, frame.text.size());
   if (is_response(frame)) return route_core_frame(source, frame);
   // The core has given up a request that waited for a longer pause.
-  if (now - last_tick_at_ <= timing::kSendTimeout) admit_core_request(source, frame);
+  if (now - last_tick_at_ <= timing::kSendTimeout)
+    requests_.submit_core_request(now, source, frame);
+}
+
+void GatewayWorker::send_refusal(const sip::Peer& source, const sip::Message& request,
+                                 int admitted_percent) {
+  metrics_.refused_request_count.increment();
+  output_.send_to_core(sip::get_response_destination(source, request.top_via), 0,
+                       {.content = make_overload_response(request, admitted_percent)});
 }
 
 void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& frame) {

@@ -45,8 +45,7 @@ std::optional<CoreNodeId> find_acknowledged_node(const sip::Message& request) {
 
 }  // namespace
 
-void GatewayWorker::deliver_message(const UplinkMessage& message) {
-  overload_.count_uplink_message();
+void GatewayWorker::route_phone_message(const UplinkMessage& message) {
   const EndpointId& endpoint = message.key.peer;
   if (revocations_ && revocations_->is_revoked(message.identity, message.flow_created_at,
                                                message.certificate_tag)) {

@@ -1,6 +1,7 @@
 #include "gateway/local_responses.h"
 
 #include "sip/proxied_message.h"
+#include "sip/request_priority.h"
 #include "sip/transaction_messages.h"
 
 namespace sigedge::gateway {
@@ -28,9 +29,12 @@ LocalResponse select_failure_response(const sip::Message& request,
 }
 
 // 503 would make the core try another gateway, which is likely to be as busy.
-Bytes make_overload_response(const sip::Message& request) {
-  static const std::string reason_header = sip::make_reason_header("overload");
-  return sip::make_response(request, sip::kUnavailable, kOverloadTag, reason_header);
+Bytes make_overload_response(const sip::Message& request, int admitted_percent) {
+  std::string header_lines = sip::make_reason_header("overload");
+  if (admitted_percent < 100) {
+    header_lines += fmt::format("{}: {}\r\n", sip::kAdmittedHeaderName, admitted_percent);
+  }
+  return sip::make_response(request, sip::kUnavailable, kOverloadTag, header_lines);
 }
 
 bool is_overload_ack(std::string_view text) {

@@ -18,7 +18,8 @@ LocalResponse select_failure_response(const sip::Message& request,
                                       std::optional<SendOutcome> outcome);
 
 // A gateway refuses a request of the core without keeping state, and recognizes its ACK by the tag.
-Bytes make_overload_response(const sip::Message& request);
+// An `admitted_percent` below 100 asks the core to send only that part of such requests.
+Bytes make_overload_response(const sip::Message& request, int admitted_percent);
 bool is_overload_ack(std::string_view text);
 
 // A new call whose send timed out may be ringing, and the core may know that from another gateway.

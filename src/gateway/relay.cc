@@ -202,12 +202,13 @@ PeerRoutes Relay::get_routes(MonotonicTime now, const EndpointId& peer) {
             .min_timeout = kTimeoutWithoutEstimate};
   }
   const bool has_standby = trunks_.has_standby();
-  return {.proxies = std::move(ranked.proxies),
-          .rtt = rtt,
-          .cluster_time = clock_.get_time(now),
-          .is_redundant = has_standby && !overload_.is_overloaded && !congestion_.is_congested(now),
-          .silent_count = ranked.last_resort_count,
-          .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
+  return {
+      .proxies = std::move(ranked.proxies),
+      .rtt = rtt,
+      .cluster_time = clock_.get_time(now),
+      .is_redundant = has_standby && !overload_.is_overloaded() && !congestion_.is_congested(now),
+      .silent_count = ranked.last_resort_count,
+      .min_timeout = has_standby && !rtt.has_estimate() ? kTimeoutWithoutEstimate : 0ms};
 }
 
 void Relay::send_frame(const EndpointId& peer, ProxyId proxy_id, const Frame& frame) {
@@ -308,12 +309,28 @@ GatewayStatus Relay::make_status() const {
   return status;
 }
 
+void Relay::publish_overload(MonotonicTime now, const OverloadController& controller) {
+  // Well below the controller's time constant. Each trunk's copy may take a system call.
+  constexpr Duration kMinInterval = 4ms;
+  overload_ = controller;
+  const AdmissionLevel& level = controller.get_level();
+  const bool has_changed = level != published_level_;
+  if (!has_changed && level == AdmissionLevel{}) return;
+  const bool is_final = level == AdmissionLevel{};  // No batch may follow.
+  if (is_final || now - level_published_at_ >=
+                      (has_changed ? kMinInterval : timing::kAdmissionRepeatInterval)) {
+    published_level_ = level;
+    level_published_at_ = now;
+    trunks_.broadcast_message(level);
+    listener_trunks_.broadcast_message(level);
+  }
+}
+
 void Relay::answer_probe(TrunkId trunk_id, const DelayProbe& probe) {
-  const Duration timeout = output_.report_queue_delay(trunk_id, probe.queue_delay);
-  find_trunks(trunk_id).send_reply(trunk_id,
-                                   DelayProbe{.fragment_count = probe.fragment_count,
-                                              .is_input_delayed = overload_.is_input_delayed,
-                                              .queue_timeout = timeout});
+  find_trunks(trunk_id).send_reply(
+      trunk_id, DelayProbe{.fragment_count = probe.fragment_count,
+                           .is_input_delayed = overload_.get_level().queue_delay > 0s,
+                           .queue_timeout = overload_.get_max_delay()});
 }
 
 void Relay::handle_status(TrunkId trunk_id, const ProxyStatus& status) {

@@ -7,13 +7,13 @@
 #include "base/result.h"
 #include "gateway/congestion_detector.h"
 #include "gateway/endpoint_locator.h"
-#include "gateway/overload_monitor.h"
 #include "gateway/proxy_trunks.h"
 #include "gateway/retransmission_budget.h"
 #include "messaging/expiring_map.h"
 #include "messaging/message_receiver.h"
 #include "messaging/message_sender.h"
 #include "protocol/cluster_clock.h"
+#include "protocol/overload_controller.h"
 #include "protocol/revocations.h"
 #include "protocol/trunk_messages.h"
 
@@ -45,10 +45,6 @@ class RelayOutput : public TrunkOutput {
   virtual void complete_send(std::uint64_t message_number, SendOutcome outcome, Bytes message) = 0;
   // The first copy of a message is on a trunk. May be called before send_message() returns.
   virtual void report_transmission(std::uint64_t /*message_number*/, ByteView /*message*/) {}
-  // Fragments for this worker have waited that long in a proxy. Returns their timeout.
-  virtual Duration report_queue_delay(TrunkId /*trunk_id*/, Duration /*delay*/) {
-    return timing::kMaxQueueTimeout;
-  }
 };
 
 struct RelayStatistics {
@@ -114,7 +110,8 @@ class Relay final : private SenderLink {
   void set_core_nodes(std::vector<CoreNodeId> nodes, bool has_unreachable_node);
   // Asks the proxies to send new messages to other gateways, and keeps serving meanwhile.
   void start_drain(MonotonicTime now);
-  void set_overload_state(const OverloadState& state) { overload_ = state; }
+  // Tells the proxies what to admit. Call it after each update of `controller`.
+  void publish_overload(MonotonicTime now, const OverloadController& controller);
 
   // Stands for the endpoint alone if no proxy has named its identity recently.
   [[nodiscard]] IdentityHash find_identity(const EndpointId& endpoint) const {
@@ -182,7 +179,9 @@ class Relay final : private SenderLink {
   std::shared_ptr<const Revocations> revocations_ = std::make_shared<Revocations>();
   bool is_core_reachable_ = true;
   bool has_unreachable_node_ = false;
-  OverloadState overload_;
+  OverloadController overload_;  // A copy.
+  AdmissionLevel published_level_;
+  MonotonicTime level_published_at_;
   RelayStatistics statistics_;
   MonotonicTime now_;
   MonotonicTime next_maintenance_at_;

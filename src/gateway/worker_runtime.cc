@@ -246,7 +246,7 @@ MonotonicTime WorkerRuntime::prepare_worker_call() {
 }
 
 void WorkerRuntime::finish_batch() {
-  worker_.finish_batch(net::read_monotonic_time());
+  worker_.finish_batch(net::read_monotonic_time(), loop_.has_backlog());
   timer_.start_at(worker_.get_next_deadline());
   if (worker_.has_queued_requests()) loop_.report_backlog();
 }

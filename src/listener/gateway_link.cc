@@ -57,7 +57,7 @@ void GatewayLink::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, Byte
           [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
           [&](const LocationNotice& notice) { handle_location(trunk_id, notice); },
           [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-          [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
+          [&](const AdmissionLevel& level) { trunks_.set_admission_level(now, trunk_id, level); },
           [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
           [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
           [](const auto& /*not_for_listeners*/) {}},

@@ -299,6 +299,8 @@ void EventLoop::set_batch_interval(Duration interval) { state_->batch_interval =
 
 void EventLoop::report_backlog() { state_->has_backlog = true; }
 
+bool EventLoop::has_backlog() const { return state_->has_backlog; }
+
 void EventLoop::stop() {
   state_->is_stop_requested = true;
   state_->wake();

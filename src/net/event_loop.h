@@ -38,6 +38,8 @@ class EventLoop {
   void set_batch_interval(Duration interval);
   // A callback has left work, so the next batch starts at once.
   void report_backlog();
+  // Returns whether the current iteration has left work, such as unread input.
+  [[nodiscard]] bool has_backlog() const;
 
   // Makes the current or next run() return after its iteration. Thread-safe.
   void stop();

@@ -54,13 +54,11 @@ static_assert(kTrunkSilenceTimeout + kMaxRetransmissionTimeout < kMaxTakeoverDel
 static_assert(kDrainIdleTime > kDrainPropagationTime + kMaxRetransmissionTimeout,
               "another gateway would deliver a retransmission that arrives after the exit (I8)");
 
-// How long a message may wait for a gateway worker: in a burst, and in a lasting overload. The
-// second is less than a phone waits beyond its round trip, so that an overload causes no
-// retransmissions.
-inline constexpr Duration kMaxQueueTimeout = kMaxTakeoverDelay - 250ms;
-inline constexpr Duration kMinQueueTimeout = 50ms;
-// A queue with this delay has a backlog, as it always does while messages time out.
-inline constexpr Duration kMinBacklogDelay = kMinQueueTimeout / 2;
+// The longest that a request waits in a gateway worker's queue.
+inline constexpr Duration kMaxQueueDelay = kMaxTakeoverDelay - 250ms;
+// A gateway repeats its AdmissionLevel while it has a backlog, and a proxy forgets an old one.
+inline constexpr Duration kAdmissionRepeatInterval = 100ms;
+inline constexpr Duration kAdmissionLifetime = 5 * kAdmissionRepeatInterval;
 
 // A store client counts no acknowledgement that arrives later than this after it started a write.
 inline constexpr Duration kStoreOperationTimeout = 2s;

@@ -96,6 +96,10 @@ struct TrunkBodyWriter {
     (*this)(detoured.detour);
     (*this)(detoured.relayed);
   }
+  void operator()(const AdmissionLevel& level) const {
+    for (const std::uint16_t fraction : level.fractions) writer.write_u16(fraction);
+    writer.write_u16(static_cast<std::uint16_t>(level.queue_delay / 1ms));
+  }
   void operator()(const DelayProbe& probe) const {
     writer.write_u32(probe.fragment_count);
     writer.write_u16(static_cast<std::uint16_t>(probe.queue_delay / 1ms));
@@ -320,6 +324,10 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       }
       return report;
     }
+    case AdmissionLevel::kType:
+      return AdmissionLevel{
+          {reader.read_u16(), reader.read_u16(), reader.read_u16(), reader.read_u16()},
+          reader.read_u16() * 1ms};
     case DelayProbe::kType:
       return DelayProbe{reader.read_u32(), reader.read_u16() * 1ms, read_flag(reader),
                         reader.read_u16() * 1ms};

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/socket_address.h"
 #include "base/time.h"
+#include "protocol/admission.h"
 #include "protocol/frames.h"
 #include "protocol/identifiers.h"
 #include "protocol/timing.h"
@@ -197,7 +198,7 @@ struct DelayProbe {
 
   std::uint32_t fragment_count = 0;  // Of those that precede it on the trunk. It wraps around.
   Duration queue_delay{};  // Set by a proxy that has a backlog of fragments for this trunk.
-  // These two are set by the gateway, from its OverloadMonitor.
+  // These two are set by the gateway, for the window and the queue of a proxy of release 0.4.0.
   bool is_input_delayed = false;
   Duration queue_timeout{};
 };
@@ -246,7 +247,7 @@ struct UnknownTrunkMessage {
 using TrunkMessage =
     std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
                  ProxyReport, DivertedFrame, DetourReport, DetouredFrame, DelayProbe, Ping,
-                 ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
+                 AdmissionLevel, ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

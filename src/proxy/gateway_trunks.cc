@@ -16,8 +16,7 @@ constexpr GatewayNameFrame kDefaultName{.diversion_quorum = 1, .is_retransmissio
 
 void GatewayTrunks::add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status) {
   set_own_status(own_status);
-  trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval,
-                     UplinkScheduler(on_fragment_outcome_)});
+  trunks_.push_back({trunk_id, TrunkWriter(output_, trunk_id), now, now + kTrunkHeartbeatInterval});
   trunks_.back().writer.send_message(own_status_);
 }
 
@@ -32,11 +31,9 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   update_serving(now);
 }
 
-void GatewayTrunks::handle_probe_reply(MonotonicTime now, TrunkId trunk_id,
-                                       const DelayProbe& reply) {
-  if (Trunk* trunk = find_trunk(trunk_id)) {
-    trunk->scheduler.handle_probe_reply(now, trunk->writer, reply);
-  }
+void GatewayTrunks::set_admission_level(MonotonicTime now, TrunkId trunk_id,
+                                        const AdmissionLevel& level) {
+  if (Trunk* trunk = find_trunk(trunk_id)) trunk->admission.set_level(now, level);
 }
 
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
@@ -64,7 +61,7 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   set_own_status(own_status);
   std::vector<TrunkId> silent_trunk_ids;
   for (Trunk& trunk : trunks_) {
-    trunk.scheduler.handle_tick(now, trunk.writer);
+    monitor_.set_queue_delay(trunk.id, trunk.admission.get_queue_delay(now));
     const Duration silence = now - trunk.last_heard_at;
     // A gateway that has failed together with a core node must not become the detour to it.
     if (silence > timing::kMaxHeartbeatGap) {
@@ -118,8 +115,8 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
   Trunk* trunk = choice ? find_trunk(choice->trunk_id) : nullptr;
   return {.needs_offer =
               stated_name != nullptr && !names_first_offer && fragment.index + 1 == fragment.count,
-          .has_backlog = trunk != nullptr &&
-                         (trunk->scheduler.has_backlog(now) || trunk->writer.has_backlog())};
+          .has_backlog = trunk != nullptr && (trunk->admission.get_queue_delay(now) > 0s ||
+                                              trunk->writer.has_backlog())};
 }
 
 // No gateway has this copy, so I13 holds as for one that has just arrived from the phone.
@@ -147,9 +144,20 @@ void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
 
   const bool needs_other_copy = lacks_named_gateway && name.diversion_quorum > 1;
   Trunk& trunk = *find_trunk(choice->trunk_id);
-  trunk.scheduler.submit_fragment(now, trunk.writer, flow_id,
-                                  needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
-                                  fragment, name.priority);
+  FragmentOutcome outcome{flow_id};
+  if (!trunk.admission.try_admit_fragment(now, relayed.identity, fragment, name,
+                                          compute_new_deadline() - fragment.deadline)) {
+    outcome.drop_reason = DropReason::kGatewayOverload;
+  } else if (!trunk.writer.send_message(
+                 needs_other_copy ? TrunkMessage(DivertedFrame{relayed}) : relayed,
+                 hash_identity(relayed.identity))) {
+    outcome.drop_reason = DropReason::kOverload;
+  }
+  if (outcome.drop_reason && fragment.index + 1 == fragment.count &&
+      name.priority > MessagePriority::kNormal) {
+    outcome.refusal = {fragment.message_id.number};
+  }
+  on_fragment_outcome_(outcome);
 }
 
 void GatewayTrunks::forward_frame(const DetouredFrame& detoured) {

@@ -1,14 +1,24 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "protocol/drop_reason.h"
 #include "protocol/trunk_writer.h"
 #include "proxy/gateway_selector.h"
-#include "proxy/uplink_scheduler.h"
+#include "proxy/uplink_admission.h"
 
 namespace sigedge::proxy {
+
+// What became of a fragment, and what its phone must be told.
+struct FragmentOutcome {
+  FlowId flow_id;
+  std::optional<DropReason> drop_reason;
+  std::optional<RefusalFrame> refusal;
+};
+using FragmentCallback = std::function<void(const FragmentOutcome&)>;
 
 struct FragmentRelay {
   bool needs_offer = false;  // The phone has named a gateway that this proxy does not offer first.
@@ -18,14 +28,14 @@ struct FragmentRelay {
 // A worker's trunks: their heartbeats, and what is sent on which of them.
 class GatewayTrunks {
  public:
-  // `on_fragment_outcome` is as in UplinkScheduler.
+  // `on_fragment_outcome` is called once for each fragment, and must not call this object.
   GatewayTrunks(TrunkOutput& output, FragmentCallback on_fragment_outcome)
       : output_(output), on_fragment_outcome_(std::move(on_fragment_outcome)) {}
 
   // own_status.zone, here and in handle_tick(), must outlive this object.
   void add_trunk(MonotonicTime now, TrunkId trunk_id, const ProxyStatus& own_status);
   void update_status(MonotonicTime now, TrunkId trunk_id, const GatewayStatus& status);
-  void handle_probe_reply(MonotonicTime now, TrunkId trunk_id, const DelayProbe& reply);
+  void set_admission_level(MonotonicTime now, TrunkId trunk_id, const AdmissionLevel& level);
   void handle_ping_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply) {
     monitor_.handle_reply(now, trunk_id, reply);
   }
@@ -75,7 +85,7 @@ class GatewayTrunks {
     TrunkWriter writer;
     MonotonicTime last_heard_at;
     MonotonicTime next_heartbeat_at;
-    UplinkScheduler scheduler;
+    UplinkAdmission admission;
     std::vector<Detour> reported_detours;
   };
 

@@ -117,7 +117,7 @@ void Worker::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView 
           },
           [&](const PresenceQuery& query) { answer_query(trunk_id, query); },
           [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
-          [&](const DelayProbe& reply) { trunks_.handle_probe_reply(now, trunk_id, reply); },
+          [&](const AdmissionLevel& level) { trunks_.set_admission_level(now, trunk_id, level); },
           [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
           [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
           [&](const ProxyReport& report) {

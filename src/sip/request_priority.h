@@ -10,6 +10,16 @@
 
 namespace sigedge::sip {
 
+// In a gateway's refusal, the percentage of its new requests, other than calls, that the core
+// should send. The core states the percentage that it applies in a parameter of its Via.
+inline constexpr std::string_view kAdmittedHeaderName = "Sigedge-Admitted";
+inline constexpr std::string_view kAdmittedParameterName = "admitted";
+
+// Returns the percentage that a core applies `age` after the latest such header.
+inline std::uint32_t compute_admitted_percent(std::uint32_t stated_percent, Duration age) {
+  return std::min(stated_percent << std::min<Duration::rep>(age / 100ms, 7), 100U);
+}
+
 bool is_emergency_call(const Message& message);
 bool has_emergency_recipient(const Message& message);
 // Only a request that starts something new, other than an emergency call, has a lower priority.

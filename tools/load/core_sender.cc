@@ -2,6 +2,8 @@
 
 #include "load/sip_connection.h"
 #include "load/test_message.h"
+#include "sip/message_editor.h"
+#include "sip/request_priority.h"
 
 namespace sigedge::load {
 namespace {
@@ -11,6 +13,22 @@ constexpr std::size_t kConnectionsPerGatewayWorker = 8;
 constexpr std::size_t kMaxMessagesPerWrite = 256;
 constexpr Duration kReconnectInterval = 200ms;
 constexpr Duration kTcpAcknowledgementTimeout = 3s;
+// These two are those of deploy/kamailio/gateways.cfg.
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 1500ms;
+
+std::uint32_t hash_call_id(checker::MessageIndex index) {
+  constexpr std::uint64_t kOddMultiplier = 0x9e37'79b9'7f4a'7c15;
+  return index * kOddMultiplier >> 32;
+}
+
+Bytes add_admitted_parameter(Bytes request, std::uint32_t admitted_percent) {
+  const sip::Message parsed = sip::parse_message(to_string_view(request));
+  sip::MessageEditor editor(parsed);
+  editor.insert_after(parsed.top_via.text,
+                      {";", sip::kAdmittedParameterName, "=", std::to_string(admitted_percent)});
+  return editor.apply_edits();
+}
 
 }  // namespace
 
@@ -18,8 +36,10 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
     : state_(state),
       make_message_(std::move(make_message)),
       flush_task_(state.loop, [this] { flush_messages(); }),
-      reconnect_timer_(state.loop, [this] { check_connections(); }) {
+      reconnect_timer_(state.loop, [this] { check_connections(); }),
+      probe_timer_(state.loop, [this] { send_probes(); }) {
   if (state.scenario.calls) return;  // Kamailio is the core.
+  gateways_.resize(state.context.gateway_addresses.size());
   const std::size_t worker_count = state.scenario.cluster.gateway_worker_count;
   const std::size_t count =
       1 + kConnectionsPerGatewayWorker * (worker_count - 1) / state.lane.count;
@@ -30,6 +50,7 @@ CoreSender::CoreSender(LaneState& state, MessageFactory make_message)
   }
   check_connections();
   reconnect_timer_.start_periodic(kReconnectInterval);
+  probe_timer_.start_periodic(kProbeInterval);
 }
 
 void CoreSender::send_message(checker::MessageIndex index) {
@@ -40,14 +61,44 @@ void CoreSender::send_message(checker::MessageIndex index) {
 
 void CoreSender::send_untracked_message(
     const std::function<Bytes(std::size_t gateway_index)>& make_message) {
-  if (established_.empty()) return;
-  Connection& connection = *state_.random.select_element(established_);
+  const std::vector<Gateway*> candidates = list_candidates();
+  if (candidates.empty()) return;
+  Connection& connection =
+      *state_.random.select_element(state_.random.select_element(candidates)->established);
   connection.stream->write(make_message(connection.gateway_index));
+}
+
+std::vector<CoreSender::Gateway*> CoreSender::list_candidates() {
+  std::vector<Gateway*> candidates;
+  for (const bool needs_probe_response : {true, false}) {
+    for (Gateway& gateway : gateways_) {
+      if (!gateway.established.empty() && (gateway.is_available || !needs_probe_response)) {
+        candidates.push_back(&gateway);
+      }
+    }
+    if (!candidates.empty()) break;
+  }
+  return candidates;
+}
+
+void CoreSender::send_probes() {
+  const MonotonicTime now = net::read_monotonic_time();
+  for (Gateway& gateway : gateways_) {
+    if (gateway.established.empty()) continue;
+    gateway.unanswered_since = std::min(gateway.unanswered_since, now);
+    gateway.established.front()->stream->write(to_byte_view(fmt::format(
+        "OPTIONS sip:gateway.load.test SIP/2.0\r\n"
+        "Via: SIP/2.0/TCP {0};branch=z9hG4bK{1}\r\n"
+        "From: <sip:core-probe@{0}>;tag=1\r\nTo: <sip:gateway.load.test>\r\n"
+        "Call-ID: probe-{1}\r\nCSeq: 1 OPTIONS\r\nContent-Length: 0\r\n\r\n",
+        to_string(state_.context.shard.get_core_address()), now.time_since_epoch().count())));
+  }
 }
 
 // Messages of equal size stay adjacent up to the proxies, which can then send them as one packet.
 void CoreSender::flush_messages() {
-  if (established_.empty()) return;
+  const std::vector<Gateway*> candidates = list_candidates();
+  if (candidates.empty()) return;
   std::vector<std::pair<std::uint32_t, checker::MessageIndex>> messages;
   for (const checker::MessageIndex index : std::exchange(unsent_indexes_, {})) {
     if (!state_.messages.is_in_flight(index)) continue;
@@ -55,25 +106,50 @@ void CoreSender::flush_messages() {
   }
   std::ranges::sort(messages);
 
-  Connection& connection = *state_.random.select_element(established_);
-  for (const auto& [size, index] : messages) write_message(connection, index);
+  std::vector<Connection*> connections;
+  for (Gateway* gateway : candidates) {
+    connections.push_back(state_.random.select_element(gateway->established));
+  }
+  for (const auto& [size, index] : messages) {
+    write_message(*connections[hash_call_id(index) % connections.size()], index);
+  }
 }
 
 void CoreSender::write_message(Connection& connection, checker::MessageIndex index) {
+  const MonotonicTime now = net::read_monotonic_time();
+  const Gateway& gateway = gateways_[connection.gateway_index];
+  const std::uint32_t percent =
+      sip::compute_admitted_percent(gateway.admitted_percent, now - gateway.admitted_at);
   state_.messages.record_gateway(index, connection.gateway_index, connection.index);
+  if (hash_call_id(index) / gateways_.size() % 100 >= percent) {
+    return state_.messages.record_rejection(index, now - state_.origin, /*is_not_sent=*/true);
+  }
   append_index(connection.sent_indexes, index);
-  connection.stream->write(make_message_(index, connection.gateway_index));
+  Bytes request = make_message_(index, connection.gateway_index);
+  if (percent < 100) request = add_admitted_parameter(std::move(request), percent);
+  connection.stream->write(request);
 }
 
 void CoreSender::handle_response(const Connection& connection, const sip::Message& response) {
+  Gateway& gateway = gateways_[connection.gateway_index];
+  if (response.cseq_method == "OPTIONS") {
+    gateway.unanswered_since = kNoDeadline;
+    gateway.is_available = response.status_code == 200;
+  }
   const std::optional<MessageTag> tag = find_rejected_tag(response);
   if (!tag) return;
-  const auto other = std::ranges::find_if(established_, [&](const Connection* candidate) {
-    return candidate->gateway_index != connection.gateway_index;
-  });
-  if (response.status_code == 503 && other != established_.end() &&
-      state_.messages.record_failover(tag->message_index)) {
-    return write_message(**other, tag->message_index);
+  if (const sip::Header* admitted = response.find_header(sip::kAdmittedHeaderName);
+      admitted != nullptr && state_.scenario.traffic.core_limits_requests) {
+    gateway.admitted_percent = sip::parse_decimal(admitted->value).value_or(100);
+    gateway.admitted_at = net::read_monotonic_time();
+  }
+  if (response.status_code == 503) {
+    std::vector<Gateway*> others = list_candidates();
+    std::erase(others, &gateway);
+    if (!others.empty() && state_.messages.record_failover(tag->message_index)) {
+      const Gateway& other = *others[hash_call_id(tag->message_index) % others.size()];
+      return write_message(*other.established.front(), tag->message_index);
+    }
   }
   state_.messages.record_rejection(tag->message_index, net::read_monotonic_time() - state_.origin,
                                    is_not_sent_response(response));
@@ -81,6 +157,9 @@ void CoreSender::handle_response(const Connection& connection, const sip::Messag
 
 void CoreSender::check_connections() {
   const MonotonicTime now = net::read_monotonic_time();
+  for (Gateway& gateway : gateways_) {
+    if (gateway.unanswered_since <= now - kProbeTimeout) gateway.is_available = false;
+  }
   for (Connection& connection : connections_) {
     if (connection.stream) {
       const std::uint64_t byte_count = connection.stream->read_acknowledged_byte_count();
@@ -99,7 +178,7 @@ void CoreSender::check_connections() {
 
 void CoreSender::open_connection(Connection& connection) {
   const auto handle_connect = [this, &connection] {
-    established_.push_back(&connection);
+    gateways_[connection.gateway_index].established.push_back(&connection);
     flush_messages();
   };
   connection.stream.emplace(
@@ -113,7 +192,7 @@ void CoreSender::open_connection(Connection& connection) {
 }
 
 void CoreSender::close_connection(Connection& connection) {
-  if (std::erase(established_, &connection) > 0) {
+  if (std::erase(gateways_[connection.gateway_index].established, &connection) > 0) {
     state_.messages.record_connection_loss(connection.index);
   }
   resend_messages(connection.sent_indexes);

@@ -7,10 +7,11 @@
 
 namespace sigedge::load {
 
-// The sending half of the simulated core, for one lane. It spreads requests over connections to
-// the gateways, and fails over as docs/core.md requires. It tries one other gateway after a 503,
-// and sends a connection's unfinished requests again if it is closed or its TCP acknowledges
-// nothing. Not thread-safe.
+// The sending half of the simulated core, for one lane. It selects gateways as the shipped Kamailio
+// does: by a hash of the Call-ID, among those that answer its probes with 200. It tries one other
+// gateway after a 503, refuses the requests that an overloaded gateway has asked it to, and sends a
+// connection's unfinished requests again if it is closed or its TCP acknowledges nothing. Not
+// thread-safe.
 class CoreSender {
  public:
   using MessageFactory = std::function<Bytes(checker::MessageIndex, std::size_t gateway_index)>;
@@ -32,6 +33,17 @@ class CoreSender {
     MonotonicTime progressed_at;
   };
 
+  struct Gateway {
+    std::vector<Connection*> established;
+    MonotonicTime unanswered_since = kNoDeadline;  // Of its probes.
+    bool is_available = true;
+    std::uint32_t admitted_percent = 100;
+    MonotonicTime admitted_at;
+  };
+
+  // Returns the gateways for new requests. It is empty if none has a connection.
+  [[nodiscard]] std::vector<Gateway*> list_candidates();
+  void send_probes();
   void flush_messages();
   void write_message(Connection& connection, checker::MessageIndex index);
   void handle_response(const Connection& connection, const sip::Message& response);
@@ -45,10 +57,11 @@ class CoreSender {
   LaneState& state_;
   MessageFactory make_message_;
   std::deque<Connection> connections_;
-  std::vector<Connection*> established_;
+  std::vector<Gateway> gateways_;
   std::deque<checker::MessageIndex> unsent_indexes_;
   net::DeferredTask flush_task_;
   net::Timer reconnect_timer_;
+  net::Timer probe_timer_;
 };
 
 }  // namespace sigedge::load

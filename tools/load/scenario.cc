@@ -87,6 +87,8 @@ void read_traffic_settings(const ConfigValue& table, Scenario& scenario) {
   traffic.zipf_exponent = table["zipf_exponent"].read_number(0, 10, traffic.zipf_exponent);
   traffic.max_per_phone_per_s =
       table["max_per_phone_per_s"].read_number(0.001, kMaxRatePerS, traffic.max_per_phone_per_s);
+  traffic.core_limits_requests =
+      table["core_limits_requests"].read_boolean(traffic.core_limits_requests);
   const double max_rate =
       std::min(kMaxRatePerS, traffic.max_per_phone_per_s * scenario.phones.count);
   for (const Direction direction : checker::kDirections) {

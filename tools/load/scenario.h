@@ -116,6 +116,7 @@ struct TrafficSettings {
   checker::PerDirection<double> rates_per_s{{400, 400}};
   double zipf_exponent = 0.99;
   double max_per_phone_per_s = 500;
+  bool core_limits_requests = true;  // As an overloaded gateway asks it to.
   std::vector<std::size_t> sizes = {500, 1100, 3000};
   std::vector<double> size_weights = {60, 30, 10};
 };

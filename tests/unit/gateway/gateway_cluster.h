@@ -121,7 +121,7 @@ class GatewayCluster : public TrunkOutput {
           return true;
         });
         gateway.worker.handle_timeout(now_);
-        gateway.worker.finish_batch(now_);
+        gateway.worker.finish_batch(now_, has_unread_input_ && gateway.index == 0);
       }
     }
   }
@@ -157,13 +157,11 @@ class GatewayCluster : public TrunkOutput {
         {sip::FrameType::kMessage, make_test_request(method, to_parameters, route)});
   }
 
-  // Gateway 0 never empties its connection from node 0.
-  void delay_core_input(Duration duration) {
-    const std::string large_response = "SIP/2.0 200 OK\r\n" + std::string(100'000, 'x');
-    for (const MonotonicTime end = now_ + duration; now_ < end; advance_time(10ms)) {
-      gateways_[0].worker.handle_core_frame(now_, {get_node_address(0), Transport::kTcp},
-                                            {sip::FrameType::kMessage, large_response});
-    }
+  // Gateway 0 never empties its sockets.
+  void delay_input(Duration duration) {
+    has_unread_input_ = true;
+    advance_time(duration);
+    has_unread_input_ = false;
   }
 
   bool send_trunk_message(TrunkId trunk_id, ByteView message) override {
@@ -225,6 +223,7 @@ class GatewayCluster : public TrunkOutput {
   std::deque<Gateway> gateways_;
   std::uint32_t proxy_count_ = 1;
   std::optional<SocketAddress> refusing_node_;  // It answers probes with 503.
+  bool has_unread_input_ = false;
   bool names_gateway_ = true;
   std::uint64_t message_count_ = 0;
   std::uint64_t acknowledged_number_ = 0;

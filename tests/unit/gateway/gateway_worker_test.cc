@@ -130,11 +130,11 @@ TEST_F(GatewayWorkerTest, ReportsNoUnsentRequestIfPreviousProcessMayHaveHadCopy)
 
 TEST_F(GatewayWorkerTest, OverloadedWorkerRefusesEveryCopyOfNewCallAndAbsorbsItsAck) {
   start_gateways(1);
-  delay_core_input(50ms);
+  delay_input(3s);
   send_from_node(0, "BYE", ";tag=2");
   send_from_node(0, "INVITE");
   send_from_node(0, "INVITE");
-  delay_core_input(5s);
+  delay_input(50ms);
   send_from_node(0, "ACK", ";tag=sigedge-overload");
   advance_time(50ms);
   EXPECT_THAT(core_input_,
@@ -153,22 +153,12 @@ TEST_F(GatewayWorkerTest, RequestTimesOutInPauseBeforeEndOfItsBatch) {
               testing::HasSubstr("Sigedge-Reason: timeout"));
 }
 
-TEST_F(GatewayWorkerTest, NewCallWaitsForEndOfBurst) {
-  start_gateways(1);
-  delay_core_input(50ms);
-  send_from_node(0, "INVITE");
-  delay_core_input(4500ms);
-  EXPECT_THAT(phone_input_, IsEmpty());
-  advance_time(50ms);
-  EXPECT_THAT(phone_input_, testing::StartsWith("INVITE "));
-}
-
 TEST_F(GatewayWorkerTest, CancelDoesNotOvertakeQueuedInvite) {
   start_gateways(1);
-  delay_core_input(50ms);
+  for (int count = 0; count < 64; ++count) send_from_node(0, "BYE", ";tag=2");
   send_from_node(0, "INVITE");
   send_from_node(0, "CANCEL");
-  delay_core_input(50ms);
+  advance_time(50ms);
   EXPECT_THAT(phone_input_, testing::StartsWith("INVITE "));
 }
 

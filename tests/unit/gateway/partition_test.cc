@@ -242,8 +242,6 @@ class PartitionTest : public testing::TestWithParam<int> {
       const TrunkMessage message = decode_trunk_message(content).value();
       if (const auto* status = std::get_if<GatewayStatus>(&message)) {
         trunks.update_status(now_, trunk_id, *status);
-      } else if (const auto* probe = std::get_if<DelayProbe>(&message)) {
-        trunks.handle_probe_reply(now_, trunk_id, *probe);
       }
     }
   }

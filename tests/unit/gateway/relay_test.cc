@@ -478,7 +478,9 @@ TEST_F(RelayTest, MakesNoSecondCopyThroughBusyProxyOrDuringOverload) {
     EXPECT_EQ(makes_second_copy(), !is_busy);
   }
   for (const bool is_overloaded : {true, false}) {
-    relay_.set_overload_state({.is_overloaded = is_overloaded});
+    OverloadController controller;
+    controller.update_level(now_, {.ordinary = is_overloaded ? 1s : 0s});
+    relay_.publish_overload(now_, controller);
     EXPECT_EQ(makes_second_copy(), !is_overloaded);
   }
 }

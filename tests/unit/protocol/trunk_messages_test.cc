@@ -74,6 +74,7 @@ TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
   expect_encoding(DetourReport{{detour}}, "19", "00000001 00000002");
   expect_encoding(DetouredFrame{detour, {kTrunkEndpoint, "", kTrunkFrame}}, "1a",
                   "00000001 00000002 E 00 f1f2");
+  expect_encoding(AdmissionLevel{{0xffff, 3, 2, 1}, 30ms}, "1c", "ffff 0003 0002 0001 001e");
   expect_encoding(DelayProbe{9, 30ms, true, 50ms}, "1b", "00000009 001e 01 0032");
 }
 

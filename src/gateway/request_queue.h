@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <variant>
+
+#include "gateway/relay.h"
+#include "protocol/overload_controller.h"
+#include "sip/message.h"
+#include "sip/peer.h"
+#include "sip/stream_framer.h"
+
+namespace sigedge::gateway {
+
+// The effects of a RequestQueue. No method may call back into it.
+class RequestQueueOutput {
+ public:
+  virtual ~RequestQueueOutput() = default;
+
+  virtual void route_core_frame(const sip::Peer& source, const sip::Frame& frame) = 0;
+  virtual void route_phone_message(const UplinkMessage& message) = 0;
+  virtual void send_refusal(const sip::Peer& source, const sip::Message& request,
+                            int admitted_percent) = 0;
+  // The phone's next copy can be delivered.
+  virtual void discard_phone_message(const MessageKey& key) = 0;
+};
+
+// The one queue of a gateway worker. The worker reads all of its input at once, and the new
+// requests for which a batch has no time wait here, from phones and from the core alike. All other
+// messages pass them. A request is refused when it arrives, so its sender knows at once: a phone's
+// by its proxy, which applies get_controller().get_level(). It performs no I/O and reads no clock.
+class RequestQueue {
+ public:
+  // `output` must outlive the queue.
+  explicit RequestQueue(RequestQueueOutput& output) : output_(output) {}
+
+  void submit_core_request(MonotonicTime now, const sip::Peer& source, const sip::Frame& frame);
+  void submit_phone_message(MonotonicTime now, const UplinkMessage& message);
+  // Serves what the batch has time for. `has_unread_input` refers to the worker's sockets.
+  void finish_batch(MonotonicTime now, bool has_unread_input);
+
+  [[nodiscard]] bool is_empty() const { return ordinary_.empty() && excess_.empty(); }
+  [[nodiscard]] const OverloadController& get_controller() const { return controller_; }
+
+ private:
+  struct CoreRequest {
+    sip::Peer source;
+    std::string text;
+    std::uint64_t key = 0;
+    std::uint32_t copy_count = 1;  // Of those that are neither forwarded nor refused.
+  };
+  struct PhoneRequest {
+    UplinkMessage message;  // Its views are invalid.
+    std::string identity;
+    Bytes content;
+  };
+  struct Entry {
+    std::variant<CoreRequest, PhoneRequest> request;
+    IdentityHash identity{};
+    std::size_t size = 0;
+    MonotonicTime pushed_at;
+    WorkClass work_class{};
+  };
+  using Entries = std::deque<Entry>;
+
+  // Measures the time that a busy worker needs for a queued request.
+  class ServiceTimeMeter {
+   public:
+    void add_sample(Duration elapsed, double request_count);
+    [[nodiscard]] Duration predict_delay(std::size_t request_count) const;
+
+   private:
+    // The initial values only prevent a division by 0.
+    Duration elapsed_ = 100us;
+    double request_count_ = 10;
+  };
+
+  // Counts the message. Returns whether it needs no classification, because nothing waits.
+  bool try_bypass_queue();
+  void refuse_core_request(const sip::Peer& source, const sip::Message& request);
+  // Returns null if `entry` exceeds its identity's share of the memory.
+  Entry* try_push_entry(Entry entry);
+  void serve_entries(MonotonicTime now, Entries& entries, std::size_t max_served_count);
+  void forward_copies(CoreRequest& request);
+  void update_controller(MonotonicTime now, bool has_unread_input);
+
+  RequestQueueOutput& output_;
+  OverloadController controller_;
+  WorkClassifier classifier_;
+  ServiceTimeMeter meter_;
+  Entries ordinary_;
+  std::size_t new_call_count_ = 0;  // In `ordinary_`.
+  Entries excess_;                  // Served last.
+  // It holds what a worker forwards in 5 s.
+  FairPool bytes_{{.capacity = std::size_t{512} << 20, .max_share = std::size_t{32} << 20}};
+  absl::flat_hash_map<std::uint64_t, CoreRequest*> core_requests_by_key_;
+
+  MonotonicTime finished_at_;                 // Of the previous batch.
+  bool was_busy_ = false;                     // The previous batch left requests.
+  MonotonicTime unread_since_ = kNoDeadline;  // Since when every batch has left input.
+  MonotonicTime fenced_at_;                   // Phones' earlier requests must not be delivered.
+  // These three count the messages of the current batch.
+  std::size_t submitted_count_ = 0;
+  std::size_t pushed_count_ = 0;
+  std::size_t served_count_ = 0;
+};
+
+}  // namespace sigedge::gateway

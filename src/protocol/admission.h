@@ -1,0 +1,63 @@
+// Which work an overloaded worker admits. docs/core.md has the rules.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "base/fair_pool.h"
+#include "protocol/message_priority.h"
+
+namespace sigedge {
+
+// The later a class, the sooner it is refused. The first three are those of MessagePriority.
+enum class WorkClass : std::uint8_t {
+  kEstablished,
+  kNewRequest,
+  kNewCall,
+  kExcess,  // Beyond what a PBX sends, whatever its priority.
+};
+
+// An OverloadController's decision. Any node can apply it, so work is refused where that is
+// cheapest. On a trunk, it goes from the gateway to the proxy.
+struct AdmissionLevel {
+  static constexpr std::uint8_t kType = 0x1c;
+  static constexpr std::uint16_t kAll = UINT16_MAX;
+
+  // Nodes that compute the same `hash` for a message agree on it, and refuse it only once.
+  [[nodiscard]] bool admits(WorkClass work_class, std::uint16_t hash) const {
+    return hash % kAll < get_fraction(work_class);
+  }
+  [[nodiscard]] std::uint16_t get_fraction(WorkClass work_class) const {
+    return fractions[static_cast<std::size_t>(work_class)];
+  }
+  [[nodiscard]] bool admits_all() const { return fractions == AdmissionLevel{}.fractions; }
+
+  friend bool operator==(const AdmissionLevel&, const AdmissionLevel&) = default;
+
+  // The admitted part of each WorkClass, in units of 1 / kAll.
+  std::array<std::uint16_t, 4> fractions{kAll, kAll, kAll, kAll};
+  Duration queue_delay{};  // That a new request must expect. 0 without a backlog.
+};
+
+// Separates heavy users' excess from other work. Not thread-safe.
+class WorkClassifier {
+ public:
+  // Counts the message against `identity`. Call it only while there is a backlog.
+  WorkClass classify_message(MonotonicTime now, IdentityHash identity, MessagePriority priority) {
+    limiters_.resize(kLimiterCount);
+    RateLimiter& limiter = limiters_[static_cast<std::uint64_t>(identity) % kLimiterCount];
+    const RateLimit limit = priority == MessagePriority::kNormal ? kMessageLimit : kNewRequestLimit;
+    return limiter.try_acquire(now, limit) ? static_cast<WorkClass>(priority) : WorkClass::kExcess;
+  }
+
+ private:
+  // They admit a PBX. Both apply to one bucket, so that new requests leave tokens for calls.
+  static constexpr RateLimit kMessageLimit{.rate_per_s = 500, .burst = 2000};
+  static constexpr RateLimit kNewRequestLimit{.rate_per_s = kMessageLimit.rate_per_s, .burst = 500};
+  static constexpr std::size_t kLimiterCount = 4096;
+
+  std::vector<RateLimiter> limiters_;  // Identities that collide share one. Empty until first used.
+};
+
+}  // namespace sigedge

@@ -1,0 +1,87 @@
+#include "protocol/overload_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace sigedge {
+namespace {
+
+// At ten times the capacity, a new request waits 90 ms, which is less than a phone waits beyond its
+// round trip. The loop is stable while a new level takes effect within twice kHalvingDelay.
+constexpr Duration kHalvingDelay = 15ms;
+constexpr Duration kExcessTarget = 5ms;
+constexpr Duration kNewCallTarget = 10ms;
+constexpr Duration kNewRequestTarget = 40ms;
+constexpr Duration kEstablishedTarget = 150ms;
+
+// A fraction may exceed its recent mean by this much, so it doubles in 115 ms at most. A sender
+// that follows the level slowly can then know what to send.
+constexpr double kMaxFractionFactor = 1.3;
+constexpr double kMaxFractionOffset = 0.01;
+constexpr std::chrono::duration<double> kMeanTimeConstant = 50ms;
+
+// An allowance falls by 1 s per second at this delay or more, and proportionally below it.
+constexpr Duration kFullDepletionDelay = 200ms;
+// It grows by 1 s in this many seconds, from kOverloadHoldTime after the latest refusals.
+constexpr int kRefillDivisor = 4;
+constexpr Duration kOverloadHoldTime = 1s;
+// A longer gap between two updates is a pause, whose backlog is a new burst.
+constexpr Duration kMaxUpdateInterval = 100ms;
+// Shorter delays also occur well below a worker's capacity.
+constexpr Duration kMinReportedDelay = 10ms;
+constexpr Duration kMinOverloadDelay = 100ms;
+
+double compute_fraction(Duration delay, Duration target) {
+  return delay <= target ? 1 : std::exp2((target - delay) * 1.0 / kHalvingDelay);
+}
+
+}  // namespace
+
+Duration OverloadController::BurstAllowance::update_allowance(MonotonicTime now, Duration elapsed,
+                                                              Duration delay) {
+  allowance_ -=
+      elapsed * std::min(delay, kFullDepletionDelay).count() / kFullDepletionDelay.count();
+  if (now >= refill_at_) allowance_ += elapsed / kRefillDivisor;
+  allowance_ = std::clamp<Duration>(allowance_, 0s, kMaxBurstAllowance);
+  if (delay - allowance_ > kNewCallTarget) refill_at_ = now + kOverloadHoldTime;
+  return delay - allowance_;
+}
+
+void OverloadController::update_level(MonotonicTime now, const QueueDelays& delays) {
+  const Duration elapsed = std::min(now - std::exchange(updated_at_, now), kMaxUpdateInterval);
+  const Duration delay = delays.input + delays.ordinary;
+  const Duration standing_delay = ordinary_allowance_.update_allowance(now, elapsed, delay);
+  const Duration standing_excess_delay =
+      excess_allowance_.update_allowance(now, elapsed, delays.input + delays.excess);
+  // No class is refused for the delay that a later one causes.
+  const std::array fractions = {
+      compute_fraction(standing_delay - delays.ordinary, kEstablishedTarget),
+      compute_fraction(standing_delay - delays.new_calls, kNewRequestTarget),
+      compute_fraction(standing_delay, kNewCallTarget),
+      compute_fraction(standing_excess_delay, kExcessTarget)};
+  const double weight = elapsed / (elapsed + kMeanTimeConstant);
+  for (std::size_t index = 0; index < fractions.size(); ++index) {
+    double& mean = mean_fractions_[index];
+    // The previous fraction has applied until now.
+    mean += weight * (1.0 * level_.fractions[index] / AdmissionLevel::kAll - mean);
+    const double fraction =
+        std::min(fractions[index], get_max_fraction(static_cast<WorkClass>(index)));
+    level_.fractions[index] = static_cast<std::uint16_t>(fraction * AdmissionLevel::kAll);
+  }
+  level_.queue_delay = delay < kMinReportedDelay ? 0s : std::min(delay, 2 * kMaxBurstAllowance);
+  if (delay >= kMinOverloadDelay || standing_delay > kNewCallTarget) {
+    overloaded_until_ = now + kOverloadHoldTime;
+  }
+}
+
+double OverloadController::get_max_fraction(WorkClass work_class) const {
+  return kMaxFractionFactor * mean_fractions_[static_cast<std::size_t>(work_class)] +
+         kMaxFractionOffset;
+}
+
+Duration OverloadController::get_max_delay() const {
+  return ordinary_allowance_.get_allowance() + kNewRequestTarget;
+}
+
+}  // namespace sigedge

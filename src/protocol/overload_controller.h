@@ -1,0 +1,55 @@
+#pragma once
+
+#include "protocol/admission.h"
+
+namespace sigedge {
+
+// How long work that arrives now would wait in a worker.
+struct QueueDelays {
+  Duration input{};      // In its sockets, where nothing overtakes.
+  Duration ordinary{};   // In its queue, for a new request or call.
+  Duration new_calls{};  // The part of `ordinary` that new calls cause.
+  Duration excess{};     // In its queue, for WorkClass::kExcess.
+};
+
+// Derives a worker's AdmissionLevel from its delays. Each class has a target delay, and its
+// admitted fraction halves with every kHalvingDelay beyond that. The queue is thus the only
+// integrator, and the loop's time constant is the same at any load. A burst allowance is added to
+// the targets, and is used up while the delay lasts (journal/1040-one-admission-level.md). It
+// performs no I/O and reads no clock. Not thread-safe.
+class OverloadController {
+ public:
+  // A burst of 3 s of work loses nothing, and its delay stays within the bound of P2.
+  static constexpr Duration kMaxBurstAllowance = 3600ms;
+
+  void update_level(MonotonicTime now, const QueueDelays& delays);
+
+  [[nodiscard]] const AdmissionLevel& get_level() const { return level_; }
+  // Returns what the fraction of `work_class` cannot exceed at present. It may be above 1.
+  [[nodiscard]] double get_max_fraction(WorkClass work_class) const;
+  // Returns the delay beyond which new requests are refused.
+  [[nodiscard]] Duration get_max_delay() const;
+  // Returns whether the worker should save work that only shortens a takeover.
+  [[nodiscard]] bool is_overloaded() const { return updated_at_ < overloaded_until_; }
+
+ private:
+  class BurstAllowance {
+   public:
+    // Returns the part of `delay` that exceeds the allowance. It may be negative.
+    Duration update_allowance(MonotonicTime now, Duration elapsed, Duration delay);
+    [[nodiscard]] Duration get_allowance() const { return allowance_; }
+
+   private:
+    Duration allowance_ = kMaxBurstAllowance;
+    MonotonicTime refill_at_;
+  };
+
+  BurstAllowance ordinary_allowance_;
+  BurstAllowance excess_allowance_;  // A heavy user cannot use up the other one.
+  AdmissionLevel level_;
+  std::array<double, 4> mean_fractions_{1, 1, 1, 1};
+  MonotonicTime updated_at_;
+  MonotonicTime overloaded_until_;
+};
+
+}  // namespace sigedge

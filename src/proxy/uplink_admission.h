@@ -1,0 +1,48 @@
+#pragma once
+
+#include "protocol/admission.h"
+#include "protocol/frames.h"
+#include "protocol/timing.h"
+
+namespace sigedge::proxy {
+
+// Applies one gateway worker's AdmissionLevel to phones' fragments, so that a refusal costs that
+// worker nothing. Not thread-safe.
+class UplinkAdmission {
+ public:
+  void set_level(MonotonicTime now, const AdmissionLevel& level) {
+    level_ = level;
+    expires_at_ = now + timing::kAdmissionLifetime;
+  }
+
+  [[nodiscard]] Duration get_queue_delay(MonotonicTime now) const {
+    return now < expires_at_ ? level_.queue_delay : 0s;
+  }
+
+  // All fragments and copies of a new request have one hash, in every proxy. Other messages are
+  // retransmitted, so their hash changes with each timeout. `age` is that of the message.
+  [[nodiscard]] bool try_admit_fragment(MonotonicTime now, std::string_view identity,
+                                        const FragmentFrame& fragment, const GatewayNameFrame& name,
+                                        Duration age) {
+    if (now >= expires_at_) return true;
+    const MessagePriority priority = name.priority;
+    // The first transmission is still in the gateway's queue.
+    if (name.is_retransmission && priority != MessagePriority::kNormal &&
+        age < level_.queue_delay) {
+      return false;
+    }
+    if (level_.admits_all()) return true;
+    constexpr std::uint64_t kOddMultiplier = 0x9e37'79b9'7f4a'7c15;
+    std::uint64_t key = fragment.message_id.sender_instance + fragment.message_id.number;
+    if (priority == MessagePriority::kNormal) key += now.time_since_epoch() / 100ms;
+    return level_.admits(classifier_.classify_message(now, hash_identity(identity), priority),
+                         static_cast<std::uint16_t>(key * kOddMultiplier >> 48));
+  }
+
+ private:
+  AdmissionLevel level_;
+  MonotonicTime expires_at_;
+  WorkClassifier classifier_;
+};
+
+}  // namespace sigedge::proxy
