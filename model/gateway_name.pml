@@ -7,6 +7,7 @@
  * Datagrams arrive in any order or never, and a proxy accepts each at most once (P4, which
  * takeover.pml checks). For each datagram anew, its proxy may have or lack the named gateway, and
  * may prefer any other. That covers every partition, failure and drain, and every change of them.
+ * It also covers a slow gateway, and a fragment that a gateway returns: that is still in flight.
  *
  * Defining one of the WITHOUT_ macros removes a part of the invariant. `model/verify` runs them all.
  */

@@ -227,7 +227,9 @@ std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const Endpoi
 
 void ProxyTrunks::update_minority(MonotonicTime now) {
   zone_count_ = count_responsive_zones();
-  if (!is_minority() || now < joined_at_) return;
+  // After a pause of this worker, the heartbeats are still unread.
+  const bool was_paused = now - std::exchange(zones_counted_at_, now) > timing::kMaxHeartbeatGap - timing::kTrunkHeartbeatInterval;
+  if (!is_minority() || was_paused || now < joined_at_) return;
   minority_zone_count_ = *zone_count_;
   minority_reported_until_ = now + kMinorityReportTime;
 }

@@ -171,6 +171,7 @@ class ProxyTrunks {
   ClusterSummary cluster_;  // From the latest ProxyStatus.
   // Of the proxies whose heartbeats arrive. Empty from a new proxy until remove_expired().
   std::optional<std::uint16_t> zone_count_;
+  MonotonicTime zones_counted_at_;
   std::uint16_t minority_zone_count_ = 0;  // The latest of a minority.
   MonotonicTime minority_reported_until_;
   MonotonicTime joined_at_ = kNoDeadline;  // Every running proxy has connected by then.

@@ -113,12 +113,8 @@ class ListenerProcess {
     if (!gateways_ || !revocations_) return;
     WorkerView view{.link = {.revocations = revocations_},
                     .keys = {tls_context_, node_.get_key_ring()}};
-    for (const GatewayMember& gateway : *gateways_) {
-      for (const SocketAddress& address : gateway.trunk_addresses) {
-        view.trunk_addresses[address] = gateway.name;
-      }
-    }
-    view.link.gateway_worker_count = view.trunk_addresses.size();
+    view.trunk_addresses = proxy::list_trunk_addresses(*gateways_);
+    view.link.gateway_worker_count = proxy::count_gateway_workers(view.trunk_addresses);
     for (const ListenerMember& listener :
          listeners_ ? *listeners_ : std::vector<ListenerMember>()) {
       view.link.listener_worker_count += listener.worker_count;

@@ -10,7 +10,7 @@ namespace sigedge::listener {
 
 // What the main thread passes to each worker.
 struct WorkerView {
-  std::map<SocketAddress, std::string> trunk_addresses;  // As in TrunkConnector::set_gateways().
+  proxy::TrunkAddresses trunk_addresses;
   LinkView link;
   ServerKeys keys;
 };

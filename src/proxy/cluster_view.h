@@ -1,17 +1,13 @@
 // What passes between a proxy's main thread and its other threads.
 #pragma once
 
-#include <map>
 #include <memory>
-#include <string>
 
 #include "protocol/store_list.h"
+#include "proxy/trunk_addresses.h"
 #include "proxy/worker_types.h"
 
 namespace sigedge::proxy {
-
-// The gateway's name for the address of each of its workers.
-using TrunkAddresses = std::map<SocketAddress, std::string>;
 
 // All that a proxy's threads know about the cluster.
 struct ClusterView {

@@ -32,7 +32,7 @@ void GatewayMonitor::handle_reply(MonotonicTime now, TrunkId trunk_id, const Pin
   trunk->unanswered_since = reply.sent_at >= trunk->last_ping_at
                                 ? kNoDeadline
                                 : std::min(reply.sent_at + reply.interval, trunk->last_ping_at);
-  gateway->is_avoided = reply.is_demoted;
+  gateway->avoided_since = reply.is_demoted ? std::min(gateway->avoided_since, now) : kNoDeadline;
   // This worker's own stall may have delayed the reply.
   if (reply.sent_at < resumed_at_ || now - last_tick_at_ > timing::kPingInterval) return;
   gateway->round_trip_time = trunk->round_trip_time = now - reply.sent_at;
@@ -56,9 +56,18 @@ void GatewayMonitor::handle_tick(MonotonicTime now, const SendPing& send_ping) {
 }
 
 PeerRank GatewayMonitor::get_rank(GatewayId gateway_id) const {
-  const auto gateway = gateways_.find(gateway_id);
-  const bool is_avoided = gateway != gateways_.end() && gateway->second.is_avoided;
+  const bool is_avoided = get_state(gateway_id).avoided_since != kNoDeadline;
   return is_avoided ? PeerRank::kSlow : ranking_.get_rank(to_peer_id(gateway_id));
+}
+
+GatewayMonitor::State GatewayMonitor::get_state(GatewayId gateway_id) const {
+  const auto gateway = gateways_.find(gateway_id);
+  if (gateway == gateways_.end()) return {};
+  MonotonicTime unanswered_since = kNoDeadline;
+  for (const Trunk& trunk : gateway->second.trunks) {
+    if (trunk.has_answered) unanswered_since = std::min(unanswered_since, trunk.unanswered_since);
+  }
+  return {std::max(unanswered_since, resumed_at_), gateway->second.avoided_since};
 }
 
 std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find_trunk(
@@ -72,13 +81,9 @@ std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find
 
 PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
                                                 const Gateway& gateway) const {
-  Duration silence{};
-  Duration queue_delay{};
-  for (const Trunk& trunk : gateway.trunks) {
-    if (trunk.has_answered)
-      silence = std::max(silence, now - std::clamp(trunk.unanswered_since, resumed_at_, now));
-    queue_delay = std::max(queue_delay, trunk.queue_delay);
-  }
+  const Duration silence = now - std::min(get_state(id).unanswered_since, now);
+  const Duration queue_delay =
+      std::ranges::max(gateway.trunks, {}, &Trunk::queue_delay).queue_delay;
   return {to_peer_id(id), std::max(gateway.round_trip_time, silence) + queue_delay,
           silence > timing::kPingInterval};
 }

@@ -15,6 +15,10 @@ namespace sigedge::proxy {
 class GatewayMonitor {
  public:
   using SendPing = std::function<void(TrunkId, const Ping&)>;
+  struct State {
+    MonotonicTime unanswered_since = kNoDeadline;  // When the oldest unanswered ping was sent.
+    MonotonicTime avoided_since = kNoDeadline;     // By most proxies.
+  };
 
   // Has no effect on a known trunk.
   void add_trunk(TrunkId trunk_id, GatewayId gateway_id);
@@ -27,6 +31,7 @@ class GatewayMonitor {
 
   // A gateway that most proxies have demoted is kSlow, so that they all divert the same messages.
   [[nodiscard]] PeerRank get_rank(GatewayId gateway_id) const;
+  [[nodiscard]] State get_state(GatewayId gateway_id) const;
 
  private:
   struct Trunk {
@@ -44,7 +49,7 @@ class GatewayMonitor {
     MonotonicTime next_ping_at;
     Duration round_trip_time{};  // The latest of any trunk.
     bool is_reported_demoted = false;
-    bool is_avoided = false;
+    MonotonicTime avoided_since = kNoDeadline;
   };
 
   // Both are null for an unknown trunk.

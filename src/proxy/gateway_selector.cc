@@ -9,7 +9,12 @@ namespace sigedge::proxy {
 
 GatewayChoice GatewaySelector::Candidate::make_choice() const {
   const auto& [trunk_id, status] = *trunk;
-  return {trunk_id, make_gateway_id(status.worker.process_id)};
+  return {trunk_id, make_gateway_id(status.worker.process_id), rank};
+}
+
+const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id) {
+  const auto choice = std::ranges::find(choices, gateway_id, &GatewayChoice::gateway_id);
+  return choice == choices.end() ? nullptr : &*choice;
 }
 
 // Workers suppress duplicates separately, so none may stand in for another of its process (I8).
@@ -46,23 +51,13 @@ void GatewaySelector::update_ranks(const GatewayMonitor& monitor) {
   }
 }
 
-std::optional<GatewayChoice> GatewaySelector::select_by_name(const EndpointId& endpoint,
-                                                             ClusterTime deadline,
-                                                             const GatewayNameFrame& name) const {
+GatewayChoices GatewaySelector::list_choices(const EndpointId& endpoint,
+                                             ClusterTime deadline) const {
   Candidates candidates = list_candidates(endpoint, deadline);
-  if (candidates.empty()) return std::nullopt;
   sort_for_offer(endpoint, candidates);
-  const Candidate& first = candidates.front();
-  const auto* named = std::ranges::find(
-      candidates, name.gateway_id,
-      [](const Candidate& candidate) { return candidate.make_choice().gateway_id; });
-  const bool is_diverted =
-      named == candidates.end() || (name.diversion_quorum != 0 && named->rank == PeerRank::kSlow &&
-                                    first.rank != PeerRank::kSlow);
-  GatewayChoice choice = (is_diverted ? first : *named).make_choice();
-  choice.is_first_offer = is_diverted || named == &first;
-  choice.has_alternative = candidates.size() > 1;
-  return choice;
+  GatewayChoices choices;
+  for (const Candidate& candidate : candidates) choices.push_back(candidate.make_choice());
+  return choices;
 }
 
 GatewayOfferFrame GatewaySelector::make_offer(const EndpointId& endpoint,

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -18,9 +19,12 @@ namespace sigedge::proxy {
 struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
-  bool is_first_offer = true;
-  bool has_alternative = false;  // Another gateway accepts the same deadline.
+  PeerRank rank{};
 };
+using GatewayChoices = absl::InlinedVector<GatewayChoice, 16>;
+
+// Returns null if `choices` lacks the gateway.
+const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id);
 
 // Ranks the gateways with a live trunk for an endpoint. Proxies with the same membership and live
 // gateways agree, so that one gateway sees all copies of a message and can suppress duplicates.
@@ -35,13 +39,9 @@ class GatewaySelector {
   void remove_trunk(TrunkId trunk_id);
   void update_ranks(const GatewayMonitor& monitor);
 
-  // Returns the named gateway, or else the first offer: if the named one is missing, if another
-  // suits `deadline` better, or if it is slow and `name` allows a diversion.
-  [[nodiscard]] std::optional<GatewayChoice> select_by_name(const EndpointId& endpoint,
-                                                            ClusterTime deadline,
-                                                            const GatewayNameFrame& name) const;
-  // Starts with the choice of select_by_name() for an unknown name.
-  // The offer is a minority's unless that gateway hears most zones and accepts `deadline`.
+  // Returns the gateways whose ranges suit `deadline` best, in the order of the offer.
+  [[nodiscard]] GatewayChoices list_choices(const EndpointId& endpoint, ClusterTime deadline) const;
+  // The offer is a minority's unless its first gateway hears most zones and accepts `deadline`.
   [[nodiscard]] GatewayOfferFrame make_offer(const EndpointId& endpoint,
                                              ClusterTime deadline) const;
   // Returns a detour for each core node that only some gateways reach.

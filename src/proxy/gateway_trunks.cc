@@ -9,6 +9,8 @@ namespace {
 // How long after its first trunk a worker waits for the others. Serving earlier would send copies
 // of a message to another gateway than the other proxies do.
 constexpr Duration kTrunkSettlingTime = 1s;
+// What a worker gets while a gateway is silent at 20,000 messages/s. Others do not wait.
+constexpr std::size_t kMaxHeldFragmentCount = 8192;
 // For a datagram without one: a single copy, which any gateway may deliver.
 constexpr GatewayNameFrame kDefaultName{.diversion_quorum = 1, .is_retransmission = true};
 
@@ -53,6 +55,7 @@ void GatewayTrunks::close_trunk(TrunkId trunk_id) {
 }
 
 void GatewayTrunks::close_all_trunks() {
+  held_fragments_.clear();
   for (const Trunk& trunk : std::exchange(trunks_, {})) close_trunk(trunk.id);
 }
 
@@ -79,6 +82,8 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   update_serving(now);
   monitor_.handle_tick(now, [this](TrunkId id, const Ping& ping) { send_message(id, ping); });
   selector_.update_ranks(monitor_);
+  policy_.remove_expired(now);
+  release_held_fragments(now);
 }
 
 void GatewayTrunks::set_route_planner(const std::shared_ptr<const RoutePlanner>& planner) {
@@ -104,45 +109,76 @@ FragmentRelay GatewayTrunks::relay_fragment(MonotonicTime now, const FlowId& flo
                                             const GatewayNameFrame* stated_name) {
   const GatewayNameFrame& name = stated_name != nullptr ? *stated_name : kDefaultName;
   relayed.is_first_transmission = !name.is_retransmission;
-  const auto choice = selector_.select_by_name(relayed.endpoint, fragment.deadline, name);
-  if (choice && choice->has_alternative) {
+  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment.deadline);
+  if (choices.size() > 1) {
     relayed.return_request = {now, name.gateway_id, name.diversion_quorum, name.priority};
   }
-  send_fragment(now, flow_id, relayed, fragment, name, choice);
-
-  const bool names_first_offer =
-      choice && choice->gateway_id == name.gateway_id && choice->is_first_offer;
-  Trunk* trunk = choice ? find_trunk(choice->trunk_id) : nullptr;
-  return {.needs_offer =
-              stated_name != nullptr && !names_first_offer && fragment.index + 1 == fragment.count,
-          .has_backlog = trunk != nullptr && (trunk->admission.get_queue_delay(now) > 0s ||
-                                              trunk->writer.has_backlog())};
+  FragmentRelay result{.needs_offer =
+                           stated_name != nullptr && fragment.index + 1 == fragment.count &&
+                           (choices.empty() || choices.front().gateway_id != name.gateway_id)};
+  const DiversionPolicy::Fragment description = describe_fragment(now, relayed, fragment, name);
+  if (relayed.return_request && held_fragments_.size() < kMaxHeldFragmentCount &&
+      policy_.should_wait(now, now, description)) {
+    TrunkMessageBuffer buffer;
+    held_fragments_.push_back(
+        {flow_id, now, description, copy_bytes(encode_trunk_message(relayed, buffer))});
+    return result;
+  }
+  const FragmentRoute route = policy_.select_route(now, description, choices);
+  send_fragment(now, flow_id, relayed, fragment, name, route);
+  if (Trunk* trunk = route.gateway != nullptr ? find_trunk(route.gateway->trunk_id) : nullptr) {
+    result.has_backlog = trunk->admission.get_queue_delay(now) > 0s || trunk->writer.has_backlog();
+  }
+  return result;
 }
 
 // No gateway has this copy, so I13 holds as for one that has just arrived from the phone.
 void GatewayTrunks::handle_returned_frame(MonotonicTime now, const ReturnedFrame& returned) {
   RelayedFrame relayed = returned.relayed;
-  const std::optional<ReturnRequest> request = std::exchange(relayed.return_request, {});
+  if (const auto request = std::exchange(relayed.return_request, {}))
+    relay_again(now, FlowId{}, relayed, *request);
+}
+
+void GatewayTrunks::release_held_fragments(MonotonicTime now) {
+  std::erase_if(held_fragments_, [&](const HeldFragment& held) {
+    if (policy_.should_wait(now, held.arrived_at, held.description)) return false;
+    auto relayed = std::get<RelayedFrame>(decode_trunk_message(held.encoding).value());
+    relayed.return_request->sent_at = now;
+    relay_again(now, held.flow_id, relayed, *relayed.return_request);
+    return true;
+  });
+}
+
+void GatewayTrunks::relay_again(MonotonicTime now, const FlowId& flow_id,
+                                const RelayedFrame& relayed, const ReturnRequest& request) {
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
   const auto* fragment = find_frame<FragmentFrame>(frames);
-  if (!request || !reader.is_valid() || fragment == nullptr) return;
-  const GatewayNameFrame name{request->named_gateway, request->diversion_quorum,
-                              !relayed.is_first_transmission, request->priority};
-  send_fragment(now, FlowId{}, relayed, *fragment, name,
-                selector_.select_by_name(relayed.endpoint, fragment->deadline, name));
+  if (!reader.is_valid() || fragment == nullptr) return;
+  const GatewayNameFrame name{request.named_gateway, request.diversion_quorum,
+                              !relayed.is_first_transmission, request.priority};
+  const GatewayChoices choices = selector_.list_choices(relayed.endpoint, fragment->deadline);
+  send_fragment(
+      now, flow_id, relayed, *fragment, name,
+      policy_.select_route(now, describe_fragment(now, relayed, *fragment, name), choices));
+}
+
+DiversionPolicy::Fragment GatewayTrunks::describe_fragment(MonotonicTime now,
+                                                           const RelayedFrame& relayed,
+                                                           const FragmentFrame& fragment,
+                                                           const GatewayNameFrame& name) const {
+  const Duration age =
+      std::clamp(compute_new_deadline() - fragment.deadline, 0us, timing::kSendTimeout);
+  return {relayed.endpoint, fragment.message_id, fragment.index + 1 == fragment.count, now - age,
+          name};
 }
 
 void GatewayTrunks::send_fragment(MonotonicTime now, const FlowId& flow_id,
                                   const RelayedFrame& relayed, const FragmentFrame& fragment,
-                                  const GatewayNameFrame& name,
-                                  const std::optional<GatewayChoice>& choice) {
-  const bool lacks_named_gateway = !choice || choice->gateway_id != name.gateway_id;
-  if (!is_serving_ || !choice || (lacks_named_gateway && name.diversion_quorum == 0)) {
+                                  const GatewayNameFrame& name, const FragmentRoute& route) {
+  const auto [choice, needs_other_copy] = route;
+  if (!is_serving_ || choice == nullptr)
     return on_fragment_outcome_({flow_id, DropReason::kNoGateway});
-  }
-
-  const bool needs_other_copy = lacks_named_gateway && name.diversion_quorum > 1;
   Trunk& trunk = *find_trunk(choice->trunk_id);
   FragmentOutcome outcome{flow_id};
   if (!trunk.admission.try_admit_fragment(now, relayed.identity, fragment, name,

@@ -7,6 +7,7 @@
 
 #include "protocol/drop_reason.h"
 #include "protocol/trunk_writer.h"
+#include "proxy/diversion_policy.h"
 #include "proxy/gateway_selector.h"
 #include "proxy/uplink_admission.h"
 
@@ -89,13 +90,29 @@ class GatewayTrunks {
     std::vector<Detour> reported_detours;
   };
 
+  // A retransmission for which DiversionPolicy::should_wait() is true.
+  struct HeldFragment {
+    FlowId flow_id;
+    MonotonicTime arrived_at;
+    DiversionPolicy::Fragment description;
+    Bytes encoding;  // Of a RelayedFrame with a ReturnRequest.
+  };
+
   Trunk* find_trunk(TrunkId trunk_id);
   // Returns the deadline of a message that is submitted now.
   [[nodiscard]] ClusterTime compute_new_deadline() const;
+  [[nodiscard]] DiversionPolicy::Fragment describe_fragment(MonotonicTime now,
+                                                            const RelayedFrame& relayed,
+                                                            const FragmentFrame& fragment,
+                                                            const GatewayNameFrame& name) const;
+  // Relays a fragment that has been returned or held.
+  void relay_again(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
+                   const ReturnRequest& request);
+  void release_held_fragments(MonotonicTime now);
   // `flow_id` is that of the FragmentOutcome.
   void send_fragment(MonotonicTime now, const FlowId& flow_id, const RelayedFrame& relayed,
                      const FragmentFrame& fragment, const GatewayNameFrame& name,
-                     const std::optional<GatewayChoice>& choice);
+                     const FragmentRoute& route);
   void set_own_status(const ProxyStatus& own_status);
   void update_serving(MonotonicTime now);
   void report_detours();
@@ -105,6 +122,8 @@ class GatewayTrunks {
   std::vector<Trunk> trunks_;
   GatewayMonitor monitor_;
   GatewaySelector selector_;
+  DiversionPolicy policy_{monitor_};
+  std::vector<HeldFragment> held_fragments_;
   std::shared_ptr<const RoutePlanner> planner_;
   ProxyStatus own_status_;  // As of the latest tick.
   std::size_t expected_count_ = 0;

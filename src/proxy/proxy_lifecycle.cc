@@ -76,15 +76,11 @@ void ProxyLifecycle::publish_view() {
   proxies.push_back(self_);
 
   ClusterView view{.partition_map = inputs_.partition_map, .store_list = inputs_.store_list};
-  for (const GatewayMember& gateway : *inputs_.gateways) {
-    for (const SocketAddress& address : gateway.trunk_addresses) {
-      view.trunk_addresses[address] = gateway.name;
-    }
-  }
+  view.trunk_addresses = list_trunk_addresses(*inputs_.gateways);
   view.worker = {.key_ring = inputs_.key_ring,
                  .route_planner = std::make_shared<RoutePlanner>(proxies),
                  .revocations = inputs_.revocations,
-                 .expected_trunk_count = view.trunk_addresses.size()};
+                 .expected_trunk_count = count_gateway_workers(view.trunk_addresses)};
   environment_.publish_view(view);
 }
 

@@ -15,23 +15,16 @@ TrunkConnector::TrunkConnector(net::EventLoop& loop,
                .max_queued_bytes = kMaxTrunkQueueSize},
       callbacks_(std::move(callbacks)) {}
 
-void TrunkConnector::set_gateways(std::map<SocketAddress, std::string> gateway_names) {
-  gateway_names_ = std::move(gateway_names);
-  for (const auto& [address, name] : gateway_names_) {
-    const auto connection = connections_.find(address);
-    if (connection != connections_.end()) {
-      if (connection->second.gateway_name == name) continue;
-      // Another gateway has taken over the address.
-      const TrunkId trunk_id = connection->second.trunk_id;
-      if (open_trunks_.erase(trunk_id) != 0) callbacks_.on_close(trunk_id);
-    }
-    connect_gateway(address, name);
+void TrunkConnector::set_gateways(TrunkAddresses addresses) {
+  addresses_ = std::move(addresses);
+  for (const auto& entry : addresses_) {
+    if (!connections_.contains(entry)) connect_gateway(entry.first, entry.second);
   }
 }
 
 void TrunkConnector::remove_unlisted_connections() {
   std::erase_if(connections_, [&](const auto& entry) {
-    return !gateway_names_.contains(entry.first) && !open_trunks_.contains(entry.second.trunk_id);
+    return !addresses_.contains(entry.first) && !open_trunks_.contains(entry.second.trunk_id);
   });
 }
 
@@ -54,8 +47,7 @@ void TrunkConnector::close_trunk(TrunkId trunk_id) {
 
 void TrunkConnector::connect_gateway(const SocketAddress& address,
                                      const std::string& gateway_name) {
-  Connection& connection = connections_[address];
-  connection.gateway_name = gateway_name;
+  Connection& connection = connections_[{address, gateway_name}];
   net::ChannelOptions options = options_;
   options.peer_name = gateway_name;
   net::ChannelCallbacks callbacks;

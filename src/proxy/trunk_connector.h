@@ -6,6 +6,7 @@
 
 #include "net/message_channel.h"
 #include "protocol/trunk_messages.h"
+#include "proxy/trunk_addresses.h"
 
 namespace sigedge::proxy {
 
@@ -22,10 +23,9 @@ class TrunkConnector {
   TrunkConnector(net::EventLoop& loop, std::shared_ptr<const net::TlsContext> tls_context,
                  TrunkCallbacks callbacks);
 
-  // `gateway_names` has the node name that each trunk address must present. An open trunk stays
-  // until it closes, even if it is not listed: a gateway that has only lost its etcd lease still
-  // works.
-  void set_gateways(std::map<SocketAddress, std::string> gateway_names);
+  // Each trunk's peer must present its name. An open trunk stays until it closes, even if it is not
+  // listed: a gateway that has only lost its etcd lease still works.
+  void set_gateways(TrunkAddresses addresses);
   // Stops reconnecting to the addresses that are no longer listed. Call it periodically.
   void remove_unlisted_connections();
 
@@ -37,7 +37,6 @@ class TrunkConnector {
  private:
   struct Connection {
     std::unique_ptr<net::ChannelClient> channel;
-    std::string gateway_name;
     TrunkId trunk_id = 0;
   };
 
@@ -46,8 +45,8 @@ class TrunkConnector {
   net::EventLoop& loop_;
   net::ChannelOptions options_;
   TrunkCallbacks callbacks_;
-  std::map<SocketAddress, std::string> gateway_names_;
-  std::map<SocketAddress, Connection> connections_;
+  TrunkAddresses addresses_;
+  std::map<TrunkAddresses::value_type, Connection> connections_;
   std::map<TrunkId, net::ChannelClient*> open_trunks_;
   TrunkId last_trunk_id_ = 0;
 };

@@ -24,7 +24,7 @@ WorkerThread::WorkerThread(World& world, Host& host, proxy::WorkerOptions option
       }) {}
 
 void WorkerThread::set_view(const proxy::ClusterView& view) {
-  trunk_addresses_ = view.trunk_addresses;
+  trunk_addresses_ = {view.trunk_addresses.begin(), view.trunk_addresses.end()};
   store_.set_map(host_.read_clock(), view.partition_map);
   update_store_timer();
   lifecycle_.set_view(view.worker);

@@ -52,7 +52,7 @@ class WorkerThread final : private proxy::WorkerOutput {
   Host& host_;
   const proxy::WorkerOptions options_;
   std::function<Epoch()> replace_epoch_;
-  proxy::TrunkAddresses trunk_addresses_;
+  std::map<SocketAddress, std::string> trunk_addresses_;
 
   WorkerSockets sockets_{world_, host_};
   DeadlineTimer notice_timer_{host_, [this] { send_notices(); }};

@@ -24,6 +24,7 @@ class RelayTest : public testing::Test, public RelayOutput {
     TrunkId trunk_id = 0;  // 0 without a trunk.
     bool is_paused = false;
     bool is_busy = false;
+    std::optional<Duration> ping_delay;  // It sends pings only with this.
     std::size_t unknown_proxy_count = 0;  // Of the proxies that its membership view lacks.
     std::set<ProxyId> live_proxies;       // As reported by the Relay.
     std::uint64_t revocation_version = 0;
@@ -71,7 +72,7 @@ class RelayTest : public testing::Test, public RelayOutput {
 
   Phone& add_phone(const std::string& identity, const InstanceId& instance = {}) {
     const EndpointId endpoint = make_endpoint_id(identity, instance);
-    return phones_[endpoint] = {endpoint, identity, placement_.rank_proxies(endpoint, 2)};
+    return phones_[endpoint] = {endpoint, identity, placement_.rank_proxies(endpoint, route_count_)};
   }
 
   std::uint64_t start_call(const Phone& phone, const SendOptions& options = kCallOptions) {
@@ -106,6 +107,11 @@ class RelayTest : public testing::Test, public RelayOutput {
       if (now_.time_since_epoch() % timing::kTrunkHeartbeatInterval == 0s) {
         for (const auto& [proxy_id, proxy] : proxies_) send_status(proxy_id);
       }
+      for (const auto& [proxy_id, proxy] : proxies_) {
+        if (proxy.ping_delay && now_.time_since_epoch() % timing::kPingInterval == 0s) {
+          send_to_relay(proxy_id, Ping{now_, timing::kPingInterval, *proxy.ping_delay});
+        }
+      }
       while (!tasks_.empty() && tasks_.begin()->first <= now_)
         tasks_.extract(tasks_.begin()).mapped()();
       relay_.handle_timeout(now_);
@@ -119,7 +125,7 @@ class RelayTest : public testing::Test, public RelayOutput {
   void send_status(ProxyId proxy_id) {
     const Proxy& proxy = proxies_[proxy_id];
     const ClusterSummary cluster{
-        static_cast<std::uint32_t>(proxies_.size() - proxy.unknown_proxy_count), 2, 30s};
+        static_cast<std::uint32_t>(proxies_.size() - proxy.unknown_proxy_count), route_count_, 30s};
     send_to_relay(proxy_id,
                   ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id), cluster,
                               proxy.is_busy, proxy.revocation_version, proxy.revocation_digest});
@@ -186,6 +192,7 @@ class RelayTest : public testing::Test, public RelayOutput {
 
   MonotonicTime now_{1h};
   Duration clock_offset_ = 1000h;
+  std::uint8_t route_count_ = 2;
   Placement placement_;
   std::map<ProxyId, Proxy> proxies_;
   std::vector<ProxyId> trunk_proxies_{ProxyId{}};  // By trunk ID.
@@ -252,6 +259,38 @@ TEST_F(RelayTest, DeliversWithoutDelayWhileEitherProxyIsPaused) {
     EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
     proxies_[proxy_id].is_paused = false;
   }
+}
+
+TEST_F(RelayTest, UsesThirdRouteAtOnceAfterTwoProxiesCrash) {
+  route_count_ = 3;
+  start_proxies(9);
+  const Phone& phone = add_phone("alice");
+  for (const std::size_t index : {0, 1}) kill_proxy(phone.holders[index]);
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
+}
+
+TEST_F(RelayTest, UsesThirdRouteAtOnceAfterTwoProxiesMissAPing) {
+  route_count_ = 3;
+  start_proxies(3);
+  for (auto& [proxy_id, proxy] : proxies_) proxy.ping_delay = 1ms;
+  const Phone& phone = add_phone("alice");
+  call_phone(phone);
+  advance_time(1s);
+  for (const std::size_t index : {0, 1}) proxies_[phone.holders[index]].is_paused = true;
+  advance_time(2 * timing::kPingInterval + 1ms);
+  EXPECT_THAT(call_phone(phone), EndsWithin(SendOutcome::kAcknowledged, phone.rtt + 1ms));
+}
+
+TEST_F(RelayTest, SendsNoCopyThroughSlowProxyWhileTwoOthersHaveTheFlow) {
+  route_count_ = 3;
+  start_proxies(3);
+  const Phone& phone = add_phone("alice");
+  for (const ProxyId proxy_id : phone.holders) proxies_[proxy_id].ping_delay = 1ms;
+  proxies_[phone.holders[0]].ping_delay = 200ms;
+  advance_time(1s);
+  proxies_[phone.holders[0]].is_paused = true;  // It would lose its copy.
+  call_phone(phone);
+  EXPECT_EQ(phone.received_count, 2);
 }
 
 TEST_F(RelayTest, KeepsTwoCopiesWhenReturnedProxyLacksFlow) {

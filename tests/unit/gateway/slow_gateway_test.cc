@@ -1,0 +1,126 @@
+// Gateway 0 stalls while phones that name it keep sending.
+
+#include <gmock/gmock.h>
+
+#include "trunk_cluster.h"
+
+namespace sigedge::gateway {
+namespace {
+
+class SlowGatewayTest : public TrunkClusterTest {
+ protected:
+  struct Summary {
+    int lost_count = 0;
+    int duplicate_count = 0;
+    Duration max_delay{};
+    Duration last_delayed_send{};  // Since the start of send_messages().
+  };
+
+  SlowGatewayTest() { advance_time(GetParam() * kStep); }
+
+  void pause_gateway(std::size_t zone_index, Duration duration) {
+    for (GatewayNode& gateway : gateways_) {
+      if (gateway.zone_index == zone_index) gateway.paused_until = now_ + duration;
+    }
+  }
+
+  // No acknowledgement arrives, so each phone retransmits on both routes in turn. Their timeouts
+  // are those of round-trip times from 20 to 300 ms.
+  Summary send_messages(Duration duration) {
+    const MonotonicTime start = now_;
+    const GatewayId gateway_id = make_gateway_id(1);
+    std::vector<std::pair<Message, MonotonicTime>> messages;
+    std::multimap<MonotonicTime, std::pair<Message, std::size_t>> retransmissions;
+    advance_time(duration + 3s, [&] {
+      while (!retransmissions.empty() && retransmissions.begin()->first <= now_) {
+        const auto [message, route_index] =
+            retransmissions.extract(retransmissions.begin()).mapped();
+        send_copy(message, route_index, {gateway_id, 1, /*is_retransmission=*/true});
+      }
+      if (now_ - start > duration) return;
+      for (const Duration timeout : {110ms, 250ms, 530ms}) {
+        const Message message = messages.emplace_back(make_message(), now_).first;
+        for (const std::size_t index : {0, 1}) send_copy(message, index, {gateway_id, 2});
+        retransmissions.emplace(now_ + timeout, std::pair(message, 0));
+        retransmissions.emplace(now_ + timeout + 700ms, std::pair(message, 1));
+      }
+    });
+    Summary summary;
+    for (const auto& [message, sent_at] : messages) {
+      const std::vector<Delivery>& deliveries = deliveries_[message.endpoint];
+      summary.lost_count += deliveries.empty() ? 1 : 0;
+      summary.duplicate_count += deliveries.size() > 1 ? 1 : 0;
+      if (deliveries.empty() || deliveries.front().time == sent_at) continue;
+      summary.max_delay = std::max(summary.max_delay, deliveries.front().time - sent_at);
+      summary.last_delayed_send = sent_at - start;
+    }
+    return summary;
+  }
+
+  [[nodiscard]] bool is_offered_first(std::size_t zone_index) {
+    for (int count = 0; count < 100; ++count) {
+      const GatewayOfferFrame offer = proxies_[0].trunks.make_offer(make_message().endpoint);
+      if (offer.gateway_ids[0] == make_gateway_id(zone_index + 1)) return true;
+    }
+    return false;
+  }
+};
+
+TEST_P(SlowGatewayTest, DeliversEachMessageOnceAndWithinOneSecondAfterAnyPause) {
+  for (const Duration pause :
+       {80ms, 130ms, 180ms, 230ms, 300ms, 700ms, 800ms, 900ms, 1500ms, 2400ms}) {
+    SCOPED_TRACE(testing::Message() << "pause of " << pause / 1ms << " ms");
+    pause_gateway(0, pause);
+    const Summary summary = send_messages(1s);
+    EXPECT_EQ(summary.lost_count, 0);
+    EXPECT_EQ(summary.duplicate_count, 0);
+    EXPECT_LT(summary.max_delay, 1s);
+    EXPECT_LT(summary.last_delayed_send, 300ms);
+    advance_time(PeerRanking::kMaxHoldTime);
+  }
+}
+
+// The gateway delivers the originals, and nothing tells the proxies so.
+TEST_P(SlowGatewayTest, DeliversNoDuplicateAfterTwoTcpTimeoutsOfTheGatewaysOutput) {
+  for (Link& link : links_) {
+    if (link.gateway->zone_index == 0) link.stalled_until = now_ + 600ms;
+  }
+  const Summary summary = send_messages(1s);
+  EXPECT_EQ(summary.lost_count, 0);
+  EXPECT_EQ(summary.duplicate_count, 0);
+}
+
+TEST_P(SlowGatewayTest, DeliversNoDuplicateWhileOnlyOneProxyFindsTheGatewaySlow) {
+  for (Link& link : links_) {
+    if (link.gateway->zone_index == 0 && link.proxy_index == 0) link.stalled_until = now_ + 600ms;
+  }
+  const Summary summary = send_messages(2s);
+  EXPECT_EQ(summary.lost_count, 0);
+  EXPECT_EQ(summary.duplicate_count, 0);
+  EXPECT_FALSE(gateways_[0].relay.is_avoided());
+}
+
+TEST_P(SlowGatewayTest, AvoidsFlappingGatewayUntilItHasBeenGoodForTheHoldTime) {
+  pause_gateway(0, 300ms);
+  advance_time(3s);
+  EXPECT_TRUE(gateways_[0].relay.is_avoided());
+  EXPECT_FALSE(gateways_.back().relay.is_avoided());
+  EXPECT_FALSE(is_offered_first(0));
+  pause_gateway(0, 1500ms);
+  EXPECT_EQ(send_messages(2s).max_delay, 0s);
+  advance_time(PeerRanking::kMinHoldTime - 2s);
+  EXPECT_FALSE(gateways_[0].relay.is_avoided());
+  EXPECT_TRUE(is_offered_first(0));
+}
+
+TEST_P(SlowGatewayTest, DemotesNoGatewayWhenMostStall) {
+  pause_gateway(0, 1s);
+  pause_gateway(1, 1s);
+  advance_time(2s);
+  for (const std::size_t zone_index : {0, 1, 2}) EXPECT_TRUE(is_offered_first(zone_index));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowGatewayTest, testing::Range(0, 10));
+
+}  // namespace
+}  // namespace sigedge::gateway
