@@ -65,6 +65,7 @@ void CorePool::handle_tick(MonotonicTime now) {
     }
   }
   update_states(now);
+  update_ranks(now);
   std::erase_if(nodes_, [&](const Node& node) {
     const bool is_kept = node.is_member() || (is_answering(node.state) &&
                                               now - node.removed_at < kRemovedNodeRetentionTime);
@@ -93,6 +94,10 @@ void CorePool::record_probe_response(const SocketAddress& address, std::uint32_t
     if (node->unanswered_since <= last_tick_at_ - kMinLongSilence) ++node->long_silence_count;
     node->unanswered_since = kNoDeadline;
   }
+}
+
+void CorePool::record_response_time(const SocketAddress& address, Duration response_time) {
+  if (Node* node = find_node(address)) node->response_time = response_time;
 }
 
 SocketAddress CorePool::select_node(const EndpointId& endpoint) const {
@@ -213,6 +218,12 @@ std::size_t CorePool::count_members(CoreNodeState state) const {
       nodes_, [&](const Node& node) { return node.is_member() && node.state == state; });
 }
 
+std::size_t CorePool::count_demoted_nodes() const {
+  return std::ranges::count_if(nodes_, [&](const Node& node) {
+    return ranking_.get_rank(node.get_peer_id()) != PeerRank::kPreferred;
+  });
+}
+
 CorePool::Node* CorePool::find_node(const SocketAddress& address) {
   return const_cast<Node*>(std::as_const(*this).find_node(address));
 }
@@ -225,8 +236,10 @@ const CorePool::Node* CorePool::find_node(const SocketAddress& address) const {
 
 const CorePool::Node& CorePool::find_best_node(const EndpointId& endpoint) const {
   return *std::ranges::min_element(nodes_, {}, [&](const Node& node) {
+    const PeerRank min_rank =
+        last_tick_at_ < node.recovered_at ? PeerRank::kRecovering : PeerRank::kPreferred;
     return std::tuple(get_state_rank(node.state), !node.is_member(),
-                      last_tick_at_ < node.recovered_at,
+                      std::max(ranking_.get_rank(node.get_peer_id()), min_rank),
                       compute_rendezvous_weight(endpoint, node.id));
   });
 }
@@ -253,6 +266,7 @@ void CorePool::update_states(MonotonicTime now) {
     if (!is_answering(state)) {
       node.has_failed |= is_answering(node.state);
     } else if (std::exchange(node.has_failed, false)) {
+      ++node.failure_count;
       node.recovered_at = now + timing::kCoreRecoveryTime;
     }
     if (std::exchange(node.state, state) != state) {
@@ -274,8 +288,25 @@ void CorePool::update_states(MonotonicTime now) {
   }
 }
 
+// The states order the other nodes.
+void CorePool::update_ranks(MonotonicTime now) {
+  std::vector<PeerMeasurement> measurements;
+  for (const Node& node : nodes_) {
+    if (!node.is_member() || node.state != CoreNodeState::kAvailable) continue;
+    const Duration silence = now - std::min(node.unanswered_since, now);
+    measurements.push_back({node.get_peer_id(), std::max(node.response_time, silence)});
+  }
+  ranking_.update_ranks(now, measurements);
+}
+
 void CorePool::send_probes(MonotonicTime now) {
   next_probe_at_ = now + kCoreProbeInterval;
+  if (fast_worker_) {
+    const Duration interval =
+        std::min(fast_worker_->worker_count * kFastProbeInterval, kCoreProbeInterval);
+    const Duration phase = fast_worker_->worker_index * kFastProbeInterval;
+    next_probe_at_ = now + interval - (now.time_since_epoch() + phase) % interval;
+  }
   for (Node& node : nodes_) {
     node.unanswered_since = std::min(node.unanswered_since, now);
     node.unacknowledged_since = std::min(node.unacknowledged_since, now);

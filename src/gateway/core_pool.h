@@ -11,6 +11,7 @@
 #include "base/socket_address.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
+#include "protocol/peer_ranking.h"
 #include "protocol/transport.h"
 #include "protocol/trunk_messages.h"
 #include "sip/syntax.h"
@@ -18,6 +19,8 @@
 namespace sigedge::gateway {
 
 inline constexpr Duration kCoreProbeInterval = 500ms;
+// Of a whole gateway, if it or the core has a choice among peers.
+inline constexpr Duration kFastProbeInterval = 100ms;
 
 struct CoreMember {
   SocketAddress address;
@@ -55,8 +58,9 @@ class CorePoolOutput {
 };
 
 // Decides which node of the core gets a phone's request, and whether a gateway worker can reach the
-// core at all. The choice is a function of the endpoint and the nodes' addresses and states, so all
-// workers of all gateways agree without sharing anything. It performs no I/O and reads no clock.
+// core at all. The choice is a function of the endpoint and the nodes' addresses, states and ranks,
+// so all workers of all gateways agree without sharing anything. It performs no I/O and reads no
+// clock.
 class CorePool {
  public:
   // `output` must outlive the pool.
@@ -65,14 +69,17 @@ class CorePool {
   // Requires at least one member, and precedes any other call. A node that is no longer a member
   // keeps its dialogs for as long as it answers probes, up to an hour.
   void set_members(MonotonicTime now, std::span<const CoreMember> members);
+  // With a `worker`, the workers of its process take turns to probe every kFastProbeInterval.
+  void set_fast_probing(const std::optional<GatewayWorkerId>& worker) { fast_worker_ = worker; }
   // Call it several times per kCoreProbeInterval. Only this call changes states.
   void handle_tick(MonotonicTime now);
 
-  // These three ignore an address that is no node's.
+  // These four ignore an address that is no node's.
   void record_tcp_acknowledgement(const SocketAddress& address);
   void record_connect_failure(const SocketAddress& address);
   void record_probe_response(const SocketAddress& address, std::uint32_t status_code,
                              bool is_stopping = false);
+  void record_response_time(const SocketAddress& address, Duration response_time);
 
   // Returns the node for a request outside a dialog, from among those in the best state.
   [[nodiscard]] SocketAddress select_node(const EndpointId& endpoint) const;
@@ -108,6 +115,7 @@ class CorePool {
   [[nodiscard]] bool has_node_ip(const IpAddress& ip) const;
   [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
   [[nodiscard]] std::size_t count_members(CoreNodeState state) const;
+  [[nodiscard]] std::size_t count_demoted_nodes() const;
 
  private:
   struct Node {
@@ -116,15 +124,19 @@ class CorePool {
     CoreNodeState state = CoreNodeState::kUnverified;
     std::optional<std::uint32_t> probe_status_code;  // Of the latest response.
     bool is_stopping = false;                        // The same.
+    Duration response_time{};  // The same, unless that used an overflow connection.
     bool has_refused_connection = false;
     // When the first probe after the latest response, or TCP acknowledgement, was sent.
     MonotonicTime unanswered_since = kNoDeadline;
     MonotonicTime unacknowledged_since = kNoDeadline;
     bool has_failed = false;  // It has stopped answering probes, and not answered since.
+    std::uint32_t failure_count = 0;
     std::uint32_t long_silence_count = 0;
     MonotonicTime recovered_at;
     MonotonicTime removed_at = kNoDeadline;
 
+    // After a failure, `recovered_at` replaces the rank that its onset has caused.
+    [[nodiscard]] std::uint64_t get_peer_id() const { return id + failure_count; }
     [[nodiscard]] bool is_member() const { return removed_at == kNoDeadline; }
   };
 
@@ -134,11 +146,15 @@ class CorePool {
   [[nodiscard]] CoreNodeState evaluate_node(MonotonicTime now, const Node& node) const;
   [[nodiscard]] bool was_paused(MonotonicTime now) const;
   void update_states(MonotonicTime now);
+  void update_ranks(MonotonicTime now);
   void send_probes(MonotonicTime now);
 
   Transport transport_;
   CorePoolOutput& output_;
   std::vector<Node> nodes_;
+  // Moving a phone can cost it a digest challenge, so a node needs more delay than a gateway.
+  PeerRanking ranking_{100ms};
+  std::optional<GatewayWorkerId> fast_worker_;
   bool is_reachable_ = true;
   bool has_unreachable_node_ = false;
   MonotonicTime last_reachable_at_;

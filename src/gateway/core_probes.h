@@ -14,6 +14,7 @@ struct ProbeResponse {
   std::uint32_t status_code = 0;
   bool is_stopping = false;  // The node asks that the others take its dialogs.
   bool supports_owner_updates = false;
+  std::optional<MonotonicTime> sent_at;  // As in make_probe().
 };
 
 // The OPTIONS requests with which a gateway process probes the nodes of the core.
@@ -24,7 +25,10 @@ class CoreProbes {
   CoreProbes(const sip::GatewayOptions& options, std::uint64_t secret, std::uint16_t sip_port,
              const GatewayWorkerId& worker);
 
-  [[nodiscard]] Bytes make_probe(const SocketAddress& node, std::uint64_t probe_id) const;
+  // With `is_preferred`, the gateway promises its next probe within kFastProbeInterval.
+  [[nodiscard]] Bytes make_probe(const SocketAddress& node, std::uint64_t probe_id,
+                                 std::optional<MonotonicTime> sent_at,
+                                 std::optional<bool> is_preferred) const;
   // Returns nothing unless `text` is a response to a probe with this secret.
   [[nodiscard]] std::optional<ProbeResponse> parse_response(std::string_view text) const;
 

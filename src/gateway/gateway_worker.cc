@@ -94,7 +94,8 @@ bool GatewayWorker::is_core(const sip::Peer& source) const {
          std::ranges::count(options_.additional_core_ips, source.address.ip) > 0;
 }
 
-void GatewayWorker::handle_probe_response(const ProbeResponse& response) {
+void GatewayWorker::handle_probe_response(MonotonicTime now, const ProbeResponse& response) {
+  if (response.sent_at) pool_.record_response_time(response.node, now - *response.sent_at);
   if (response.supports_owner_updates) rules_.enable_owner_updates();
   pool_.record_probe_response(response.node, response.status_code, response.is_stopping);
 }
@@ -165,18 +166,26 @@ void GatewayWorker::close_connections(const SocketAddress& node) {
   if (options_.sip.core_transport == Transport::kTcp) output_.release_connections(node);
 }
 
-// Probes take random connections, which keeps the core from closing any as idle. Every second one
-// avoids the overflow connections, whose backlog says nothing about the node.
+// Probes take random connections, which keeps the core from closing any as idle. The backlog of an
+// overflow connection says nothing about the node, so its probes are additional, and are not timed.
 void GatewayWorker::send_probe(const SocketAddress& node) {
-  const std::uint64_t probe_id = random_.generate_u64();
-  const std::size_t connection_count = now_.time_since_epoch() / kCoreProbeInterval % 2 == 0
-                                           ? options_.core_connection_count
-                                           : connection_selector_.get_connection_count();
-  output_.send_to_core({node, options_.sip.core_transport}, probe_id % connection_count,
-                       {.id = add_delivery({.node = node}),
-                        .content = probes_.make_probe(node, probe_id),
-                        .deadline = now_ + 2 * kCoreProbeInterval,
-                        .is_probe = true});
+  constexpr std::uint64_t kProbesPerOverflowProbe = 7;
+  const auto send_on_connection = [&](std::size_t index, std::optional<MonotonicTime> sent_at) {
+    std::optional<bool> is_preferred;
+    if (has_other_gateway_) is_preferred = !relay_.is_avoided();
+    output_.send_to_core(
+        {node, options_.sip.core_transport}, index,
+        {.id = add_delivery({.node = node}),
+         .content = probes_.make_probe(node, random_.generate_u64(), sent_at, is_preferred),
+         .deadline = now_ + 2 * kCoreProbeInterval,
+         .is_probe = true});
+  };
+  send_on_connection(random_.generate_u64() % options_.core_connection_count, now_);
+  if (options_.sip.core_transport == Transport::kTcp &&
+      random_.generate_u64() % kProbesPerOverflowProbe == 0) {
+    send_on_connection(
+        connection_selector_.select_overflow_connection(IdentityHash{random_.generate_u64()}), {});
+  }
 }
 
 void GatewayWorker::report_node_state(const SocketAddress& node, CoreNodeState state) {
@@ -210,6 +219,8 @@ void GatewayWorker::handle_tick() {
     output_.discard_datagrams();
   }
   rules_.advance_time(now_);
+  const bool has_choice = has_other_gateway_ || pool_.get_node_count() > 1;
+  pool_.set_fast_probing(has_choice ? std::optional(options_.id) : std::nullopt);
   pool_.handle_tick(now_);
   relay_.set_core_nodes(is_draining_ ? std::vector<CoreNodeId>() : pool_.list_answering_nodes(),
                         pool_.has_unreachable_node());
@@ -232,13 +243,16 @@ void GatewayWorker::handle_tick() {
   last_busy_time_ = activity_.update_last_busy_time(now_, statistics);
   metrics_.publish_statistics(statistics);
   metrics_.overloaded_worker_count.set_value(requests_.get_controller().is_overloaded());
+  metrics_.demoted_node_count.set_value(options_.id.worker_index == 0 ? pool_.count_demoted_nodes()
+                                                                      : 0);
   metrics_.absorbed_request_count.set_total(transactions_.get_statistics().absorbed_count);
   metrics_.untracked_request_count.set_total(transactions_.get_statistics().overflow_count);
 }
 
 void GatewayWorker::update_probe_status() {
   if (is_draining_) return rules_.set_probe_status({503, "Draining"});
-  rules_.set_probe_status(has_trunk() ? sip::Status{200, "OK"} : sip::Status{503, "No Trunk"});
+  if (!has_trunk()) return rules_.set_probe_status({503, "No Trunk"});
+  rules_.set_probe_status(relay_.is_avoided() ? kAvoidedResponse.status : sip::Status{200, "OK"});
 }
 
 }  // namespace sigedge::gateway

@@ -55,7 +55,7 @@ class GatewayWorker final : private RelayOutput,
   [[nodiscard]] bool is_core(const sip::Peer& source) const;
   // Requires is_core(source).
   void handle_core_frame(MonotonicTime now, const sip::Peer& source, const sip::Frame& frame);
-  void handle_probe_response(const ProbeResponse& response);
+  void handle_probe_response(MonotonicTime now, const ProbeResponse& response);
   void handle_shared_response(const sip::TransactionKey& key, std::uint16_t status_code) {
     transactions_.record_shared_response(key, status_code);
   }

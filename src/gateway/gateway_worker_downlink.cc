@@ -25,8 +25,10 @@ void GatewayWorker::handle_core_frame(MonotonicTime now, const sip::Peer& source
 void GatewayWorker::send_refusal(const sip::Peer& source, const sip::Message& request,
                                  int admitted_percent) {
   metrics_.refused_request_count.increment();
-  output_.send_to_core(sip::get_response_destination(source, request.top_via), 0,
-                       {.content = make_overload_response(request, admitted_percent)});
+  output_.send_to_core(
+      sip::get_response_destination(source, request.top_via), 0,
+      {.content = relay_.is_avoided() ? make_avoided_response(request)
+                                      : make_overload_response(request, admitted_percent)});
 }
 
 void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& frame) {
@@ -35,7 +37,7 @@ void GatewayWorker::route_core_frame(const sip::Peer& source, const sip::Frame& 
     if (const auto response = probes_.parse_response(frame.text)) {
       // The kernel gives all of a node's datagrams to one worker, whichever sent the probe.
       if (source.transport == Transport::kUdp) output_.share_probe_response(*response);
-      return handle_probe_response(*response);
+      return handle_probe_response(now_, *response);
     }
   }
   metrics_.messages.count_downlink(decision.outcome);

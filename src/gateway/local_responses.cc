@@ -37,6 +37,11 @@ Bytes make_overload_response(const sip::Message& request, int admitted_percent) 
   return sip::make_response(request, sip::kUnavailable, kOverloadTag, header_lines);
 }
 
+Bytes make_avoided_response(const sip::Message& request) {
+  return sip::make_response(request, kAvoidedResponse.status, kOverloadTag,
+                            sip::make_reason_header(kAvoidedResponse.reason));
+}
+
 bool is_overload_ack(std::string_view text) {
   return text.starts_with("ACK ") && text.find(kOverloadTag) != std::string_view::npos &&
          sip::get_to_tag(sip::parse_message(text)) == kOverloadTag;

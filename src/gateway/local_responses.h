@@ -12,6 +12,8 @@ namespace sigedge::gateway {
 using sip::LocalResponse;
 
 inline constexpr LocalResponse kTryingResponse = {{100, "Trying"}, "sent"};
+// Of a gateway that the proxies avoid, because the others are faster.
+inline constexpr LocalResponse kAvoidedResponse = {{503, "Slow"}, "overload"};
 
 // `outcome` is empty if the Relay refused `request`.
 LocalResponse select_failure_response(const sip::Message& request,
@@ -20,6 +22,7 @@ LocalResponse select_failure_response(const sip::Message& request,
 // A gateway refuses a request of the core without keeping state, and recognizes its ACK by the tag.
 // An `admitted_percent` below 100 asks the core to send only that part of such requests.
 Bytes make_overload_response(const sip::Message& request, int admitted_percent);
+Bytes make_avoided_response(const sip::Message& request);
 bool is_overload_ack(std::string_view text);
 
 // A new call whose send timed out may be ringing, and the core may know that from another gateway.

@@ -26,6 +26,9 @@ WorkerMetrics::WorkerMetrics(service::MetricsRegistry& registry)
                                "Requests of the core that an overloaded worker refused.")),
       overloaded_worker_count(registry.add_gauge("sigedge_gateway_overloaded_workers",
                                                  "Workers that cannot keep up with their input.")),
+      demoted_node_count(registry.add_gauge(
+          "sigedge_gateway_slow_core_nodes",
+          "Core nodes that get no new requests, because they are or were slow.")),
       trunk_count(registry.add_gauge("sigedge_gateway_trunks", "Live trunks from proxy workers.")),
       pending_send_count(registry.add_gauge("sigedge_gateway_pending_messages",
                                             "Messages that await a phone's acknowledgement.")),

@@ -18,6 +18,7 @@ struct WorkerMetrics {
   service::Counter& untracked_request_count;
   service::Counter& refused_request_count;
   service::Gauge& overloaded_worker_count;
+  service::Gauge& demoted_node_count;
   service::Gauge& trunk_count;
   service::Gauge& pending_send_count;
   service::Counter& retransmission_count;

@@ -140,8 +140,9 @@ void WorkerRuntime::reset_connections(Duration min_stall_duration, const Error& 
 void WorkerRuntime::share_probe_response(const ProbeResponse& response) {
   for (const auto& runtime : context_.workers) {
     if (runtime.get() == this) continue;
-    runtime->post_task(
-        std::bind_front(&GatewayWorker::handle_probe_response, &runtime->worker_, response));
+    runtime->post_task([&worker = runtime->worker_, response] {
+      worker.handle_probe_response(net::read_monotonic_time(), response);
+    });
   }
 }
 

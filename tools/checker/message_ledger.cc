@@ -49,6 +49,8 @@ void MessageLedger::record_delivery(MessageIndex index, RunTime now, std::uint8_
       end_flight(*entry);
       check_rejection(*entry);
       ++record_.counters[Counter::kMessagesDelivered];
+    } else if (entry->absorbable_copy_count > 0) {
+      --entry->absorbable_copy_count;
     } else if (is_same_receiver) {
       duplicates_.push_back({summarize_copies(*entry), now});
     }
@@ -91,6 +93,10 @@ bool MessageLedger::record_failover(MessageIndex index) {
   entry.has_failed_over = true;
   --entry.open_copy_count;
   return true;
+}
+
+void MessageLedger::record_core_retransmission(MessageIndex index) {
+  if (Entry* const entry = find_entry(index)) ++entry->absorbable_copy_count;
 }
 
 void MessageLedger::record_connection_loss(std::size_t connection_index) {

@@ -45,6 +45,9 @@ class MessageLedger {
   // A gateway said that it had not sent the message. Returns whether the core tries another, which
   // it does once.
   bool record_failover(MessageIndex index);
+  // The core sends a SIP retransmission, which is a new message on the flow. An agent would absorb
+  // one further delivery.
+  void record_core_retransmission(MessageIndex index);
   // A connection of the core failed, so no response to the retired messages on it can arrive.
   void record_connection_loss(std::size_t connection_index);
   // The core wrote the message to a connection.
@@ -98,6 +101,7 @@ class MessageLedger {
     std::uint16_t transmission_count = 0;
     std::uint8_t receiver_id = 0;
     std::uint8_t open_copy_count = 0;  // Written by the core, and not reported as "not sent".
+    std::uint8_t absorbable_copy_count = 0;
     bool has_redundant_copy : 1 = false;
     bool has_failed_over : 1 = false;
     bool is_not_sent : 1 = false;

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kMaxForwardingDelay = checker::MessageLedger::kRetention - kSendTimeout;
 
 constexpr Duration kLimitedReadInterval = 1ms;
+// The shipped Kamailio counts three ticks of 100 ms.
+constexpr Duration kPreferenceLifetime = 250ms;
 
 // The phone wrote its certificate's identity in From, and the gateway must assert the same.
 bool has_sender_identity(const sip::Message& request) {
@@ -30,7 +32,8 @@ bool has_sender_identity(const sip::Message& request) {
 class CoreReceiver::Thread {
  public:
   Thread(const GeneratorContext& context, ReceiptCallback on_receipts)
-      : shard_(context.shard),
+      : context_(context),
+        shard_(context.shard),
         on_receipts_(std::move(on_receipts)),
         receipts_by_thread_(context.scenario.generator.phone_thread_count),
         shard_links_(shard_.get_count()) {
@@ -51,22 +54,24 @@ class CoreReceiver::Thread {
   }
 
   // Thread-safe.
-  void adopt_connection(net::FileDescriptor socket) {
-    loop_.post([this, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
-      const auto connection = connections_.emplace(connections_.end());
-      const auto handle_close = [this, connection](const Error&) {
-        while (read_message(*connection)) {
-        }
-        std::erase(backlog_, &*connection);
-        connections_.erase(connection);
-      };
-      connection->stream.emplace(
-          loop_, std::move(*socket),
-          net::TcpStreamCallbacks{
-              .on_data = [this,
-                          connection](ByteView data) { return handle_data(*connection, data); },
-              .on_close = handle_close});
-    });
+  void adopt_connection(net::FileDescriptor socket, const IpAddress& source_ip) {
+    loop_.post(
+        [this, source_ip, socket = std::make_shared<net::FileDescriptor>(std::move(socket))] {
+          const auto connection = connections_.emplace(connections_.end());
+          connection->source_ip = source_ip;
+          const auto handle_close = [this, connection](const Error&) {
+            while (read_message(*connection)) {
+            }
+            std::erase(backlog_, &*connection);
+            connections_.erase(connection);
+          };
+          connection->stream.emplace(
+              loop_, std::move(*socket),
+              net::TcpStreamCallbacks{
+                  .on_data = [this,
+                              connection](ByteView data) { return handle_data(*connection, data); },
+                  .on_close = handle_close});
+        });
   }
 
   // Thread-safe.
@@ -81,6 +86,7 @@ class CoreReceiver::Thread {
   struct Connection {
     sip::StreamFramer framer{2 * kMaxMessageSize};
     std::optional<net::TcpStream> stream;
+    IpAddress source_ip;
   };
 
   std::size_t handle_data(Connection& connection, ByteView data) {
@@ -119,15 +125,31 @@ class CoreReceiver::Thread {
   bool read_message(Connection& connection) {
     const std::optional<sip::Frame> frame = connection.framer.read_frame();
     if (frame && frame->type != sip::FrameType::kPing) {
-      handle_message(*connection.stream, sip::parse_message(frame->text));
+      handle_message(connection, sip::parse_message(frame->text));
     }
     return frame.has_value();
   }
 
-  void handle_message(net::TcpStream& stream, const sip::Message& message) {
+  void record_preference(const IpAddress& source_ip, const sip::Message& probe) {
+    const sip::Header* const header = probe.find_header("Sigedge-Worker");
+    const std::string parameters = header != nullptr ? ";" + std::string(header->value) : "";
+    const auto port = sip::parse_decimal(sip::get_parameter_value(parameters, "port"));
+    const std::vector<SocketAddress>& addresses = context_.gateway_addresses;
+    const auto address = std::ranges::find(
+        addresses, SocketAddress{source_ip, static_cast<std::uint16_t>(port.value_or(0))});
+    if (address == addresses.end()) return;
+    const std::string_view preferred = sip::get_parameter_value(parameters, "preferred");
+    (*context_.gateway_preference_ends)[address - addresses.begin()] =
+        preferred.empty()
+            ? kNoDeadline
+            : net::read_monotonic_time() + (preferred == "1" ? kPreferenceLifetime : 0s);
+  }
+
+  void handle_message(Connection& connection, const sip::Message& message) {
     if (message.is_valid() && !message.is_request()) return;
     if (message.is_valid() && message.method == "OPTIONS") {
-      stream.write(sip::make_response(message, {200, "OK"}, "core"));
+      record_preference(connection.source_ip, message);
+      connection.stream->write(sip::make_response(message, {200, "OK"}, "core"));
       return;
     }
     Receipt receipt{verify_test_message(message), net::read_monotonic_time()};
@@ -161,6 +183,7 @@ class CoreReceiver::Thread {
     }
   }
 
+  const GeneratorContext& context_;
   const ShardLayout& shard_;
   ReceiptCallback on_receipts_;
   net::LoopThread loop_thread_{"load-core"};
@@ -181,8 +204,9 @@ CoreReceiver::CoreReceiver(const GeneratorContext& context, net::FileDescriptor 
   for (std::size_t index = 0; index < context.scenario.generator.core_thread_count; ++index) {
     threads_.push_back(std::make_unique<Thread>(context, on_receipts));
   }
-  const auto distribute_connection = [this](net::FileDescriptor socket, const SocketAddress&) {
-    threads_[accepted_count_++ % threads_.size()]->adopt_connection(std::move(socket));
+  const auto distribute_connection = [this](net::FileDescriptor socket,
+                                            const SocketAddress& source) {
+    threads_[accepted_count_++ % threads_.size()]->adopt_connection(std::move(socket), source.ip);
   };
   net::LoopThread& first_thread = threads_.front()->get_loop_thread();
   first_thread.run_and_wait([&] {

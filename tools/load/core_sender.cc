@@ -13,9 +13,10 @@ constexpr std::size_t kConnectionsPerGatewayWorker = 8;
 constexpr std::size_t kMaxMessagesPerWrite = 256;
 constexpr Duration kReconnectInterval = 200ms;
 constexpr Duration kTcpAcknowledgementTimeout = 3s;
-// These two are those of deploy/kamailio/gateways.cfg.
+// These three are those of deploy/kamailio/gateways.cfg.
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kProbeTimeout = 1500ms;
+constexpr Duration kRetransmissionDelay = 500ms;
 
 std::uint32_t hash_call_id(checker::MessageIndex index) {
   constexpr std::uint64_t kOddMultiplier = 0x9e37'79b9'7f4a'7c15;
@@ -70,15 +71,37 @@ void CoreSender::send_untracked_message(
 
 std::vector<CoreSender::Gateway*> CoreSender::list_candidates() {
   std::vector<Gateway*> candidates;
-  for (const bool needs_probe_response : {true, false}) {
-    for (Gateway& gateway : gateways_) {
-      if (!gateway.established.empty() && (gateway.is_available || !needs_probe_response)) {
-        candidates.push_back(&gateway);
-      }
-    }
-    if (!candidates.empty()) break;
+  const MonotonicTime now = net::read_monotonic_time();
+  int best_score = 0;
+  for (Gateway& gateway : gateways_) {
+    if (gateway.established.empty()) continue;
+    const int score = (gateway.is_available ? 2 : 0) + (is_preferred(gateway, now) ? 1 : 0);
+    if (score > best_score) candidates.clear();
+    best_score = std::max(best_score, score);
+    if (score == best_score) candidates.push_back(&gateway);
   }
   return candidates;
+}
+
+bool CoreSender::is_preferred(const Gateway& gateway, MonotonicTime now) const {
+  return now < (*state_.context.gateway_preference_ends)[&gateway - gateways_.data()].load();
+}
+
+// Kamailio repeats every unanswered request. The simulated phones send no responses, and a copy
+// through a gateway that works would only hide that gateway's delay.
+void CoreSender::repeat_unanswered_messages(Connection& connection, MonotonicTime now) {
+  if (is_preferred(gateways_[connection.gateway_index], now)) return;
+  const std::vector<Gateway*> candidates = list_candidates();
+  if (candidates.empty() || !is_preferred(*candidates.front(), now)) return;
+  for (auto& indexes = connection.sent_indexes; !indexes.empty(); indexes.pop_front()) {
+    const checker::MessageIndex index = indexes.front();
+    if (!state_.messages.is_in_flight(index)) continue;
+    if (now - state_.origin <
+        state_.messages.find_message(index)->scheduled_at + kRetransmissionDelay)
+      return;
+    state_.messages.record_core_retransmission(index);
+    write_message(*candidates[hash_call_id(index) % candidates.size()]->established.front(), index);
+  }
 }
 
 void CoreSender::send_probes() {
@@ -161,6 +184,7 @@ void CoreSender::check_connections() {
     if (gateway.unanswered_since <= now - kProbeTimeout) gateway.is_available = false;
   }
   for (Connection& connection : connections_) {
+    repeat_unanswered_messages(connection, now);
     if (connection.stream) {
       const std::uint64_t byte_count = connection.stream->read_acknowledged_byte_count();
       if (std::exchange(connection.acknowledged_byte_count, byte_count) != byte_count ||

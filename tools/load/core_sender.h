@@ -8,10 +8,11 @@
 namespace sigedge::load {
 
 // The sending half of the simulated core, for one lane. It selects gateways as the shipped Kamailio
-// does: by a hash of the Call-ID, among those that answer its probes with 200. It tries one other
-// gateway after a 503, refuses the requests that an overloaded gateway has asked it to, and sends a
-// connection's unfinished requests again if it is closed or its TCP acknowledges nothing. Not
-// thread-safe.
+// does: by a hash of the Call-ID, among those that answer its probes with 200 and whose own probes
+// say that they are preferred. It repeats a request that is unanswered at any other gateway. It
+// tries one other gateway after a 503, refuses the requests that an overloaded gateway has asked it
+// to, and sends a connection's unfinished requests again if it is closed or its TCP acknowledges
+// nothing. Not thread-safe.
 class CoreSender {
  public:
   using MessageFactory = std::function<Bytes(checker::MessageIndex, std::size_t gateway_index)>;
@@ -43,7 +44,9 @@ class CoreSender {
 
   // Returns the gateways for new requests. It is empty if none has a connection.
   [[nodiscard]] std::vector<Gateway*> list_candidates();
+  [[nodiscard]] bool is_preferred(const Gateway& gateway, MonotonicTime now) const;
   void send_probes();
+  void repeat_unanswered_messages(Connection& connection, MonotonicTime now);
   void flush_messages();
   void write_message(Connection& connection, checker::MessageIndex index);
   void handle_response(const Connection& connection, const sip::Message& response);

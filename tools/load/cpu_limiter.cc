@@ -25,14 +25,29 @@ std::optional<Duration> read_cpu_time(pid_t pid) {
   return std::chrono::floor<Duration>(time.tv_sec * 1s + time.tv_nsec * 1ns);
 }
 
-// The process gets kCpuQuota in each period. An excess, because several threads ran or the signal
-// was late, is deducted from the next periods. It keeps one unused quota, because it may have
-// waited for a core.
-void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
+void raise_thread_priority() {
   // Without the privilege for this, signals are later, and the process is stopped for longer at a
   // time.
   const sched_param priority{.sched_priority = 1};
   sched_setscheduler(0, SCHED_FIFO, &priority);
+}
+
+// Waking each of a core node's 20 processes takes a part of the quota, so it is longer.
+void limit_running_time(const std::stop_token& stop_token, pid_t group, Duration period) {
+  constexpr int kQuotaFactor = 5;
+  raise_thread_priority();
+  while (!stop_token.stop_requested() && kill(group, SIGSTOP) == 0) {
+    std::this_thread::sleep_for(kQuotaFactor * (period - kCpuQuota));
+    kill(group, SIGCONT);
+    std::this_thread::sleep_for(kQuotaFactor * kCpuQuota);
+  }
+}
+
+// The process gets kCpuQuota in each period. An excess, because several threads ran or the signal
+// was late, is deducted from the next periods. It keeps one unused quota, because it may have
+// waited for a core.
+void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration period) {
+  raise_thread_priority();
   std::optional<Duration> cpu_time = read_cpu_time(pid);
   Duration allowed_cpu_time = cpu_time.value_or(0s);
   for (; cpu_time && !stop_token.stop_requested(); cpu_time = read_cpu_time(pid)) {
@@ -51,6 +66,7 @@ void limit_cpu_time(const std::stop_token& stop_token, pid_t pid, Duration perio
 }  // namespace
 
 CpuLimiter::CpuLimiter(pid_t pid, double core_fraction)
-    : thread_(limit_cpu_time, pid, std::chrono::ceil<Duration>(kCpuQuota / core_fraction)) {}
+    : thread_(pid < 0 ? limit_running_time : limit_cpu_time, pid,
+              std::chrono::ceil<Duration>(kCpuQuota / core_fraction)) {}
 
 }  // namespace sigedge::load

@@ -12,6 +12,7 @@ class CpuLimiter {
  public:
   // `core_fraction` is the share of one core for all threads together, below 1. The process may
   // exit at any time. Nothing else may stop it before the limiter is destroyed.
+  // A negative `pid` names a process group, all of which runs for that share of the time.
   CpuLimiter(pid_t pid, double core_fraction);
 
  private:

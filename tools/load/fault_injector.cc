@@ -109,6 +109,8 @@ void FaultInjector::report_violations(checker::RunRecord& record) {
 
 // No promise about messages depends on a core node, so its faults are not recorded.
 Result<> FaultInjector::apply_core_event(std::size_t core_index, const Event& event) {
+  std::erase_if(core_limiters_,
+                [&](const auto& entry) { return entry.first.second == core_index; });
   if (event.action == Action::kKill || event.is_restart()) core_pool_->kill_node(core_index);
   if (!core_pool_->is_started(core_index)) {
     const bool starts_node = event.is_restart() || event.action == Action::kAdd;
@@ -233,6 +235,14 @@ Result<> FaultInjector::set_event_active(std::size_t filter_id, const Event& eve
       core_fractions.extract(event.core_fraction);
     }
     update_cpu_limiter(node);
+  }
+  for (const std::size_t core_index : event.core_indexes) {
+    if (!is_active) {
+      core_limiters_.erase({filter_id, core_index});
+    } else if (core_pool_->is_started(core_index)) {
+      core_limiters_.try_emplace({filter_id, core_index}, -core_pool_->get_group_id(core_index),
+                                 event.core_fraction);
+    }
   }
   return {};
 }

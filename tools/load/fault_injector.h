@@ -79,6 +79,8 @@ class FaultInjector final : public FaultSource {
   cluster::Supervisor& supervisor_;
   const VirtualNetwork* network_;
   KamailioPool* core_pool_;
+  // By filter ID and core index. Any other event of that node ends its limit.
+  std::map<std::pair<std::size_t, std::size_t>, CpuLimiter> core_limiters_;
   MonotonicTime origin_;
   std::map<NodeId, NodeState> nodes_;
   std::vector<std::pair<std::string, std::string>> violations_;  // Rule and example.

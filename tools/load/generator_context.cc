@@ -110,6 +110,9 @@ Result<GeneratorContext> make_generator_context(const Scenario& scenario, const 
     context.proxy_addresses.push_back(node.address);
     context.proxy_indexes[node.address] = node.index;
   }
+  context.gateway_preference_ends =
+      std::make_unique<std::vector<std::atomic<MonotonicTime>>>(context.gateway_addresses.size());
+  for (auto& preference_end : *context.gateway_preference_ends) preference_end = kNoDeadline;
 
   const auto key_ring = service::load_key_ring(plan.get_credential_path(cluster::kKeyRingFileName));
   if (!key_ring) return key_ring.error();

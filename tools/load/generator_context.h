@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <semaphore>
 
 #include "client/client.h"
@@ -43,6 +44,8 @@ struct GeneratorContext {
   // By node index, including the nodes that are added later.
   std::vector<SocketAddress> proxy_addresses;
   std::vector<SocketAddress> gateway_addresses;
+  // By gateway index, according to its probes. It is kNoDeadline before any states a preference.
+  std::unique_ptr<std::vector<std::atomic<MonotonicTime>>> gateway_preference_ends;
   absl::flat_hash_map<SocketAddress, std::uint16_t> proxy_indexes;
   // Counts the file descriptors that are left for handshakes and fallback streams.
   std::unique_ptr<std::counting_semaphore<>> descriptors;

@@ -29,6 +29,7 @@ class KamailioPool {
   Result<> set_maintenance(std::size_t core_index, bool is_in_maintenance) const;
 
   [[nodiscard]] bool is_started(std::size_t core_index) const { return pids_[core_index] != 0; }
+  [[nodiscard]] pid_t get_group_id(std::size_t core_index) const { return pids_[core_index]; }
   // Fails if a node has exited by itself.
   Result<> check_nodes();
 

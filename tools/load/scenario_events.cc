@@ -146,9 +146,6 @@ Event read_event(const ConfigValue& table, RunTime time, Scenario& scenario) {
       event.is_overload = event.action == Action::kOverload || table["overload"].read_boolean(true);
       read_duration();
       read_target(table["target"], scenario, event);
-      if (event.action == Action::kLimitCpu && !event.core_indexes.empty()) {
-        table["target"].reject("a target without a core node");
-      }
       break;
     case Action::kDropPageCache:
       read_role_target(table["target"], Role::kStore, topology, event);

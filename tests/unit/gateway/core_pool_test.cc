@@ -46,6 +46,8 @@ class CorePoolTest : public testing::Test, protected CorePoolOutput {
     if (behaviors[node] == Behavior::kCutOff) return;
     pool->record_tcp_acknowledgement(node);
     if (behaviors[node] == Behavior::kHung) return;
+    ++probe_count;
+    pool->record_response_time(node, response_times[node]);
     pool->record_probe_response(node, behaviors[node] == Behavior::kRefusing ? 503 : 405);
   }
   void report_node_state(const SocketAddress& /*node*/, CoreNodeState /*state*/) override {}
@@ -61,11 +63,47 @@ class CorePoolTest : public testing::Test, protected CorePoolOutput {
       {*parse_socket_address("192.0.2.3:5060"), "shared.example.net:5060"}};
   MonotonicTime now{1h};
   std::map<SocketAddress, Behavior> behaviors;
+  std::map<SocketAddress, Duration> response_times;
+  std::size_t probe_count = 0;
   std::set<SocketAddress> connected_nodes;
   std::set<SocketAddress> withdrawn_nodes;
   bool is_reachable = true;
   std::optional<CorePool> pool;
 };
+
+TEST_F(CorePoolTest, SlowNodeLosesOnlyItsPhonesAndKeepsItsDialogs) {
+  pool->set_fast_probing(GatewayWorkerId{});
+  advance_time(1s);
+  const std::vector<SocketAddress> initial_nodes = select_nodes();
+  response_times[first] = 300ms;
+  advance_time(300ms);
+  const std::vector<SocketAddress> nodes = select_nodes();
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    EXPECT_EQ(nodes[index] != initial_nodes[index], initial_nodes[index] == first);
+  }
+  EXPECT_EQ(select_dialog_node("192.0.2.1:5060"), first);
+
+  response_times[first] = {};
+  advance_time(PeerRanking::kMinHoldTime - 1s);
+  EXPECT_EQ(select_nodes(), nodes);
+  advance_time(2s);
+  EXPECT_EQ(select_nodes(), initial_nodes);
+}
+
+TEST_F(CorePoolTest, PhonesStayWhileMostNodesAreSlow) {
+  const std::vector<SocketAddress> initial_nodes = select_nodes();
+  response_times = {{members[0].address, 900ms}, {members[1].address, 600ms}};
+  advance_time(5s);
+  EXPECT_EQ(select_nodes(), initial_nodes);
+}
+
+TEST_F(CorePoolTest, WorkersShareTheFastProbes) {
+  pool->set_fast_probing(GatewayWorkerId{.worker_index = 1, .worker_count = 2});
+  advance_time(1s);
+  probe_count = 0;
+  advance_time(20 * kFastProbeInterval);
+  EXPECT_EQ(probe_count, 10 * members.size());
+}
 
 TEST_F(CorePoolTest, SpreadsPhonesIndependentlyOfTheOrderOfMembers) {
   const std::vector<SocketAddress> nodes = select_nodes();
