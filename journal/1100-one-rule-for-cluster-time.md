@@ -40,6 +40,16 @@ The unit tests passed at the first run. `model/cluster_time.pml` then found two 
 Three other traces became assumptions, which the model states: a disk is lost in the middle of a correction (twice), and the two correcting stores do not meet
 for an hour, after which each takes its file for a leftover.
 
+## What the simulator found
+
+The profile `control` found four more in its first 8,000 seeds, in details that the model abstracts:
+
+1. A store with an empty disk and a new time 7 h ahead skipped its peers' records as expired, and then served without them (I11). Release 0.4.0 has that fault too: 0601 says that
+   such a store "has no record from an earlier time". It now expires nothing until its time is established, and records raise the lower bound only under an established time.
+2. After a correction, a record from the wrong time "confirmed" the wall clock of the store that had missed it. A new generation now voids the bound.
+3. Stores that had learned of the correction before their own vote counted waited an hour for an established time, if they were half of four.
+4. Between a reply with a proof and its next tick, a store gave its old time the new generation. One seed in 8,000 showed it.
+
 ## Cost
 
 - A sole proxy that was frozen, and then sees all stores restart, sets the time back by the length of its freeze, down to the newest record. Its messages equal those of a
@@ -47,4 +57,5 @@ for an hour, after which each takes its file for a leftover.
 - While a time is not established, one proxy's key can move it by any amount instead of 90 minutes. It deletes no record that way, which it could before.
 - While no proxy runs and no majority agrees, one store's key can move the time forward as well as back.
 - A store whose wall clock is behind keeps records for their remaining lifetime after an outage.
+- A new cluster expires no record in its first minute, or hour while a store is down.
 - Nodes of 0.4.0 keep no generation, so a correction during the upgrade is only as durable as before on them.

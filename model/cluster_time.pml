@@ -137,7 +137,8 @@ inline send_signatures(source, target) {
 inline exchange_generations() {
   for (peer : 0 .. PROXY) {
     if
-    :: HEARS(peer) -> send_signatures(peer, self)
+    :: HEARS(peer) && peer != PROXY -> send_signatures(self, peer); send_signatures(peer, self)
+    :: HEARS(peer) && peer == PROXY -> send_signatures(peer, self)
     :: else
     fi
   }
@@ -201,7 +202,8 @@ inline start_from_wall_clocks() {
   if
   :: best != NODE_COUNT ->
     last_origin++;
-    set_time(self, nodes[best].wall_time, last_origin, SELF.has_file)
+    set_time(self, nodes[best].wall_time, last_origin,
+             (SELF.has_file || SELF.vote < SELF.generation))
   :: else
   fi
 }
@@ -209,7 +211,8 @@ inline start_from_wall_clocks() {
 inline start_time() {
   select_reading(IS_READING(peer) && (HEARS(0) || HEARS(1) || HEARS(2)) &&
                  (!IS_CORRECTING || COUNT_PEERS(nodes[peer].time) >= 2 ||
-                  nodes[peer].is_established && nodes[peer].time == SELF.wall_time));
+                  (nodes[peer].is_established || HEARS(0) + HEARS(1) + HEARS(2) == 2) &&
+                  nodes[peer].time == SELF.wall_time));
   if
   :: best != NODE_COUNT -> take_time(best)
   :: best == NODE_COUNT && !IS_CORRECTING && (SELF.has_proof || !SELF.generation) ->

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <optional>
 
-#include "base/time.h"
 #include "protocol/limits.h"
+#include "store/digest_index.h"
 
 namespace sigedge::store {
 
@@ -16,23 +16,30 @@ class ExpiryClock {
   // The default margin of expiry, so a smaller step deletes no unexpired record.
   static constexpr Duration kMaxStep = 60s;
 
-  // `offset` is that of the newest record, if there is one: a start is a step from there.
-  explicit ExpiryClock(std::optional<Duration> offset) : offset_(offset) {}
+  // A start is a step from `past_time`. If that is 0, no record expires until a time is
+  // established.
+  ExpiryClock(MonotonicTime now, ClusterTime past_time) {
+    if (past_time != ClusterTime()) offset_ = compute_offset(now, past_time);
+  }
 
-  // `is_verified` accepts a step at once. `last_expiry_time` is the latest of the stored records.
-  void follow_offset(MonotonicTime now, Duration offset, bool is_verified,
-                     ClusterTime last_expiry_time) {
+  // `wall_offset` is given only if the time is established, and then verifies a step.
+  void follow_offset(MonotonicTime now, Duration offset, std::optional<Duration> wall_offset,
+                     const DigestIndex& records) {
+    if (!offset_ && !wall_offset) return;
+    if (!offset_) *this = ExpiryClock(now, records.find_latest_creation_time());
+    const bool is_verified = wall_offset && offset - *wall_offset <= kMaxStep;
     if (offset_ && offset - *offset_ > kMaxStep && !is_verified) {
-      if (!step_at_) step_at_ = now + std::min(last_expiry_time - get_time(now), kMaxFlowLifetime);
+      if (!step_at_)
+        step_at_ =
+            now + std::min(records.find_latest_expiry_time() - get_time(now), kMaxFlowLifetime);
       if (now < *step_at_) return;
     }
     step_at_.reset();
     offset_ = offset;
   }
 
-  // Requires an offset.
   [[nodiscard]] ClusterTime get_time(MonotonicTime now) const {
-    return ClusterTime(now.time_since_epoch() + *offset_);
+    return offset_ ? ClusterTime(now.time_since_epoch() + *offset_) : ClusterTime();
   }
 
  private:

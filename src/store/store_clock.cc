@@ -18,6 +18,9 @@ constexpr Duration kWallClockTimeout = 60s;
 constexpr Duration kEstablishedAge = 1h;
 // A time that every store has had for this long gets kEstablishedAge.
 constexpr Duration kUnanimityPeriod = 60s;
+// Limits the writes of a bound that follows the time.
+constexpr Duration kBoundPrecision = 2s;
+constexpr ClusterTime kEndOfTime(1s * UINT32_MAX);
 
 // Returns for how long `condition` has held without interruption. `since` holds the state.
 Duration measure_period(MonotonicTime now, bool condition, std::optional<MonotonicTime>& since) {
@@ -38,9 +41,7 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTim
       min_offset_(
           compute_offset(now, stored_time.get_past_time(records.find_latest_creation_time()))),
       tracker_(stored_time, own_name_, signer),
-      expiry_clock_(records.find_latest_expiry_time() == ClusterTime()
-                        ? std::nullopt
-                        : std::optional(min_offset_)),
+      expiry_clock_(now, ClusterTime(now.time_since_epoch() + min_offset_)),
       generation_number_(stored_time.generation),
       offset_(wall_offset_),
       stepped_at_(now) {}
@@ -48,6 +49,7 @@ StoreClock::StoreClock(MonotonicTime now, ClusterTime wall_time, const StoredTim
 void StoreClock::add_reply(MonotonicTime now, const std::string& peer_name, MonotonicTime sent_at,
                            const StatusReply& reply) {
   if (reply.label.generation) tracker_.merge_signatures(*reply.label.generation);
+  update_generation(now);
   // The peer decided by the time in the request whether to give its own (rule 5).
   if (now - sent_at > kClockTolerance || sent_at < stepped_at_) return;
   const bool has_time = reply.status.has_cluster_time;
@@ -106,15 +108,16 @@ void StoreClock::update_time(MonotonicTime now) {
   tracker_.withdraw_vote();
   follow_other_clocks(now);
   update_agreement(now, list_readings(now));
-  const bool is_verified = is_established(now) && offset_ - wall_offset_ <= ExpiryClock::kMaxStep;
-  expiry_clock_.follow_offset(now, offset_, is_verified, records_.find_latest_expiry_time());
+  expiry_clock_.follow_offset(
+      now, offset_, is_established(now) ? std::optional(wall_offset_) : std::nullopt, records_);
 }
 
-// Rule 2.
+// Rule 2. It follows each call of the tracker, so that no time gets a later generation's label.
 void StoreClock::update_generation(MonotonicTime now) {
   const std::uint64_t number = tracker_.get_generation().number;
-  if (std::exchange(generation_number_, number) != number && origin_)
-    set_time(now, wall_offset_, std::nullopt);
+  if (std::exchange(generation_number_, number) == number) return;
+  min_offset_ = compute_offset(now, ClusterTime());
+  if (origin_) set_time(now, wall_offset_, std::nullopt);
 }
 
 // Rules 3 and 4.
@@ -123,13 +126,16 @@ void StoreClock::start_time(MonotonicTime now) {
     if (links_.get_link(node).state == LinkState::kUnknown) return;
   }
   const Readings readings = list_readings(now);
-  const bool has_peer =
-      std::ranges::any_of(samples_, [](const auto& entry) { return entry.second.is_store; });
+  const std::size_t peer_count =
+      std::ranges::count_if(samples_, [](const auto& entry) { return entry.second.is_store; });
   const auto running_readings = std::span(readings).subspan(1);
   const std::optional<Reading> running = select_reading(readings, [&](const Reading& reading) {
-    if (!has_peer || &reading == readings.data()) return false;
+    if (peer_count == 0 || &reading == readings.data()) return false;
     if (!tracker_.is_correcting()) return reading.is_store || is_outranked(now, reading);
-    return (reading.age >= kEstablishedAge && do_clocks_agree(reading.offset, wall_offset_)) ||
+    // A silent store may yet start with its file, and a new time may yield to the wrong one.
+    const bool is_lasting =
+        reading.age >= kEstablishedAge || peer_count + 1 >= count_stores(get_map());
+    return (is_lasting && do_clocks_agree(reading.offset, wall_offset_)) ||
            (reading.is_store && has_majority(running_readings, reading.offset));
   });
   const Result<WallClockChoice> wall_clock = choose_new_time();
@@ -143,7 +149,9 @@ void StoreClock::start_time(MonotonicTime now) {
     set_time(now, running->offset, running->origin);
   } else if (wall_clock && has_waited &&
              (wall_clock->is_decisive || doubt_period >= kWallClockTimeout)) {
-    const Duration age = stored_time_.is_correction ? kEstablishedAge : 0s;
+    const bool is_correction =
+        stored_time_.is_correction || tracker_.get_generation().vote < generation_number_;
+    const Duration age = is_correction ? kEstablishedAge : 0s;
     set_time(now, wall_clock->offset,
              ClusterTime(now.time_since_epoch() + wall_clock->offset - age));
   }
@@ -214,13 +222,19 @@ std::optional<StoredTime> StoreClock::update_stored_time(MonotonicTime now) {
   next.signatures = tracker_.get_generation().signatures;
   next.is_correction &= !is_confirmed_;
   const ClusterTime record_time = records_.find_latest_creation_time();
-  const ClusterTime saved_time = next.get_past_time(record_time);
-  // A time that may yet be replaced must not raise the bound above its replacement.
-  const ClusterTime past_time =
-      std::min(get_time(now), needs_requests(now) ? saved_time : record_time);
-  if (origin_ && (past_time < saved_time - kClockTolerance || past_time > saved_time + 5s)) {
-    next.record_time = record_time;
-    next.past_time = past_time;
+  ClusterTime past_time =
+      next.generation == stored_time_.generation ? next.get_past_time(record_time) : ClusterTime();
+  // A time that may yet be replaced must not raise the bound above its replacement, and neither
+  // must the records that it dates.
+  const bool is_final = is_established(now) && is_confirmed_;
+  if (is_final) past_time = record_time;
+  if (origin_) past_time = std::min(past_time, get_time(now));
+  const bool needs_bound = !is_final || past_time < record_time - kClockTolerance;
+  if (!needs_bound || next.record_time != kEndOfTime ||
+      next.generation != stored_time_.generation ||
+      std::chrono::abs(past_time - next.past_time) > kBoundPrecision) {
+    next.record_time = needs_bound ? kEndOfTime : ClusterTime();
+    next.past_time = needs_bound ? past_time : ClusterTime();
   }
   if (next == stored_time_) return std::nullopt;
   return stored_time_ = next;

@@ -96,7 +96,7 @@ class StoreClock {
   const DigestIndex& records_;
   StoredTime stored_time_;
   const Duration wall_offset_;
-  const Duration min_offset_;  // Of a time that cluster time had reached before the start.
+  Duration min_offset_;  // Of a time that this generation had reached before the start.
   GenerationTracker tracker_;
   ExpiryClock expiry_clock_;
   std::map<std::string, Sample> samples_;  // By node name.

@@ -65,10 +65,8 @@ Result<WallClockChoice> choose_wall_clock(const PartitionMap& map,
     return make_error("{} of {} stores are reachable, expected {}", clocks.size(),
                       count_stores(map), majority_size);
   }
-  const bool are_all_corrected = corrected_offsets.size() == offsets.size();
-  WallClockChoice choice =
-      choose_earliest(offsets, majority_size, are_all_corrected ? min_offset : Duration::min());
-  if (!are_all_corrected && !choice.is_decisive) {
+  WallClockChoice choice = choose_earliest(offsets, majority_size, min_offset);
+  if (!choice.is_decisive) {
     if (corrected_offsets.empty())
       return Error{"the reachable stores' wall clocks differ, and each has missed a correction"};
     choice.offset = choose_earliest(corrected_offsets, majority_size, min_offset).offset;

@@ -33,6 +33,10 @@ class FaultInjector {
   void inject_link_fault();
   // Adds or drains a node, or makes one store, core node or gateway's path to the core fail.
   void change_membership();
+  // Starts one fault of the world's ClockHistory, a restart, a restore or a cut.
+  void inject_control_fault();
+  // Follows the runbook on all stores, or all but one.
+  void correct_time();
 
   [[nodiscard]] Duration get_remaining_time() const {
     return end_time_ - world_.scheduler.get_time();
@@ -91,6 +95,12 @@ class FaultInjector {
   void impair_link();
   void interrupt_link();
   void start_outage(const Host& phone, Duration duration);
+
+  // control_faults.cc
+  [[nodiscard]] bool may_restart(const Host& host) const;
+  void restart_some_nodes();
+  void restore_backup();
+  void disturb_store_clocks();
 
   // membership_changes.cc
   void add_proxy() { add_node(Role::kProxy); }

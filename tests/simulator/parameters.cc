@@ -5,8 +5,8 @@ namespace {
 
 Profile generate_profile(SeededRandom& random) {
   // By Profile. The expensive ones are rare.
-  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {32, 10, 15, 12, 14,
-                                                                          6,  4,  5,  2};
+  constexpr std::array<std::size_t, kProfileNames.size()> kPercentages = {24, 8, 10, 15, 12,
+                                                                          14, 6, 4,  5,  2};
   std::size_t index = 0;
   for (std::size_t value = random.generate_integer(0, 99); value >= kPercentages[index]; ++index) {
     value -= kPercentages[index];
@@ -59,6 +59,18 @@ void generate_access_parameters(SeededRandom& random, Parameters& parameters) {
   parameters.issuer.flow_lifetime = 6h;
   parameters.datagram_faults.delay = random.choose_value({0, 0, 15});
   parameters.datagram_faults.race = random.choose_value({0, 0, 50});
+}
+
+void generate_control_parameters(SeededRandom& random, Parameters& parameters) {
+  using enum ClockHistory;
+  parameters.clock_history = random.choose_value(
+      {kWrongMinority, kWrongMajority, kWrongMajority, kCorrection, kCorrection, kFrozenStore});
+  if (parameters.clock_history == kCorrection)
+    parameters.first_wall_clock_error = random.choose_value<Duration>({-1h, -45s, 45s, 1h});
+  parameters.store_count = random.choose_value<std::size_t>({3, 3, 4, 5});
+  parameters.fault_phase_duration = random.generate_bool(25) ? 95s : 31s;
+  parameters.mean_fault_interval = random.choose_value<Duration>({1500ms, 4s, 8s});
+  parameters.issuer.flow_lifetime = 6h;
 }
 
 // Every node has its default settings, except for the keepalive interval in some seeds.
@@ -129,6 +141,7 @@ Parameters generate_parameters(SeededRandom& random, std::optional<Profile> prof
   if (parameters.profile == kPartition || parameters.profile == kCut) {
     generate_partition_parameters(random, parameters);
   }
+  if (parameters.profile == kControl) generate_control_parameters(random, parameters);
   if (parameters.profile == kAccess) generate_access_parameters(random, parameters);
   if (parameters.profile == kChaos || parameters.profile == kStore ||
       (parameters.profile == kPartition && random.generate_bool(30))) {
@@ -141,11 +154,13 @@ std::string to_string(const Parameters& parameters) {
   const DatagramFaultRates& faults = parameters.datagram_faults;
   const proxy::WorkerOptions& worker = parameters.worker;
   return fmt::format(
-      "profile={} phone_count={} proxy_count={} gateway_count={} small_mtu={}% nat_timeout_s={} "
+      "profile={} clock_history={} store_count={} phone_count={} proxy_count={} gateway_count={} "
+      "small_mtu={}% nat_timeout_s={} "
       "keepalive_interval_s={} has_standby={} flow_lifetime_s={} idle_timeout_s={} "
       "pause_threshold_s={} max_flow_count={} max_replay_floor_count={} loss={}% delay={}% "
       "race={}% replay={}% trunk_overflow={}%",
-      kProfileNames[static_cast<std::size_t>(parameters.profile)], parameters.phone_count,
+      kProfileNames[static_cast<std::size_t>(parameters.profile)],
+      static_cast<int>(parameters.clock_history), parameters.store_count, parameters.phone_count,
       parameters.proxy_count, parameters.gateway_count, parameters.small_mtu_percent,
       parameters.nat_timeout / 1s, parameters.issuer.keepalive.interval / 1s,
       parameters.issuer.keepalive.has_standby, parameters.issuer.flow_lifetime / 1s,

@@ -12,6 +12,7 @@ namespace sigedge::simulator {
 // Every profile checks safety, and progress after its faults have ended.
 enum class Profile : std::uint8_t {
   kChaos,     // Any faults, overlapping.
+  kControl,   // Clocks are wrong, and nodes restart, also from backups.
   kStore,     // As kChaos, but with frequent reads and writes, and only faults that affect stores.
   kTakeover,  // Proxies or a zone fail under P2's conditions.
   kMembership,  // Nodes are added and drained while a store fails.
@@ -22,8 +23,16 @@ enum class Profile : std::uint8_t {
   kCongestion,  // Many phones load the cluster to near its limit, and then exceed it for a while.
 };
 inline constexpr auto kProfileNames =
-    std::to_array<std::string_view>({"chaos", "store", "takeover", "membership", "partition", "cut",
-                                     "access", "repair", "congestion"});
+    std::to_array<std::string_view>({"chaos", "control", "store", "takeover", "membership",
+                                     "partition", "cut", "access", "repair", "congestion"});
+
+// What happens to the stores' clocks in Profile::kControl, and what ClockChecker then expects.
+enum class ClockHistory : std::uint8_t {
+  kWrongMinority,  // One wall clock is wrong. No node ever has a wrong time.
+  kWrongMajority,  // All stores but one restart with wrong clocks. No running node follows them.
+  kCorrection,     // Every wall clock starts wrong. No process returns from the corrected time.
+  kFrozenStore,    // One store's monotonic clock stops at times. No node's time is ever ahead.
+};
 
 // The part of an epoch that repeats when a proxy restarts. I1 must hold with either.
 enum class RepeatedEpochPart : std::uint8_t { kGeneration, kRandomBits };
@@ -42,6 +51,8 @@ struct DatagramFaultRates {
 struct Parameters {
   Profile profile{};
   ClusterTime start_time;  // What a correct wall clock reads at simulated time 0.
+  ClockHistory clock_history{};
+  Duration first_wall_clock_error{};  // Of every store.
   Duration fault_phase_duration{};
   Duration mean_fault_interval{};
   Duration mean_message_interval{};

@@ -61,6 +61,8 @@ void run_fault_phase(World& world, FaultInjector& injector) {
     case Profile::kRepair:
       schedule_takeovers(world, injector);
       break;
+    case Profile::kControl:
+      return run_control_faults(world, injector);
     case Profile::kCongestion:
       return run_congestion(world, injector);
   }

@@ -67,6 +67,15 @@ void StoreProcess::send_reply(store::ConnectionId connection_id, Bytes message) 
   stream.send_message(message);
 }
 
+void StoreProcess::save_time(const store::StoredTime& time) {
+  host_.post_task(1ms, [this, time] {
+    world_.scheduler.write_trace(
+        "{} saves its time: generation={} signature_count={} is_correction={}", host_.name,
+        time.generation, time.signatures.size(), time.is_correction);
+    MemoryTimeOutput::save_time(time);
+  });
+}
+
 void StoreProcess::propose_map(const PartitionMap& map) {
   // The proposal can reach etcd after this process has exited.
   world_.scheduler.schedule_task(

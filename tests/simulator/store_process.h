@@ -13,6 +13,9 @@ class StoreProcess final : public Process, private store::Storage, private store
   void accept_stream(Stream& stream) override;
   void update_view() override;
   [[nodiscard]] bool is_ready() const { return replica_.get_snapshot().status.is_ready; }
+  [[nodiscard]] std::optional<ClusterTime> read_cluster_time() const {
+    return replica_.get_cluster_time(host_.read_clock());
+  }
 
  private:
   [[nodiscard]] Result<std::vector<std::optional<SealedRecord>>> read_records(
@@ -25,6 +28,7 @@ class StoreProcess final : public Process, private store::Storage, private store
   }
   void start_commit(std::shared_ptr<const store::Commit> commit) override;
   void send_reply(store::ConnectionId connection_id, Bytes message) override;
+  void save_time(const store::StoredTime& time) override;
   void propose_map(const PartitionMap& map) override;
 
   World& world_;

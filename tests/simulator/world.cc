@@ -21,7 +21,8 @@ World::World(std::uint64_t seed, const SimulationOptions& options, Statistics& s
 Host& World::add_host(Role role) {
   Host& host = get_hosts(role).emplace_back(scheduler, random, role, get_hosts(role).size());
   if (role == Role::kPhone) access_network.attach_phone(host);
-  if (role == Role::kStore) store_hardware.emplace_back();
+  if (role == Role::kStore)
+    store_hardware.push_back({.wall_clock_error = parameters.first_wall_clock_error});
   return host;
 }
 

@@ -4,6 +4,7 @@
 
 #include "simulator/access_network.h"
 #include "simulator/budget_checker.h"
+#include "simulator/clock_checker.h"
 #include "simulator/control_plane.h"
 #include "simulator/datagram_checker.h"
 #include "simulator/delay_checker.h"
@@ -63,6 +64,7 @@ struct World {
   Scheduler scheduler;
 
   BudgetChecker budget_checker{*this};
+  ClockChecker clock_checker{*this};
   DatagramChecker datagram_checker{*this};
   DelayChecker delay_checker{*this};
   MessageChecker message_checker{*this};

@@ -91,9 +91,10 @@ TEST_F(StoreStartTest, OneWrongWallClockDoesNotSetClusterTime) {
 
 TEST_F(StoreStartTest, RecordsShowWhichOfTwoWallClocksIsBehind) {
   TestCluster earlier;
-  earlier.start_stores({0, 1});
+  earlier.start_stores({0, 1, 2});
+  earlier.run_for(kTimeToEstablish);
   ASSERT_TRUE(earlier.wait_until_ready() && earlier.write_record(earlier.make_record()));
-  run_for(10s);
+  run_for(kTimeToEstablish + 10s);
   stores[0].disk = stores[1].disk = earlier.stores[0].disk;
   stores[0].wall_clock_error = -1h;
   start_stores({0, 1});
@@ -314,6 +315,7 @@ TEST_F(ReplicationTest, RepairTrafficFollowsTheDifference) {
 }
 
 TEST_F(ReplicationTest, SegmentIsDeletedOnceItsLastRecordHasExpired) {
+  run_for(kTimeToEstablish);
   const SealedRecord short_lived = make_record(2s);
   const SealedRecord long_lived = make_record(10s);
   ASSERT_TRUE(write_record(short_lived) && write_record(long_lived));

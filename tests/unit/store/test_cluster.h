@@ -11,6 +11,7 @@ namespace sigedge::store {
 class TestCluster {
  public:
   static constexpr Duration kStep = 2ms;
+  static constexpr Duration kTimeToEstablish = 62s;  // Of a new time that every store has.
   static constexpr std::size_t kMaxStores = 6;
 
   struct Connection {

@@ -173,6 +173,7 @@ TEST_F(ExpiryClockTest, RecordsExpireOnceTheTimeAfterAnOutageIsEstablished) {
 
 TEST_F(ExpiryClockTest, StoreWithAWrongWallClockKeepsARecordForItsRemainingLifetime) {
   start_stores({0, 1, 2});
+  run_for(kTimeToEstablish);
   const SealedRecord record = make_record(100s);
   ASSERT_TRUE(wait_until_ready() && write_record(record));
   kill_store(0);

@@ -40,6 +40,14 @@ TEST_F(TimeCorrectionTest, OneCorrectedStoreOutranksAStoreAndAllProxiesThatMisse
   }
 }
 
+TEST_F(TimeCorrectionTest, StoreDropsItsTimeWithTheReplyThatProvesIt) {
+  correct_time_without_last_store(1h);
+  const StatusReply status{.time = get_true_time(), .label = get_label(0)};
+  stores[2].replica->get_links().handle_reply(now, "store:0", encode_reply({1, now, status}));
+  EXPECT_EQ(get_label(2).get_generation_number(), 1);
+  EXPECT_FALSE(stores[2].replica->get_snapshot().status.has_cluster_time);
+}
+
 TEST_F(TimeCorrectionTest, ProxiesOfRelease040DoNotUndoIt) {
   const TimeLabel old_label = correct_time_without_last_store(-1h);
   start_stores({0, 1});

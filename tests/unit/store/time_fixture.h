@@ -81,6 +81,7 @@ class TimeFixture : public testing::Test, public TestCluster {
   SealedRecord write_record_with_clock_error(Duration wall_clock_error) {
     for (Store& store : stores) store.wall_clock_error = wall_clock_error;
     start_stores({0, 1, 2});
+    run_for(kTimeToEstablish);
     SealedRecord record = make_test_record(1, get_true_time() + wall_clock_error, 6h);
     EXPECT_TRUE(wait_until_ready() && write_record(record));
     run_for(5s);
