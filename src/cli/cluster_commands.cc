@@ -237,8 +237,9 @@ Result<> supervise_cluster(const Plan& plan, cluster::SupervisorOptions options)
       start_result = {};
       report_readiness();
     }
+    const bool is_complete = supervisor.stop_drained_nodes() && start_result;
     const int signal_number =
-        ::sigtimedwait(&signals, nullptr, start_result ? nullptr : &kStartPollInterval);
+        ::sigtimedwait(&signals, nullptr, is_complete ? nullptr : &kStartPollInterval);
     is_stopping = signal_number == SIGINT || signal_number == SIGTERM;
     if (signal_number == SIGHUP) {
       is_stopping = had_terminal && !has_controlling_terminal();
@@ -383,7 +384,16 @@ Result<> drain_member(Plan& plan, const MembershipArguments& arguments) {
     return cluster::remove_etcd_member(plan, arguments.target, make_operation_options(arguments));
   }
   const Result<> drained = cluster::drain_node(plan, **node, make_operation_options(arguments));
-  return drained ? cluster::deactivate_node(plan, arguments.target) : drained;
+  if (!drained) return drained;
+  const std::size_t activation_count = (*node)->make_next_activation_count();
+  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  const Result<> written =
+      admin ? admin->control.write_deactivation(arguments.target, activation_count) : admin.error();
+  if (!written) {
+    fmt::print(stderr, "Warning: export the files of host {} before its next start: {}\n",
+               (*node)->host_name, written.error().message);
+  }
+  return cluster::deactivate_node(plan, arguments.target, activation_count);
 }
 
 }  // namespace sigedge::cli

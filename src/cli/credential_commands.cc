@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/quote.h"
-#include "cluster/exclusion.h"
 #include "protocol/flow_record.h"
 #include "service/directory_lock.h"
 
@@ -77,11 +76,7 @@ Result<> issue_node_certificate(const CertificateArguments& arguments) {
       (role == net::NodeRole::kProxy || role == net::NodeRole::kControl)) {
     return Error{"--host is missing, expected a proxy's service name or an etcd member's address"};
   }
-  const Result<> issued =
-      issue_certificate(arguments, cluster::make_node_profile(*role, name, arguments.hosts));
-  if (!issued) return issued.error();
-  return cluster::record_issued_certificates(arguments.authority_prefix,
-                                             {arguments.output_prefix + ".crt"});
+  return issue_certificate(arguments, cluster::make_node_profile(*role, name, arguments.hosts));
 }
 
 Result<> issue_phone_certificate(const CertificateArguments& arguments) {
@@ -127,8 +122,7 @@ Result<> set_key_phase(const std::string& path, KeyId key_id, service::KeyPhase 
 Result<> remove_key(const std::string& path, KeyId key_id) {
   return update_key_ring(path, [&](service::KeyRingFile& ring) {
     Result<> result = check_key_is_inactive(ring, key_id, path);
-    if (result) std::erase_if(ring.keys, [&](const ClusterKey& key) { return key.id == key_id; });
-    ring.highest_removed_key_id = std::max(ring.highest_removed_key_id, key_id);
+    if (result) ring.remove_key(key_id);
     return result;
   });
 }

@@ -531,6 +531,11 @@ int main(int argument_count, char** arguments) {
   const rlimit core_size_limit{};
   setrlimit(RLIMIT_CORE, &core_size_limit);
   prctl(PR_SET_DUMPABLE, 0);
+  // Nodes hold a descriptor for each connection, and commands query hundreds of nodes at once.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   try {

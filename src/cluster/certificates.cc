@@ -1,5 +1,6 @@
 #include "cluster/certificates.h"
 
+#include <absl/strings/ascii.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -11,7 +12,9 @@
 #include "base/phone_uri.h"
 #include "base/quote.h"
 #include "base/socket_address.h"
+#include "crypto/hash.h"
 #include "crypto/openssl_pointer.h"
+#include "crypto/system_random.h"
 #include "net/file.h"
 #include "service/secret_file.h"
 
@@ -24,7 +27,9 @@ using KeyPointer = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
 
 // A certificate is valid from this long before its issue, for peers whose clocks are behind.
 constexpr std::chrono::seconds kBackdatingInterval = 24h;
-constexpr int kSerialNumberBits = 127;
+constexpr std::size_t kSerialNumberSize = 16;
+// etcd parses this many for each excluded node, at each connection.
+constexpr std::size_t kSerialsPerNode = 128;
 constexpr int kMinKeySecurityBits = 112;
 constexpr std::size_t kMaxCommonNameSize = 64;
 
@@ -95,6 +100,25 @@ Result<> validate_profile(const CertificateProfile& profile) {
   return {};
 }
 
+// The result is positive, and has no leading zero.
+std::string format_serial(ByteArray<kSerialNumberSize> bytes) {
+  bytes.front() = 0x40 | (bytes.front() & 0x3f);
+  return absl::AsciiStrToUpper(encode_hex(bytes));
+}
+
+std::string select_serial(const CertificateProfile& profile) {
+  if (!profile.serials.empty())
+    return profile.serials[get_system_random().generate_u64() % profile.serials.size()];
+  ByteArray<kSerialNumberSize> bytes;
+  get_system_random().fill_bytes(bytes);
+  return format_serial(bytes);
+}
+
+OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> parse_serial_number(const std::string& serial) {
+  return OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free>(
+      s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()));
+}
+
 // A null `issuer` makes a self-signed authority.
 Result<std::string> sign_certificate(const CertificateProfile& profile, EVP_PKEY* subject_key,
                                      X509* issuer, EVP_PKEY* issuer_key) {
@@ -111,11 +135,10 @@ Result<std::string> sign_certificate(const CertificateProfile& profile, EVP_PKEY
         X509V3_EXT_nconf_nid(nullptr, &context, nid, value));
     return extension && X509_add_ext(certificate, extension.get(), -1);
   };
-  const OpensslPointer<BIGNUM, BN_free> serial_number(BN_new());
+  const auto serial_number = parse_serial_number(select_serial(profile));
   const bool is_signed =
-      X509_set_version(certificate, X509_VERSION_3) &&
-      BN_rand(serial_number.get(), kSerialNumberBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
-      BN_to_ASN1_INTEGER(serial_number.get(), X509_get_serialNumber(certificate)) &&
+      X509_set_version(certificate, X509_VERSION_3) && serial_number &&
+      X509_set_serialNumber(certificate, serial_number.get()) &&
       X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
                                  to_byte_view(profile.common_name).data(), -1, -1, 0) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
@@ -168,13 +191,22 @@ std::string get_key_path(const std::filesystem::path& path_prefix) {
 
 }  // namespace
 
+std::vector<std::string> list_node_serials(std::string_view node_name) {
+  auto bytes = copy_prefix<kSerialNumberSize>(compute_sha256({to_byte_view(node_name)}));
+  std::vector<std::string> serials;
+  for (bytes.back() = 0; bytes.back() < kSerialsPerNode; ++bytes.back())
+    serials.push_back(format_serial(bytes));
+  return serials;
+}
+
 CertificateProfile make_node_profile(net::NodeRole role, std::string_view node_name,
                                      std::vector<std::string> hosts) {
   // etcd can restrict its peers only by common name, which therefore names the role.
   return {.common_name = fmt::format("sigedge-{}", to_string(role)),
           .uri = net::make_node_uri(role, node_name),
           .hosts = std::move(hosts),
-          .is_server = role != net::NodeRole::kAdmin};
+          .is_server = role != net::NodeRole::kAdmin,
+          .serials = list_node_serials(node_name)};
 }
 
 CertificateProfile make_phone_profile(std::string_view identity) {
@@ -259,9 +291,15 @@ Result<Credential> Authority::issue_credential(const CertificateProfile& profile
   return Credential{*std::move(pem), encode_private_key(key)};
 }
 
-Result<> Authority::issue_files(const CertificateProfile& profile,
+Result<> Authority::issue_files(CertificateProfile profile,
                                 const std::filesystem::path& path_prefix,
                                 net::IfExists if_exists) const {
+  if (const auto replaced = read_certificate_file(path_prefix.string() + ".crt")) {
+    const std::size_t index =
+        std::ranges::find(profile.serials, replaced->serial) - profile.serials.begin();
+    if (index < profile.serials.size())
+      profile.serials = {profile.serials[(index + 1) % profile.serials.size()]};
+  }
   const Result<Credential> credential = issue_credential(profile);
   if (!credential) return credential.error();
   return save_credential(*credential, path_prefix, if_exists);
@@ -287,8 +325,7 @@ Result<std::string> Authority::sign_revocation_list(const std::vector<std::strin
   const OpensslPointer<X509_CRL, X509_CRL_free> list(X509_CRL_new());
   const OpensslPointer<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
   for (const std::string& serial : serials) {
-    const OpensslPointer<ASN1_INTEGER, ASN1_INTEGER_free> number(
-        s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str()));
+    const auto number = parse_serial_number(serial);
     if (!number)
       return make_openssl_error(fmt::format("parse serial number {}", quote_text(serial)));
     X509_REVOKED* const entry = X509_REVOKED_new();

@@ -27,7 +27,13 @@ struct CertificateProfile {
   std::vector<std::string> hosts;  // DNS and IP subject alternative names.
   bool is_server = false;          // Every certificate can authenticate a client.
   std::chrono::seconds lifetime = kDefaultCertificateLifetime;
+  // As in net::CertificateInfo. The certificate gets one of these, or else a random one.
+  std::vector<std::string> serials;
 };
+
+// Returns every serial number that a certificate of this node can get. etcd rejects a node only by
+// serial numbers, and a plan from a backup cannot know which ones were issued.
+std::vector<std::string> list_node_serials(std::string_view node_name);
 
 // The profile has the URI sigedge://ROLE/NAME. A proxy needs the service name among its `hosts`,
 // and an etcd member its addresses.
@@ -50,8 +56,9 @@ class Authority {
 
   // Generates a key and certifies it.
   [[nodiscard]] Result<Credential> issue_credential(const CertificateProfile& profile) const;
-  // Generates a credential and saves it with save_credential().
-  Result<> issue_files(const CertificateProfile& profile, const std::filesystem::path& path_prefix,
+  // Generates a credential and saves it with save_credential(). It gets the serial number of
+  // `profile` that follows that of the certificate which it replaces.
+  Result<> issue_files(CertificateProfile profile, const std::filesystem::path& path_prefix,
                        net::IfExists if_exists = net::IfExists::kFail) const;
   // Certifies the key of a PKCS #10 request. Names and extensions come only from `profile`.
   [[nodiscard]] Result<std::string> sign_request(std::string_view request_pem,

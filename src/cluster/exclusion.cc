@@ -26,7 +26,8 @@ Result<control::NamedValues> update_issued_list(
     if (!std::filesystem::exists(certificate_path)) continue;
     const Result<net::CertificateInfo> certificate = read_certificate_file(certificate_path);
     if (!certificate) return certificate.error();
-    names_by_serial[certificate->serial] = certificate->identity;
+    if (std::ranges::count(list_node_serials(certificate->identity), certificate->serial) == 0)
+      names_by_serial[certificate->serial] = certificate->identity;
   }
   if (Result<> written = control::write_value_file(path, names_by_serial); !written)
     return written.error();
@@ -46,17 +47,14 @@ Result<> write_excluded_certificates(const Plan& plan) {
   }
   const auto names_by_serial = update_issued_list(plan.get_credential_path("node-ca"), paths);
   if (!names_by_serial) return names_by_serial.error();
-  std::vector<std::string> serials;
-  std::set<std::string> unlisted_names = excluded_names;
+  std::set<std::string> serials;
+  for (const std::string& name : excluded_names)
+    std::ranges::move(list_node_serials(name), std::inserter(serials, serials.end()));
   for (const auto& [serial, name] : *names_by_serial) {
-    if (excluded_names.contains(name)) serials.push_back(serial);
-    unlisted_names.erase(name);
+    if (excluded_names.contains(name)) serials.insert(serial);
   }
-  if (!unlisted_names.empty()) {
-    return make_error("{} has no certificate of {}", plan.get_credential_path("").string(),
-                      *unlisted_names.begin());
-  }
-  const Result<std::string> list = authority->sign_revocation_list(serials);
+  const Result<std::string> list =
+      authority->sign_revocation_list({serials.begin(), serials.end()});
   if (!list) return list.error();
   return net::write_file_atomically(plan.get_credential_path(kNodeRevocationListFileName), *list,
                                     0644, net::IfExists::kReplace);

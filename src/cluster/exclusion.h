@@ -5,12 +5,13 @@
 namespace sigedge::cluster {
 
 // Adds the node certificates in the existing files of `certificate_paths` to the authority's list,
-// `authority_prefix`.issued. etcd can reject a node only by each of its serial numbers.
+// `authority_prefix`.issued, unless list_node_serials() covers them. Releases up to 0.4.0 and other
+// programs choose random serial numbers.
 Result<> record_issued_certificates(const std::filesystem::path& authority_prefix,
                                     const std::vector<std::filesystem::path>& certificate_paths);
 
 // Marks the node `name` as excluded in the plan. If the plan has the node authority's key, it also
-// lists every known certificate of the node in the file that etcd checks. It contacts no node.
+// lists every certificate of the node in the file that etcd checks. It contacts no node.
 Result<> exclude_planned_node(Plan& plan, const std::string& name);
 
 // As exclude_planned_node(), but writes no list. That of a plan from a backup could lack later

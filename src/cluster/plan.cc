@@ -9,6 +9,7 @@
 #include "base/quote.h"
 #include "cluster/plan_file.h"
 #include "net/address_alias.h"
+#include "net/clock.h"
 #include "net/socket.h"
 #include "service/key_ring_file.h"
 
@@ -128,6 +129,12 @@ std::string Node::format_address(const SocketAddress& own_address) const {
 
 bool Node::has_unresolved_name() const {
   return !dns_name.empty() && address.ip == net::make_address_alias(dns_name);
+}
+
+// An export resets a host's value, so an increment could repeat one that its supervisor knows.
+std::size_t Node::make_next_activation_count() const {
+  return std::max<std::size_t>(activation_count + 1,
+                               net::read_wall_time().time_since_epoch().count());
 }
 
 std::string Node::get_zone_name() const { return fmt::format("zone-{}", zone_index); }

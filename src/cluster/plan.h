@@ -95,7 +95,7 @@ struct Node {
   bool is_excluded = false;          // By `sigedge exclude`. It is then a spare for ever.
   bool is_joining = false;           // Added, and not yet seen ready by `sigedge add`.
   bool has_entered_map = false;      // `sigedge add` has put this store into the partition map.
-  std::size_t activation_count = 0;  // A supervisor starts the node once for each value.
+  std::size_t activation_count = 0;  // Raised by `add` and `drain`; a node starts once for each.
   // A proxy's UDP and handshake port, a gateway's or listener's SIP port, a store's or etcd's
   // client port.
   SocketAddress address;
@@ -108,6 +108,8 @@ struct Node {
   // Returns one of the three addresses as HOST:PORT, with `dns_name` if there is one.
   [[nodiscard]] std::string format_address(const SocketAddress& own_address) const;
   [[nodiscard]] bool has_unresolved_name() const;
+  // Returns a count above every earlier one of this node, in any copy of the plan.
+  [[nodiscard]] std::size_t make_next_activation_count() const;
   [[nodiscard]] std::string get_zone_name() const;
   // Returns ROLE-INDEX, which names the node's files.
   [[nodiscard]] std::string get_file_stem() const;
@@ -185,8 +187,8 @@ Result<ActivatedNode> activate_node(
     const std::function<Result<>(const Node&)>& check_new_node);
 // Call it once the node `name` is ready. An etcd member can then also found a new etcd cluster.
 Result<> finish_join(Plan& plan, const std::string& name);
-// Makes the node `name` a spare.
-Result<> deactivate_node(Plan& plan, std::string_view name);
+// Makes the node `name` a spare, unless its activation count is at least `activation_count`.
+Result<> deactivate_node(Plan& plan, std::string_view name, std::size_t activation_count);
 // Makes each node a spare that has recorded a drain in its state directory. `sigedge drain` changes
 // only its own copy of the plan.
 Result<> deactivate_drained_nodes(Plan& plan);

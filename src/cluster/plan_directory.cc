@@ -8,11 +8,11 @@
 #include "cluster/config_edits.h"
 #include "cluster/core_files.h"
 #include "cluster/exclusion.h"
+#include "cluster/firewall_rules.h"
 #include "cluster/layout.h"
 #include "cluster/plan_file.h"
 #include "cluster/supervisor.h"
 #include "control/control_client.h"
-#include "net/clock.h"
 #include "net/socket.h"
 #include "protocol/partition_map.h"
 #include "service/directory_lock.h"
@@ -402,7 +402,7 @@ Result<> export_plan(const Plan& plan, std::string_view host_name,
   if (plan.admin_public_key && !fs::exists(output_directory / "credentials" / "admin.key")) {
     fs::remove(output_directory / "credentials" / kKeyRingFileName);
   }
-  return {};
+  return write_firewall_rules(plan, *nodes, output_directory);
 }
 
 Result<ActivatedNode> activate_node(
@@ -455,9 +455,7 @@ Result<ActivatedNode> activate_node(
       std::ranges::for_each(*differing_keys, report_differing_key);
     }
     node->is_spare = false;
-    // An export resets a host's value, so an increment could repeat one that its supervisor knows.
-    node->activation_count = std::max<std::size_t>(
-        node->activation_count + 1, net::read_wall_time().time_since_epoch().count());
+    node->activation_count = node->make_next_activation_count();
     std::error_code ignored_error;
     fs::remove(get_drained_path(plan, *node), ignored_error);
     return {};
@@ -473,9 +471,13 @@ Result<> finish_join(Plan& plan, const std::string& name) {
   });
 }
 
-Result<> deactivate_node(Plan& plan, std::string_view name) {
-  return update_plan(plan, [&plan, name = std::string(name)]() -> Result<> {
-    for (Node& node : plan.nodes) node.is_spare = node.is_spare || node.name == name;
+Result<> deactivate_node(Plan& plan, std::string_view name, std::size_t activation_count) {
+  return update_plan(plan, [&, name = std::string(name)]() -> Result<> {
+    for (Node& node : plan.nodes) {
+      if (node.name != name || node.activation_count >= activation_count) continue;
+      node.is_spare = true;
+      node.activation_count = activation_count;
+    }
     return {};
   });
 }

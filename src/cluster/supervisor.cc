@@ -6,6 +6,7 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include "cluster/admin_connection.h"
 #include "cluster/certificates.h"
 #include "cluster/config_files.h"
 #include "cluster/initial_map.h"
@@ -46,6 +47,12 @@ std::optional<std::string> find_map_signer(const Plan& plan,
   const auto store = std::ranges::find_if(
       nodes, [](const Node* node) { return node->role == Role::kStore && !node->is_spare; });
   return store != nodes.end() ? std::optional((*store)->get_file_stem()) : std::nullopt;
+}
+
+// Other hosts can have started since `plan` was loaded.
+Plan copy_resolved_plan(Plan plan) {
+  resolve_dns_names(plan);
+  return plan;
 }
 
 // A proxy that has not yet seen the others would give the first phones incomplete route lists.
@@ -128,6 +135,7 @@ Result<> Supervisor::start_cluster() {
   is_restart_ = has_saved_state(plan_, *nodes);
   if (result) result = is_restart_ ? restart_nodes(signer) : start_in_stages(signer);
   if (result) result = poll_while_running([&] { return check_proxy_views(*nodes); });
+  if (result && !is_restart_) std::ignore = stop_drained_nodes();
   return result ? finish_start(*nodes) : result;
 }
 
@@ -193,7 +201,9 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   if (!nodes) return nodes.error();
   const auto check_nodes = [&](bool selects_etcd) -> Result<> {
     for (const Node* node : *nodes) {
-      if ((node->role == Role::kControl) != selects_etcd || is_exited_etcd_member(*node)) continue;
+      if ((node->role == Role::kControl) != selects_etcd || node->is_spare ||
+          is_exited_etcd_member(*node))
+        continue;
       if (const Result<> ready = check_readiness(*node); !ready)
         return make_error("{} is not ready: {}", node->name, ready.error().message);
     }
@@ -205,6 +215,7 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
   Result<> result = poll_while_running([&]() -> Result<> {
     if (!etcd_result) {
       etcd_result = check_nodes(/*selects_etcd=*/true);
+      if (etcd_result) etcd_result = stop_drained_nodes();
       if (etcd_result && map_signer) etcd_result = publish_map(*map_signer);
     }
     Result<> ready = check_nodes(/*selects_etcd=*/false);
@@ -218,16 +229,42 @@ Result<> Supervisor::restart_nodes(const std::optional<std::string>& map_signer)
 }
 
 Result<> Supervisor::publish_map(const std::string& map_signer) {
-  // Other hosts can have started since the plan was loaded.
-  Plan resolved_plan = plan_;
-  resolve_dns_names(resolved_plan);
-  Result<> result = publish_initial_partition_map(resolved_plan, map_signer);
+  Result<> result = publish_initial_partition_map(copy_resolved_plan(plan_), map_signer);
   has_published_map_ = static_cast<bool>(result);
   if (!result && result.error().message == kLostMapMessage &&
       !std::exchange(has_reported_lost_map_, true)) {
     options_.report_warning(kLostMapMessage);
   }
   return result;
+}
+
+Result<> Supervisor::stop_drained_nodes() {
+  const auto own_node = std::ranges::find_if(plan_.nodes, [&](const Node& node) {
+    return children_.contains(node.name) && !node.is_spare;
+  });
+  if (has_read_deactivations_ || own_node == plan_.nodes.end()) return {};
+  Plan plan = copy_resolved_plan(plan_);
+  Result<AdminConnection> admin = open_admin_connection(plan, own_node->get_file_stem());
+  if (!admin) return admin.error();
+  const auto counts = admin->control.read_deactivations();
+  if (!counts) return counts.error();
+  for (Node& node : plan_.nodes) {
+    const auto count = counts->find(node.name);
+    if (count == counts->end() || !children_.contains(node.name) || node.is_spare ||
+        node.activation_count >= count->second) {
+      continue;
+    }
+    if (Result<> saved = deactivate_node(plan, node.name, count->second); !saved) return saved;
+    // A concurrent `add` can have activated it again.
+    const Result<const Node*> saved_node = plan.find_node(node.name);
+    node.is_spare = saved_node && (*saved_node)->is_spare;
+    if (!node.is_spare) continue;
+    options_.report_warning(
+        fmt::format("stopping {0}, which was drained; `sigedge add {0}` starts it", node.name));
+    send_signal(node, SIGTERM);
+  }
+  has_read_deactivations_ = true;
+  return {};
 }
 
 Result<> Supervisor::start_added_nodes() {
@@ -343,7 +380,8 @@ Result<> Supervisor::start_roles_and_wait(std::initializer_list<Role> roles) {
 // Readiness does not prove that a child runs: another process that has its ports can answer.
 Result<> Supervisor::poll_while_running(const std::function<Result<>()>& attempt) {
   const auto has_exited = [&](const Node& node) {
-    return children_.contains(node.name) && !find_pid(node) && !is_exited_etcd_member(node);
+    return children_.contains(node.name) && !node.is_spare && !find_pid(node) &&
+           !is_exited_etcd_member(node);
   };
   Result<> result = poll_until_success(attempt, options_.ready_timeout, [&] {
     return options_.is_cancelled() || std::ranges::any_of(plan_.nodes, has_exited);
@@ -379,7 +417,7 @@ Result<> Supervisor::prepare_directories() const {
 Result<> Supervisor::write_process_list() const {
   std::vector<ProcessEntry> processes;
   for (const Node& node : plan_.nodes) {
-    if (const auto child = children_.find(node.name); child != children_.end()) {
+    if (const auto child = children_.find(node.name); child != children_.end() && !node.is_spare) {
       processes.push_back({&node, child->second.pid, make_command(node)});
     }
   }

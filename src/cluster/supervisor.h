@@ -61,6 +61,9 @@ class Supervisor {
   bool continue_start();
   // After continue_start(): makes one attempt at the remaining steps of start_cluster().
   Result<> try_finish_start();
+  // Makes spares of the nodes that were drained while this host did not run them, and stops them.
+  // Fails while etcd does not answer, and does nothing after its first success.
+  Result<> stop_drained_nodes();
   // Reads the plan again, and starts the nodes that `sigedge add` activated.
   Result<> start_added_nodes();
   // Sends SIGTERM to all children, and SIGKILL to those that remain after `timeout`.
@@ -104,6 +107,7 @@ class Supervisor {
   Plan plan_;
   SupervisorOptions options_;
   bool has_published_map_ = false;
+  bool has_read_deactivations_ = false;
   bool has_reported_lost_map_ = false;
   bool is_restart_ = false;                // The host's nodes have run before.
   std::map<std::string, Child> children_;  // By node name.

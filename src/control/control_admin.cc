@@ -350,6 +350,24 @@ Result<> ControlAdmin::release_drain_claim(net::NodeRole role, std::string_view 
       make_delete_request(state_->keys.get_drain_claim_prefix(role).append(name)));
 }
 
+Result<> ControlAdmin::write_deactivation(std::string_view name, std::uint64_t activation_count) {
+  const std::string key = state_->keys.get_deactivation_prefix().append(name);
+  const Result<std::string> value = state_->sign_value(key, encode_deactivation(activation_count));
+  return value ? state_->send_write_request(make_put_request({key, *value})) : value.error();
+}
+
+Result<std::map<std::string, std::uint64_t>> ControlAdmin::read_deactivations() {
+  const auto entries = state_->list_entries(state_->keys.get_deactivation_prefix());
+  if (!entries) return entries.error();
+  std::map<std::string, std::uint64_t> counts;
+  for (const auto& [name, entry] : *entries) {
+    const Result<std::string> object = state_->verifier.verify_admin_value(entry.key, entry.value);
+    if (!object) continue;
+    if (const Result<std::uint64_t> count = decode_deactivation(*object)) counts[name] = *count;
+  }
+  return counts;
+}
+
 Result<bool> ControlAdmin::has_partition_map() {
   const Result<KeyValue> entry = state_->read_entry(state_->keys.get_partition_map_key());
   if (!entry) return entry.error();

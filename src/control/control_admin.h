@@ -45,6 +45,10 @@ class ControlAdmin {
   // of `role` that were claimed earlier.
   Result<std::vector<std::string>> claim_drain(net::NodeRole role, std::string_view name);
   Result<> release_drain_claim(net::NodeRole role, std::string_view name);
+  // Tells the host of a drained node, which may be down, not to run it; see encode_deactivation().
+  Result<> write_deactivation(std::string_view name, std::uint64_t activation_count);
+  // Returns the activation count of each, by name.
+  Result<std::map<std::string, std::uint64_t>> read_deactivations();
 
   // Also true for a map whose signature is invalid, which the stores then replace.
   Result<bool> has_partition_map();

@@ -153,9 +153,10 @@ struct ControlClient::State : std::enable_shared_from_this<State> {
                              PrefixMirror::BurstPolicy::kStayConnected};
   PrefixMirror proxy_mirror{etcd, keys.get_node_prefix(net::NodeRole::kProxy),
                             PrefixMirror::BurstPolicy::kSuspendOnBurst};
-  std::array<RegistrationAuditor, 3> auditors{
+  std::array<RegistrationAuditor, 4> auditors{
       {{etcd, proxy_mirror, keys.get_node_prefix(net::NodeRole::kProxy)},
        {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kGateway)},
+       {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kListener)},
        {etcd, shared_mirror, keys.get_node_prefix(net::NodeRole::kStore)}}};
 
   StoreAddressWatch store_address_watch;

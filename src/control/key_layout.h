@@ -24,6 +24,8 @@ struct KeyLayout {
   [[nodiscard]] std::string get_drain_key(net::NodeRole role, std::string_view name) const {
     return fmt::format("{}drain/{}/{}", get_shared_prefix(), to_string(role), name);
   }
+  // Followed by a node's name. No node watches it.
+  [[nodiscard]] std::string get_deactivation_prefix() const { return root + "deactivation/"; }
   [[nodiscard]] std::string get_drain_claim_prefix(net::NodeRole role) const {
     return fmt::format("{}drain-claim/{}/", root, to_string(role));
   }

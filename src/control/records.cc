@@ -230,6 +230,18 @@ Result<StoreList> decode_store_list_record(std::string_view text) {
   }
 }
 
+std::string encode_deactivation(std::uint64_t activation_count) {
+  return json{{"activation_count", activation_count}}.dump();
+}
+
+Result<std::uint64_t> decode_deactivation(std::string_view text) {
+  try {
+    return decode_integer<std::uint64_t>(json::parse(text), "activation_count");
+  } catch (const std::exception& exception) {
+    return make_error("malformed deactivation: {}", exception.what());
+  }
+}
+
 std::string encode_drain_request(std::int64_t lease) { return json{{"lease", lease}}.dump(); }
 
 }  // namespace sigedge::control

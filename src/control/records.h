@@ -68,6 +68,10 @@ Result<RevocationRecord> decode_revocation_record(std::string_view text);
 std::string encode_store_list_record(const StoreList& record);
 Result<StoreList> decode_store_list_record(std::string_view text);
 
+// It ends every activation of a node with a lower count, so a later one needs no withdrawal.
+std::string encode_deactivation(std::uint64_t activation_count);
+Result<std::uint64_t> decode_deactivation(std::string_view text);
+
 // `lease` is that of the process to drain, so that a signed request cannot be used again.
 std::string encode_drain_request(std::int64_t lease);
 

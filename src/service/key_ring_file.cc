@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <filesystem>
+#include <sstream>
 
 #include "crypto/system_random.h"
 #include "service/config_reader.h"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr std::string_view kRemovedKeyIdName = "highest_removed_key_id";
 constexpr std::string_view kHighestKeyIdPrefix = "# highest_key_id = ";
+constexpr std::string_view kRemovedKeyPrefix = "# removed_key = ";
 
 struct PurposeDescription {
   KeyPurpose purpose;
@@ -81,6 +83,11 @@ PurposeKeys read_purpose_keys(const ConfigValue& table, net::NodeRole role) {
   return keys;
 }
 
+void add_fingerprints(const ClusterKey& key, KeyFingerprints& fingerprints) {
+  for (const auto& purpose_key : derive_purpose_keys(key).keys_by_purpose)
+    fingerprints.emplace(key.id, compute_key_fingerprint(*purpose_key));
+}
+
 std::string format_secret(const SecretKey& secret) {
   return fmt::format("secret = \"{}\"\n", encode_hex(secret.get_bytes()));
 }
@@ -92,12 +99,15 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
           std::ranges::max_element(contents.keys, {}, &ClusterKey::id)->id) {
     text += fmt::format("{} = {}\n", kRemovedKeyIdName, contents.highest_removed_key_id);
   }
+  KeyFingerprints removed_fingerprints = contents.removed_fingerprints;
   KeyId highest_written_id = role == net::NodeRole::kAdmin ? contents.highest_removed_key_id : 0;
   for (const ClusterKey& key : contents.keys) {
     const KeyPhase phase = contents.get_phase(key.id);
     if (phase == KeyPhase::kRetired && role != net::NodeRole::kGateway &&
-        role != net::NodeRole::kAdmin)
+        role != net::NodeRole::kAdmin) {
+      add_fingerprints(key, removed_fingerprints);
       continue;
+    }
     highest_written_id = std::max(highest_written_id, key.id);
     text += fmt::format("\n[[key]]\nid = {}\n", key.id);
     if (phase != KeyPhase::kAccepted && role != net::NodeRole::kGateway) {
@@ -110,6 +120,9 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
                           format_secret(*ring.find_key(key.id, description.purpose)));
     }
   }
+  if (!removed_fingerprints.empty()) text += '\n';
+  for (const auto& [key_id, fingerprint] : removed_fingerprints)
+    text += fmt::format("{}{} {}\n", kRemovedKeyPrefix, key_id, fingerprint);
   if (highest_written_id == contents.get_highest_key_id()) return text;
   return fmt::format("{}{}\n{}", kHighestKeyIdPrefix, contents.get_highest_key_id(), text);
 }
@@ -118,6 +131,34 @@ std::string format_key_ring(const KeyRingFile& contents, const KeyRing& ring, ne
 
 KeyId KeyRingFile::get_highest_key_id() const {
   return std::max(std::ranges::max_element(keys, {}, &ClusterKey::id)->id, highest_removed_key_id);
+}
+
+void KeyRingFile::remove_key(KeyId key_id) {
+  const auto key = std::ranges::find(keys, key_id, &ClusterKey::id);
+  add_fingerprints(*key, removed_fingerprints);
+  keys.erase(key);
+  highest_removed_key_id = std::max(highest_removed_key_id, key_id);
+  // A node rejects a key below all of its own by the ID.
+  removed_fingerprints.erase(
+      removed_fingerprints.begin(),
+      removed_fingerprints.lower_bound({std::ranges::min(keys, {}, &ClusterKey::id).id, ""}));
+}
+
+std::string compute_key_fingerprint(const SecretKey& key) {
+  return encode_hex(compute_sha256({to_byte_view("sigedge key fingerprint"), key.get_bytes()}));
+}
+
+KeyFingerprints read_removed_fingerprints(const std::string& path) {
+  const Result<std::string> text = net::read_text_file(path);
+  KeyFingerprints fingerprints;
+  std::istringstream lines(text ? *text : "");
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.starts_with(kRemovedKeyPrefix)) continue;
+    std::pair<KeyId, std::string> entry;
+    std::istringstream(line.substr(kRemovedKeyPrefix.size())) >> entry.first >> entry.second;
+    if (!entry.second.empty() && decode_hex(entry.second)) fingerprints.insert(std::move(entry));
+  }
+  return fingerprints;
 }
 
 std::string_view get_phase_name(KeyPhase phase) {
@@ -131,7 +172,7 @@ ClusterKey generate_cluster_key(KeyId key_id) {
 }
 
 Result<KeyRingFile> read_key_ring_file(const std::string& path) {
-  KeyRingFile contents;
+  KeyRingFile contents{.removed_fingerprints = read_removed_fingerprints(path)};
   const Result<> result = read_secret_config_file(path, [&](const ConfigValue& root) {
     contents.active_key_id = read_key_id(root["active_key_id"]);
     contents.highest_removed_key_id = read_key_id(root[kRemovedKeyIdName], 0);

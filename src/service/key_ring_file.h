@@ -9,12 +9,14 @@
 // It stays with the administrator. Beside NAME.toml is NAME.ROLE.toml for proxies, gateways and
 // listeners, which has only the role's derived keys, such as `sip_token.secret`, in place of
 // `secret`. One that lacks the newest key ever added starts with `# highest_key_id = ID`, which
-// distinguishes it from a backup. That is a comment because releases up to 0.3.0 reject unknown
-// settings.
+// distinguishes it from a backup. A line `# removed_key = ID FINGERPRINT` makes nodes reject a
+// later backup with that key, even if they never held it. Both are comments because release 0.4.0
+// rejects unknown settings.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,18 +35,25 @@ enum class KeyPhase : std::uint8_t {
 
 std::string_view get_phase_name(KeyPhase phase);
 
+using KeyFingerprints = std::set<std::pair<KeyId, std::string>>;
+
+// Identifies a key of one purpose without revealing it.
+std::string compute_key_fingerprint(const SecretKey& key);
+
 struct KeyRingFile {
   [[nodiscard]] KeyPhase get_phase(KeyId key_id) const {
     return phases.contains(key_id) ? phases.at(key_id) : KeyPhase::kAccepted;
   }
   // Includes removed keys. `keys` must not be empty.
   [[nodiscard]] KeyId get_highest_key_id() const;
+  void remove_key(KeyId key_id);
 
   std::vector<ClusterKey> keys;
   KeyId active_key_id = 0;
   std::map<KeyId, KeyPhase> phases;  // A key without an entry is accepted.
   // No later key may have the ID of a removed one. It is saved while it exceeds every ID in `keys`.
   KeyId highest_removed_key_id = 0;
+  KeyFingerprints removed_fingerprints;
 };
 
 ClusterKey generate_cluster_key(KeyId key_id);
@@ -59,6 +68,9 @@ std::string get_role_key_ring_path(const std::string& path, net::NodeRole role);
 // Accepts either kind of file, and keeps only the keys of `role`.
 Result<std::shared_ptr<const KeyRing>> load_key_ring(const std::string& path,
                                                      net::NodeRole role = net::NodeRole::kAdmin);
+
+// Accepts either kind of file. An unreadable one has none.
+KeyFingerprints read_removed_fingerprints(const std::string& path);
 
 // A file with the one line `secret = "<64 hexadecimal digits>"`. It must not exist yet.
 Result<> create_secret_key_file(const std::string& path);

@@ -44,8 +44,7 @@ KeyRingSummary summarize_key_ring(const NodeConfig& config, const KeyRing& ring)
   KeyRingSummary summary{.active_key_id = ring.get_active_key_id(),
                          .highest_key_id = ring.get_highest_key_id()};
   for (const KeyId key_id : ring.get_key_ids()) {
-    summary.fingerprints[key_id] = encode_hex(compute_sha256(
-        {to_byte_view("sigedge key fingerprint"), ring.find_key(key_id, purpose)->get_bytes()}));
+    summary.fingerprints[key_id] = compute_key_fingerprint(*ring.find_key(key_id, purpose));
   }
   return summary;
 }
@@ -87,8 +86,10 @@ Result<> check_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
 void save_key_ring_history(const NodeConfig& config, const KeyRing& ring) {
   KeyRingSummary summary = summarize_key_ring(config, ring);
   const std::optional<KeyRingSummary> saved = read_saved_summary(config);
+  summary.removed_fingerprints = read_removed_fingerprints(config.key_ring_path);
   if (saved) {
-    summary.removed_fingerprints = saved->removed_fingerprints;
+    summary.removed_fingerprints.insert(saved->removed_fingerprints.begin(),
+                                        saved->removed_fingerprints.end());
     // A backup from before the newest keys does not remove them, and frees their IDs.
     for (const auto& [key_id, fingerprint] : saved->fingerprints) {
       if (key_id <= summary.highest_key_id && !summary.fingerprints.contains(key_id))

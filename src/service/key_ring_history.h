@@ -2,9 +2,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "crypto/key_ring.h"
+#include "service/key_ring_file.h"
 #include "service/node_config.h"
 
 namespace sigedge::service {
@@ -14,9 +13,8 @@ struct KeyRingSummary {
   KeyId active_key_id = 0;
   KeyId highest_key_id = 0;  // As in KeyRing.
   std::map<KeyId, std::string> fingerprints;
-  // Of keys that this node has held, until a ring removed or retired them. Only saved summaries
-  // have these.
-  std::set<std::pair<KeyId, std::string>> removed_fingerprints;
+  // Of the keys that any loaded ring has removed or retired. Only saved summaries have these.
+  KeyFingerprints removed_fingerprints;
 
   friend bool operator==(const KeyRingSummary&, const KeyRingSummary&) = default;
 };

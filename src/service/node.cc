@@ -1,6 +1,5 @@
 #include "service/node.h"
 
-#include <sys/resource.h>
 #include <systemd/sd-daemon.h>
 
 #include <csignal>
@@ -18,16 +17,6 @@
 #include "service/worker_monitor.h"
 
 namespace sigedge::service {
-namespace {
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-}  // namespace
 
 struct Node::State {
   State(NodeConfig node_config, NodeCredentials node_credentials, net::FileDescriptor admin_socket)
@@ -159,7 +148,6 @@ struct Node::State {
 
 Result<std::unique_ptr<Node>> Node::create(const NodeConfig& config) {
   set_log_level(config.log_level);
-  raise_open_file_limit();
   // The exit of a log collector must not end the process.
   SIGEDGE_CHECK(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR);
   Result<NodeCredentials> credentials = load_node_credentials(config);

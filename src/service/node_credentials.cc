@@ -32,7 +32,10 @@ Result<> check_replacement_certificate(const NodeConfig& config, const net::TlsC
                                        const net::TlsContext& candidate) {
   const net::CertificateInfo certificate = candidate.get_certificate_info();
   if (Result<> checked = check_node_certificate(config, certificate); !checked) return checked;
-  const bool is_unchanged = certificate.serial == current.get_certificate_info().serial;
+  const net::CertificateInfo loaded = current.get_certificate_info();
+  // A plan from a backup can repeat a serial number.
+  const bool is_unchanged =
+      certificate.serial == loaded.serial && certificate.not_after == loaded.not_after;
   // With a wall clock that is behind, a rejection would only keep the same certificate in force.
   if (is_unchanged && !net::check_own_validity_period(current)) return {};
   Result<> result = net::check_own_validity_period(candidate);

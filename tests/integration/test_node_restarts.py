@@ -95,7 +95,8 @@ def test_stores_of_two_lost_zones_are_replaced_in_the_third(start_cluster):
     cluster.start_agent()
 
 
-def test_host_starts_a_drained_node_only_after_add(tmp_path, ports):
+def plan_two_hosts(tmp_path, ports):
+    """Return the plan, and a function that runs host "a", which has etcd, or "b"."""
     plan = tmp_path / "edge"
     run_sigedge(
         "cluster", "plan", "--dir", plan, "--core", ports.allocate_address(),
@@ -112,6 +113,11 @@ def test_host_starts_a_drained_node_only_after_add(tmp_path, ports):
             host.wait_until_started()
             yield host
 
+    return plan, run_host
+
+
+def test_host_starts_a_drained_node_only_after_add(tmp_path, ports):
+    plan, run_host = plan_two_hosts(tmp_path, ports)
     with run_host("a"):
         with run_host("b"):
             run_sigedge("drain", "proxy:2", "--dir", plan)
@@ -134,7 +140,6 @@ def test_host_restarts_after_its_etcd_member_was_drained(start_cluster, tmp_path
         restarted.start_agent()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stopped node gets no request")
 def test_host_does_not_start_a_node_that_was_drained_while_stopped(cluster, tmp_path, ports):
     cluster.proxies[2].kill()
     administrator = back_up_plan(cluster, tmp_path / "administrator")
@@ -143,6 +148,26 @@ def test_host_does_not_start_a_node_that_was_drained_while_stopped(cluster, tmp_
     with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
         restarted.wait_until_started()
         assert "proxy:2" not in restarted.nodes
+        wait_until(lambda: not cluster.proxies[2].is_ready(), "proxy:2 does not serve")
+        restarted.run_admin_command("add", "proxy:2")
+    with contextlib.closing(Cluster(cluster.directory, ports, host="localhost")) as restarted:
+        restarted.wait_until_started()
+        assert restarted.nodes["proxy:2"].is_ready()
+
+
+def test_host_stops_a_drained_node_once_etcd_answers(tmp_path, ports):
+    plan, run_host = plan_two_hosts(tmp_path, ports)
+    with run_host("a") as etcd_host:
+        with run_host("b"):
+            pass
+        run_sigedge("drain", "proxy:2", "--stopped", "--dir", plan)
+        etcd_host.nodes["control:0"].kill()
+        with run_host("b") as host:
+            assert host.nodes["proxy:2"].is_ready()
+            etcd_host.nodes["control:0"].restart()
+            host.nodes["proxy:2"].wait_for_exit()
+            assert host.nodes["proxy:1"].is_ready()
+    shutil.rmtree(tmp_path / "a/data")
 
 
 @pytest.mark.parametrize("removal", ["remove", "retire"])
@@ -213,9 +238,6 @@ def test_two_backups_in_turn_do_not_restore_a_removed_key(start_cluster, is_remo
         assert reload_after(cluster, "activate", 1) == expected_result
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the node has no fingerprint of that key"
-)
 def test_two_backups_do_not_restore_a_key_that_a_node_never_held(start_cluster):
     cluster = start_cluster(proxies=1)
     path = cluster.credential_directory / "cluster-keys.toml"

@@ -12,7 +12,7 @@ import pytest
 from cryptography import x509
 
 from harness.etcd import read_etcd_entry, run_etcdctl
-from harness.processes import SIGEDGE, ChildProcess, run_sigedge
+from harness.processes import SIGEDGE, ChildProcess, run_command, run_sigedge
 from harness.takeover import count_handshakes, find_serving_proxy
 from harness.traffic import RegisteredPhone
 from harness.waiting import wait_until
@@ -239,8 +239,17 @@ def test_revocation_list_has_the_certificates_that_were_replaced(start_cluster, 
     def read_serial(path):
         return x509.load_pem_x509_certificate(path.read_bytes()).serial_number
 
-    serials = {read_serial(credentials / "proxy-1.crt")}
-    cluster.run_admin_command("cert", "renew")
+    # This one has a random serial number, as those of release 0.4.0 have.
+    path = credentials / "proxy-1.crt"
+    run_command(
+        "openssl", "req", "-x509", "-key", path.with_suffix(".key"), "-out", path,
+        "-subj", "/CN=sigedge-proxy", "-addext", "subjectAltName=URI:sigedge://proxy/proxy:1",
+        "-CA", credentials / "node-ca.crt", "-CAkey", credentials / "node-ca.key",
+    )
+    serials = set()
+    for _ in range(2):
+        serials.add(read_serial(path))
+        cluster.run_admin_command("cert", "renew")
     run_sigedge(
         "cert", "node", "proxy:1", "--host", cluster.service_name,
         "--authority", credentials / "node-ca", "--out", tmp_path / "node",
@@ -248,7 +257,10 @@ def test_revocation_list_has_the_certificates_that_were_replaced(start_cluster, 
     serials |= {read_serial(credentials / "proxy-1.crt"), read_serial(tmp_path / "node.crt")}
     cluster.run_admin_command("exclude", "proxy:1")
     revocation_list = x509.load_der_x509_crl((credentials / "node-ca.crl").read_bytes())
-    assert len(serials) == 3 and {entry.serial_number for entry in revocation_list} == serials
+    listed_serials = {entry.serial_number for entry in revocation_list}
+    assert len(serials) >= 3 and serials <= listed_serials
+    listed_paths = [path for path in credentials.glob("*.crt") if read_serial(path) in listed_serials]
+    assert listed_paths == [credentials / "proxy-1.crt"]
 
 
 @pytest.mark.slow

@@ -22,11 +22,6 @@ def fetch_version_status(address, cluster, credential_prefix):
         connection.close()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="etcd rejects only serial numbers, and this one is unknown",
-)
 @pytest.mark.parametrize("is_plan_restored", [False, True])
 def test_exclusion_rejects_an_unrecorded_certificate(start_cluster, tmp_path, is_plan_restored):
     cluster = start_cluster(proxies=1, etcd_members=3)
@@ -39,7 +34,7 @@ def test_exclusion_rejects_an_unrecorded_certificate(start_cluster, tmp_path, is
     for suffix in (".crt", ".key"):
         shutil.copy(source_directory / f"credentials/control-2{suffix}", tmp_path)
     if not is_plan_restored:
-        # Leave the plan as release 0.2.0 would.
+        # Leave the plan without any record of the replaced certificate.
         cluster.run_admin_command("cert", "renew")
         (credentials / "node-ca.issued").unlink()
         released_keys = ("options", "nodes", "cluster_id", "admin_public_key")

@@ -59,13 +59,20 @@ class CoreNode(KamailioProcess):
     """Runs the configuration that the plan in `plan_directory` has for a node of its core pool."""
 
     def __init__(
-        self, plan_directory: Path, index: int, address: Address, command_prefix: Sequence[str] = ()
+        self,
+        plan_directory: Path,
+        index: int,
+        address: Address,
+        command_prefix: Sequence[str] = (),
+        memory_mb: int = 256,
     ) -> None:
         directory = plan_directory / "kamailio" / f"core-{index}"
         # The plan of an earlier release has no systemd drop-in.
         drop_in_text = "".join(path.read_text() for path in directory.glob("*.conf"))
         options = drop_in_text.partition("\\\n")[2].split()
-        super().__init__(directory, address, command_prefix, options)
+        for size_mb in re.findall(r"PKG_MEMORY=(\d+)", drop_in_text):
+            options += ["-M", size_mb]
+        super().__init__(directory, address, command_prefix, [*options, "-m", str(memory_mb)])
 
     def run_rpc(self, *arguments: object) -> str:
         socket_name = f"unix:{self.directory}/kamailio_ctl"
