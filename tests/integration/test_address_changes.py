@@ -94,7 +94,8 @@ class Site(contextlib.ExitStack):
     def wait_until_core_has_gateways(self):
         def has_gateways():
             text = self.core.run_rpc("dispatcher.list")
-            return text.count("FLAGS: AP") == 3 and all(f"{ip}:" in text for ip in self.ips.values())
+            is_current = all(f"{ip}:" in text for ip in self.ips.values())
+            return is_current and text.count("FLAGS: AP") == 3
 
         wait_until(has_gateways, "the core reaches each gateway at its current address")
 

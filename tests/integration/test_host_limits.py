@@ -28,9 +28,8 @@ table inet host {{
 
 def test_packaged_sysctl_file_allows_the_backlog_of_a_proxy(start_cluster):
     enter_network_namespace()
-    settings = dict(
-        re.findall(r"(?m)^(\S+) = (\d+)", (REPOSITORY_ROOT / "deploy/systemd/sysctl.conf").read_text())
-    )
+    text = (REPOSITORY_ROOT / "deploy/systemd/sysctl.conf").read_text()
+    settings = dict(re.findall(r"(?m)^(\S+) = (\d+)", text))
     # Of these settings, only this one belongs to the test's namespace.
     Path("/proc/sys/net/core/somaxconn").write_text(settings["net.core.somaxconn"])
     port = start_cluster(proxies=1).proxies[0].address.port
@@ -49,10 +48,9 @@ def test_exported_rules_keep_phones_out_of_connection_tracking(tmp_path, ports):
         "--etcd-members", 1, "--proxies", 1, "--gateways", 1,
         "--proxy-workers", 1, "--store-workers", 1, "--gateway-workers", 1,
     )
-    path = plan / "config/proxy-0.toml"
-    path.write_text(re.sub(r"(?m)^listen_address = .*", 'listen_address = "10.9.0.1:443"', path.read_text()))
-    path = plan / "agent.toml"
-    path.write_text(re.sub(r"(?m)^proxies = .*", 'proxies = ["10.9.0.1:443"]', path.read_text()))
+    for name, key in (("config/proxy-0.toml", "listen_address"), ("agent.toml", "proxies")):
+        text = (plan / name).read_text()
+        (plan / name).write_text(re.sub(rf"(?m)^({key} = .*:)\d+", r"\g<1>443", text))
     run_sigedge("cluster", "export", "--dir", plan, "--host", "a", "--out", export)
 
     def count_tracked_connections():

@@ -45,8 +45,8 @@ def test_unpacked_packages_carry_a_call_through_a_proxy_crash(tmp_path, start_cl
     )
 
     units = list(root.glob("**/systemd/system/sigedge-*@.service"))
-    assert len(units) == 4
-    assert len({re.search(r"(?m)^User=.*", unit.read_text())[0] for unit in units}) == 4
+    assert len(units) == 5
+    assert len({re.search(r"(?m)^User=.*", unit.read_text())[0] for unit in units}) == 5
     assert os.access(root / "usr/libexec/sigedge/assign-credentials", os.X_OK)
     for unit in units:
         run_command("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)

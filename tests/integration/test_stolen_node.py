@@ -259,8 +259,8 @@ def test_revocation_list_has_the_certificates_that_were_replaced(start_cluster, 
     revocation_list = x509.load_der_x509_crl((credentials / "node-ca.crl").read_bytes())
     listed_serials = {entry.serial_number for entry in revocation_list}
     assert len(serials) >= 3 and serials <= listed_serials
-    listed_paths = [path for path in credentials.glob("*.crt") if read_serial(path) in listed_serials]
-    assert listed_paths == [credentials / "proxy-1.crt"]
+    for other_path in credentials.glob("*.crt"):
+        assert (read_serial(other_path) in listed_serials) == (other_path == path)
 
 
 @pytest.mark.slow
