@@ -318,8 +318,9 @@ Result<> execute_node(const Plan& plan, const std::string& name,
   return make_error("cannot run {}: {}", command.front(), net::describe_errno(errno));
 }
 
-Result<> initialize_planned_cluster(Plan& plan, bool is_map_lost) {
-  if (Result<> result = cluster::initialize_cluster(plan, is_map_lost); !result) return result;
+Result<> initialize_planned_cluster(Plan& plan, bool is_map_lost, bool assumes_current) {
+  if (Result<> result = cluster::initialize_cluster(plan, is_map_lost, assumes_current); !result)
+    return result;
   const Result<std::set<std::string>> names = cluster::read_excluded_names(plan);
   if (!names) return names.error();
   for (const std::string& name : *names) {

@@ -34,7 +34,7 @@ Result<> execute_node(const cluster::Plan& plan, const std::string& name,
                       const cluster::SupervisorOptions& options);
 
 // Also marks the nodes as excluded that a plan from a backup does not yet exclude.
-Result<> initialize_planned_cluster(cluster::Plan& plan, bool is_map_lost);
+Result<> initialize_planned_cluster(cluster::Plan& plan, bool is_map_lost, bool assumes_current);
 Result<> upgrade_cluster(cluster::Plan& plan);
 
 Result<> add_member(cluster::Plan& plan, const MembershipArguments& arguments);

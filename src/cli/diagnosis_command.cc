@@ -126,8 +126,7 @@ Result<> diagnose_phone(const cluster::Plan& plan, const std::string& identity) 
     query_nodes(plan, *admin, cluster::Role::kGateway,
                 {alias, {diagnosis.endpoints.begin(), diagnosis.endpoints.end()}}, diagnosis);
   }
-  fmt::print("{} {}.\n\n", identity,
-             describe_revocation(*admin, admin->control.read_revocations(), *aliases));
+  fmt::print("{} {}.\n\n", identity, describe_revocation(*admin, *aliases));
   print_resident_flows(diagnosis);
   print_phone_events(diagnosis);
   if (diagnosis.silent_node_names.empty()) return {};

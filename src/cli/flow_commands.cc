@@ -11,7 +11,6 @@ namespace {
 
 struct IdentityState {
   cluster::AdminConnection admin;
-  Revocations revocations;
   std::set<std::string> aliases;
 };
 
@@ -20,9 +19,7 @@ Result<IdentityState> read_identity_state(const cluster::Plan& plan, const std::
   if (!aliases) return aliases.error();
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
   if (!admin) return admin.error();
-  Result<Revocations> revocations = admin->control.read_revocations();
-  if (!revocations) return revocations.error();
-  return IdentityState{*std::move(admin), *std::move(revocations), *aliases};
+  return IdentityState{*std::move(admin), *aliases};
 }
 
 // Stores cannot read identities and so have no index of them: this decrypts every record.
@@ -63,14 +60,14 @@ Result<> list_flow_records(const cluster::Plan& plan, const std::string& identit
   if (!records) return records.error();
 
   fmt::print("{} {}. Unexpired flow records: {}\n", identity,
-             describe_revocation(state->admin, state->revocations, state->aliases),
-             records->size());
+             describe_revocation(state->admin, state->aliases), records->size());
+  const Revocations& revocations = state->admin.control.get_records().get_revocations();
   Table table = {{"FLOW", "ENDPOINT", "CREATED", "EXPIRES", "STATE"}};
   for (const auto& [flow_id, record] : *records) {
     table.push_back(
         {to_string(flow_id), to_string(make_endpoint_id(record.identity, record.instance)),
          format_time(record.created_at), format_time(record.expires_at),
-         state->revocations.is_revoked(record.identity, record.created_at, record.certificate_tag)
+         revocations.is_revoked(record.identity, record.created_at, record.certificate_tag)
              ? "revoked"
              : "valid"});
   }
@@ -82,7 +79,7 @@ Result<> check_flows_precede(const cluster::Plan& plan, cluster::AdminConnection
                              const std::set<std::string>& aliases, ClusterTime now) {
   const auto records = find_flow_records(plan, admin, aliases, now);
   if (!records) return records.error();
-  const Revocations revocations = admin.control.get_records().make_revocations();
+  const Revocations& revocations = admin.control.get_records().get_revocations();
   ClusterTime latest_time;
   for (const auto& [flow_id, record] : *records) {
     if (revocations.is_revoked(record.identity, record.created_at))

@@ -8,6 +8,7 @@
 #include "base/phone_uri.h"
 #include "base/quote.h"
 #include "cluster/config_edits.h"
+#include "net/clock.h"
 #include "protocol/flow_record.h"
 #include "protocol/revocations.h"
 #include "sip/gateway_rules.h"
@@ -92,18 +93,6 @@ bool is_single_identity(const std::string& text, const std::string& address) {
   return !bare_text.starts_with('+') || is_telephone_number(remove_spaces(bare_text));
 }
 
-Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan) {
-  std::set<std::string> domains;
-  for (const cluster::Node& node : plan.nodes) {
-    if (node.role != cluster::Role::kGateway) continue;
-    const Result<std::string> domain = cluster::read_config_string(
-        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
-    if (!domain) return domain.error();
-    domains.insert(*domain);
-  }
-  return domains;
-}
-
 // Returns `address` with and without each scheme that it can have.
 std::vector<std::string> list_scheme_variants(const std::string& address) {
   const bool is_uri = has_phone_uri_scheme(address);
@@ -133,7 +122,25 @@ std::set<std::string> select_valid_aliases(const std::vector<std::string>& candi
 
 }  // namespace
 
+Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan) {
+  std::set<std::string> domains;
+  for (const cluster::Node& node : plan.nodes) {
+    if (node.role != cluster::Role::kGateway) continue;
+    const Result<std::string> domain = cluster::read_config_string(
+        plan, node, "sip.identity_domain", sip::GatewayOptions().identity_domain);
+    if (!domain) return domain.error();
+    domains.insert(*domain);
+  }
+  return domains;
+}
+
 Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
+                                                    const std::string& text) {
+  const Result<std::set<std::string>> domains = read_identity_domains(plan);
+  return domains ? list_identity_aliases(*domains, text) : domains;
+}
+
+Result<std::set<std::string>> list_identity_aliases(const std::set<std::string>& domains,
                                                     const std::string& text) {
   if (text.size() > kMaxArgumentSize) return validate_identity(text).error();
   const std::string address = extract_address(text);
@@ -144,13 +151,11 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
         "or other text; give an unusual identity as <URI>",
         quote_text(text));
   }
-  const Result<std::set<std::string>> domains = read_identity_domains(plan);
-  if (!domains) return domains.error();
 
   std::vector<std::string> variants = list_scheme_variants(address);
   variants.push_back(text);  // A common name can contain angle brackets.
   std::vector<std::string> candidates = variants;
-  for (const std::string& domain : *domains) {
+  for (const std::string& domain : domains) {
     candidates.push_back(sip::make_identity_uri(address, domain));
     const std::string suffix = "@" + absl::AsciiStrToLower(domain);
     for (const std::string& variant : variants) {
@@ -165,20 +170,24 @@ Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
 }
 
 std::string describe_revocation(cluster::AdminConnection& admin,
-                                const Result<Revocations>& revocations,
                                 const std::set<std::string>& aliases) {
-  if (!revocations) return fmt::format("may be revoked: {}", revocations.error().message);
+  if (const Result<> result = admin.control.read_records(); !result)
+    return fmt::format("may be revoked: {}", result.error().message);
+  if (admin.control.get_records().lacks_latest_revocation())
+    return "may be revoked: neither the plan nor a node that answers has the latest revocation";
+  const Revocations& revocations = admin.control.get_records().get_revocations();
   std::set<std::string> serials;
   std::set<std::string> blocked_aliases;
   const auto is_revoked_at = [&](ClusterTime time) {
     return std::ranges::any_of(
-        aliases, [&](const std::string& alias) { return revocations->is_revoked(alias, time); });
+        aliases, [&](const std::string& alias) { return revocations.is_revoked(alias, time); });
   };
   for (const std::string& alias : aliases) {
-    if (revocations->is_blocked(alias)) blocked_aliases.insert(alias);
-    const auto entry = revocations->revoked_serials.find(canonicalize_identity(alias));
-    if (entry != revocations->revoked_serials.end())
-      serials.insert(entry->second.begin(), entry->second.end());
+    if (revocations.is_blocked(alias)) blocked_aliases.insert(alias);
+    const IdentityRevocations known = revocations.find_identity(alias);
+    for (const auto& [serial, expires_at] : known.serials) {
+      if (expires_at > net::read_wall_time()) serials.insert(serial);
+    }
   }
   if (blocked_aliases == aliases) return "is revoked";
   if (!blocked_aliases.empty())

@@ -8,15 +8,18 @@
 
 namespace sigedge::cli {
 
+// Gateways assert a common name with their `sip.identity_domain`, which proxies do not know.
+Result<std::set<std::string>> read_identity_domains(const cluster::Plan& plan);
+
 // Returns every certificate identity that the argument `text` can stand for, in one spelling each.
-// Text without a scheme can be a common name or any kind of URI. Gateways assert a common name with
-// their `sip.identity_domain`, which proxies do not know.
+// Text without a scheme can be a common name or any kind of URI.
+Result<std::set<std::string>> list_identity_aliases(const std::set<std::string>& domains,
+                                                    const std::string& text);
 Result<std::set<std::string>> list_identity_aliases(const cluster::Plan& plan,
                                                     const std::string& text);
 
-// Returns a sentence's predicate, such as "is not revoked".
+// Reads the revocations, and returns a sentence's predicate, such as "is not revoked".
 std::string describe_revocation(cluster::AdminConnection& admin,
-                                const Result<Revocations>& revocations,
                                 const std::set<std::string>& aliases);
 
 }  // namespace sigedge::cli

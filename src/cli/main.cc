@@ -84,6 +84,7 @@ class CommandLine {
   Duration probe_timeout_ = 10s;
   bool use_json_ = false;
   bool is_map_lost_ = false;
+  bool assumes_current_ = false;
 };
 
 // `target` is a Duration or an optional one.
@@ -347,10 +348,14 @@ void CommandLine::add_cluster_commands() {
   add_text_option(exec, "node", "ROLE:INDEX", node_name_, "The node")->required();
   add_text_option(exec, "--etcd-credential", "FILE", supervisor_.etcd_credential_path,
                   "An etcd member's certificate and key, instead of the plan's files");
-  add_plan_command(
-      group, {"init", "Publish or recover the partition map, and revocations that etcd lacks"},
-      [this](cluster::Plan& source) { return initialize_planned_cluster(source, is_map_lost_); })
-      .add_flag("--lost", is_map_lost_, "Every store of the cluster has lost its disk");
+  CLI::App& init =
+      add_plan_command(group, {"init", "Publish or recover the partition map and the revocations"},
+                       [this](cluster::Plan& source) {
+                         return initialize_planned_cluster(source, is_map_lost_, assumes_current_);
+                       });
+  init.add_flag("--lost", is_map_lost_, "Every store of the cluster has lost its disk");
+  init.add_flag("--assume-current", assumes_current_,
+                "This plan and the running nodes have every revocation");
   add_plan_command(group, {"upgrade", "Update the files of an earlier release's plan"},
                    upgrade_cluster);
 }
@@ -429,6 +434,17 @@ void CommandLine::add_revocation_commands() {
     add_text_option(*command, "--serial", "HEX", revocation_.serial,
                     "Only the certificate with this serial number");
   }
+  add_text_option(revoke, "--expires", "DATE", revocation_.expiry,
+                  "That certificate's expiry, with which its revocation ends")
+      ->needs("--serial");
+  revoke.get_option("identity")->required(false);
+  add_text_option(revoke, "--file", "FILE", revocation_.file,
+                  "Revoke each line: IDENTITY [serial=HEX [expires=DATE]]")
+      ->excludes("identity", "--serial");
+  revoke.parse_complete_callback([&revoke] {
+    if (revoke.count("identity") + revoke.count("--file") == 0)
+      throw CLI::RequiredError("identity or --file");
+  });
   for (CLI::App* command : {&exclude, &revoke, &restore}) {
     add_seconds_option(*command, "--timeout-s", revocation_.confirmation.timeout,
                        "Timeout for every node to confirm (default 15)");

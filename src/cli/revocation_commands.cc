@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 #include "cli/flow_commands.h"
-#include "cli/identity_aliases.h"
+#include "cli/revocation_list.h"
 #include "cluster/exclusion.h"
+#include "net/clock.h"
 #include "store/rebalance.h"
 
 namespace sigedge::cli {
@@ -28,39 +30,68 @@ Result<cluster::Confirmation> confirm_records(const cluster::Plan& plan,
   return confirmation;
 }
 
-// Applies `change`, and waits until the nodes confirm it.
-Result<> update_revocations(const cluster::Plan& plan, const control::RevocationChange& change,
-                            const cluster::ConfirmationOptions& options) {
+Result<cluster::AdminConnection> read_admin_records(const cluster::Plan& plan,
+                                                    bool needs_store = true) {
   Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
-  if (!admin) return admin.error();
-  if (Result<> written = admin->control.update_revocation(change); !written) return written;
-  const auto confirmation = confirm_records(plan, *admin, options);
-  if (!confirmation) return confirmation.error();
-  // A starting store reads three of etcd and the zones. If two of those lack a revocation, the
-  // third is its only copy. The loss of a restoration admits nobody.
-  if (change.revoked_until != ClusterTime::max() || confirmation->etcd_result ||
-      !confirmation->has_stopped_store) {
-    return {};
-  }
-  return Error{
-      "every running node enforces the revocation, but it is not confirmed by etcd or the stopped "
-      "stores, so one lost or restored state_directory could undo it; start either of them, and "
-      "repeat this command"};
+  if (!admin) return admin;
+  if (const Result<> result = admin->control.read_records(needs_store); !result)
+    return result.error();
+  return admin;
 }
 
-Result<> update_certificate_revocation(const cluster::Plan& plan,
-                                       const RevocationArguments& arguments, bool is_revoked) {
-  const Result<std::string> serial = net::parse_serial_number(*arguments.serial);
-  if (!serial) return serial.error();
-  const auto aliases = list_identity_aliases(plan, arguments.target);
-  if (!aliases) return aliases.error();
-  Result<> result =
-      update_revocations(plan, {*aliases, *serial, is_revoked ? ClusterTime::max() : ClusterTime()},
-                         arguments.confirmation);
-  if (result)
-    fmt::print("Certificate {} of {} is {}revoked.\n", *serial, arguments.target,
-               is_revoked ? "" : "not ");
-  return result;
+// Returns a time by which both this machine and the cluster say that certificates have expired.
+ClusterTime find_expiry_horizon(cluster::AdminConnection& admin) {
+  constexpr Duration kMargin = 24h;  // For the clocks of proxies, and bindings in the core.
+  const ClusterTime horizon = net::read_wall_time() - kMargin;
+  const bool has_expired_entry = std::ranges::any_of(
+      admin.control.get_records().get_revocations().buckets | std::views::join,
+      [&](const auto& batch) { return ClusterTime(batch->min_expiry_s * 1s) <= horizon; });
+  if (!has_expired_entry || !admin.control.is_connected()) return {};
+  const Result<ClusterTime> now = cluster::read_cluster_time(admin, /*timeout=*/500ms);
+  return now ? std::min(horizon, *now - kMargin) : ClusterTime();
+}
+
+// Applies `changes`, and waits until the nodes confirm them.
+Result<> apply_changes(const cluster::Plan& plan, cluster::AdminConnection& admin,
+                       std::vector<control::RevocationChange> changes,
+                       const cluster::ConfirmationOptions& options) {
+  const bool is_revocation = changes.front().revoked_until == ClusterTime::max();
+  Result<> written =
+      admin.control.write_revocations(std::move(changes), find_expiry_horizon(admin));
+  if (!written) return written;
+  const auto confirmation = confirm_records(plan, admin, options);
+  if (!confirmation) return confirmation.error();
+  if (confirmation->etcd_result) std::ignore = admin.control.delete_legacy_records();
+  // A starting store can read three of etcd and the zones. If two of those lack a revocation, the
+  // third is its only copy. The loss of a restoration admits nobody.
+  if (!is_revocation || confirmation->etcd_result || !confirmation->has_stopped_store) return {};
+  return Error{
+      "every running node enforces the revocation, but it is not confirmed by etcd or the stopped "
+      "stores, so one restored disk could undo it; start either of them, and repeat this command"};
+}
+
+// A restoration invalidates every earlier flow, so it applies only to what is revoked.
+Result<> date_restoration(const cluster::Plan& plan, cluster::AdminConnection& admin,
+                          const RevocationArguments& arguments,
+                          std::vector<control::RevocationChange>& changes) {
+  const Result<ClusterTime> now = cluster::read_cluster_time(admin);
+  if (!now) return now.error();
+  std::erase_if(changes, [&](const control::RevocationChange& change) {
+    return !admin.control.get_records().get_revocations().is_revoked(change.identity, *now);
+  });
+  if (changes.empty()) {
+    // This completes an earlier restoration that was not confirmed.
+    const auto confirmation = confirm_records(plan, admin, arguments.confirmation);
+    return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
+                      confirmation ? "every running node admits it" : confirmation.error().message);
+  }
+  std::set<std::string> aliases;
+  for (control::RevocationChange& change : changes) {
+    change.revoked_until = *now;
+    aliases.insert(change.identity);
+  }
+  // Nodes know an earlier flow only by its date.
+  return check_flows_precede(plan, admin, aliases, *now);
 }
 
 void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node& node,
@@ -98,43 +129,30 @@ void print_steps_after_exclusion(const cluster::Plan& plan, const cluster::Node&
 }  // namespace
 
 Result<> revoke_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
-  if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/true);
-  const auto aliases = list_identity_aliases(plan, arguments.target);
-  if (!aliases) return aliases.error();
-  Result<> confirmed = update_revocations(
-      plan, {.identities = *aliases, .revoked_until = ClusterTime::max()}, arguments.confirmation);
-  if (confirmed) fmt::print("{} is revoked.\n", arguments.target);
-  return confirmed;
+  Result<RevocationList> list = read_revocation_list(plan, arguments);
+  if (!list) return list.error();
+  Result<cluster::AdminConnection> admin = read_admin_records(plan, /*needs_store=*/false);
+  if (!admin) return admin.error();
+  Result<> result = apply_changes(plan, *admin, std::move(list->changes), arguments.confirmation);
+  if (result) fmt::print("{} is revoked.\n", list->subject);
+  return result;
 }
 
 Result<> restore_phone(const cluster::Plan& plan, const RevocationArguments& arguments) {
-  if (arguments.serial) return update_certificate_revocation(plan, arguments, /*is_revoked=*/false);
-  auto aliases = list_identity_aliases(plan, arguments.target);
-  if (!aliases) return aliases.error();
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  Result<RevocationList> list = read_revocation_list(plan, arguments);
+  if (!list) return list.error();
+  Result<cluster::AdminConnection> admin = read_admin_records(plan);
   if (!admin) return admin.error();
-  const Result<Revocations> revocations = admin->control.read_revocations();
-  if (!revocations) return revocations.error();
-  const Result<ClusterTime> now = cluster::read_cluster_time(*admin);
-  if (!now) return now.error();
-
-  // A restoration invalidates every earlier flow, so repeating it would end valid ones.
-  std::erase_if(*aliases,
-                [&](const std::string& alias) { return !revocations->is_revoked(alias, *now); });
-  if (aliases->empty()) {
-    // This completes an earlier restoration that was not confirmed.
-    const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);
-    return make_error("identity is {}, expected a revoked identity; {}", arguments.target,
-                      confirmation ? "every running node admits it" : confirmation.error().message);
-  }
-  // Nodes know an earlier flow only by its date.
-  if (Result<> checked = check_flows_precede(plan, *admin, *aliases, *now); !checked)
-    return checked;
-  Result<> confirmed = update_revocations(plan, {.identities = *aliases, .revoked_until = *now},
-                                          arguments.confirmation);
-  if (confirmed)
-    fmt::print("{} can establish new flows. Its earlier flows stay revoked.\n", arguments.target);
-  return confirmed;
+  for (control::RevocationChange& change : list->changes) change.revoked_until = ClusterTime();
+  Result<> result;
+  if (!arguments.serial) result = date_restoration(plan, *admin, arguments, list->changes);
+  if (result)
+    result = apply_changes(plan, *admin, std::move(list->changes), arguments.confirmation);
+  if (!result) return result;
+  fmt::print("{} {}.\n", list->subject,
+             arguments.serial ? "is not revoked"
+                              : "can establish new flows. Its earlier flows stay revoked");
+  return {};
 }
 
 Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& arguments) {
@@ -142,7 +160,7 @@ Result<> exclude_member(cluster::Plan& plan, const RevocationArguments& argument
     return result;
   // update_plan() replaces the plan's nodes.
   const cluster::Node node = **plan.find_node(arguments.target);
-  Result<cluster::AdminConnection> admin = cluster::open_admin_connection(plan);
+  Result<cluster::AdminConnection> admin = read_admin_records(plan);
   if (!admin) return admin.error();
   if (Result<> written = admin->control.write_exclusion(node.name); !written) return written;
   const auto confirmation = confirm_records(plan, *admin, arguments.confirmation);

@@ -8,6 +8,8 @@ namespace sigedge::cli {
 struct RevocationArguments {
   std::string target;                 // A phone's identity, or a node's name.
   std::optional<std::string> serial;  // Selects one certificate of the identity.
+  std::optional<std::string> expiry;  // Of that certificate.
+  std::optional<std::string> file;    // Lists many targets, in place of the above.
   cluster::ConfirmationOptions confirmation;
 };
 

@@ -28,22 +28,26 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
     files = {plan.get_credential_path(kSigningKeyFileName),
              plan.get_credential_path(kAdminRecordFileName)};
   }
+  std::vector<control::RecordPeer> nodes;
+  for (const Node& node : plan.nodes) {
+    if (!node.is_spare && node.role != Role::kControl)
+      nodes.push_back({node.name, node.role, node.admin_address});
+  }
   const service::ControlConfig config{.endpoints = plan.get_addresses(Role::kControl),
                                       .admin_public_key = plan.admin_public_key};
-  return AdminConnection{*context, control::ControlAdmin(config, *context, std::move(files),
-                                                         list_active_stores(plan))};
+  return AdminConnection{
+      *context, control::ControlAdmin(config, *context, std::move(files), std::move(nodes))};
 }
 
-Result<ClusterTime> read_cluster_time(AdminConnection& admin) {
-  constexpr Duration kTimeout = 10s;
+Result<ClusterTime> read_cluster_time(AdminConnection& admin, Duration timeout) {
   const Result<std::optional<PartitionMap>> map = admin.control.read_partition_map();
   if (!map) return map.error();
   if (!*map) return Error{"etcd has no partition map, expected a cluster that has started"};
   net::EventLoop loop;
   store::StoreClient client(loop, admin.tls_context);
   client.set_map(std::make_shared<const PartitionMap>(**map));
-  if (!loop.run_until([&] { return client.get_clock().is_set(); }, kTimeout)) {
-    return make_error("cannot read the cluster time: no store answered within {} s", kTimeout / 1s);
+  if (!loop.run_until([&] { return client.get_clock().is_set(); }, timeout)) {
+    return make_error("cannot read the cluster time: no store answered within {} s", timeout / 1s);
   }
   return client.get_clock().get_time(net::read_monotonic_time());
 }

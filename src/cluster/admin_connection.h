@@ -17,7 +17,7 @@ Result<AdminConnection> open_admin_connection(const Plan& plan,
                                               const std::string& credential_name = "admin");
 
 // Asks the stores. It can differ from every wall clock.
-Result<ClusterTime> read_cluster_time(AdminConnection& admin);
+Result<ClusterTime> read_cluster_time(AdminConnection& admin, Duration timeout = 10s);
 
 StoreNode make_store_node(const Node& node);
 std::vector<StoreNode> list_active_stores(const Plan& plan);

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "cluster/polling.h"
-#include "control/record_exchange.h"
 #include "net/closed_port.h"
 #include "net/socket.h"
 #include "service/admin_client.h"
@@ -17,8 +16,6 @@ namespace sigedge::cluster {
 namespace {
 
 constexpr std::size_t kMaxConcurrentScrapes = 32;
-// A node that etcd has not updated within this time is sent the records.
-constexpr Duration kWatchDeliveryTimeout = 500ms;
 
 Result<std::uint64_t> get_record_digest(const Result<service::MetricSamples>& metrics) {
   if (!metrics) return metrics.error();
@@ -40,30 +37,17 @@ class ConfirmationPoller {
   }
 
   Result<> poll_nodes() {
+    // The first exchange precedes etcd, whose silence must not delay the change.
+    if (expected_digests_.empty()) std::ignore = exchange_records();
     if (confirmation_.etcd_result) {
       confirmation_.etcd_result = read_etcd();
       confirmation_.has_etcd_answered = admin_.control.is_connected();
     }
-    if (!confirmation_.etcd_result) fetch_unknown_records();
-    change_result_ = admin_.control.check_written_change();
+    if (Result<> saved = exchange_records(); !saved) return saved;
     if (!change_result_) return change_result_;
-    if (written_values_ != admin_.control.get_written_values()) {
-      // A corrected summary must reach the stores too, or no other command could learn of it.
-      written_values_ = admin_.control.get_written_values();
-      expected_digests_.clear();
-      for (auto& [name, node] : nodes_) node.result = Error{};
-    }
-    expected_digests_.insert(admin_.control.get_records().get_digest());
-    const bool may_push = !confirmation_.etcd_result || net::read_monotonic_time() >= push_time_;
-    std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
-    for (auto& [name, node] : nodes_) {
-      if (node.result) continue;
-      if (scrapes.size() == kMaxConcurrentScrapes) scrapes.clear();
-      scrapes.push_back(std::async(std::launch::async, &ConfirmationPoller::poll_node, this,
-                                   std::ref(node), may_push));
-    }
-    scrapes.clear();
-    return check_results();
+    // A stopped node that starts copies another node, which must have confirmed by then.
+    Result<> result = poll_unconfirmed_nodes();
+    return result && !confirmation_.stopped_names.empty() ? poll_unconfirmed_nodes() : result;
   }
 
   [[nodiscard]] const Confirmation& get_confirmation() const { return confirmation_; }
@@ -72,28 +56,33 @@ class ConfirmationPoller {
 
  private:
   struct NodeState {
-    control::PushTarget target;
+    control::RecordPeer target;
     bool is_registered = false;
     bool has_answered = false;
     bool is_stopped = false;  // Unless it is registered.
-    std::optional<std::uint64_t> pushed_digest;
-    bool has_unknown_records = false;  // Its digest differs although it has received a push.
     Result<> result = Error{};
   };
 
-  // After a failure, the nodes that have them remain unconfirmed.
-  void fetch_unknown_records() {
-    std::vector<const control::PushTarget*> holders;
-    for (const auto& [name, node] : nodes_) {
-      if (node.has_unknown_records) holders.push_back(&node.target);
+  Result<> exchange_records() {
+    std::vector<control::RecordPeer> peers;
+    for (const auto& [name, node] : nodes_) peers.push_back(node.target);
+    Result<> result = admin_.control.exchange_records(std::move(peers));
+    if (expected_digests_.insert(admin_.control.get_records().get_digest()).second &&
+        change_result_)
+      change_result_ = admin_.control.check_written_changes();
+    return result;
+  }
+
+  Result<> poll_unconfirmed_nodes() {
+    std::vector<std::future<void>> scrapes;  // Destroying one waits for it.
+    for (auto& [name, node] : nodes_) {
+      if (node.result) continue;
+      if (scrapes.size() == kMaxConcurrentScrapes) scrapes.clear();
+      scrapes.push_back(
+          std::async(std::launch::async, &ConfirmationPoller::poll_node, this, std::ref(node)));
     }
-    if (holders.empty()) return;
-    const std::uint64_t digest = admin_.control.get_records().get_digest();
-    std::ignore = admin_.control.merge_store_records();
-    if (admin_.control.get_records().get_digest() != digest) return;
-    // A command that was killed between its pushes can leave a record on no store.
-    const control::PushTarget& holder = *holders[node_fetch_count_++ % holders.size()];
-    std::ignore = admin_.control.merge_node_records(holder.name, holder.admin_address);
+    scrapes.clear();
+    return check_results();
   }
 
   Result<> read_etcd() {
@@ -115,25 +104,18 @@ class ConfirmationPoller {
     return {};
   }
 
-  void poll_node(NodeState& node, bool may_push) const {
-    const auto metrics = service::fetch_metrics(node.target.admin_address, 2s, node.target.name);
+  void poll_node(NodeState& node) const {
+    const auto metrics = service::fetch_metrics(node.target.address, 2s, node.target.name);
     const Result<std::uint64_t> digest = get_record_digest(metrics);
     node.result = digest ? Result<>() : digest.error();
-    node.has_unknown_records = false;
     node.has_answered = static_cast<bool>(metrics);
     node.is_stopped =
         !metrics && (std::ranges::count(options_.stopped_names, node.target.name) != 0 ||
                      (metrics.error().message.ends_with(net::describe_errno(ECONNREFUSED)) &&
-                      net::check_port_closed(node.target.admin_address)));
+                      net::check_port_closed(node.target.address)));
     if (!digest || expected_digests_.contains(*digest)) return;
     node.result = Error{"it has other records"};
-    const std::uint64_t own_digest = admin_.control.get_records().get_digest();
-    node.has_unknown_records = node.pushed_digest == own_digest;
-    if (!may_push || node.has_unknown_records) return;
-    const Result<> pushed =
-        control::push_records(admin_.tls_context, node.target, admin_.control.get_written_values(),
-                              admin_.control.get_records());
-    if (pushed) node.pushed_digest = own_digest;
+    const Result<> pushed = admin_.control.push_legacy_records(node.target.name);
     if (!pushed) node.result = make_error("it has other records; {}", pushed.error().message);
   }
 
@@ -173,13 +155,9 @@ class ConfirmationPoller {
   std::vector<StoreNode> stores_;
   std::set<std::string> spare_names_;
   std::map<std::string, NodeState> nodes_;
-  control::NamedValues written_values_;
-  // Each is of a set of records that has `written_values_`. Other commands can add records
-  // meanwhile.
+  // Each is of a set of records that has the change. Other commands can add records meanwhile.
   std::set<std::uint64_t> expected_digests_;
   Result<> change_result_;
-  std::size_t node_fetch_count_ = 0;
-  MonotonicTime push_time_ = net::read_monotonic_time() + kWatchDeliveryTimeout;
   Confirmation confirmation_;
 };
 

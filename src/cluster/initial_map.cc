@@ -91,12 +91,6 @@ bool has_node_with_later_map(const Plan& plan) {
   return std::ranges::any_of(answers, [](std::future<bool>& answer) { return answer.get(); });
 }
 
-// Stores with new disks take this request as proof that etcd has the plan's records. Without it,
-// they wait for a silent zone.
-void request_store_records(AdminConnection& admin) {
-  if (admin.control.get_store_list()) std::ignore = admin.control.merge_store_records();
-}
-
 Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is_map_lost) {
   control::ControlAdmin& control = admin.control;
   const bool is_admin = admin.tls_context->get_certificate_info().role == Role::kAdmin;
@@ -137,7 +131,9 @@ Result<> publish_partition_map(const Plan& plan, AdminConnection& admin, bool is
     *map = renumber_partition_map(*map, store_list.get_max_map_version() + 1);
   }
   const Result<> written = control.write_partition_map(*map, /*base_version=*/0);
-  if (written && is_admin) request_store_records(admin);
+  // A new cluster has no revocation that a silent zone could hold.
+  if (written && is_admin && !has_had_map)
+    std::ignore = control.publish_records(/*is_current=*/true);
   return written ? mark_plan_initialized(plan) : written;
 }
 
@@ -147,17 +143,21 @@ Result<> publish_initial_partition_map(const Plan& plan, const std::string& cred
   Result<AdminConnection> admin = open_admin_connection(plan, credential_name);
   if (!admin) return admin.error();
   if (Result<> result = admin->control.synchronize_records(); !result) return result;
-  return publish_partition_map(plan, *admin, /*is_map_lost=*/false);
+  Result<> published = publish_partition_map(plan, *admin, /*is_map_lost=*/false);
+  if (published && admin->control.get_records().has_batches())
+    std::ignore = admin->control.publish_records(/*is_current=*/false);
+  return published;
 }
 
-Result<> initialize_cluster(const Plan& plan, bool is_map_lost) {
+Result<> initialize_cluster(const Plan& plan, bool is_map_lost, bool assumes_current) {
   Result<AdminConnection> admin = open_admin_connection(plan);
   if (!admin) return admin.error();
   if (Result<> result = admin->control.synchronize_records(); !result) return result;
   Result<> published = poll_until_success(
       [&] { return publish_partition_map(plan, *admin, is_map_lost); }, kStoreStartTimeout);
-  if (published) request_store_records(*admin);
-  return published;
+  if (!published) return published;
+  published = admin->control.publish_records(assumes_current);
+  return assumes_current ? published : Result<>();
 }
 
 }  // namespace sigedge::cluster

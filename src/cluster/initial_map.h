@@ -20,6 +20,6 @@ Result<> publish_initial_partition_map(const Plan& plan,
 
 // As publish_initial_partition_map(), but waits up to 30 s for the stores. With `is_map_lost`, the
 // operator states that no store outside the plan has a map.
-Result<> initialize_cluster(const Plan& plan, bool is_map_lost);
+Result<> initialize_cluster(const Plan& plan, bool is_map_lost, bool assumes_current = false);
 
 }  // namespace sigedge::cluster

@@ -2,53 +2,79 @@
 
 #include <set>
 
-#include "control/revocation_records.h"
-#include "control/signed_values.h"
+#include "control/records.h"
 #include "control/value_file.h"
+#include "protocol/revocation_batch.h"
 
 namespace sigedge::control {
 
-// A record's name is its etcd key without the shared prefix.
-inline constexpr std::string_view kRevocationPrefix = "revocation/";  // Then a phone's identity.
-inline constexpr std::string_view kExclusionPrefix = "exclusion/";    // Then a node's name.
+// A record's name is its etcd key without the shared prefix. A revocation batch is not in etcd, and
+// has an empty name.
+inline constexpr std::string_view kExclusionPrefix = "exclusion/";  // Then a node's name.
 inline constexpr std::string_view kStoreListName = "stores";
+// The version of the latest revocation, which reveals a loss of all batches that have it.
+inline constexpr std::string_view kRevocationVersionName = "revocation-version";
 
 // The gauge with get_digest() of the records that a node has applied and saved.
 inline constexpr std::string_view kRecordDigestMetric = "sigedge_admin_records_digest";
 
-// The newest version of each record that the administrator has signed. Records are never deleted,
-// so copies from etcd, disks and other nodes can be merged in any order. It performs no I/O.
+// The records that the administrator has signed, less those that another one supersedes. The result
+// of merging copies does not depend on their order. It performs no I/O.
 class AdminRecords {
  public:
+  struct Record {
+    std::string name;
+    std::uint64_t version = 0;
+    std::shared_ptr<const RevocationBatch> batch;  // Null unless it has revocations.
+  };
+
   explicit AdminRecords(const std::optional<PublicKey>& admin_public_key)
       : verifier_{admin_public_key} {}
 
-  // Returns whether `value` was newer. A `name` of any other kind is skipped.
+  // Returns whether `value` was new. A `name` of an unknown kind is skipped.
   Result<bool> merge_value(std::string_view name, std::string_view value);
 
+  // By ID, which is a hash of the name and the value.
+  [[nodiscard]] const std::map<std::uint64_t, Record>& get_records() const { return records_; }
+  [[nodiscard]] std::string_view get_value(const Record& record) const;
+  // The records that have a name.
   [[nodiscard]] const NamedValues& get_values() const { return values_; }
+  [[nodiscard]] bool has_batches() const { return records_.size() > values_.size(); }
   // Equal for equal sets of records. It has 48 bits, so that a metric represents it exactly.
-  [[nodiscard]] std::uint64_t get_digest() const;
+  [[nodiscard]] std::uint64_t get_digest() const { return id_sum_ >> 16; }
 
-  [[nodiscard]] const RevocationRecords& get_revocation_records() const {
-    return revocation_records_;
+  [[nodiscard]] const Revocations& get_revocations() const { return revocations_; }
+  // The highest that any record has or names.
+  [[nodiscard]] std::uint64_t get_revocation_version() const {
+    return std::max(merged_version_, announced_version_);
   }
-  [[nodiscard]] Revocations make_revocations() const;
+  [[nodiscard]] bool lacks_latest_revocation() const {
+    return merged_version_ < announced_version_;
+  }
   [[nodiscard]] const std::set<std::string>& get_excluded_names() const { return excluded_names_; }
   [[nodiscard]] const std::optional<StoreList>& get_store_list() const { return store_list_; }
 
  private:
-  // Stores `value` if it supersedes the known one, whose version is `known_version`.
-  bool replace_value(std::string_view name, std::string_view value, std::uint64_t version,
-                     std::uint64_t known_version);
+  Result<bool> merge_revocations(std::uint64_t id, std::string_view name, std::string_view value);
+  // Adds `record`, unless the one with its name supersedes it.
+  bool add_record(std::uint64_t id, const Record& record, std::string_view value);
+  void remove_record(std::uint64_t id);
 
   ValueVerifier verifier_;
+  std::map<std::uint64_t, Record> records_;
   NamedValues values_;
-  std::uint64_t hash_sum_ = 0;
-  std::uint64_t revocation_hash_sum_ = 0;
-  RevocationRecords revocation_records_;
+  std::uint64_t id_sum_ = 0;
+  Revocations revocations_;
+  std::uint64_t merged_version_ = 0;
+  std::uint64_t announced_version_ = 0;
   std::set<std::string> excluded_names_;
   std::optional<StoreList> store_list_;
 };
+
+// Returns the batches without signatures that add `changes` to `revocations`. They also replace
+// every batch that has a sibling or no signature, and some with entries that expired by `now_s`.
+std::vector<std::string> make_revocation_batches(const Revocations& revocations,
+                                                 std::vector<RevocationEntry> changes,
+                                                 std::uint32_t now_s);
 
 }  // namespace sigedge::control

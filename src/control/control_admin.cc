@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/quote.h"
 #include "control/key_layout.h"
 #include "control/partition_map_storage.h"
 #include "control/record_exchange.h"
@@ -17,11 +18,16 @@ constexpr std::array kRegisteredRoles = {net::NodeRole::kProxy, net::NodeRole::k
 // Any node's key can make every write conflict.
 constexpr int kMaxRecordWriteAttempts = 10;
 
-NamedValues encode_revocation_objects(const RevocationRecords& records) {
-  NamedValues objects;
-  for (const auto& [key, record] : records)
-    objects[std::string(kRevocationPrefix) + key] = encode_revocation_record(record);
-  return objects;
+// A node that is silent for this long does not delay a change. Until there are batches, the answers
+// decide its format.
+constexpr Duration kNodeTimeout = 300ms;
+constexpr Duration kFirstBatchNodeTimeout = 2s;
+constexpr Duration kStoreTimeout = 5s;
+// A message of 4 MiB has a page of other records, and then one batch.
+constexpr std::size_t kMaxBatchSize = 2900 << 10;
+
+std::uint32_t convert_to_seconds(ClusterTime time) {
+  return std::clamp<std::int64_t>(time.time_since_epoch() / 1s, 0, UINT32_MAX);
 }
 
 }  // namespace
@@ -32,7 +38,7 @@ struct ControlAdmin::State {
       : keys{config.prefix},
         files(std::move(admin_files)),
         verifier{config.admin_public_key, tls_context},
-        records(config.admin_public_key),
+        replica("", config.admin_public_key),
         etcd(loop, config.endpoints, std::move(tls_context)) {}
 
   // Calls start_operation(callback), and returns the argument of `callback`.
@@ -99,61 +105,34 @@ struct ControlAdmin::State {
     return **lease;
   }
 
+  [[nodiscard]] Result<SecretKey> read_signing_key() const {
+    Result<SecretKey> key = service::read_secret_key_file(files.signing_key_path);
+    if (!key || derive_public_key(*key) == verifier.admin_public_key) return key;
+    return make_error("{} does not match admin_public_key", files.signing_key_path);
+  }
+
   [[nodiscard]] Result<std::string> sign_value(std::string_view name,
                                                const std::string& object) const {
     if (!verifier.requires_signatures()) return object;
-    const Result<SecretKey> key = service::read_secret_key_file(files.signing_key_path);
+    const Result<SecretKey> key = read_signing_key();
     if (!key) return key.error();
-    if (derive_public_key(*key) != verifier.admin_public_key) {
-      return make_error("{} does not match admin_public_key", files.signing_key_path);
-    }
     return sign_admin_value(*key, name, object);
-  }
-
-  // Merges the records of the durable copy whose names start with `prefix` into `target`.
-  Result<> load_records(AdminRecords& target, std::string_view prefix = {}) {
-    if (files.record_path.empty()) return {};
-    const auto file_values = read_value_file(files.record_path);
-    if (!file_values) return file_values.error();
-    saved_values = file_values->value_or(NamedValues());
-    for (const auto& [name, value] : saved_values) {
-      // Nodes ignore invalid values too.
-      if (name.starts_with(prefix)) std::ignore = target.merge_value(name, value);
-    }
-    return {};
-  }
-
-  // Returns whether a store has supplied all of its records. One that is not up to date suffices
-  // only if the others are silent.
-  bool fetch_records(const std::vector<StoreNode>& sources,
-                     Duration timeout = RecordFetcher::kTimeout) {
-    constexpr Duration kOtherStoreTimeout = 2s;
-    RecordFetcher fetcher(loop, verifier.tls_context, sources, records.get_digest(),
-                          [&](const NamedValues& values, bool /*is_last*/) {
-                            for (const auto& [name, value] : values)
-                              std::ignore = records.merge_value(name, value);
-                            return true;
-                          });
-    const std::map<std::string, bool>& answers = fetcher.get_answers();
-    const auto is_complete = [&] {
-      return answers.size() == sources.size() ||
-             std::ranges::any_of(answers, [](const auto& answer) { return answer.second; }) ||
-             (!answers.empty() && fetcher.get_age() >= kOtherStoreTimeout);
-    };
-    while (!fetcher.has_timed_out(timeout) && !loop.run_until(is_complete, 500ms))
-      fetcher.request_records();
-    return !answers.empty();
   }
 
   Result<> read_store_list() {
     const Result<KeyValue> entry = read_entry(keys.get_shared_prefix().append(kStoreListName));
     if (!entry) return entry.error();
     std::ignore = records.merge_value(kStoreListName, entry->value);
-    return load_records(records, kStoreListName);
+    if (files.record_path.empty()) return {};
+    auto values = read_value_file(files.record_path);
+    if (!values) return values.error();
+    if (*values)
+      std::ignore = records.merge_value(kStoreListName, (**values)[std::string(kStoreListName)]);
+    return {};
   }
 
   // Merges etcd into `target`, and returns the entries that etcd lacks.
-  Result<std::vector<KeyValue>> read_records(AdminRecords& target) {
+  Result<std::vector<KeyValue>> read_etcd_records(AdminRecords& target) {
     auto entries = list_entries(keys.get_shared_prefix());
     if (!entries) return entries.error();
     for (const auto& [name, entry] : *entries) std::ignore = target.merge_value(name, entry.value);
@@ -166,21 +145,13 @@ struct ControlAdmin::State {
                                  .value = value,
                                  .mod_revision = stored.mod_revision});
     }
-    // After a loss of etcd's data, a new change must not wait for all earlier records.
-    std::stable_partition(
-        missing_entries.begin(), missing_entries.end(), [&](const KeyValue& entry) {
-          return written_values.contains(entry.key.substr(keys.get_shared_prefix().size()));
-        });
     return missing_entries;
   }
 
   Result<> write_missing_records() {
     for (int attempt = 0; attempt < kMaxRecordWriteAttempts; ++attempt) {
-      const Result<std::vector<KeyValue>> missing_entries = read_records(records);
+      const Result<std::vector<KeyValue>> missing_entries = read_etcd_records(records);
       if (!missing_entries) return missing_entries.error();
-      const Result<bool> has_corrections = correct_summaries();
-      if (!has_corrections) return has_corrections.error();
-      if (*has_corrections) continue;
       bool has_conflict = false;
       for (const KeyValue& entry : *missing_entries) {
         const Result<EtcdResponse> response = send_request(make_compare_and_swap_request(entry));
@@ -203,21 +174,19 @@ struct ControlAdmin::State {
     return make_error("cannot supersede the stored {}; run `sigedge cluster upgrade`", name);
   }
 
-  Result<> add_records(const NamedValues& objects) {
-    for (const auto& [name, object] : objects) {
-      if (Result<> result = add_record(name, object); !result) return result;
+  Result<> add_batches(const std::vector<RevocationEntry>& entries, ClusterTime now) {
+    const Result<SecretKey> key = read_signing_key();
+    if (!key) return key.error();
+    for (std::string& batch :
+         make_revocation_batches(records.get_revocations(), entries, convert_to_seconds(now))) {
+      if (batch.size() > kMaxBatchSize) {
+        return make_error("a batch of revocations has {} bytes, expected at most {}", batch.size(),
+                          kMaxBatchSize);
+      }
+      SIGEDGE_CHECK(records.merge_value("", sign_admin_bytes(*key, std::move(batch))));
     }
-    return {};
-  }
-
-  // Adds the decisions of concurrent commands to the summaries of `revocation_change`. Returns
-  // whether any lacked one.
-  Result<bool> correct_summaries() {
-    const RevocationRecords corrections =
-        make_corrected_summaries(records.get_revocation_records(), revocation_change);
-    if (const Result<> added = add_records(encode_revocation_objects(corrections)); !added)
-      return added.error();
-    return !corrections.empty();
+    return add_record(std::string(kRevocationVersionName),
+                      encode_revocation_record({entries.front().version}));
   }
 
   // Runs `update` between loading and saving the durable copy. Other commands that use it wait.
@@ -226,55 +195,68 @@ struct ControlAdmin::State {
     const auto lock =
         service::lock_directory(std::filesystem::path(files.record_path).parent_path());
     if (!lock) return lock.error();
-    Result<> result = load_records(records);
-    if (result) result = update();
-    if (!result || records.get_values() == saved_values) return result;
-    return write_value_file(files.record_path, records.get_values());
+    const bool is_saved = saved_digest == records.get_digest();
+    const auto saved_values = load_records(files.record_path, records);
+    if (!saved_values) return saved_values.error();
+    if (is_saved) saved_digest = records.get_digest();
+    Result<> result = update();
+    if (!result || saved_digest == records.get_digest()) return result;
+    result = save_records(files.record_path, records.get_values(), records.get_revocations());
+    if (result) saved_digest = records.get_digest();
+    return result;
   }
 
-  Result<> merge_records(const std::vector<StoreNode>& sources, Duration timeout) {
-    return update_durable_copy([&]() -> Result<> {
-      if (!fetch_records(sources, timeout)) return Error{"no node has supplied its records"};
-      const Result<bool> corrected = correct_summaries();
-      return corrected ? Result<>() : corrected.error();
-    });
+  // Runs until no exchange is in progress, or none has changed this copy for `timeout`.
+  void exchange_records(Duration timeout) {
+    update_record_links(links, nodes, loop, verifier.tls_context, replica, [](const auto&) {});
+    const auto is_idle = [&] {
+      return std::ranges::none_of(links, [](const auto& link) { return link.second.is_busy(); });
+    };
+    for (std::optional<std::uint64_t> digest; digest != records.get_digest();) {
+      digest = records.get_digest();
+      loop.run_until(is_idle, timeout);
+    }
   }
 
-  // Signs and publishes the objects that `make_objects` derives from the current `records`.
-  Result<> update_records(const std::function<NamedValues()>& make_objects) {
-    return update_durable_copy([&]() -> Result<> {
-      const auto etcd_entries = read_records(records);
-      // etcd can lack records after an outage. A plan without signatures can have stores of release
-      // 0.1.0, which serve none.
-      const bool has_fetched =
-          (!etcd_entries || verifier.requires_signatures()) && fetch_records(stores);
-      if (!etcd_entries && !has_fetched) {
-        return make_error("cannot read the records from etcd or a store: {}",
-                          etcd_entries.error().message);
-      }
-      if (Result<> added = add_records(make_objects()); !added) return added;
-      const Result<> written = etcd_entries ? write_missing_records() : etcd_entries.error();
-      return files.record_path.empty() ? written : Result<>();
-    });
+  // Returns whether one has answered.
+  bool wait_for_node(bool needs_store, Duration timeout) {
+    const MonotonicTime deadline = net::read_monotonic_time() + timeout;
+    const auto has_answer = [&] {
+      return std::ranges::any_of(nodes, [&](const RecordPeer& node) {
+        return (!needs_store || node.role == net::NodeRole::kStore) &&
+               replica.has_answer(node.name);
+      });
+    };
+    do {
+      exchange_records(records.has_batches() ? kNodeTimeout : kFirstBatchNodeTimeout);
+    } while (net::read_monotonic_time() < deadline && !loop.run_until(has_answer, kNodeTimeout));
+    return has_answer();
+  }
+
+  Result<> write_records(const std::function<Result<>()>& add_records) {
+    if (Result<> result = update_durable_copy(add_records); !result) return result;
+    return files.record_path.empty() ? write_missing_records() : Result<>();
   }
 
   KeyLayout keys;
   AdminFiles files;
   ValueVerifier verifier;
-  AdminRecords records;
-  NamedValues saved_values;  // Of the durable copy, as of load_records().
+  RecordReplica replica;
+  AdminRecords& records = replica.get_records();
+  std::uint64_t saved_digest = 0;  // Of `records`, when the durable copy last had them all.
   NamedValues written_values;
-  RevocationChange revocation_change;  // The latest that this object has written.
-  std::vector<StoreNode> stores;
+  std::vector<RevocationChange> written_changes;
+  std::vector<RecordPeer> nodes;
   net::EventLoop loop;
   EtcdClient etcd;
+  std::map<std::string, RecordLink> links;
 };
 
 ControlAdmin::ControlAdmin(const service::ControlConfig& config,
                            std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files,
-                           std::vector<StoreNode> stores)
+                           std::vector<RecordPeer> nodes)
     : state_(std::make_unique<State>(config, std::move(tls_context), std::move(files))) {
-  state_->stores = std::move(stores);
+  state_->nodes = std::move(nodes);
 }
 
 ControlAdmin::ControlAdmin(ControlAdmin&&) noexcept = default;
@@ -421,28 +403,51 @@ std::shared_ptr<const net::TlsContext> ControlAdmin::get_tls_context() const {
   return state_->verifier.tls_context;
 }
 
-Result<Revocations> ControlAdmin::read_revocations() {
-  if (const Result<> result = state_->load_records(state_->records); !result) return result.error();
-  if (const auto result = state_->read_records(state_->records); !result) return result.error();
-  return state_->records.make_revocations();
+Result<> ControlAdmin::read_records(bool needs_store) {
+  if (Result<> loaded = state_->update_durable_copy([] { return Result<>(); }); !loaded)
+    return loaded;
+  const auto etcd_entries = state_->read_etcd_records(state_->records);
+  if (state_->wait_for_node(needs_store, etcd_entries ? 0s : kStoreTimeout) || etcd_entries)
+    return {};
+  return make_error("cannot read the records from etcd or a store: {}",
+                    etcd_entries.error().message);
 }
 
-Result<> ControlAdmin::update_revocation(const RevocationChange& change) {
-  state_->revocation_change = change;
-  return state_->update_records([&] {
-    return encode_revocation_objects(
-        make_change_records(state_->records.get_revocation_records(), change));
+Result<> ControlAdmin::write_revocations(std::vector<RevocationChange> changes, ClusterTime now) {
+  constexpr std::size_t kMaxLegacyChangeCount = 100;
+  const bool needs_legacy_records =
+      !state_->verifier.requires_signatures() ||
+      std::ranges::any_of(state_->links, [](const auto& link) { return link.second.is_legacy(); });
+  if (needs_legacy_records && changes.size() > kMaxLegacyChangeCount) {
+    return make_error(
+        "the change has {} entries, expected at most {} until every node runs this release and "
+        "`sigedge cluster upgrade` has run",
+        changes.size(), kMaxLegacyChangeCount);
+  }
+  state_->written_changes = std::move(changes);
+  return state_->write_records([&]() -> Result<> {
+    // The time also orders a change after any that every reachable copy has lost.
+    const auto version = std::max<std::uint64_t>(net::read_wall_time().time_since_epoch().count(),
+                                                 state_->records.get_revocation_version() + 1);
+    std::vector<RevocationEntry> entries;
+    for (const RevocationChange& change : state_->written_changes) {
+      entries.push_back({make_identity_digest(change.identity), change.serial, version,
+                         change.revoked_until, convert_to_seconds(change.expires_at)});
+      if (!needs_legacy_records) continue;
+      for (const auto& [name, object] :
+           make_legacy_objects(state_->records, change.identity, entries.back())) {
+        if (Result<> added = state_->add_record(name, object); !added) return added;
+      }
+    }
+    return needs_legacy_records || entries.empty() ? Result<>() : state_->add_batches(entries, now);
   });
-}
-
-Result<> ControlAdmin::write_revocation(const std::string& identity, ClusterTime revoked_until) {
-  return update_revocation({.identities = {identity}, .revoked_until = revoked_until});
 }
 
 Result<> ControlAdmin::write_exclusion(std::string_view node_name) {
   SIGEDGE_CHECK(state_->verifier.requires_signatures());
-  return state_->update_records([&] {
-    return NamedValues{{std::string(kExclusionPrefix).append(node_name), R"({"excluded":true})"}};
+  return state_->write_records([&] {
+    return state_->add_record(std::string(kExclusionPrefix).append(node_name),
+                              R"({"excluded":true})");
   });
 }
 
@@ -450,23 +455,49 @@ Result<> ControlAdmin::synchronize_records() {
   return state_->update_durable_copy([&] { return state_->write_missing_records(); });
 }
 
-Result<> ControlAdmin::merge_store_records() {
-  return state_->merge_records(state_->stores, RecordFetcher::kTimeout);
+Result<> ControlAdmin::exchange_records(std::vector<RecordPeer> nodes) {
+  state_->nodes = std::move(nodes);
+  state_->exchange_records(kNodeTimeout);
+  return state_->update_durable_copy([] { return Result<>(); });
 }
 
-Result<> ControlAdmin::merge_node_records(const std::string& name,
-                                          const SocketAddress& admin_address) {
-  constexpr Duration kNodeTimeout = 1s;
-  return state_->merge_records({{.name = name, .address = admin_address}}, kNodeTimeout);
+Result<> ControlAdmin::publish_records(bool is_current) {
+  if (!state_->wait_for_node(/*needs_store=*/true, kStoreTimeout))
+    return Error{"no store has exchanged records"};
+  if (is_current) state_->replica.set_current();
+  return exchange_records(state_->nodes);
 }
 
-Result<> ControlAdmin::check_written_change() const {
-  return check_change_applied(state_->records.make_revocations(), state_->revocation_change);
+Result<> ControlAdmin::push_legacy_records(const std::string& node_name) const {
+  const auto link = state_->links.find(node_name);
+  if (link == state_->links.end() || !link->second.is_legacy()) return {};
+  return control::push_legacy_records(state_->verifier.tls_context, link->second.get_peer(),
+                                      state_->written_values, state_->records);
+}
+
+Result<> ControlAdmin::delete_legacy_records() {
+  const NamedValues& values = state_->records.get_values();
+  const auto value = values.lower_bound(kLegacyRevocationPrefix);
+  if (!state_->records.has_batches() ||
+      (value != values.end() && value->first.starts_with(kLegacyRevocationPrefix))) {
+    return {};
+  }
+  return state_->send_write_request(
+      make_delete_prefix_request(state_->keys.get_shared_prefix().append(kLegacyRevocationPrefix)));
+}
+
+Result<> ControlAdmin::check_written_changes() const {
+  for (const auto& [identity, serial, revoked_until, expires_at] : state_->written_changes) {
+    const IdentityRevocations known = state_->records.get_revocations().find_identity(identity);
+    const bool is_revoked = serial.empty() ? known.is_blocked() : known.serials.contains(serial);
+    if (is_revoked == (revoked_until == ClusterTime::max())) continue;
+    return make_error("a concurrent command has {} {}; repeat this command to override it",
+                      is_revoked ? "revoked" : "restored", quote_text(identity));
+  }
+  return {};
 }
 
 const AdminRecords& ControlAdmin::get_records() const { return state_->records; }
-
-const NamedValues& ControlAdmin::get_written_values() const { return state_->written_values; }
 
 Result<> ControlAdmin::sign_existing_records() {
   for (const net::NodeRole role : kRegisteredRoles) {
@@ -480,11 +511,17 @@ Result<> ControlAdmin::sign_existing_records() {
     }
   }
   AdminRecords unverified_records(std::nullopt);
-  if (Result<> result = state_->load_records(unverified_records); !result) return result;
-  if (const auto result = state_->read_records(unverified_records); !result) return result.error();
-  Result<> updated = state_->update_records([&] {
-    return encode_revocation_objects(
-        renew_record_versions(unverified_records.get_revocation_records()));
+  if (const auto result = load_records(state_->files.record_path, unverified_records); !result)
+    return result.error();
+  if (const auto result = state_->read_etcd_records(unverified_records); !result)
+    return result.error();
+  Result<> updated = state_->update_durable_copy([&]() -> Result<> {
+    for (const auto& [name, value] : unverified_records.get_values()) {
+      if (!name.starts_with(kLegacyRevocationPrefix)) continue;
+      const std::string object = encode_revocation_record(*decode_revocation_record(value));
+      if (Result<> added = state_->add_record(name, object); !added) return added;
+    }
+    return state_->write_missing_records();
   });
   if (!updated) return updated;
 

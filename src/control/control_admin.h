@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "control/admin_records.h"
 #include "control/etcd_messages.h"
+#include "control/record_replica.h"
 #include "protocol/partition_map.h"
 #include "service/node_config.h"
 
@@ -19,13 +19,20 @@ struct AdminFiles {
   std::string record_path;
 };
 
+struct RevocationChange {
+  std::string identity;
+  std::string serial;                              // If not empty, it selects one certificate.
+  ClusterTime revoked_until = ClusterTime::max();  // As in RevocationEntry.
+  ClusterTime expires_at = ClusterTime::max();     // Of that certificate.
+};
+
 // Blocking access to the control plane, for commands. Each call tries every etcd member once.
 class ControlAdmin {
  public:
-  // `stores` supply the administrator's records if etcd does not.
+  // It exchanges the administrator's records with the admin ports of `nodes`.
   ControlAdmin(const service::ControlConfig& config,
                std::shared_ptr<const net::TlsContext> tls_context, AdminFiles files = {},
-               std::vector<StoreNode> stores = {});
+               std::vector<RecordPeer> nodes = {});
   ControlAdmin(ControlAdmin&&) noexcept;
   ~ControlAdmin();
 
@@ -62,26 +69,26 @@ class ControlAdmin {
   [[nodiscard]] std::shared_ptr<const StoreList> get_store_list() const;
   [[nodiscard]] std::shared_ptr<const net::TlsContext> get_tls_context() const;
 
-  Result<Revocations> read_revocations();
-  // The next three succeed without etcd if a store answers and there is a durable copy. The caller
-  // must then push the records to the nodes.
-  //
-  // Also applies `change` to the other known spellings of its identities.
-  Result<> update_revocation(const RevocationChange& change);
-  // Pass ClusterTime::max() to revoke `identity`, and the cluster time to restore it.
-  Result<> write_revocation(const std::string& identity, ClusterTime revoked_until);
+  // Merges the records of the durable copy, etcd and the nodes. Fails unless etcd or a store
+  // answers or, without `needs_store`, any node.
+  Result<> read_records(bool needs_store = true);
+  // These two sign a change of what read_records() has returned, save it, and start to send it. The
+  // caller must then wait for confirmation. Entries that expired by `now` can be removed.
+  Result<> write_revocations(std::vector<RevocationChange> changes, ClusterTime now = {});
   Result<> write_exclusion(std::string_view node_name);
-  // Completes etcd and the durable copy from each other.
+  // Completes etcd's named records and the durable copy from each other.
   Result<> synchronize_records();
-  // Completes the durable copy from a store, without etcd.
-  Result<> merge_store_records();
-  // The same from one node's admin port. Releases up to 0.3.0 do not answer.
-  Result<> merge_node_records(const std::string& name, const SocketAddress& admin_address);
-  // Fails if a record that was read since update_revocation() has reversed its change.
-  Result<> check_written_change() const;
-  // Return all that this object has read or written, and the latter alone.
+  // Exchanges records with `nodes`, and saves them. It waits briefly for those that are silent.
+  Result<> exchange_records(std::vector<RecordPeer> nodes);
+  // Exchanges records, and waits for a store. With `is_current`, the nodes take them as current.
+  Result<> publish_records(bool is_current);
+  // Sends named records to a node that runs release 0.4.0. Thread-safe while no other call runs.
+  Result<> push_legacy_records(const std::string& node_name) const;
+  // Deletes the revocations of earlier releases from etcd, if batches have replaced them.
+  Result<> delete_legacy_records();
+  // Fails if a record that was read since write_revocations() has reversed one of its changes.
+  Result<> check_written_changes() const;
   [[nodiscard]] const AdminRecords& get_records() const;
-  [[nodiscard]] const NamedValues& get_written_values() const;
 
   // Signs the revocations and the partition map of a cluster that has run without
   // `admin_public_key`. Fails if a registered node is too old to sign its registration.

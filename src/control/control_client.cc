@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <list>
 
-#include "base/byte_io.h"
 #include "control/endpoint_resolver.h"
 #include "control/key_layout.h"
 #include "control/member_watch.h"
@@ -235,26 +234,16 @@ bool ControlClient::is_connected() const { return state_->etcd.is_connected(); }
 
 void ControlClient::serve_admin_port(service::Node& node) {
   add_metrics(node.get_metrics());
-  node.set_admin_service(
-      kRecordPushAlpn, [weak_state = std::weak_ptr(state_)](ByteView request,
-                                                            const service::AdminReply& send_reply) {
-        const auto state = weak_state.lock();
-        const Result<NamedValues> values = decode_named_values(to_string_view(request));
-        if (!state || !values) return false;
-        state->record_watch.add_pushed_values(*values);
-        Bytes reply;
-        ByteWriter(reply).write_u64(state->record_watch.get_records().get_digest());
-        send_reply(reply);
-        return true;
-      });
-  node.set_admin_service(kRecordAlpn, [weak_state = std::weak_ptr(state_)](
-                                          ByteView request, const service::AdminReply& send_reply) {
-    const auto state = weak_state.lock();
-    if (!state) return false;
-    const AdminRecords& records = state->record_watch.get_records();
-    send_reply(make_record_reply(request, records.get_digest(), records.get_values()));
-    return true;
-  });
+  for (const char* alpn : {kRecordAlpn, kLegacyFetchAlpn, kLegacyPushAlpn}) {
+    node.set_admin_service(alpn, [alpn, weak_state = std::weak_ptr(state_)](
+                                     ByteView request, const service::AdminReply& send_reply) {
+      const auto state = weak_state.lock();
+      if (!state) return false;
+      send_reply(
+          state->record_watch.answer_request({.role = net::NodeRole::kAdmin}, alpn, request));
+      return true;
+    });
+  }
 }
 
 void ControlClient::add_metrics(service::MetricsRegistry& metrics) {
@@ -297,7 +286,7 @@ void ControlClient::watch_revocations(ViewCallback<Revocations> callback) {
   const auto publish_view = [&state = *state_, callback = std::move(callback)] {
     if (!state.record_watch.is_current() && state.faces_phones()) return;
     state.post_callback(callback, std::make_shared<const Revocations>(
-                                      state.record_watch.get_records().make_revocations()));
+                                      state.record_watch.get_records().get_revocations()));
   };
   state_->record_watch.subscribe(publish_view);
   publish_view();
@@ -336,8 +325,14 @@ Result<> ControlClient::check_offered_map(const PartitionMap& map) {
 
 bool ControlClient::knows_exclusions() const { return state_->record_watch.knows_exclusions(); }
 
-std::shared_ptr<const RecordServer> ControlClient::get_record_server() const {
-  return state_->record_watch.get_server();
+RecordServer ControlClient::get_record_server() const {
+  return [&loop = state_->etcd.get_loop(), weak_state = std::weak_ptr(state_)](
+             const RecordPeer& peer, std::string_view alpn, ByteView request, auto send_reply) {
+    loop.post([=, alpn = std::string(alpn), request = copy_bytes(request)] {
+      if (const auto state = weak_state.lock())
+        send_reply(state->record_watch.answer_request(peer, alpn, request));
+    });
+  };
 }
 
 // A request has the lease of the process that it addresses, so a later process ignores it.

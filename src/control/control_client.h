@@ -16,7 +16,11 @@ class Node;
 
 namespace sigedge::control {
 
-class RecordServer;
+struct RecordPeer;
+
+// Answers a request of a record protocol. It is thread-safe, and replies on the client's loop.
+using RecordServer = std::function<void(const RecordPeer& peer, std::string_view alpn,
+                                        ByteView request, std::function<void(Bytes)> send_reply)>;
 
 // In `state_directory`, from a request of `sigedge drain` until the node's next start.
 inline constexpr const char* kDrainedFileName = "drained";
@@ -54,7 +58,7 @@ class ControlClient {
   [[nodiscard]] bool has_registered() const;
   // Whether etcd answers, and accepts writes.
   [[nodiscard]] bool is_connected() const;
-  // Adds metrics, and accepts the records that a command pushes. `node` must have the same loop.
+  // Adds metrics, and exchanges records with commands. `node` must have the same loop.
   void serve_admin_port(service::Node& node);
 
   // Members are ordered by name. One whose lease expired stays for half of `lease_ttl`, so that it
@@ -64,9 +68,8 @@ class ControlClient {
   void watch_gateways(ViewCallback<std::vector<GatewayMember>> callback);
   void watch_listeners(ViewCallback<std::vector<ListenerMember>> callback);
 
-  // These two views never go back to an older state. If an etcd restore loses a change, the
-  // watchers write it again. While etcd is unavailable, a node gets revocations from the stores. A
-  // proxy's first view waits for a store, or without `admin_public_key` for that or etcd.
+  // These two views never go back to an older state. Revocations come from commands and the stores,
+  // not from etcd. Except on a gateway, their first view waits until they are current.
   void watch_revocations(ViewCallback<Revocations> callback);
   // The view is null if no map has been written yet.
   void watch_partition_map(ViewCallback<PartitionMap> callback);
@@ -84,7 +87,7 @@ class ControlClient {
   // For stores: as AdminRecordWatch::knows_exclusions().
   [[nodiscard]] bool knows_exclusions() const;
   // For a store's channels with kRecordAlpn.
-  [[nodiscard]] std::shared_ptr<const RecordServer> get_record_server() const;
+  [[nodiscard]] RecordServer get_record_server() const;
 
   // Invokes `callback` when `sigedge drain` names this node, after deleting the request.
   void watch_drain_request(net::Task callback);

@@ -178,6 +178,10 @@ EtcdRequest make_write_probe_request() {
   return make_compare_and_swap_request({.key = "health", .mod_revision = -1});
 }
 
+EtcdRequest make_delete_prefix_request(const std::string& prefix) {
+  return {"/v3/kv/deleterange", encode_prefix_range(prefix).dump()};
+}
+
 EtcdRequest make_lease_grant_request(Duration ttl) {
   return {"/v3/lease/grant",
           json{{"TTL", std::chrono::ceil<std::chrono::seconds>(ttl).count()}}.dump()};

@@ -82,6 +82,7 @@ EtcdRequest make_delete_request(const std::string& key);
 EtcdRequest make_compare_and_delete_request(const KeyValue& entry);
 // Changes nothing, but needs the quorum, the free space and the permission of a write.
 EtcdRequest make_write_probe_request();
+EtcdRequest make_delete_prefix_request(const std::string& prefix);
 
 EtcdRequest make_lease_grant_request(Duration ttl);
 EtcdRequest make_lease_renewal_request(LeaseId lease);

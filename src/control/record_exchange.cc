@@ -1,151 +1,158 @@
 #include "control/record_exchange.h"
 
-#include "base/byte_io.h"
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "net/file.h"
+#include "service/log.h"
 
 namespace sigedge::control {
 namespace {
 
-constexpr std::size_t kRecordPageSize = std::size_t{64} << 10;
-constexpr const char* kCurrentMarkerName = "current";
-constexpr Duration kPushReplyTimeout = 3s;
+namespace fs = std::filesystem;
 
-// Returns the next page, and advances `entry` past it.
-NamedValues take_record_page(NamedValues::const_iterator& entry, NamedValues::const_iterator end) {
-  NamedValues page;
-  for (std::size_t size = 0; entry != end && size < kRecordPageSize; ++entry) {
-    size += entry->first.size() + entry->second.size();
-    page.insert(*entry);
+constexpr Duration kReplyTimeout = 10s;
+
+fs::path get_batch_directory(const std::string& path) {
+  return fs::path(path).replace_filename("revocations");
+}
+
+// A batch's file has its ID as its name. Files with an extension are temporary or damaged.
+std::set<std::string> list_batch_files(const fs::path& directory) {
+  std::set<std::string> names;
+  std::error_code error;
+  for (const auto& file : fs::directory_iterator(directory, error)) {
+    if (!file.path().has_extension()) names.insert(file.path().filename());
   }
-  return page;
+  return names;
+}
+
+std::string read_change_times(const std::string& path) {
+  std::string text;
+  for (const fs::path& file : {fs::path(path), get_batch_directory(path)}) {
+    struct stat status {};
+    stat(file.c_str(), &status);
+    text += fmt::format("{}.{:09}\n", status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  }
+  return text;
 }
 
 }  // namespace
 
-std::string_view get_failure_domain(const StoreNode& store, const std::vector<StoreNode>& stores) {
-  std::set<std::string_view> zones;
-  for (const StoreNode& other : stores) zones.insert(other.zone);
-  return zones.size() >= kReplicaCount ? store.zone : store.name;
-}
-
-void RecordServer::set_records(const AdminRecords& records, bool is_current, bool is_incomplete) {
-  NamedValues values = records.get_values();
-  const std::lock_guard lock(mutex_);
-  digest_ = records.get_digest();
-  is_current_ = is_current;
-  is_incomplete_ = is_incomplete;
-  values_.swap(values);
-}
-
-Bytes RecordServer::answer_request(ByteView request, net::NodeRole requester) const {
-  const std::lock_guard lock(mutex_);
-  if (requester == net::NodeRole::kAdmin) has_admin_request_ = true;
-  const bool needs_current =
-      requester != net::NodeRole::kStore && requester != net::NodeRole::kAdmin;
-  if (!digest_ || (needs_current && !is_current_)) return {};
-  if (is_current_) return make_record_reply(request, *digest_, values_, kCurrentMarkerName);
-  return make_record_reply(request, *digest_, values_, is_incomplete_ ? kIncompleteMarkerName : "");
-}
-
-Bytes make_record_reply(ByteView request, std::uint64_t digest, const NamedValues& values,
-                        std::string_view marker_name) {
-  ByteReader reader(request);
-  const std::uint64_t known_digest = reader.read_u64();
-  const std::string_view last_name = to_string_view(reader.read_remaining());
-  auto entry = known_digest == digest ? values.end() : values.upper_bound(last_name);
-  NamedValues page = take_record_page(entry, values.end());
-  if (!marker_name.empty() && entry == values.end()) page.try_emplace(std::string(marker_name));
-  Bytes reply;
-  ByteWriter writer(reply);
-  writer.write_u64(digest);
-  writer.write_u8(entry != values.end() ? 1 : 0);
-  writer.write_bytes(to_byte_view(encode_named_values(page)));
-  return reply;
-}
-
-RecordFetcher::RecordFetcher(net::EventLoop& loop,
-                             const std::shared_ptr<const net::TlsContext>& tls_context,
-                             const std::vector<StoreNode>& stores, std::uint64_t digest,
-                             PageCallback on_page)
-    : on_page_(std::move(on_page)) {
-  for (const StoreNode& store : stores) {
-    Source& source = sources_.emplace_back();
-    source.name = store.name;
-    source.known_digest = digest;
-    source.channel.emplace(
-        loop, store.address,
-        net::ChannelOptions{.tls_context = tls_context,
-                            .peer_roles = {net::NodeRole::kStore, net::NodeRole::kProxy,
-                                           net::NodeRole::kGateway, net::NodeRole::kListener},
-                            .peer_name = store.name,
-                            .alpn = kRecordAlpn},
-        net::ChannelCallbacks{
-            .on_open = [&source](const net::CertificateInfo&) { request_page(source, ""); },
-            .on_message = [this, &source](ByteView reply) { handle_reply(source, reply); }});
-  }
-}
-
-void RecordFetcher::request_records() {
-  for (Source& source : sources_) {
-    if (!source.last_name) request_page(source, "");
-  }
-}
-
-void RecordFetcher::request_page(Source& source, const std::string& last_name) {
-  Bytes request;
-  ByteWriter writer(request);
-  writer.write_u64(source.known_digest);
-  writer.write_bytes(to_byte_view(last_name));
-  if (source.channel->send_message(request)) source.last_name = last_name;
-}
-
-void RecordFetcher::handle_reply(Source& source, ByteView reply) {
-  const std::optional<std::string> last_name = std::exchange(source.last_name, std::nullopt);
-  ByteReader reader(reply);
-  const std::uint64_t digest = reader.read_u64();
-  const bool is_last = reader.read_u8() == 0;
-  Result<NamedValues> page = decode_named_values(to_string_view(reader.read_remaining()));
-  const bool is_current = page && page->erase(kCurrentMarkerName) != 0;
-  const bool is_incomplete = page && page->erase(kIncompleteMarkerName) != 0;
-  if (!last_name || !reader.is_valid() || !page || !on_page_(*page, is_last)) return;
-
-  last_progress_time_ = net::read_monotonic_time();
-  if (last_name->empty()) source.first_page_digest = digest;
-  if (is_last) {
-    source.known_digest = source.first_page_digest;
-    if (is_incomplete) incomplete_names_.insert(source.name);
-    answers_[source.name] = is_current;
-  } else if (!page->empty() && page->rbegin()->first > *last_name) {
-    request_page(source, page->rbegin()->first);
-  }
-}
-
-Result<> push_records(const std::shared_ptr<const net::TlsContext>& tls_context,
-                      const PushTarget& target, const NamedValues& first_values,
-                      const AdminRecords& records) {
-  net::EventLoop loop;
-  std::optional<Error> error;
-  std::optional<std::uint64_t> digest;
-  net::MessageChannel channel(
-      loop, target.admin_address,
-      {.tls_context = tls_context,
-       .peer_roles = {target.role},
-       .peer_name = target.name,
-       .alpn = kRecordPushAlpn},
-      {.on_message = [&](ByteView reply) { digest = ByteReader(reply).read_u64(); },
-       .on_close = [&](const Error& reason) { error = reason; }});
-  loop.run_until([&] { return error || channel.is_open(); }, kPushReplyTimeout);
-
-  auto entry = records.get_values().begin();
-  NamedValues page = first_values;
-  do {
-    digest.reset();
-    if (channel.send_message(to_byte_view(encode_named_values(page)))) {
-      loop.run_until([&] { return error || digest; }, kPushReplyTimeout);
+Result<std::optional<NamedValues>> load_records(const std::string& path, AdminRecords& records) {
+  const fs::path directory = get_batch_directory(path);
+  for (const std::string& name : list_batch_files(directory)) {
+    if (records.get_records().contains(std::strtoull(name.c_str(), nullptr, 16))) continue;
+    std::ostringstream bytes;
+    bytes << std::ifstream(directory / name).rdbuf();
+    if (const Result<bool> merged = records.merge_value("", bytes.view()); !merged) {
+      service::log_error("revocation file ignored",
+                         {{"path", (directory / name).string()}, {"error", merged.error()}});
+      std::error_code error;
+      fs::rename(directory / name, directory / (name + ".damaged"), error);
     }
-    if (!digest) return make_error("cannot push records: {}", error ? error->message : "timed out");
-    page = take_record_page(entry, records.get_values().end());
-  } while (digest != records.get_digest() && !page.empty());
-  return {};
+  }
+  Result<std::optional<NamedValues>> values = read_value_file(path);
+  if (!values || !*values) return values;
+  for (const auto& [name, value] : **values) std::ignore = records.merge_value(name, value);
+  return values;
+}
+
+Result<> save_records(const std::string& path, const NamedValues& values,
+                      const Revocations& revocations) {
+  const fs::path directory = get_batch_directory(path);
+  std::set<std::string> superseded_names = list_batch_files(directory);
+  std::error_code error;
+  for (const Revocations::Bucket& bucket : revocations.buckets) {
+    for (const auto& batch : bucket) {
+      const std::string name = fmt::format("{:016x}", batch->id);
+      if (!batch->has_signature || superseded_names.erase(name) != 0) continue;
+      fs::create_directory(directory, error);
+      Result<> written =
+          net::write_file_atomically(directory / name, batch->bytes, 0600, net::IfExists::kReplace);
+      if (!written) return written;
+    }
+  }
+  for (const std::string& name : superseded_names) fs::remove(directory / name, error);
+  return write_value_file(path, values);
+}
+
+Result<> mark_records_intact(const std::string& path) {
+  return net::write_file_atomically(path + ".times", read_change_times(path), 0600,
+                                    net::IfExists::kReplace);
+}
+
+bool has_intact_records(const std::string& path) {
+  const Result<std::string> times = net::read_text_file(path + ".times");
+  return times && *times == read_change_times(path);
+}
+
+RecordLink::RecordLink(net::EventLoop& loop,
+                       const std::shared_ptr<const net::TlsContext>& tls_context,
+                       RecordReplica& replica, RecordPeer peer, ReplyCallback on_reply)
+    : replica_(replica),
+      peer_(std::move(peer)),
+      on_reply_(std::move(on_reply)),
+      reply_deadline_(net::read_monotonic_time() + kReplyTimeout),
+      channel_(loop, peer_.address,
+               {.tls_context = tls_context,
+                .peer_roles = {peer_.role},
+                .peer_name = peer_.name,
+                .alpn = kRecordAlpn,
+                .fallback_alpns = {kLegacyFetchAlpn}},
+               {.on_open =
+                    [this](const net::CertificateInfo&) {
+                      reply_deadline_ = kNoDeadline;
+                      legacy_fetch_ = {};
+                      start_exchange();
+                    },
+                .on_message = [this](ByteView reply) { handle_reply(reply); },
+                .on_close = [this](const Error&) { reply_deadline_ = kNoDeadline; }},
+               [this](const Error&) { reply_deadline_ = kNoDeadline; }) {}
+
+void RecordLink::start_exchange() {
+  if (net::read_monotonic_time() >= reply_deadline_) {
+    reply_deadline_ = kNoDeadline;
+    channel_.reconnect();
+  }
+  if (is_busy()) return;
+  digests_.reset();
+  send_request(is_legacy() ? legacy_fetch_.make_request() : replica_.make_request());
+}
+
+void RecordLink::send_request(ByteView request) {
+  if (channel_.send_message(request)) reply_deadline_ = net::read_monotonic_time() + kReplyTimeout;
+}
+
+void RecordLink::handle_reply(ByteView reply) {
+  reply_deadline_ = kNoDeadline;
+  if (is_legacy()) {
+    const bool has_more = legacy_fetch_.handle_reply(replica_, peer_, reply);
+    return has_more ? send_request(legacy_fetch_.make_request()) : on_reply_({});
+  }
+  const std::optional<RecordReplica::Response> response = replica_.handle_message(peer_, reply);
+  if (!response) return on_reply_(Error{"malformed reply"});
+  const std::pair digests(replica_.get_records().get_digest(), response->peer_digest);
+  if (digests.first != digests.second && std::exchange(digests_, digests) != digests)
+    send_request(response->message);
+  on_reply_(response->error);
+}
+
+void update_record_links(std::map<std::string, RecordLink>& links,
+                         const std::vector<RecordPeer>& peers, net::EventLoop& loop,
+                         const std::shared_ptr<const net::TlsContext>& tls_context,
+                         RecordReplica& replica, const RecordLink::ReplyCallback& on_reply) {
+  std::erase_if(links, [&](const auto& link) {
+    return std::ranges::count(peers, link.second.get_peer()) == 0;
+  });
+  for (const RecordPeer& peer : peers) {
+    links.try_emplace(peer.name, loop, tls_context, replica, peer, on_reply)
+        .first->second.start_exchange();
+  }
 }
 
 }  // namespace sigedge::control

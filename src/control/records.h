@@ -53,12 +53,12 @@ Result<NodeRecord> verify_node_record(const ValueVerifier& verifier, net::NodeRo
 // Returns whether the record in `entry` was signed for another write, as a replayed one is.
 bool is_stale_node_record(const KeyValue& entry);
 
-// A decision or a summary; see revocation_records.h.
+// See legacy_records.h.
 struct RevocationRecord {
   std::uint64_t version = 0;  // Increases with each write for one identity.
   ClusterTime revoked_until;
   std::set<std::string> serials;  // Of revoked certificates.
-  // Decisions with a higher version override a summary. If absent, it equals `version`.
+  // Single changes with a higher version override it. If absent, it equals `version`.
   std::optional<std::uint64_t> base_version;
 };
 

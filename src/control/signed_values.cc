@@ -50,6 +50,10 @@ std::string sign_node_value(const net::TlsContext& tls_context, std::string_view
       object, net::sign_as_node(tls_context, to_byte_view(make_signed_text(name, object))));
 }
 
+std::string sign_admin_bytes(const SecretKey& signing_key, std::string bytes) {
+  return bytes.append(to_string_view(sign_message(signing_key, to_byte_view(bytes))));
+}
+
 bool has_signature(std::string_view value) { return static_cast<bool>(split_signature(value)); }
 
 Result<std::string> ValueVerifier::verify_admin_value(std::string_view name,
@@ -62,6 +66,16 @@ Result<std::string> ValueVerifier::verify_admin_value(std::string_view name,
     return Error{"signature does not match admin_public_key"};
   }
   return std::move(parts->object);
+}
+
+Result<> ValueVerifier::verify_admin_bytes(std::string_view bytes) const {
+  constexpr std::size_t kSignatureSize = 64;
+  const std::size_t size = bytes.size() - std::min(bytes.size(), kSignatureSize);
+  if (!admin_public_key || verify_signature(*admin_public_key, to_byte_view(bytes.substr(0, size)),
+                                            to_byte_view(bytes.substr(size)))) {
+    return {};
+  }
+  return Error{"signature does not match admin_public_key"};
 }
 
 Result<std::string> ValueVerifier::verify_node_value(std::string_view name, std::string_view value,

@@ -18,6 +18,8 @@ std::string sign_admin_value(const SecretKey& signing_key, std::string_view name
                              std::string_view object);
 std::string sign_node_value(const net::TlsContext& tls_context, std::string_view name,
                             std::string_view object);
+// For binary records, which start with a label of their kind. The signature is appended.
+std::string sign_admin_bytes(const SecretKey& signing_key, std::string bytes);
 bool has_signature(std::string_view value);
 
 // The methods return the signed object. Without `admin_public_key` they accept every value.
@@ -27,6 +29,7 @@ struct ValueVerifier {
 
   [[nodiscard]] bool requires_signatures() const { return admin_public_key.has_value(); }
   Result<std::string> verify_admin_value(std::string_view name, std::string_view value) const;
+  Result<> verify_admin_bytes(std::string_view bytes) const;
   // An empty `signer_name` accepts any node of `signer_roles`.
   Result<std::string> verify_node_value(std::string_view name, std::string_view value,
                                         std::vector<net::NodeRole> signer_roles,

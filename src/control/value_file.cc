@@ -13,6 +13,13 @@
 #include "service/log.h"
 
 namespace sigedge::control {
+namespace {
+
+StateFiles::Writer make_value_writer(NamedValues values) {
+  return [values = std::move(values)](const auto& path) { return write_value_file(path, values); };
+}
+
+}  // namespace
 
 std::string encode_named_values(const NamedValues& values) {
   std::string text;
@@ -40,7 +47,7 @@ Result<NamedValues> decode_named_values(std::string_view text) {
   return values;
 }
 
-// The number of revocations has no limit, so neither has the size of the file.
+// The number of records has no limit, so neither has the size of the file.
 Result<std::optional<NamedValues>> read_value_file(const std::string& path) {
   const std::ifstream file(path);
   if (!file && errno == ENOENT) return std::optional<NamedValues>();
@@ -63,10 +70,10 @@ StateFiles::StateFiles(std::string directory) : directory_(std::move(directory))
 
 std::optional<NamedValues> StateFiles::read_values(const std::string& file_name) const {
   if (!thread_) return std::nullopt;
-  Result<std::optional<NamedValues>> values = read_value_file(directory_ + "/" + file_name);
+  Result<std::optional<NamedValues>> values = read_value_file(get_path(file_name));
   if (values && *values) {
     const std::lock_guard lock(mutex_);
-    saved_values_.try_emplace(file_name, **values);
+    saved_writers_.try_emplace(file_name, make_value_writer(**values));
   }
   if (values) return *std::move(values);
   service::log_error("state file ignored", {{"error", values.error()}});
@@ -75,12 +82,16 @@ std::optional<NamedValues> StateFiles::read_values(const std::string& file_name)
 
 void StateFiles::write_values(const std::string& file_name, NamedValues values,
                               net::Task on_finished) {
+  write_file(file_name, make_value_writer(std::move(values)), std::move(on_finished));
+}
+
+void StateFiles::write_file(const std::string& file_name, Writer writer, net::Task on_finished) {
   if (!thread_) return on_finished();
   const std::lock_guard lock(mutex_);
   if (!pending_writes_.contains(file_name)) {
     thread_->get_loop().post([this, file_name] { finish_write(file_name); });
   }
-  pending_writes_[file_name] = {std::move(values), std::move(on_finished)};
+  pending_writes_[file_name] = {std::move(writer), std::move(on_finished)};
 }
 
 bool StateFiles::is_writable() const {
@@ -94,12 +105,12 @@ void StateFiles::finish_write(const std::string& file_name) {
   write_deadline_ = net::read_monotonic_time() + kWriteTimeout;
   PendingWrite write = std::move(pending_writes_.extract(file_name).mapped());
   lock.unlock();
-  const Result<> result = write_value_file(directory_ + "/" + file_name, write.values);
+  const Result<> result = write.writer(get_path(file_name));
   lock.lock();
   write_deadline_ = kNoDeadline;
   failing_file_names_.erase(file_name);
   if (!result) failing_file_names_.insert(file_name);
-  if (result) saved_values_[file_name].swap(write.values);
+  if (result) saved_writers_[file_name].swap(write.writer);
   lock.unlock();
   if (result) {
     write.on_finished();
@@ -116,12 +127,12 @@ void StateFiles::restore_missing_files() {
   std::unique_lock lock(mutex_);
   // No entry is ever erased, so the iterator stays valid while the disk is accessed without the
   // lock.
-  for (const auto& [file_name, values] : saved_values_) {
+  for (const auto& [file_name, writer] : saved_writers_) {
     lock.unlock();
     std::error_code error;
-    const bool is_missing = !std::filesystem::exists(directory_ + "/" + file_name, error) && !error;
+    const bool is_missing = !std::filesystem::exists(get_path(file_name), error) && !error;
     lock.lock();
-    if (is_missing) repeat_write(file_name, {values, [] {}});
+    if (is_missing) repeat_write(file_name, {writer, [] {}});
   }
 }
 

@@ -33,12 +33,18 @@ class StateFiles {
   // `on_finished` runs on any thread once the file is synced, unless a later write supersedes it.
   void write_values(
       const std::string& file_name, NamedValues values, net::Task on_finished = [] {});
+  // As write_values(), for any content. `writer` receives the path, and runs on another thread.
+  using Writer = std::function<Result<>(const std::string& path)>;
+  void write_file(const std::string& file_name, Writer writer, net::Task on_finished);
+  [[nodiscard]] std::string get_path(const std::string& file_name) const {
+    return directory_ + "/" + file_name;
+  }
   // Returns whether the latest attempt to write each file has succeeded, and none has stalled.
   [[nodiscard]] bool is_writable() const;
 
  private:
   struct PendingWrite {
-    NamedValues values;
+    Writer writer;
     net::Task on_finished;
   };
 
@@ -52,7 +58,7 @@ class StateFiles {
   std::set<std::string> failing_file_names_;
   MonotonicTime write_deadline_ = kNoDeadline;  // Of the write in progress.
   std::map<std::string, PendingWrite> pending_writes_;
-  mutable std::map<std::string, NamedValues> saved_values_;  // By file name.
+  mutable std::map<std::string, Writer> saved_writers_;  // By file name.
   std::optional<net::LoopThread> thread_;
 };
 

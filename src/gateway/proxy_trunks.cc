@@ -55,7 +55,7 @@ bool ProxyTrunks::identify_trunk(MonotonicTime now, TrunkId trunk_id, const Prox
     return false;
   }
   trunk.proxy_id = status.proxy_id;
-  trunk.revocations = {status.revocation_version, status.revocation_digest};
+  trunk.revocation_digest = status.revocation_digest;
   compare_revocations(trunk);
   trunk.is_busy = status.is_busy;
   cluster_ = trunk.cluster = status.cluster;
@@ -131,19 +131,14 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
   }
 }
 
-void ProxyTrunks::set_revocations(const RevocationState& revocations) {
-  if (std::exchange(revocations_, revocations) == revocations) return;
+void ProxyTrunks::set_revocation_digest(std::uint64_t digest) {
+  if (std::exchange(revocation_digest_, digest) == digest) return;
   ++revocation_version_;
   for (auto& [trunk_id, trunk] : trunks_) compare_revocations(trunk);
 }
 
-// A proxy of release 0.3.0 reports no digest. One that reports no version cannot describe its flows
-// either.
 void ProxyTrunks::compare_revocations(Trunk& trunk) const {
-  const auto& [version, digest] = trunk.revocations;
-  if (digest ? digest == revocations_.digest : !version || version >= revocations_.version) {
-    trunk.revocation_version = revocation_version_;
-  }
+  if (trunk.revocation_digest == revocation_digest_) trunk.revocation_version = revocation_version_;
 }
 
 bool ProxyTrunks::is_flow_checked(ProxyId proxy_id, const EndpointId& endpoint,

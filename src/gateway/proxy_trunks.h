@@ -75,15 +75,8 @@ class ProxyTrunks {
   // is behind a backlog, and the proxy would close the trunk for lack of an answer.
   void answer_delayed_heartbeats(const GatewayStatus& status);
 
-  // Identifies a node's Revocations.
-  struct RevocationState {
-    std::optional<std::uint64_t> version;
-    std::optional<std::uint64_t> digest;
-
-    friend bool operator==(const RevocationState&, const RevocationState&) = default;
-  };
   // Proxies have 1 to 2 s to get the gateway's revocations. These are then the required ones.
-  void set_revocations(const RevocationState& revocations);
+  void set_revocation_digest(std::uint64_t digest);
   // Counts the changes of the gateway's revocations. Other nodes do not know it.
   [[nodiscard]] std::uint64_t get_revocation_version() const { return revocation_version_; }
   // Returns whether the proxy has checked its flow of `endpoint` against the required revocations,
@@ -130,7 +123,7 @@ class ProxyTrunks {
     std::vector<Detour> detours;
     ClusterSummary cluster;  // From the latest ProxyStatus.
     PingMeter pings;
-    RevocationState revocations;
+    std::uint64_t revocation_digest = 0;
     std::uint64_t revocation_version =
         0;  // The gateway's, when the proxy last had its revocations.
   };
@@ -181,7 +174,7 @@ class ProxyTrunks {
   // A bound of the counts in Trunk::cluster, which remove_expired() makes exact.
   std::uint32_t max_proxy_count_ = 0;
   std::uint16_t cluster_zone_count_ = 0;  // The highest of them. It outlasts the last trunk.
-  RevocationState revocations_{.version = 0};
+  std::uint64_t revocation_digest_ = 0;
   std::uint64_t revocation_version_ = 0;
   std::uint64_t sampled_revocation_version_ = 0;  // It becomes required at the next sample.
   std::uint64_t required_revocation_version_ = 0;

@@ -159,7 +159,7 @@ void Relay::set_core_reachable(MonotonicTime now, bool is_reachable) {
 void Relay::set_revocations(std::shared_ptr<const Revocations> revocations) {
   revocations_ = std::move(revocations);
   for (ProxyTrunks* trunks : {&trunks_, &listener_trunks_}) {
-    trunks->set_revocations({revocations_->version, revocations_->digest});
+    trunks->set_revocation_digest(revocations_->digest);
   }
 }
 

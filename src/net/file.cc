@@ -37,8 +37,7 @@ bool sync_parent_directory(const std::string& path) {
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::string& path) {
-  constexpr std::size_t kMaxFileSize = std::size_t{16} << 20;
+Result<std::string> read_text_file(const std::string& path, std::size_t max_size) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string contents;
   std::array<char, 16'384> chunk;
@@ -47,8 +46,8 @@ Result<std::string> read_text_file(const std::string& path) {
     if (size < 0) return make_error("cannot read {}: {}", path, describe_errno(errno));
     if (size == 0) break;
     contents.append(chunk.data(), size);
-    if (contents.size() > kMaxFileSize) {
-      return make_error("cannot read {}: size exceeds the limit of {} bytes", path, kMaxFileSize);
+    if (contents.size() > max_size) {
+      return make_error("cannot read {}: size exceeds the limit of {} bytes", path, max_size);
     }
   }
   if (contents.starts_with("\xff\xfe") || contents.starts_with("\xfe\xff")) {

@@ -9,8 +9,10 @@
 
 namespace sigedge::net {
 
-// Returns the contents of a UTF-8 file of at most 16 MiB, without its byte order mark.
-Result<std::string> read_text_file(const std::string& path);
+inline constexpr std::size_t kMaxFileSize = std::size_t{16} << 20;
+
+// Returns the contents of a file, without the byte order mark of UTF-8. UTF-16 is an error.
+Result<std::string> read_text_file(const std::string& path, std::size_t max_size = kMaxFileSize);
 
 enum class IfExists : std::uint8_t { kFail, kReplace };
 

@@ -1,49 +1,56 @@
 #pragma once
 
-#include <cstdint>
 #include <map>
-#include <optional>
-#include <set>
-#include <string>
-#include <string_view>
+#include <memory>
 
+#include "base/bytes.h"
 #include "base/time.h"
+#include "protocol/identity.h"
 
 namespace sigedge {
 
-// Returns one text for all spellings of an identity that a SIP core treats as one user: with or
-// without the sip: or sips: scheme, with escapes or URI parameters, with the host in any letter
-// case, and a tel: number with any visual separators. Its ext, isub and phone-context parameters
-// stay. "sip:%62ob@Example.org;x" is "bob@example.org".
-std::string canonicalize_identity(std::string_view identity);
+class RevocationBatch;
 
 // Returns the nonzero hash by which a flow remembers its certificate's serial number.
 std::uint32_t make_certificate_tag(std::string_view serial);
 
-// The phones that an administrator has revoked. The keys are canonical identities; the methods
-// accept any spelling.
-struct Revocations {
-  // Flows of an identity that were created before its entry's time are invalid. The time is
-  // ClusterTime::max() while the identity is revoked, and afterwards when it was restored.
-  std::map<std::string, ClusterTime, std::less<>> revoked_until;
-  // The serial numbers, as in net::CertificateInfo, of revoked certificates.
-  std::map<std::string, std::set<std::string>, std::less<>> revoked_serials;
-  // Of the newest record. A node with a lower one has missed a change.
-  std::uint64_t version = 0;
-  // Equal for equal sets of records. Absent if there are none.
-  std::optional<std::uint64_t> digest;
+// What is revoked of one identity.
+struct IdentityRevocations {
+  // Flows from before it are invalid. ClusterTime::max(), or the time of the latest restoration.
+  ClusterTime revoked_until = ClusterTime::min();
+  std::map<std::string, ClusterTime> serials;  // Of revoked certificates, with their expiry.
 
-  // A `certificate_tag` of 0 is from a record that has none, and matches every revoked certificate
-  // of `identity`. An absent argument, which an old proxy does not report, counts as valid.
+  [[nodiscard]] bool is_blocked() const { return revoked_until == ClusterTime::max(); }
+  // A `certificate_tag` of 0 is from a record that has none, and matches every revoked certificate.
+  // An absent argument counts as valid.
+  [[nodiscard]] bool is_revoked(std::optional<ClusterTime> flow_created_at,
+                                std::optional<std::uint32_t> certificate_tag = {}) const;
+};
+
+// The revoked phones. Copies share their entries. The methods accept any spelling of an identity.
+struct Revocations {
+  using Bucket = std::vector<std::shared_ptr<const RevocationBatch>>;
+
+  [[nodiscard]] IdentityRevocations find_identity(std::string_view identity) const;
+  // `prefix` has at least 8 bytes of an IdentityDigest.
+  [[nodiscard]] IdentityRevocations find_identity_digest(ByteView prefix) const;
+
   [[nodiscard]] bool is_revoked(std::string_view identity,
                                 std::optional<ClusterTime> flow_created_at,
-                                std::optional<std::uint32_t> certificate_tag = {}) const;
-  // Whether all flows of `identity` are invalid, whenever they were created.
-  [[nodiscard]] bool is_blocked(std::string_view identity) const;
+                                std::optional<std::uint32_t> certificate_tag = {}) const {
+    return find_identity(identity).is_revoked(flow_created_at, certificate_tag);
+  }
+  [[nodiscard]] bool is_blocked(std::string_view identity) const {
+    return find_identity(identity).is_blocked();
+  }
   [[nodiscard]] bool is_certificate_revoked(std::string_view identity,
-                                            const std::string& serial) const;
+                                            const std::string& serial) const {
+    return find_identity(identity).serials.contains(serial);
+  }
 
-  friend bool operator==(const Revocations&, const Revocations&) = default;
+  // A bucket has one batch, except after concurrent commands or with records of earlier releases.
+  std::array<Bucket, 256> buckets;
+  std::uint64_t digest = 0;  // The sum of the batches' IDs.
 };
 
 }  // namespace sigedge

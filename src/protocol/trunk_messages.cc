@@ -30,7 +30,6 @@ enum class ExtensionType : std::uint8_t {
   kReturnRequest = 0x0e,
   kZoneCount = 0x0f,
   kCertificateTag = 0x20,
-  kRevocationVersion = 0x21,
   kRevocationDigest = 0x22,
   kTimeSinceStepBack = 0x30,
   kHolder = 0x48,
@@ -151,14 +150,8 @@ struct TrunkExtensionWriter {
     write_header(ExtensionType::kZoneCount, 2);
     writer.write_u16(status.cluster.zone_count);
     if (status.is_busy) write_header(ExtensionType::kBusy, 0);
-    if (status.revocation_version) {
-      write_header(ExtensionType::kRevocationVersion, 8);
-      writer.write_u64(*status.revocation_version);
-    }
-    if (status.revocation_digest) {
-      write_header(ExtensionType::kRevocationDigest, 8);
-      writer.write_u64(*status.revocation_digest);
-    }
+    write_header(ExtensionType::kRevocationDigest, 8);
+    writer.write_u64(status.revocation_digest);
   }
   void operator()(const GatewayStatus& status) const {
     write_header(ExtensionType::kZone, status.zone.size());
@@ -231,8 +224,6 @@ struct TrunkExtensionReader {
       status.cluster.zone_count = value.read_u16();
     } else if (type == ExtensionType::kBusy) {
       status.is_busy = true;
-    } else if (type == ExtensionType::kRevocationVersion) {
-      status.revocation_version = value.read_u64();
     } else if (type == ExtensionType::kRevocationDigest) {
       status.revocation_digest = value.read_u64();
     }

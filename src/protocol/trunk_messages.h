@@ -54,8 +54,7 @@ struct ProxyStatus {
   std::string_view zone;
   ClusterSummary cluster;
   bool is_busy = false;  // The worker cannot keep up, and should be sent no second copies.
-  std::optional<std::uint64_t> revocation_version;  // Revocations::version.
-  std::optional<std::uint64_t> revocation_digest;   // Revocations::digest.
+  std::uint64_t revocation_digest = 0;  // Revocations::digest.
 };
 
 struct GatewayWorkerId {

@@ -395,7 +395,6 @@ ProxyStatus Worker::make_status() const {
                                         options_.keepalive.has_standby ? 2 : 1),
                                     .keepalive_interval = options_.keepalive.interval},
           .is_busy = overload_.get_level() >= ShedLevel::kSecondCopies,
-          .revocation_version = view_.revocations->version,
           .revocation_digest = view_.revocations->digest};
 }
 

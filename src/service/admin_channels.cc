@@ -1,5 +1,7 @@
 #include "service/admin_channels.h"
 
+#include <ranges>
+
 namespace sigedge::service {
 namespace {
 
@@ -16,8 +18,10 @@ void AdminChannels::accept_connection(net::FileDescriptor socket) {
   if (services_.empty()) return;
   net::ChannelOptions options{.tls_context = tls_context_,
                               .peer_roles = {net::NodeRole::kAdmin},
-                              .alpn = services_.begin()->first};
-  for (const auto& [alpn, service] : services_) options.fallback_alpns.push_back(alpn);
+                              .alpn = services_.rbegin()->first};
+  // The highest version of a protocol comes first.
+  for (const auto& [alpn, service] : services_ | std::views::reverse)
+    options.fallback_alpns.push_back(alpn);
 
   if (channels_.size() == kMaxAdminChannelCount) channels_.erase(channels_.begin());
   const net::ChannelId id = next_channel_id_++;

@@ -1,5 +1,6 @@
 #include "store/connection_worker.h"
 
+#include "control/record_exchange.h"
 #include "service/log.h"
 
 namespace sigedge::store {
@@ -14,18 +15,19 @@ constexpr Duration kMaxReadQueueDelay = 250ms;
 }  // namespace
 
 ConnectionWorker::ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
-                                   std::shared_ptr<const control::RecordServer> admin_records,
-                                   Duration batch_interval, const Storage& storage,
+                                   control::RecordServer admin_records, Duration batch_interval,
+                                   const Storage& storage,
                                    const SharedValue<ReplicaSnapshot>& snapshot,
                                    ReaderPool& readers, StoreMetrics& metrics,
                                    ForwardRequests forward_requests)
     : options_{.tls_context = std::move(tls_context),
                .peer_roles = {net::NodeRole::kProxy, net::NodeRole::kStore, net::NodeRole::kAdmin},
                .alpn = kStoreAlpn,
-               .fallback_alpns = {control::kRecordAlpn},
+               .fallback_alpns = {control::kRecordAlpn, control::kLegacyFetchAlpn},
                .extra_roles_by_alpn = {{control::kRecordAlpn, net::NodeRole::kGateway},
-                                       {control::kRecordAlpn, net::NodeRole::kListener}}},
-      admin_records_(std::move(admin_records)),
+                                       {control::kRecordAlpn, net::NodeRole::kListener},
+                                       {control::kLegacyFetchAlpn, net::NodeRole::kGateway}}},
+      admin_records_(std::make_shared<control::RecordServer>(std::move(admin_records))),
       storage_(storage),
       snapshot_(snapshot),
       readers_(readers),
@@ -55,13 +57,15 @@ void ConnectionWorker::open_channel(ConnectionId connection_id, net::FileDescrip
   const auto on_open = [&connection](const net::CertificateInfo& peer) {
     connection.role = peer.role;
     connection.peer_name = peer.identity;
-    connection.is_for_admin_records = connection.channel->get_alpn() == control::kRecordAlpn;
   };
   const auto on_message = [this, connection_id, &connection](ByteView message) {
-    if (connection.is_for_admin_records) {
-      return send_reply(connection_id, admin_records_->answer_request(message, *connection.role));
-    }
-    handle_message(connection_id, connection, message);
+    const std::string_view alpn = connection.channel->get_alpn();
+    if (alpn != control::kRecordAlpn && alpn != control::kLegacyFetchAlpn)
+      return handle_message(connection_id, connection, message);
+    (*admin_records_)({connection.peer_name, *connection.role}, alpn, message,
+                      [this, connection_id, server = std::weak_ptr(admin_records_)](Bytes reply) {
+                        if (!server.expired()) post_reply(connection_id, std::move(reply));
+                      });
   };
   const auto on_close = [this, connection_id, &connection](const Error& reason) {
     if (!connection.role) service::log_warning("connection rejected", {{"error", reason}});

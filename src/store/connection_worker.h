@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "control/record_exchange.h"
+#include "control/control_client.h"
 #include "net/loop_thread.h"
 #include "net/message_channel.h"
 #include "store/reader_pool.h"
@@ -27,10 +27,9 @@ class ConnectionWorker {
 
   // The references must outlive the worker. `forward_requests` runs on the worker's thread.
   ConnectionWorker(std::shared_ptr<const net::TlsContext> tls_context,
-                   std::shared_ptr<const control::RecordServer> admin_records,
-                   Duration batch_interval, const Storage& storage,
-                   const SharedValue<ReplicaSnapshot>& snapshot, ReaderPool& readers,
-                   StoreMetrics& metrics, ForwardRequests forward_requests);
+                   control::RecordServer admin_records, Duration batch_interval,
+                   const Storage& storage, const SharedValue<ReplicaSnapshot>& snapshot,
+                   ReaderPool& readers, StoreMetrics& metrics, ForwardRequests forward_requests);
   ~ConnectionWorker();
 
   void add_connection(ConnectionId connection_id, net::FileDescriptor socket);
@@ -41,7 +40,6 @@ class ConnectionWorker {
     std::optional<net::MessageChannel> channel;
     std::optional<net::NodeRole> role;  // Set once the channel is open.
     std::string peer_name;
-    bool is_for_admin_records = false;
   };
 
   void open_channel(ConnectionId connection_id, net::FileDescriptor socket);
@@ -56,7 +54,8 @@ class ConnectionWorker {
   void send_reply(ConnectionId connection_id, ByteView message);
 
   net::ChannelOptions options_;
-  std::shared_ptr<const control::RecordServer> admin_records_;
+  // Its replies run on the thread that destroys the worker, and check that it still exists.
+  std::shared_ptr<control::RecordServer> admin_records_;
   const Storage& storage_;
   const SharedValue<ReplicaSnapshot>& snapshot_;
   ReaderPool& readers_;

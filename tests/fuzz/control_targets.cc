@@ -1,4 +1,5 @@
 #include "control/etcd_messages.h"
+#include "control/legacy_records.h"
 #include "control/phone_reports.h"
 #include "control/records.h"
 #include "control/value_file.h"
@@ -19,6 +20,27 @@ void test_control_json(ByteView input) {
   check_round_trip(input, control::decode_phone_report, control::encode_phone_report);
   std::ignore = control::has_signature(text);
   std::ignore = control::parse_etcd_response(text);
+}
+
+void test_record_message(ByteView input) {
+  control::RecordReplica replica("store:0", std::nullopt);
+  std::ignore = replica.handle_message({"store:1"}, input);
+  std::ignore = control::answer_legacy_fetch(replica, net::NodeRole::kStore, input);
+  control::LegacyFetch().handle_reply(replica, {"store:1"}, input);
+  std::ignore = control::make_revocation_batches(replica.get_records().get_revocations(), {}, 100);
+}
+
+// Returns a message with a batch and a record of release 0.4.0.
+Bytes make_record_message() {
+  control::RecordReplica sender("store:1", std::nullopt);
+  const RevocationEntry entry{make_identity_digest("a"), "5E", 1, ClusterTime::max(), 50};
+  const std::string batch = control::make_revocation_batches({}, {entry}, 0).front();
+  SIGEDGE_CHECK(sender.get_records().merge_value("", control::sign_admin_bytes({}, batch)));
+  SIGEDGE_CHECK(sender.get_records().merge_value(
+      "revocation/a", control::encode_revocation_record({2, kStartClusterTime, {"5F"}})));
+  control::RecordReplica receiver("store:0", std::nullopt);
+  return sender.handle_message({}, receiver.handle_message({}, sender.make_request())->message)
+      ->message;
 }
 
 void test_http_message(ByteView input) {
@@ -54,6 +76,7 @@ std::vector<FuzzTarget> make_control_targets() {
         copy_text_bytes(R"({"error":{"message":"failed"}})"),
         copy_text_bytes(R"({"result":{"header":{"revision":"7"},"ID":"1","TTL":"5","prev_kv":{},)"
                         R"("kvs":[{"key":"YQ=="}],"events":[{"kv":{"version":"1"}}]}})")}},
+      {"records", test_record_message, {make_record_message()}},
       {"http",
        test_http_message,
        {copy_text_bytes("GET /ready HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"),

@@ -155,8 +155,8 @@ def test_flows_and_revocations_survive_restoring_an_old_snapshot(start_cluster, 
         etcd.restart()
         wait_until(lambda: read_epoch() == second_epoch, "the proxy has registered again")
         wait_until(
-            lambda: run_etcdctl(cluster, "get", "--prefix", "/sigedge/shared/revocation/").stdout,
-            "a proxy has written the revocation again",
+            lambda: run_etcdctl(cluster, "get", "--prefix", "/sigedge/shared/revocation-").stdout,
+            "a proxy has written the revocation's version again",
         )
 
         cluster.proxies[0].restart()

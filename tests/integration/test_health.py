@@ -84,11 +84,12 @@ def test_nodes_refill_an_emptied_state_directory(start_cluster):
         directory / "proxy-0" / name
         for name in ("partition-map", "proxy-members", "gateway-members")
     ]
+    paths += directory.glob("*-0/revocations/*")
+    assert any(path.parent == directory / "proxy-0/revocations" for path in paths)
     wait_until(lambda: all(path.exists() for path in paths), "the files are saved")
-    for path in paths:
+    for path in reversed(paths):
         path.unlink()
     wait_until(lambda: all(path.exists() for path in paths), "the files are restored")
-    assert all("alice" in path.read_text() for path in paths[:3])
     cluster.nodes["control:0"].kill()
     cluster.proxies[0].restart()
 

@@ -8,6 +8,7 @@ import tomllib
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from harness.etcd import run_etcdctl
+from harness.processes import run_sigedge
 
 REVOKED_FOR_EVER_US = 2**63 - 1
 
@@ -24,16 +25,21 @@ def append_record(cluster, identity, revoked_until_us, is_signed=True):
         record_file.write(f"{name}\t{value}\n")
 
 
-def test_new_revocation_reaches_etcd_before_the_records_that_it_lost(start_cluster):
+def test_first_change_moves_earlier_records_from_etcd_into_batches(start_cluster):
+    def list_keys():
+        prefix = "/sigedge/shared/revocation/"
+        return run_etcdctl(cluster, "get", "--prefix", "--keys-only", prefix).stdout.split()
+
     cluster = start_cluster(proxies=1)
     append_record(cluster, "alice", REVOKED_FOR_EVER_US)
+    cluster.run_admin_command("cluster", "init")
+    assert len(list_keys()) == 1
     cluster.run_admin_command("flow", "revoke", "zoe")
-
-    def read_revision(identity):
-        result = run_etcdctl(cluster, "get", f"/sigedge/shared/revocation/{identity}", "-w", "json")
-        return json.loads(result.stdout)["kvs"][0]["create_revision"]
-
-    assert read_revision("zoe") < read_revision("alice")
+    assert not list_keys()
+    assert "alice" not in (cluster.credential_directory / "admin-records").read_text()
+    cluster.proxies[0].restart()
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
 
 
 def test_restoration_in_the_future_is_shown_as_revoked(start_cluster):

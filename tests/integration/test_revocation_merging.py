@@ -16,10 +16,6 @@ from test_redundant_delivery import restart_together
 
 ADMINISTRATOR_COUNT = 3
 
-EXPECT_GRANT = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no reachable copy has the revocation"
-)
-
 
 def copy_plan(cluster, directory):
     for name in ("credentials", "config"):
@@ -38,15 +34,39 @@ def revoke_without_etcd_and_a_zone(cluster, identity="alice"):
     assert "every running node enforces the revocation, but it is not confirmed" in result.stderr
 
 
+def assert_waits_for_revocations(proxy, config_path, duration_s=3):
+    wait_until(lambda: has_reached_etcd(proxy), "the proxy has reached etcd")
+    deadline = time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        run_sigedge("probe", "--config", config_path, "--timeout-s", 1, expected_status=1)
+        assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
+
+
 def assert_never_granted(proxy, config_path):
     probe = ("probe", "--config", config_path)
-    wait_until(
-        lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr
-        or proxy.get_metric("sigedge_handshakes_total", result="established"),
-        "a denial or a grant",
-    )
-    if proxy.get_metric("sigedge_handshakes_total", result="established"):
-        pytest.fail("the proxy has admitted the revoked phone")
+    wait_until(lambda: "revoked" in run_sigedge(*probe, expected_status=1).stderr, "a denial")
+    assert not proxy.get_metric("sigedge_handshakes_total", result="established")
+
+
+def back_up_state(cluster, nodes, backup_directory):
+    """Return a function that restores the state directories of `nodes`."""
+    directories = [cluster.directory / "data/state" / node.name.replace(":", "-") for node in nodes]
+    for node, directory in zip(nodes, directories):
+        path = directory / "admin-records"
+        wait_until(
+            lambda: path.exists() and b"incomplete" not in path.read_bytes(),
+            f"{node} has saved complete records",
+        )
+        node.pause()
+        shutil.copytree(directory, backup_directory / directory.name)
+        node.resume()
+
+    def restore_backups():
+        for directory in directories:
+            shutil.rmtree(directory)
+            shutil.copytree(backup_directory / directory.name, directory)
+
+    return restore_backups
 
 
 def replace_setting(node, key, value):
@@ -182,15 +202,8 @@ def test_revocation_is_confirmed_after_a_command_was_killed_between_its_pushes(
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "empty_store_count, restores_plan",
-    [
-        (1, False),
-        (2, False),
-        pytest.param(1, True, marks=EXPECT_GRANT),
-        pytest.param(2, True, marks=EXPECT_GRANT),
-    ],
-)
+@pytest.mark.parametrize("empty_store_count", [1, 2])
+@pytest.mark.parametrize("restores_plan", [False, True])
 def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
     start_cluster, empty_store_count, restores_plan, tmp_path
 ):
@@ -217,36 +230,27 @@ def test_revocation_holds_with_empty_stores_and_an_etcd_that_missed_it(
         store.wait_until_ready(timeout_s=120)
     for store in stores[:2]:
         store.restart()  # Its new state file must not count as complete.
-    deadline = time.monotonic() + 60
-    while time.monotonic() < deadline:
-        run_sigedge("probe", "--config", config_path, expected_status=1)
-        assert "waiting for revocations" in proxy.fetch_page("/ready")[1]
-        time.sleep(1)
+    assert_waits_for_revocations(proxy, config_path)
     assert all(store.is_ready() for store in stores[:2])
-    run_sigedge("cluster", "init", "--dir", tmp_path if restores_plan else cluster.directory)
+    if restores_plan:
+        run_sigedge("cluster", "init", "--dir", tmp_path)
+        assert_waits_for_revocations(proxy, config_path)
+        stores[2].restart()
+    else:
+        cluster.run_admin_command("cluster", "init", "--assume-current")
     assert_never_granted(proxy, config_path)
 
 
 @pytest.mark.parametrize(
-    "returning_name, restored_count",
-    [
-        ("control:0", 1),
-        ("store:1", 1),
-        pytest.param("store:1", 2, marks=EXPECT_GRANT),
-    ],
+    "returning_name, restored_count", [("control:0", 1), ("store:1", 1), ("store:1", 2)]
 )
 def test_confirmed_revocation_survives_a_restored_state_directory(
-    start_cluster, returning_name, restored_count
+    start_cluster, returning_name, restored_count, tmp_path
 ):
     cluster = start_cluster(proxies=1)
     (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
-    paths = [cluster.directory / f"data/state/store-{index}/admin-records" for index in (0, 1)]
-    wait_until(
-        lambda: all(path.exists() and b"incomplete" not in path.read_bytes() for path in paths),
-        "the stores have saved complete records",
-    )
-    backups = {path: path.read_bytes() for path in paths[:restored_count]}
+    restore_backups = back_up_state(cluster, stores[:restored_count], tmp_path)
     for node in (etcd, proxy, *cluster.gateways, stores[1]):
         node.kill()
     revoke_without_etcd_and_a_zone(cluster)
@@ -255,9 +259,56 @@ def test_confirmed_revocation_survives_a_restored_state_directory(
 
     for node in cluster.nodes.values():
         node.kill()
-    for path, contents in backups.items():
-        path.write_bytes(contents)
+    restore_backups()
     etcd.restart()
-    restart_together(stores[:2])
-    restart_together([*cluster.gateways, proxy])
+    for _ in range(2):  # What the first processes save must not count as intact.
+        restart_together(stores[:2])
+    for node in (*cluster.gateways, proxy):
+        node.restart(wait=False)
+    assert_waits_for_revocations(proxy, config_path)
+    stores[2].restart()
+    assert_never_granted(proxy, config_path)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no reachable file differs")
+def test_revocation_survives_snapshots_of_two_zones(start_cluster):
+    cluster = start_cluster(proxies=1)
+    (proxy,), etcd, stores = cluster.proxies, cluster.nodes["control:0"], cluster.stores
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    for node in (etcd, proxy, *cluster.gateways):
+        node.kill()
+    # Renaming a directory leaves its files as a snapshot does.
+    directories = [cluster.directory / f"data/state/store-{index}" for index in (0, 1)]
+    for store, directory in zip(stores, directories):
+        store.kill()
+        shutil.copytree(directory.rename(directory.with_suffix(".snapshot")), directory)
+        store.restart()
+    cluster.run_admin_command("flow", "revoke", "alice")
+    for store in stores:
+        store.kill()
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".snapshot").rename(directory)
+    etcd.restart()
+    restart_together([*stores[:2], *cluster.gateways, proxy])
+    run_sigedge("probe", "--config", config_path, "--timeout-s", 3, expected_status=1)
+    if proxy.get_metric("sigedge_handshakes_total", result="established"):
+        pytest.fail("the proxy has admitted the revoked phone")
+
+
+def test_etcd_reveals_that_every_node_was_restored_from_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(proxies=1)
+    (proxy,) = cluster.proxies
+    nodes = [*cluster.stores, *cluster.gateways, proxy]
+    config_path = cluster.write_agent_config(*cluster.issue_phone_credential("alice"))
+    restore_backups = back_up_state(cluster, nodes, tmp_path)
+    cluster.run_admin_command("flow", "revoke", "alice")
+    for node in nodes:
+        node.kill()
+    restore_backups()
+    for node in nodes:
+        node.restart(wait=False)
+    assert_waits_for_revocations(proxy, config_path)
+    cluster.run_admin_command("cluster", "init")
     assert_never_granted(proxy, config_path)

@@ -67,15 +67,16 @@ def test_two_stores_that_lack_a_revocation_start_no_proxy(start_cluster):
     for node in (cluster.nodes["control:0"], proxy, stores[0]):
         node.kill()
     revoke_without_etcd_and_a_zone(cluster)
-    for store in stores[1:]:
-        store.kill()
-    (cluster.directory / "data/state/store-1/admin-records").unlink()
+    for node in (*stores[1:], *cluster.gateways):
+        node.kill()
+    shutil.rmtree(cluster.directory / "data/state/store-1")
     for node in (*stores[:2], proxy):
         node.restart(wait=False)
     wait_until(lambda: proxy.read_log().count("message=started") == 2, "the proxy is listening")
     time.sleep(4)  # Without etcd, a proxy uses its saved views after 1 s.
     assert proxy.read_log().count("proxy started") == 1
     stores[2].restart()
+    cluster.gateways[0].restart(wait=False)
     proxy.wait_until_ready()
     assert "revoked" in run_sigedge("probe", "--config", config_path, expected_status=1).stderr
 

@@ -45,12 +45,15 @@ def test_node_key_neither_adds_nor_removes_a_revocation(shared_cluster, credenti
     valid_identity, revoked_identity = f"valid-{credential_name}", f"revoked-{credential_name}"
     config_path = cluster.write_agent_config(*cluster.issue_phone_credential(revoked_identity))
     cluster.run_admin_command("flow", "revoke", revoked_identity)
-    key = REVOCATION_PREFIX + revoked_identity
+    key = "/sigedge/shared/revocation-version"
     signed_value = read_etcd_entry(cluster, key).value
+    restoration = json.dumps({"version": 2**61, "revoked_until_us": 0})
     for arguments in (
         ("put", REVOCATION_PREFIX + valid_identity, signed_value.decode()),
+        ("put", REVOCATION_PREFIX + valid_identity, REVOKED_FOR_EVER),
+        ("put", REVOCATION_PREFIX + revoked_identity, restoration),
         ("del", key),
-        ("put", key, json.dumps({"version": 2**61, "revoked_until_us": 0})),
+        ("put", key, restoration),
     ):
         run_etcdctl(cluster, *arguments, credential_name=credential_name)
         assert_revoked(config_path)

@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "control/record_exchange.h"
 #include "support/certificate_directory.h"
 #include "support/result_matchers.h"
 
@@ -23,13 +22,14 @@ class AdminRecordsTest : public testing::Test {
 TEST_F(AdminRecordsTest, RejectsValueThatIsUnsignedAlteredOrSignedForAnotherName) {
   std::string altered_value = sign_admin_value(signing_key_, "revocation/a", revoked_object_);
   altered_value[altered_value.find('9')] = '8';
-  for (const std::string& value : {revoked_object_, altered_value,
-                                   sign_admin_value(signing_key_, "revocation/b", revoked_object_),
-                                   sign_admin_value(SecretKey(), "revocation/a", revoked_object_),
-                                   std::string(R"(,"signature":"})")}) {
+  for (const std::string& value :
+       {revoked_object_, altered_value,
+        sign_admin_value(signing_key_, "revocation/b", revoked_object_),
+        sign_admin_value(SecretKey(), "revocation/a", revoked_object_)}) {
     EXPECT_THAT(records_.merge_value("revocation/a", value), FailsWith("signature"));
   }
-  EXPECT_EQ(records_.make_revocations(), Revocations());
+  EXPECT_THAT(records_.merge_value("exclusion/a", R"(,"signature":"})"), FailsWith("signature"));
+  EXPECT_TRUE(records_.get_records().empty());
 }
 
 TEST_F(AdminRecordsTest, IgnoresReplayOfOlderVersion) {
@@ -37,7 +37,7 @@ TEST_F(AdminRecordsTest, IgnoresReplayOfOlderVersion) {
   EXPECT_TRUE(*merge_signed("revocation/a", encode_revocation_record({2, ClusterTime(5s)})));
   const std::uint64_t digest = records_.get_digest();
   EXPECT_FALSE(*merge_signed("revocation/a", revoked_object_));
-  EXPECT_FALSE(records_.make_revocations().is_blocked("a"));
+  EXPECT_FALSE(records_.get_revocations().is_blocked("a"));
   EXPECT_EQ(records_.get_digest(), digest);
 }
 
@@ -50,7 +50,7 @@ TEST_F(AdminRecordsTest, SupersedesHighestVersionWithoutSignatures) {
 
 TEST_F(AdminRecordsTest, MatchesOnlySpellingsOfTheSameUser) {
   ASSERT_THAT(merge_signed("revocation/bob@example.org", revoked_object_), Succeeds());
-  const Revocations revocations = records_.make_revocations();
+  const Revocations revocations = records_.get_revocations();
   for (const char* identity : {"SIP:%62ob@Example.org;user=ip", "sips:bob@example.org"}) {
     EXPECT_TRUE(revocations.is_blocked(identity)) << identity;
   }
@@ -85,19 +85,6 @@ TEST_F(AdminRecordsTest, StoresChangeOnlyAsTheAdministratorListedThem) {
   }
 }
 
-TEST_F(AdminRecordsTest, RestartedStoreAnswersOnlyStoresAndCommandsUntilItIsCurrent) {
-  using enum net::NodeRole;
-  const Bytes request(8);
-  RecordServer server;
-  server.set_records(records_, /*is_current=*/false);
-  EXPECT_FALSE(server.answer_request(request, kStore).empty());
-  EXPECT_FALSE(server.answer_request(request, kAdmin).empty());
-  for (const net::NodeRole role : {kProxy, kGateway})
-    EXPECT_TRUE(server.answer_request(request, role).empty());
-  server.set_records(records_, /*is_current=*/true);
-  EXPECT_FALSE(server.answer_request(request, kProxy).empty());
-}
-
 TEST(StateFilesTest, FailedWriteIsConfirmedOnlyAfterARetrySucceeds) {
   const test::TemporaryDirectory directory;
   const std::string path = directory.get_path("state");
@@ -110,38 +97,6 @@ TEST(StateFilesTest, FailedWriteIsConfirmedOnlyAfterARetrySucceeds) {
   std::filesystem::create_directory(path);
   ASSERT_EQ(confirmed.wait_for(30s), std::future_status::ready);
   EXPECT_EQ(files.read_values("records"), (NamedValues{{"name", "value"}}));
-}
-
-TEST_F(AdminRecordsTest, FetcherReceivesEveryPageFromAStore) {
-  for (int index = 0; index < 40; ++index) {
-    ASSERT_THAT(merge_signed(fmt::format("revocation/{:05000}", index), revoked_object_),
-                Succeeds());
-  }
-  RecordServer record_server;
-  record_server.set_records(records_, /*is_current=*/true);
-  const test::CertificateDirectory directory;
-  const auto tls_context = directory.create_node_context(net::NodeRole::kStore);
-  net::EventLoop loop;
-  std::unique_ptr<net::ChannelServer> server = *net::ChannelServer::listen(
-      loop, *parse_socket_address("127.0.0.1:0"),
-      {.tls_context = tls_context, .peer_roles = {net::NodeRole::kStore}, .alpn = kRecordAlpn},
-      {.on_message = [&](net::ChannelId id, ByteView request) {
-        server->send_message(id, record_server.answer_request(request, net::NodeRole::kStore));
-      }});
-
-  NamedValues received;
-  int page_count = 0;
-  bool is_complete = false;
-  const RecordFetcher fetcher(loop, tls_context, {{"store:0", "zone", server->get_local_address()}},
-                              0, [&](const NamedValues& page, bool is_last) {
-                                received.insert(page.begin(), page.end());
-                                ++page_count;
-                                is_complete = is_last;
-                                return true;
-                              });
-  ASSERT_TRUE(loop.run_until([&] { return is_complete; }, 30s));
-  EXPECT_TRUE(received == records_.get_values());
-  EXPECT_GT(page_count, 2);
 }
 
 TEST(NodeRecordTest, AcceptsOnlyTheSignatureOfTheNodeItself) {

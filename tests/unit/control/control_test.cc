@@ -126,6 +126,17 @@ class ControlTest : public testing::Test {
     return loop_.run_until(condition, timeout);
   }
 
+  // Without `admin_public_key`, revocations are in etcd.
+  Result<> write_revocation(const std::string& identity, ClusterTime revoked_until) {
+    const Result<> result = admin_.read_records();
+    return result ? admin_.write_revocations({{identity, "", revoked_until}}) : result;
+  }
+
+  const AdminRecords& read_records() {
+    EXPECT_THAT(admin_.read_records(), Succeeds());
+    return admin_.get_records();
+  }
+
   bool wait_until_revoked(std::string_view identity, Duration timeout = 30s) {
     return wait_until([&] { return revocations_->is_revoked(identity, ClusterTime()); }, timeout);
   }
@@ -223,18 +234,18 @@ TEST_F(ControlTest, RemovesOnlyDeadProxyWhenAllLeasesExpire) {
 }
 
 TEST_F(ControlTest, DeliversRevocationPromptlyAndAfterCompaction) {
-  ASSERT_THAT(admin_.write_revocation("sip:a@example.org", ClusterTime::max()), Succeeds());
+  ASSERT_THAT(write_revocation("sip:a@example.org", ClusterTime::max()), Succeeds());
   ASSERT_TRUE(wait_until_revoked("sip:a@example.org", 1s));
   // The observer's loop does not run from here until the history is compacted.
   etcd_.kill_members();
   etcd_.start_members();
   etcd_.run_command("etcdctl put unrelated 1");
-  ASSERT_THAT(admin_.write_revocation("b/\"c\"", ClusterTime::max()), Succeeds());
-  ASSERT_THAT(admin_.write_revocation("sip:a@example.org", ClusterTime(5s)), Succeeds());
+  ASSERT_THAT(write_revocation("b/\"c\"", ClusterTime::max()), Succeeds());
+  ASSERT_THAT(write_revocation("sip:a@example.org", ClusterTime(5s)), Succeeds());
   etcd_.run_command("etcdctl compact 5");
   EXPECT_TRUE(wait_until_revoked("b/\"c\""));
   EXPECT_FALSE(revocations_->is_revoked("sip:a@example.org", ClusterTime(5s)));
-  EXPECT_EQ(*admin_.read_revocations(), *revocations_);
+  EXPECT_EQ(read_records().get_revocations().digest, revocations_->digest);
 }
 
 TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
@@ -244,13 +255,13 @@ TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
   first->register_member(make_proxy("a", 2));
   const auto second = start_proxy("b");
   ASSERT_THAT(admin_.write_partition_map(make_partition_map(2)), Succeeds());
-  ASSERT_THAT(admin_.write_revocation("before", ClusterTime::max()), Succeeds());
+  ASSERT_THAT(write_revocation("before", ClusterTime::max()), Succeeds());
   ASSERT_TRUE(wait_until_revoked("before"));
 
   // The new history passes the observer's revision before the observer reconnects.
   etcd_.restore_snapshot();
   etcd_.run_command("etcdctl get unrelated");
-  ASSERT_THAT(admin_.write_revocation("after", ClusterTime::max()), Succeeds());
+  ASSERT_THAT(write_revocation("after", ClusterTime::max()), Succeeds());
   etcd_.run_command("seq 6 | xargs -n 1 etcdctl put unrelated");
   ASSERT_EQ((*admin_.read_partition_map())->version, 1);
 
@@ -260,7 +271,7 @@ TEST_F(ControlTest, RewritesStateLostInSnapshotRestore) {
     EXPECT_TRUE(revocations_->is_revoked("before", ClusterTime()));
     const std::vector<NodeRecord> nodes = *admin_.read_nodes();
     return nodes.size() == 2 && nodes[0].member == Member(make_proxy("a", 2)) &&
-           *admin_.read_revocations() == *revocations_ &&
+           read_records().get_revocations().digest == revocations_->digest &&
            *admin_.read_partition_map() == *partition_map_;
   }));
 }
@@ -270,7 +281,7 @@ TEST_F(ControlTest, ListsMoreThanOnePageAndDisconnectsWhenEtcdIsFull) {
       R"(for batch in $(seq 9); do { echo; seq 125 | )"
       R"(sed "s|.*|put /sigedge/shared/revocation/$batch-& {\"version\":1,\"revoked_until_us\":1}|";)"
       R"( echo; echo; } | etcdctl txn; done)");
-  EXPECT_EQ(admin_.read_revocations()->revoked_until.size(), 1125);
+  EXPECT_EQ(read_records().get_records().size(), 1125);
 
   etcd_.kill_members();
   etcd_.start_members("--quota-backend-bytes 1");
@@ -320,7 +331,7 @@ TEST_F(ThreeMemberControlTest, WatchMovesAwayFromSilentMember) {
     const std::string identity = std::to_string(index);
     kill(etcd_.get_process_id(index), SIGSTOP);
     ASSERT_TRUE(wait_until(
-        [&] { return static_cast<bool>(admin_.write_revocation(identity, ClusterTime::max())); }));
+        [&] { return static_cast<bool>(write_revocation(identity, ClusterTime::max())); }));
     EXPECT_TRUE(wait_until_revoked(identity));
     kill(etcd_.get_process_id(index), SIGCONT);
   }

@@ -12,6 +12,7 @@
 
 #include "crypto/system_random.h"
 #include "protocol/limits.h"
+#include "support/revocations.h"
 
 namespace sigedge::gateway {
 namespace {
@@ -24,11 +25,10 @@ class RelayTest : public testing::Test, public RelayOutput {
     TrunkId trunk_id = 0;  // 0 without a trunk.
     bool is_paused = false;
     bool is_busy = false;
-    std::optional<Duration> ping_delay;  // It sends pings only with this.
+    std::optional<Duration> ping_delay;   // It sends pings only with this.
     std::size_t unknown_proxy_count = 0;  // Of the proxies that its membership view lacks.
     std::set<ProxyId> live_proxies;       // As reported by the Relay.
-    std::uint64_t revocation_version = 0;
-    std::optional<std::uint64_t> revocation_digest;
+    std::uint64_t revocation_digest = 0;
   };
   struct Phone {
     EndpointId endpoint;
@@ -72,7 +72,8 @@ class RelayTest : public testing::Test, public RelayOutput {
 
   Phone& add_phone(const std::string& identity, const InstanceId& instance = {}) {
     const EndpointId endpoint = make_endpoint_id(identity, instance);
-    return phones_[endpoint] = {endpoint, identity, placement_.rank_proxies(endpoint, route_count_)};
+    return phones_[endpoint] = {endpoint, identity,
+                                placement_.rank_proxies(endpoint, route_count_)};
   }
 
   std::uint64_t start_call(const Phone& phone, const SendOptions& options = kCallOptions) {
@@ -126,9 +127,8 @@ class RelayTest : public testing::Test, public RelayOutput {
     const Proxy& proxy = proxies_[proxy_id];
     const ClusterSummary cluster{
         static_cast<std::uint32_t>(proxies_.size() - proxy.unknown_proxy_count), route_count_, 30s};
-    send_to_relay(proxy_id,
-                  ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id), cluster,
-                              proxy.is_busy, proxy.revocation_version, proxy.revocation_digest});
+    send_to_relay(proxy_id, ProxyStatus{proxy_id, 0, 1, get_cluster_time(), get_zone(proxy_id),
+                                        cluster, proxy.is_busy, proxy.revocation_digest});
   }
 
   void send_to_relay(ProxyId proxy_id, const TrunkMessage& message) {
@@ -212,19 +212,15 @@ MATCHER_P2(EndsWithin, outcome, max_delay, "") {
   return arg.outcome == outcome && arg.delay <= max_delay;
 }
 
-TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatHaveOnlyANewerRevocation) {
+TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatHaveOnlyAnotherRevocation) {
   start_proxies(3);
-  for (auto& [proxy_id, proxy] : proxies_) {
-    proxy.revocation_version = 7;
-    proxy.revocation_digest = 1;
-  }
-  relay_.set_revocations(std::make_shared<Revocations>(Revocations{.version = 7, .digest = 1}));
+  for (auto& [proxy_id, proxy] : proxies_) proxy.revocation_digest = 1;
+  relay_.set_revocations(test::make_revocations({{"bob"}}));
   Phone& stolen_phone = add_phone("alice");
   stolen_phone.certificate_tag = make_certificate_tag("5E");
   EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
 
-  relay_.set_revocations(std::make_shared<Revocations>(
-      Revocations{.revoked_serials = {{"alice", {"5E"}}}, .version = 7, .digest = 2}));
+  relay_.set_revocations(test::make_revocations({{"bob"}, {"alice", "5E"}}));
   advance_time(2s);
   EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kUnreachable, 10ms));
   EXPECT_EQ(stolen_phone.received_count, 2);
@@ -237,14 +233,13 @@ TEST_F(RelayTest, SendsNothingToRevokedDeviceThroughProxiesThatMissedTheRevocati
   const Phone& other_phone = add_phone("alice", {{1}});
   EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
 
-  relay_.set_revocations(std::make_shared<Revocations>(
-      Revocations{.revoked_serials = {{"alice", {"5E"}}}, .version = 7}));
+  relay_.set_revocations(test::make_revocations({{"alice", "5E"}}));
   advance_time(2s);
   EXPECT_THAT(call_phone(stolen_phone), EndsWithin(SendOutcome::kUnreachable, 10ms));
   EXPECT_EQ(stolen_phone.received_count, 2);
   EXPECT_THAT(call_phone(other_phone), EndsWithin(SendOutcome::kAcknowledged, 60ms));
 
-  for (auto& [proxy_id, proxy] : proxies_) proxy.revocation_version = 7;
+  for (auto& [proxy_id, proxy] : proxies_) proxy.revocation_digest = 1;
   advance_time(1s);
   const Phone& new_phone = add_phone("bob");
   call_phone(new_phone);

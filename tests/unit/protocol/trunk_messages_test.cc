@@ -36,8 +36,8 @@ void expect_encoding(const TrunkMessage& message, const std::string& header,
 
 TEST(TrunkFormatTest, EncodesStatuses) {
   expect_encoding(
-      ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s, 3}, true},
-      "91 0017 01 09 00000018 02 00007530 02 04 00000000 0f 02 0003 06 00",
+      ProxyStatus{ProxyId{9}, 1, 2, kTrunkTime, "a", ClusterSummary{24, 2, 30s, 3}, true, 5},
+      "91 0021 01 09 00000018 02 00007530 02 04 00000000 0f 02 0003 06 00 22 08 0000000000000005",
       "0000000000000009 0001 0002 0000000000000102 61");
   expect_encoding(GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}}, "92 0002 08 00",
                   "0000000000000007 0000000000000000 0000000000000102 0000000000000008 0001 0002");

@@ -13,6 +13,7 @@
 #include "protocol/renewal_proof.h"
 #include "proxy/handshake_thread_pool.h"
 #include "support/certificate_directory.h"
+#include "support/revocations.h"
 
 namespace sigedge::proxy {
 namespace {
@@ -188,7 +189,7 @@ TEST_F(HandshakeServiceTest, NewViewAppliesToTheNextHandshake) {
   EXPECT_EQ(run_handshake()->grant.routes.entries.at(0).epoch, view_.epoch);
   EXPECT_TRUE(open_record(*view_.key_ring, records_.at(0)));
 
-  view_.revocations = std::make_shared<Revocations>(Revocations{{{kIdentity, ClusterTime::max()}}});
+  view_.revocations = test::make_revocations({{kIdentity}});
   service_->set_view(view_);
   EXPECT_THAT(run_handshake().error().message, HasSubstr("revoked"));
   EXPECT_EQ(records_.size(), 1);

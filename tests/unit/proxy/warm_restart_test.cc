@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "proxy/hint_file.h"
+#include "support/revocations.h"
 #include "support/temporary_directory.h"
 #include "unit/proxy/worker_fixture.h"
 
@@ -92,7 +93,7 @@ TEST_F(WarmRestartTest, HintGivesNoFrameToAnotherEndpointsFlow) {
 }
 
 TEST_F(WarmRestartTest, RevokedPhoneIsNotPrompted) {
-  view_.revocations = std::make_shared<Revocations>(Revocations{{{"alice", ClusterTime::max()}}});
+  view_.revocations = test::make_revocations({{"alice"}});
   start_worker({});
   send_downlink_ack();
   finish_read();

@@ -1,3 +1,4 @@
+#include "support/revocations.h"
 #include "unit/proxy/worker_fixture.h"
 
 namespace sigedge::proxy {
@@ -205,7 +206,7 @@ TEST_F(WorkerTest, ShortIdleTimeoutLetsNoOlderFlowEvictALiveOne) {
 
 TEST_F(WorkerTest, RevocationStopsResidentFlowInBothDirections) {
   validate_first_path();
-  view_.revocations = std::make_shared<Revocations>(Revocations{{{"alice", ClusterTime::max()}}});
+  view_.revocations = test::make_revocations({{"alice"}});
   worker_->set_view(view_);
   send_from_phone(seal_frame());
   send_downlink_ack();

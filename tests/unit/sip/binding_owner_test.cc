@@ -4,6 +4,7 @@
 
 #include "sip/gateway_rules.h"
 #include "sip/registration_renewer.h"
+#include "support/revocations.h"
 #include "unit/sip/rules_helpers.h"
 
 namespace sigedge::sip {
@@ -20,15 +21,12 @@ TEST(BindingOwnerTest, PathOfEveryLengthNamesItsOwner) {
       ASSERT_LE(path.size(), 254);
       const Uri route = parse_uri(parse_name_address(path).uri).value_or(Uri{});
 
-      Revocations revocations;
-      revocations.revoked_until[user + "0@example.net"] = ClusterTime::max();
-      revocations.revoked_serials[canonicalize_identity(name)] = {"0B"};
-      ASSERT_FALSE(has_revoked_owner(route, revocations)) << path;
-      revocations.revoked_serials[canonicalize_identity(name)] = {"0A"};
-      ASSERT_TRUE(has_revoked_owner(route, revocations)) << path;
-      revocations.revoked_serials.clear();
-      revocations.revoked_until[canonicalize_identity(name)] = ClusterTime::max();
-      ASSERT_TRUE(has_revoked_owner(route, revocations)) << path;
+      const auto is_revoked_by = [&](const test::RevokedPhone& phone) {
+        return has_revoked_owner(route, *test::make_revocations({{user + "0@example.net"}, phone}));
+      };
+      ASSERT_FALSE(is_revoked_by({name, "0B"})) << path;
+      ASSERT_TRUE(is_revoked_by({name, "0A"})) << path;
+      ASSERT_TRUE(is_revoked_by({name})) << path;
     }
   }
 }
@@ -47,8 +45,8 @@ TEST(BindingOwnerTest, RegisterHasOnlyTheGatewaysSubmissionHeader) {
 
 TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertificates) {
   GatewayRules rules({.advertised_address = "edge.test"}, make_key_ring({1}));
-  rules.set_revocations(std::make_shared<Revocations>(Revocations{
-      .revoked_serials = {{"alice@example.net", {"0A"}}, {"bob@example.net", {"0B"}}}}));
+  rules.set_revocations(
+      test::make_revocations({{"alice@example.net", "0A"}, {"bob@example.net", "0B"}}));
   const std::string request = make_request(
       {.method = "REGISTER",
        .headers = "Proxy-Require: sigedge-owner\r\nSigedge-Revoked-Certificates: forged\r\n"});
@@ -65,8 +63,7 @@ TEST(BindingOwnerTest, OnlyASupportingCoreGetsAnOwnerUpdateWithTheRevokedCertifi
                                              make_certificate_tag("0A"))));
   EXPECT_THAT(route_request(), testing::Not(testing::HasSubstr("forged")));
 
-  rules.set_revocations(std::make_shared<Revocations>(
-      Revocations{.revoked_until = {{"alice@example.net", ClusterTime(8h)}}}));
+  rules.set_revocations(test::make_revocations({{"alice@example.net", "", ClusterTime(8h)}}));
   EXPECT_THAT(route_request(ClusterTime(9h - 1s)), testing::StartsWith("SIP/2.0 403 "));
   EXPECT_THAT(route_request(), testing::StartsWith("REGISTER "));
 }

@@ -4,6 +4,7 @@
 
 #include "sip/gateway_rules.h"
 #include "sip/tokens.h"
+#include "support/revocations.h"
 #include "unit/sip/rules_helpers.h"
 
 namespace sigedge::sip {
@@ -444,10 +445,8 @@ TEST_F(GatewayRulesTest, BindingCannotSelectAnotherPhone) {
 }
 
 TEST_F(GatewayRulesTest, RefusesOnlyTheBindingsOfRevokedDevices) {
-  Revocations revocations;
-  revocations.revoked_until["alice@example.net"] = ClusterTime(100s);
-  revocations.revoked_serials["alice@example.net"] = {"0A"};
-  rules_.set_revocations(std::make_shared<Revocations>(revocations));
+  rules_.set_revocations(test::make_revocations(
+      {{"alice@example.net", "", ClusterTime(100s)}, {"alice@example.net", "0A"}}));
   const auto call_binding = [this](Duration flow_time, std::string_view serial) {
     const auto registration =
         rules_.route_uplink(alice_, "sip:alice@example.net", make_request({.method = "REGISTER"}),
@@ -470,8 +469,7 @@ TEST_F(GatewayRulesTest, RefusesOnlyTheBindingsOfRevokedDevices) {
     EXPECT_EQ(answer_call(call, 100, "sent"), "100 revoked");
   }
 
-  revocations.revoked_until["alice@example.net"] = ClusterTime::max();
-  rules_.set_revocations(std::make_shared<Revocations>(revocations));
+  rules_.set_revocations(test::make_revocations({{"alice@example.net"}}));
   EXPECT_EQ(get_status_code(call_binding(200s, "0B")), 430);
   EXPECT_THAT(copy_text(call_binding(200s, "0B").message), HasSubstr("Sigedge-Reason: revoked"));
 }
