@@ -32,7 +32,6 @@ class PingMeter {
   [[nodiscard]] Duration get_delay(MonotonicTime now) const {
     return std::max(ping_.delay, get_lateness(now));
   }
-  [[nodiscard]] bool is_gateway_demoted() const { return ping_.is_demoted; }
 
  private:
   std::optional<Duration> clock_offset_;  // The least of arrival time minus Ping::sent_at.

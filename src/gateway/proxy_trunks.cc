@@ -118,7 +118,7 @@ void ProxyTrunks::remove_expired(MonotonicTime now) {
   if (zone_count != 0) cluster_zone_count_ = zone_count;
   update_minority(now);
   update_ranks(now);
-  update_avoidance();
+  report_demotions();
   const Duration settling_time =
       timing::compute_membership_settling_time(cluster_.keepalive_interval);
   const auto has_settled = [&](const auto& loss) {
@@ -176,21 +176,30 @@ void ProxyTrunks::send_status(TrunkId trunk_id, const GatewayStatus& status) {
 
 void ProxyTrunks::answer_ping(MonotonicTime now, TrunkId trunk_id, const Ping& ping) {
   Trunk& trunk = trunks_.at(trunk_id);
-  const bool has_changed = trunk.pings.is_gateway_demoted() != ping.is_demoted;
   trunk.pings.record_ping(now, ping);
-  if (has_changed) update_avoidance();
-  trunk.writer.send_message(Ping{ping.sent_at, ping.interval, ping.delay, is_avoided_});
+  trunk.writer.send_message(ping);
 }
 
-bool ProxyTrunks::try_return_frame(MonotonicTime now, TrunkId trunk_id,
-                                   const RelayedFrame& relayed) {
-  if (!relayed.return_request) return false;
-  Trunk& trunk = trunks_.at(trunk_id);
-  const Duration delay = trunk.pings.get_transit_delay(now, relayed.return_request->sent_at);
-  if (delay <= timing::kMaxTrunkTransitTime) return false;
-  if (!trunk.writer.send_message(ReturnedFrame{relayed}, hash_identity(relayed.identity)))
+void ProxyTrunks::set_demotions(TrunkId trunk_id, std::vector<Demotion> demotions) {
+  trunks_.at(trunk_id).demotions = std::move(demotions);
+  report_demotions();
+}
+
+bool ProxyTrunks::is_avoided(GatewayId gateway_id) const {
+  return std::ranges::count(majority_report_.demotions, gateway_id, &Demotion::gateway_id) != 0;
+}
+
+// Only an avoided gateway's fragments have a faster way.
+bool ProxyTrunks::is_late(MonotonicTime now, TrunkId trunk_id, const ReturnRequest& request,
+                          GatewayId own_id) const {
+  return trunks_.at(trunk_id).pings.get_transit_delay(now, request.sent_at) >
+         (is_avoided(own_id) ? timing::kPingInterval : timing::kMaxTrunkTransitTime);
+}
+
+void ProxyTrunks::return_frame(TrunkId trunk_id, const RelayedFrame& relayed) {
+  TrunkWriter& writer = trunks_.at(trunk_id).writer;
+  if (!writer.send_message(ReturnedFrame{relayed}, hash_identity(relayed.identity)))
     ++overflow_count_;
-  return true;
 }
 
 void ProxyTrunks::broadcast_message(const TrunkMessage& message) {
@@ -223,7 +232,8 @@ std::optional<GatewayId> ProxyTrunks::find_detour(ProxyId proxy_id, const Endpoi
 void ProxyTrunks::update_minority(MonotonicTime now) {
   zone_count_ = count_responsive_zones();
   // After a pause of this worker, the heartbeats are still unread.
-  const bool was_paused = now - std::exchange(zones_counted_at_, now) > timing::kMaxHeartbeatGap - timing::kTrunkHeartbeatInterval;
+  const bool was_paused = now - std::exchange(zones_counted_at_, now) >
+                          timing::kMaxHeartbeatGap - timing::kTrunkHeartbeatInterval;
   if (!is_minority() || was_paused || now < joined_at_) return;
   minority_zone_count_ = *zone_count_;
   minority_reported_until_ = now + kMinorityReportTime;
@@ -243,13 +253,36 @@ void ProxyTrunks::update_ranks(MonotonicTime now) {
   ranking_.update_ranks(now, measurements);
 }
 
-void ProxyTrunks::update_avoidance() {
-  std::ptrdiff_t lead = 0;
+// A silent proxy still counts, so that the smaller side of a partition has no majority.
+void ProxyTrunks::report_demotions() {
+  struct Votes {
+    std::size_t demoted_count = 0;
+    std::size_t silent_count = 0;
+  };
+  std::map<GatewayId, Votes> votes_by_gateway;
+  std::size_t voter_count = 0;
   for (const auto& [trunk_id, trunk] : trunks_) {
-    if (trunk.is_identified && !trunk.is_unresponsive)
-      lead += trunk.pings.is_gateway_demoted() ? 1 : -1;
+    voter_count += trunk.is_identified ? 1 : 0;
+    for (const auto& [gateway_id, is_silent] : trunk.demotions) {
+      Votes& votes = votes_by_gateway[gateway_id];
+      ++votes.demoted_count;
+      votes.silent_count += is_silent ? 1 : 0;
+    }
   }
-  is_avoided_ = lead > 0;
+  std::vector<Demotion>& demotions = majority_report_.demotions;
+  demotions.clear();
+  for (const auto& [gateway_id, votes] : votes_by_gateway) {
+    if (2 * votes.demoted_count > voter_count &&
+        demotions.size() < DemotionReport::kMaxGatewayCount) {
+      demotions.push_back({gateway_id, 2 * votes.silent_count > voter_count});
+    }
+  }
+  for (auto& [trunk_id, trunk] : trunks_) {
+    if (trunk.is_identified && trunk.reported_demotions != demotions &&
+        trunk.writer.send_message(majority_report_)) {
+      trunk.reported_demotions = demotions;
+    }
+  }
 }
 
 std::vector<ProxyId> ProxyTrunks::rank_proxies(const EndpointId& endpoint, std::size_t count) {

@@ -68,8 +68,11 @@ class ProxyTrunks {
   }
   void send_status(TrunkId trunk_id, const GatewayStatus& status);
   void answer_ping(MonotonicTime now, TrunkId trunk_id, const Ping& ping);
-  // Returns `relayed` to its proxy if that has asked for it, and it has been in the trunk too long.
-  bool try_return_frame(MonotonicTime now, TrunkId trunk_id, const RelayedFrame& relayed);
+  // Returns whether the fragment with `request` has been in the trunk too long for this gateway.
+  [[nodiscard]] bool is_late(MonotonicTime now, TrunkId trunk_id, const ReturnRequest& request,
+                             GatewayId own_id) const;
+  void return_frame(TrunkId trunk_id, const RelayedFrame& relayed);
+  void set_demotions(TrunkId trunk_id, std::vector<Demotion> demotions);
   void broadcast_message(const TrunkMessage& message);
   // Sends `status` on each trunk that is active although its heartbeat is overdue. That heartbeat
   // is behind a backlog, and the proxy would close the trunk for lack of an answer.
@@ -90,8 +93,8 @@ class ProxyTrunks {
   [[nodiscard]] bool is_minority() const {
     return zone_count_ && sigedge::is_minority(*zone_count_, cluster_zone_count_);
   }
-  // Returns whether most proxy workers have demoted this gateway.
-  [[nodiscard]] bool is_avoided() const { return is_avoided_; }
+  // Returns whether most proxy workers have demoted the gateway.
+  [[nodiscard]] bool is_avoided(GatewayId gateway_id) const;
   // Returns whether any proxy reports more members than have a trunk.
   [[nodiscard]] bool may_lack_proxy() const { return proxies_.size() < max_proxy_count_; }
 
@@ -124,6 +127,8 @@ class ProxyTrunks {
     ClusterSummary cluster;  // From the latest ProxyStatus.
     PingMeter pings;
     std::uint64_t revocation_digest = 0;
+    std::vector<Demotion> demotions;           // Its proxy's.
+    std::vector<Demotion> reported_demotions;  // The majority's.
     std::uint64_t revocation_version =
         0;  // The gateway's, when the proxy last had its revocations.
   };
@@ -146,7 +151,7 @@ class ProxyTrunks {
   [[nodiscard]] std::size_t count_responsive_zones() const;
   void update_minority(MonotonicTime now);
   void update_ranks(MonotonicTime now);
-  void update_avoidance();
+  void report_demotions();
   const Placement& get_recent_placement();
   void send_live_proxies(Trunk& trunk);
   void report_liveness(ProxyId proxy_id, bool is_live);
@@ -169,7 +174,7 @@ class ProxyTrunks {
   MonotonicTime minority_reported_until_;
   MonotonicTime joined_at_ = kNoDeadline;  // Every running proxy has connected by then.
   PeerRanking ranking_;
-  bool is_avoided_ = false;
+  DemotionReport majority_report_;
   MonotonicTime reconnect_deadline_;  // Of all proxies, after close_all_trunks().
   // A bound of the counts in Trunk::cluster, which remove_expired() makes exact.
   std::uint32_t max_proxy_count_ = 0;

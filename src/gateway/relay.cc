@@ -95,21 +95,19 @@ void Relay::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, ByteView m
   // Neither role may speak for the other's endpoints.
   const EndpointId* const endpoint = find_endpoint(*decoded);
   if (endpoint != nullptr && &locator_.get_trunks(*endpoint) != &trunks) return;
-  if (const RelayedFrame* relayed = find_relayed_frame(*decoded)) {
-    if (!trunks.try_return_frame(now, trunk_id, *relayed))
-      return handle_relayed_frame(*proxy_id, *decoded);
-    ++statistics_.returned_fragment_count;
-    return;
-  }
+  if (find_relayed_frame(*decoded) != nullptr)
+    return handle_relayed_frame(trunk_id, *proxy_id, *decoded);
   std::visit(
-      Overloaded{[&](const DetourReport& report) { trunks.set_detours(trunk_id, report.detours); },
-                 [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
-                 [&](const Ping& ping) { trunks.answer_ping(now, trunk_id, ping); },
-                 [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
-                 [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
-                 [&](const LocationNotice& notice) { forward_location(notice); },
-                 [](const UnknownTrunkMessage& /*ignored*/) {},
-                 [&](const auto& /*unexpected*/) { trunks.close_trunk(now, trunk_id); }},
+      Overloaded{
+          [&](const DetourReport& report) { trunks.set_detours(trunk_id, report.detours); },
+          [&](const DelayProbe& probe) { answer_probe(trunk_id, probe); },
+          [&](const Ping& ping) { trunks.answer_ping(now, trunk_id, ping); },
+          [&](const DemotionReport& report) { trunks.set_demotions(trunk_id, report.demotions); },
+          [&](const ProxyStatus& status) { handle_status(trunk_id, status); },
+          [&](const PresenceReport& report) { handle_presence(*proxy_id, report); },
+          [&](const LocationNotice& notice) { forward_location(notice); },
+          [](const UnknownTrunkMessage& /*ignored*/) {},
+          [&](const auto& /*unexpected*/) { trunks.close_trunk(now, trunk_id); }},
       *decoded);
 }
 
@@ -367,7 +365,7 @@ void Relay::forward_location(const LocationNotice& notice) {
   }
 }
 
-void Relay::handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message) {
+void Relay::handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message) {
   const RelayedFrame& relayed = *find_relayed_frame(message);
   ByteReader reader(relayed.frame);
   const FrameList frames = read_frames(reader);
@@ -382,7 +380,8 @@ void Relay::handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message) 
     locator_.confirm_holder(now_, relayed.endpoint, proxy_id);
   }
   if (const auto* fragment = find_frame<FragmentFrame>(frames)) {
-    handle_fragment(proxy_id, message, *fragment);
+    if (!try_return_fragment(trunk_id, relayed, *fragment))
+      handle_fragment(proxy_id, message, *fragment);
   } else if (const auto* ack = find_frame<AckFrame>(frames)) {
     const std::optional<Duration> rtt = sender_.handle_ack(now_, relayed.endpoint, proxy_id, *ack);
     if (rtt) locator_.get_state(now_, relayed.endpoint).rtt.add_sample(*rtt);

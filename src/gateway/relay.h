@@ -120,7 +120,7 @@ class Relay final : private SenderLink {
   [[nodiscard]] bool has_trunk() const { return trunks_.get_proxy_count() != 0; }
   [[nodiscard]] bool is_minority() const { return trunks_.is_minority(); }
   // Returns whether most proxies send their phones' messages to other gateways, for its delay.
-  [[nodiscard]] bool is_avoided() const { return trunks_.is_avoided(); }
+  [[nodiscard]] bool is_avoided() const { return trunks_.is_avoided(get_gateway_id()); }
   [[nodiscard]] RelayStatistics get_statistics() const;
 
  private:
@@ -136,6 +136,9 @@ class Relay final : private SenderLink {
   void complete_send(const EndpointId& peer, std::uint64_t message_number, SendOutcome outcome,
                      Bytes message) override;
 
+  [[nodiscard]] GatewayId get_gateway_id() const {
+    return make_gateway_id(status_.worker.process_id);
+  }
   void advance_time(MonotonicTime now);
   ProxyTrunks& find_trunks(TrunkId trunk_id) {
     return listener_trunks_.has_trunk(trunk_id) ? listener_trunks_ : trunks_;
@@ -148,7 +151,9 @@ class Relay final : private SenderLink {
   void handle_listener_status(TrunkId trunk_id, const ProxyStatus& status);
   void forward_location(const LocationNotice& notice);
   // Requires find_relayed_frame(message).
-  void handle_relayed_frame(ProxyId proxy_id, const TrunkMessage& message);
+  void handle_relayed_frame(TrunkId trunk_id, ProxyId proxy_id, const TrunkMessage& message);
+  bool try_return_fragment(TrunkId trunk_id, const RelayedFrame& relayed,
+                           const FragmentFrame& fragment);
   bool admit_diverted_fragment(ProxyId proxy_id, const RelayedFrame& relayed,
                                const FragmentFrame& fragment);
   void handle_fragment(ProxyId proxy_id, const TrunkMessage& message,

@@ -14,7 +14,7 @@ std::optional<GatewayId> Relay::find_detour(ProxyId proxy_id, const EndpointId& 
                                             CoreNodeId node) const {
   const std::optional<GatewayId> gateway_id =
       locator_.get_trunks(endpoint).find_detour(proxy_id, endpoint, node);
-  return gateway_id == make_gateway_id(status_.worker.process_id) ? std::nullopt : gateway_id;
+  return gateway_id == get_gateway_id() ? std::nullopt : gateway_id;
 }
 
 void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
@@ -34,6 +34,20 @@ void Relay::send_on_detour(const UplinkMessage& message, const Detour& detour) {
                                      message.certificate_tag}},
                       hash_identity(message.identity));
   }
+}
+
+// A copy of a complete message is only acknowledged, however late it is.
+bool Relay::try_return_fragment(TrunkId trunk_id, const RelayedFrame& relayed,
+                                const FragmentFrame& fragment) {
+  if (!relayed.return_request) return false;
+  ProxyTrunks& trunks = find_trunks(trunk_id);
+  if (!trunks.is_late(now_, trunk_id, *relayed.return_request, get_gateway_id()) ||
+      receiver_.is_complete({relayed.endpoint, fragment.message_id, fragment.deadline})) {
+    return false;
+  }
+  trunks.return_frame(trunk_id, relayed);
+  ++statistics_.returned_fragment_count;
+  return true;
 }
 
 // Once two proxies have diverted the last fragment, the named gateway can complete neither copy.

@@ -59,6 +59,9 @@ void GatewayLink::handle_trunk_message(MonotonicTime now, TrunkId trunk_id, Byte
           [&](const DetouredFrame& detoured) { trunks_.forward_frame(detoured); },
           [&](const AdmissionLevel& level) { trunks_.set_admission_level(now, trunk_id, level); },
           [&](const Ping& reply) { trunks_.handle_ping_reply(now, trunk_id, reply); },
+          [&](const DemotionReport& report) {
+            trunks_.handle_demotion_report(now, trunk_id, report);
+          },
           [&](const ReturnedFrame& returned) { trunks_.handle_returned_frame(now, returned); },
           [](const auto& /*not_for_listeners*/) {}},
       *decoded);

@@ -26,9 +26,12 @@ inline constexpr Duration kMaxHeartbeatGap = kTrunkHeartbeatInterval * 3 / 2;
 inline constexpr Duration kTrunkSilenceTimeout = 2500ms;
 // A proxy worker measures each gateway this often.
 inline constexpr Duration kPingInterval = 100ms;
-// A gateway returns a fragment that has been in its trunk for longer. Its phone may have timed out,
-// and the proxies may have diverted the retransmission.
-inline constexpr Duration kMaxTrunkTransitTime = 100ms;
+// Proxies divert retransmissions from a gateway that has answered no ping for this long. It covers
+// two successive TCP retransmissions, and lets such a message arrive within 1 s.
+inline constexpr Duration kMaxGatewaySilence = 750ms;
+// A gateway delivers no fragment that has been in its trunk for longer. Proxies avoid a silent
+// gateway within three pings, so what they have sent it is this old after kMaxGatewaySilence.
+inline constexpr Duration kMaxTrunkTransitTime = kMaxGatewaySilence - 3 * kPingInterval;
 // A longer gap between two clock readings means that the process was paused.
 inline constexpr Duration kPauseThreshold = 2s;
 // How long every proxy may need to learn that a gateway has joined, or that it is draining.

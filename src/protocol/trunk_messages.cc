@@ -1,6 +1,7 @@
 #include "protocol/trunk_messages.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "protocol/frames.h"
@@ -82,7 +83,12 @@ struct TrunkBodyWriter {
     encode_monotonic_time(writer, ping.sent_at);
     write_milliseconds(writer, ping.interval);
     write_milliseconds(writer, ping.delay);
-    write_flag(writer, ping.is_demoted);
+  }
+  void operator()(const DemotionReport& report) const {
+    for (const auto& [gateway_id, is_silent] : report.demotions) {
+      writer.write_u32(static_cast<std::uint32_t>(gateway_id));
+      write_flag(writer, is_silent);
+    }
   }
   void operator()(const Detour& detour) const {
     writer.write_u32(static_cast<std::uint32_t>(detour.gateway_id));
@@ -334,7 +340,18 @@ TrunkMessage read_trunk_body(std::uint8_t type, ByteReader& reader) {
       return DetouredFrame{read_detour(reader), read_relayed_frame(reader)};
     case Ping::kType:
       return Ping{decode_monotonic_time(reader), read_milliseconds(reader),
-                  read_milliseconds(reader), read_flag(reader)};
+                  read_milliseconds(reader)};
+    case DemotionReport::kType: {
+      DemotionReport report;
+      while (reader.has_remaining() && report.demotions.size() < DemotionReport::kMaxGatewayCount) {
+        report.demotions.push_back({GatewayId{reader.read_u32()}, read_flag(reader)});
+      }
+      // A repeated ID would count as several votes.
+      if (std::ranges::adjacent_find(report.demotions, std::greater_equal(),
+                                     &Demotion::gateway_id) != report.demotions.end())
+        reader.set_failed();
+      return report;
+    }
     case ReturnedFrame::kType:
       return ReturnedFrame{read_relayed_frame(reader)};
     default:

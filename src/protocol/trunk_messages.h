@@ -89,8 +89,8 @@ struct GatewayStatus {
   std::optional<Duration> time_since_step_back;
 };
 
-// Asks a gateway to return a fragment after timing::kMaxTrunkTransitTime, and has what the proxy
-// then needs to relay it again.
+// Lets a gateway return a fragment that has been late in its trunk, and has what the proxy then
+// needs to relay it again.
 struct ReturnRequest {
   MonotonicTime sent_at;  // On the proxy's clock, as in Ping.
   GatewayId named_gateway{};
@@ -209,8 +209,23 @@ struct Ping {
   MonotonicTime sent_at;  // On the proxy's clock.
   Duration interval{};    // At most this long until the next on this trunk.
   Duration delay{};       // Of this trunk's earlier pings.
-  // Whether the proxy has demoted this gateway. In the reply, whether most proxies have.
-  bool is_demoted = false;
+};
+
+struct Demotion {
+  GatewayId gateway_id{};
+  bool is_silent =
+      false;  // It has answered no ping for a time that one lost packet does not explain.
+
+  friend bool operator==(const Demotion&, const Demotion&) = default;
+};
+
+// From a proxy, the gateways that it has demoted. From a gateway, those that most proxy workers
+// have reported so. It replaces the trunk's previous report.
+struct DemotionReport {
+  static constexpr std::uint8_t kType = 0x22;
+  static constexpr std::size_t kMaxGatewayCount = 128;
+
+  std::vector<Demotion> demotions;  // In ascending order of ID.
 };
 
 // Gateway to proxy: a fragment with a ReturnRequest, of which the gateway has kept nothing.
@@ -243,10 +258,10 @@ struct UnknownTrunkMessage {
   ByteView encoding;
 };
 
-using TrunkMessage =
-    std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery, PresenceReport,
-                 ProxyReport, DivertedFrame, DetourReport, DetouredFrame, DelayProbe, Ping,
-                 AdmissionLevel, ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
+using TrunkMessage = std::variant<ProxyStatus, GatewayStatus, RelayedFrame, PresenceQuery,
+                                  PresenceReport, ProxyReport, DivertedFrame, DetourReport,
+                                  DetouredFrame, DelayProbe, Ping, AdmissionLevel, DemotionReport,
+                                  ReturnedFrame, LocationNotice, GatewayTime, UnknownTrunkMessage>;
 using TrunkMessageBuffer = ByteArray<kMaxTrunkMessageSize>;
 
 // Returns null unless `message` carries a frame of the phone protocol.

@@ -5,16 +5,15 @@
 namespace sigedge::proxy {
 namespace {
 
-// It covers two successive TCP retransmissions, and lets a diverted message arrive within 1 s.
-constexpr Duration kMaxGatewaySilence = 750ms;
-// A gateway is slow only once a ping is 100 ms older still. It then returns whatever was sent
-// before.
+using timing::kMaxGatewaySilence;
+
+// A gateway is avoided only once a ping is 100 ms older still.
 constexpr Duration kMinSilenceForWait = timing::kPingInterval / 2;
 
 // Returns whether every proxy has diverted the message's first transmission.
 bool is_diverted_by_all(const DiversionPolicy::Fragment& fragment,
                         const GatewayMonitor::State& state) {
-  // They learn of the avoidance with their next ping, and `submitted_at` is an estimate.
+  // They learn of the avoidance at different times, and `submitted_at` is an estimate.
   return fragment.submitted_at - 3 * timing::kPingInterval >= state.avoided_since;
 }
 
@@ -29,10 +28,10 @@ FragmentRoute DiversionPolicy::select_route(MonotonicTime now, const Fragment& f
   if (named == nullptr) return diversion;
 
   const std::pair key(fragment.endpoint, fragment.message_id);
-  if (named->rank == PeerRank::kSlow && choices.front().rank != PeerRank::kSlow) {
+  if (named->is_avoided && !choices.front().is_avoided) {
     const GatewayMonitor::State state = monitor_.get_state(name.gateway_id);
     if (!name.is_retransmission || is_diverted_by_all(fragment, state) ||
-        state.unanswered_since <= now - kMaxGatewaySilence) {
+        (state.is_silent_for_most && state.unanswered_since <= now - kMaxGatewaySilence)) {
       diversions_.set_value(key, {diversion.gateway->gateway_id, diversion.needs_other_copy});
       return diversion;
     }

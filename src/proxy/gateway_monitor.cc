@@ -8,6 +8,8 @@ namespace {
 
 // A ping is due at the tick that is nearest to its time.
 constexpr Duration kTickTolerance = timing::kPingInterval / 4;
+// More than one TCP retransmission takes.
+constexpr Duration kMinReportedSilence = 4 * timing::kPingInterval;
 
 std::uint64_t to_peer_id(GatewayId gateway_id) { return static_cast<std::uint32_t>(gateway_id); }
 
@@ -32,17 +34,22 @@ void GatewayMonitor::handle_reply(MonotonicTime now, TrunkId trunk_id, const Pin
   trunk->unanswered_since = reply.sent_at >= trunk->last_ping_at
                                 ? kNoDeadline
                                 : std::min(reply.sent_at + reply.interval, trunk->last_ping_at);
-  gateway->avoided_since = reply.is_demoted ? std::min(gateway->avoided_since, now) : kNoDeadline;
   // This worker's own stall may have delayed the reply.
   if (reply.sent_at < resumed_at_ || now - last_tick_at_ > timing::kPingInterval) return;
   gateway->round_trip_time = trunk->round_trip_time = now - reply.sent_at;
+}
+
+void GatewayMonitor::handle_report(MonotonicTime now, TrunkId trunk_id,
+                                   const DemotionReport& report) {
+  if (Trunk* trunk = find_trunk(trunk_id).second) trunk->majority_demotions = report.demotions;
+  merge_majority_reports(now);
 }
 
 void GatewayMonitor::set_queue_delay(TrunkId trunk_id, Duration delay) {
   if (Trunk* trunk = find_trunk(trunk_id).second) trunk->queue_delay = delay;
 }
 
-void GatewayMonitor::handle_tick(MonotonicTime now, const SendPing& send_ping) {
+void GatewayMonitor::handle_tick(MonotonicTime now, const SendMessage& send_message) {
   if (now - std::exchange(last_tick_at_, now) > timing::kPingInterval + kTickTolerance) {
     resumed_at_ = now;
   } else {
@@ -52,12 +59,9 @@ void GatewayMonitor::handle_tick(MonotonicTime now, const SendPing& send_ping) {
     }
     ranking_.update_ranks(now, measurements);
   }
-  for (auto& [id, gateway] : gateways_) send_pings(now, id, gateway, send_ping);
-}
-
-PeerRank GatewayMonitor::get_rank(GatewayId gateway_id) const {
-  const bool is_avoided = get_state(gateway_id).avoided_since != kNoDeadline;
-  return is_avoided ? PeerRank::kSlow : ranking_.get_rank(to_peer_id(gateway_id));
+  for (auto& [id, gateway] : gateways_) send_ping(now, gateway, send_message);
+  report_demotions(now, send_message);
+  merge_majority_reports(now);
 }
 
 GatewayMonitor::State GatewayMonitor::get_state(GatewayId gateway_id) const {
@@ -67,7 +71,8 @@ GatewayMonitor::State GatewayMonitor::get_state(GatewayId gateway_id) const {
   for (const Trunk& trunk : gateway->second.trunks) {
     if (trunk.has_answered) unanswered_since = std::min(unanswered_since, trunk.unanswered_since);
   }
-  return {std::max(unanswered_since, resumed_at_), gateway->second.avoided_since};
+  return {std::max(unanswered_since, resumed_at_), gateway->second.avoided_since,
+          gateway->second.is_silent_for_most};
 }
 
 std::pair<GatewayMonitor::Gateway*, GatewayMonitor::Trunk*> GatewayMonitor::find_trunk(
@@ -88,23 +93,49 @@ PeerMeasurement GatewayMonitor::measure_gateway(MonotonicTime now, GatewayId id,
           silence > timing::kPingInterval};
 }
 
-// Every worker learns of a change of the rank at once.
-void GatewayMonitor::send_pings(MonotonicTime now, GatewayId id, Gateway& gateway,
-                                const SendPing& send_ping) {
-  const bool is_demoted = ranking_.get_rank(to_peer_id(id)) != PeerRank::kPreferred;
-  const bool has_changed = std::exchange(gateway.is_reported_demoted, is_demoted) != is_demoted;
-  const Trunk* due_trunk = nullptr;
-  if (now + kTickTolerance >= gateway.next_ping_at) {
-    gateway.next_ping_at = now + timing::kPingInterval;
-    due_trunk = &gateway.trunks[gateway.ping_count++ % gateway.trunks.size()];
+void GatewayMonitor::send_ping(MonotonicTime now, Gateway& gateway,
+                               const SendMessage& send_message) {
+  if (now + kTickTolerance < gateway.next_ping_at) return;
+  gateway.next_ping_at = now + timing::kPingInterval;
+  Trunk& trunk = gateway.trunks[gateway.ping_count++ % gateway.trunks.size()];
+  trunk.last_ping_at = now;
+  trunk.unanswered_since = std::min(trunk.unanswered_since, now);
+  send_message(trunk.id, Ping{now, std::ssize(gateway.trunks) * timing::kPingInterval,
+                              std::max(trunk.round_trip_time, now - trunk.unanswered_since)});
+}
+
+void GatewayMonitor::report_demotions(MonotonicTime now, const SendMessage& send_message) {
+  DemotionReport report;
+  for (const auto& [id, gateway] : gateways_) {
+    if (ranking_.get_rank(to_peer_id(id)) != PeerRank::kPreferred &&
+        report.demotions.size() < DemotionReport::kMaxGatewayCount) {
+      report.demotions.push_back({id, get_state(id).unanswered_since <= now - kMinReportedSilence});
+    }
   }
-  for (Trunk& trunk : gateway.trunks) {
-    if (!has_changed && &trunk != due_trunk) continue;
-    trunk.last_ping_at = now;
-    trunk.unanswered_since = std::min(trunk.unanswered_since, now);
-    const Duration delay = std::max(trunk.round_trip_time, now - trunk.unanswered_since);
-    send_ping(trunk.id,
-              {now, std::ssize(gateway.trunks) * timing::kPingInterval, delay, is_demoted});
+  for (auto& [id, gateway] : gateways_) {
+    for (Trunk& trunk : gateway.trunks) {
+      if (trunk.reported_demotions != report.demotions && send_message(trunk.id, report)) {
+        trunk.reported_demotions = report.demotions;
+      }
+    }
+  }
+}
+
+// Any gateway's report suffices, unless that gateway is silent and the report may be outdated.
+void GatewayMonitor::merge_majority_reports(MonotonicTime now) {
+  std::map<GatewayId, bool> silences;  // Of the demoted gateways.
+  for (const auto& [id, gateway] : gateways_) {
+    if (get_state(id).unanswered_since <= now - kMinReportedSilence) continue;
+    for (const Trunk& trunk : gateway.trunks) {
+      for (const auto& [demoted_id, is_silent] : trunk.majority_demotions)
+        silences[demoted_id] |= is_silent;
+    }
+  }
+  for (auto& [id, gateway] : gateways_) {
+    const auto entry = silences.find(id);
+    const bool is_demoted = entry != silences.end();
+    gateway.avoided_since = is_demoted ? std::min(gateway.avoided_since, now) : kNoDeadline;
+    gateway.is_silent_for_most = is_demoted && entry->second;
   }
 }
 

@@ -10,27 +10,32 @@
 
 namespace sigedge::proxy {
 
-// Measures each gateway with pings, and ranks the gateways. Its workers get the pings in turn, so
-// that their number adds no packets. A gateway is as slow as its slowest worker.
+// Measures each gateway with pings, ranks the gateways, and exchanges the result with the other
+// proxies. A proxy acts only on the majority's ranking: its own cannot tell a slow gateway from a
+// bad link of its own, and a diversion needs both of a phone's proxies. A gateway's workers get the
+// pings in turn, so that their number adds no packets, and it is as slow as the slowest.
 class GatewayMonitor {
  public:
-  using SendPing = std::function<void(TrunkId, const Ping&)>;
+  using SendMessage = std::function<bool(TrunkId, const TrunkMessage&)>;
   struct State {
     MonotonicTime unanswered_since = kNoDeadline;  // When the oldest unanswered ping was sent.
-    MonotonicTime avoided_since = kNoDeadline;     // By most proxies.
+    MonotonicTime avoided_since = kNoDeadline;     // Since most proxies have demoted it.
+    bool is_silent_for_most = false;
   };
 
   // Has no effect on a known trunk.
   void add_trunk(TrunkId trunk_id, GatewayId gateway_id);
   void remove_trunk(TrunkId trunk_id);
   void handle_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply);
+  void handle_report(MonotonicTime now, TrunkId trunk_id, const DemotionReport& report);
   // Of the messages that the gateway worker has read, and not yet sent to the core.
   void set_queue_delay(TrunkId trunk_id, Duration delay);
   // Call it every 50 ms.
-  void handle_tick(MonotonicTime now, const SendPing& send_ping);
+  void handle_tick(MonotonicTime now, const SendMessage& send_message);
 
-  // A gateway that most proxies have demoted is kSlow, so that they all divert the same messages.
-  [[nodiscard]] PeerRank get_rank(GatewayId gateway_id) const;
+  [[nodiscard]] bool is_avoided(GatewayId gateway_id) const {
+    return get_state(gateway_id).avoided_since != kNoDeadline;
+  }
   [[nodiscard]] State get_state(GatewayId gateway_id) const;
 
  private:
@@ -42,21 +47,25 @@ class GatewayMonitor {
     MonotonicTime unanswered_since = kNoDeadline;
     Duration round_trip_time{};
     Duration queue_delay{};
+    std::vector<Demotion> reported_demotions;
+    std::vector<Demotion> majority_demotions;
   };
   struct Gateway {
     std::vector<Trunk> trunks;  // Not empty.
     std::size_t ping_count = 0;
     MonotonicTime next_ping_at;
     Duration round_trip_time{};  // The latest of any trunk.
-    bool is_reported_demoted = false;
     MonotonicTime avoided_since = kNoDeadline;
+    bool is_silent_for_most = false;
   };
 
   // Both are null for an unknown trunk.
   std::pair<Gateway*, Trunk*> find_trunk(TrunkId trunk_id);
   [[nodiscard]] PeerMeasurement measure_gateway(MonotonicTime now, GatewayId id,
                                                 const Gateway& gateway) const;
-  void send_pings(MonotonicTime now, GatewayId id, Gateway& gateway, const SendPing& send_ping);
+  static void send_ping(MonotonicTime now, Gateway& gateway, const SendMessage& send_message);
+  void report_demotions(MonotonicTime now, const SendMessage& send_message);
+  void merge_majority_reports(MonotonicTime now);
 
   std::map<GatewayId, Gateway> gateways_;
   PeerRanking ranking_;

@@ -9,7 +9,7 @@ namespace sigedge::proxy {
 
 GatewayChoice GatewaySelector::Candidate::make_choice() const {
   const auto& [trunk_id, status] = *trunk;
-  return {trunk_id, make_gateway_id(status.worker.process_id), rank};
+  return {trunk_id, make_gateway_id(status.worker.process_id), is_avoided};
 }
 
 const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, GatewayId gateway_id) {
@@ -21,7 +21,7 @@ const GatewayChoice* find_choice(std::span<const GatewayChoice> choices, Gateway
 GatewaySelector::Candidate GatewaySelector::Gateway::select_worker(
     const EndpointId& endpoint) const {
   const std::uint64_t weight = compute_rendezvous_weight(endpoint, process_id);
-  return {trunks_by_worker[weight % trunks_by_worker.size()], weight, rank};
+  return {trunks_by_worker[weight % trunks_by_worker.size()], weight, is_avoided};
 }
 
 bool GatewaySelector::update_status(TrunkId trunk_id, const GatewayStatus& status) {
@@ -45,9 +45,9 @@ void GatewaySelector::remove_trunk(TrunkId trunk_id) {
   if (statuses_.erase(trunk_id) != 0) index_gateways();
 }
 
-void GatewaySelector::update_ranks(const GatewayMonitor& monitor) {
+void GatewaySelector::update_avoidance(const GatewayMonitor& monitor) {
   for (Gateway& gateway : gateways_) {
-    gateway.rank = monitor.get_rank(make_gateway_id(gateway.process_id));
+    gateway.is_avoided = monitor.is_avoided(make_gateway_id(gateway.process_id));
   }
 }
 
@@ -137,7 +137,7 @@ GatewaySelector::Candidates GatewaySelector::list_candidates(const EndpointId& e
   return candidates;
 }
 
-// Among equal ranks, gateways outside the zones of the phone's two routes come first. The loss of a
+// Among equals, gateways outside the zones of the phone's two routes come first. The loss of a
 // zone then takes either a route or the named gateway, and never both
 // (journal/0311-zone-partitions.md).
 void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& candidates) const {
@@ -149,8 +149,8 @@ void GatewaySelector::sort_for_offer(const EndpointId& endpoint, Candidates& can
     }
   }
   std::ranges::sort(candidates, [](const Candidate& left, const Candidate& right) {
-    return std::tie(left.is_minority, left.rank, left.is_in_route_zone, right.weight) <
-           std::tie(right.is_minority, right.rank, right.is_in_route_zone, left.weight);
+    return std::tie(left.is_minority, left.is_avoided, left.is_in_route_zone, right.weight) <
+           std::tie(right.is_minority, right.is_avoided, right.is_in_route_zone, left.weight);
   });
 }
 

@@ -19,7 +19,7 @@ namespace sigedge::proxy {
 struct GatewayChoice {
   TrunkId trunk_id = 0;
   GatewayId gateway_id{};
-  PeerRank rank{};
+  bool is_avoided = false;  // Most proxies have demoted it.
 };
 using GatewayChoices = absl::InlinedVector<GatewayChoice, 16>;
 
@@ -37,7 +37,7 @@ class GatewaySelector {
   // Until its next status, the gateway worker reaches no core node and no zone. Returns as above.
   bool mark_unresponsive(TrunkId trunk_id);
   void remove_trunk(TrunkId trunk_id);
-  void update_ranks(const GatewayMonitor& monitor);
+  void update_avoidance(const GatewayMonitor& monitor);
 
   // Returns the gateways whose ranges suit `deadline` best, in the order of the offer.
   [[nodiscard]] GatewayChoices list_choices(const EndpointId& endpoint, ClusterTime deadline) const;
@@ -63,7 +63,7 @@ class GatewaySelector {
   struct Candidate {
     const LiveTrunk* trunk = nullptr;
     std::uint64_t weight = 0;
-    PeerRank rank{};
+    bool is_avoided = false;
     bool is_minority = false;
     bool is_in_route_zone = false;
 
@@ -75,7 +75,7 @@ class GatewaySelector {
 
     std::uint64_t process_id = 0;
     std::vector<const LiveTrunk*> trunks_by_worker;  // Null for a worker without a live trunk.
-    PeerRank rank{};
+    bool is_avoided = false;
   };
 
   // Returns the gateways whose ranges suit `deadline` best.

@@ -29,7 +29,7 @@ void GatewayTrunks::update_status(MonotonicTime now, TrunkId trunk_id,
   trunk->last_heard_at = now;
   monitor_.add_trunk(trunk_id, make_gateway_id(status.worker.process_id));
   needs_detour_report_ |= selector_.update_status(trunk_id, status);
-  selector_.update_ranks(monitor_);
+  selector_.update_avoidance(monitor_);
   update_serving(now);
 }
 
@@ -38,11 +38,17 @@ void GatewayTrunks::set_admission_level(MonotonicTime now, TrunkId trunk_id,
   if (Trunk* trunk = find_trunk(trunk_id)) trunk->admission.set_level(now, level);
 }
 
+void GatewayTrunks::handle_demotion_report(MonotonicTime now, TrunkId trunk_id,
+                                           const DemotionReport& report) {
+  monitor_.handle_report(now, trunk_id, report);
+  selector_.update_avoidance(monitor_);
+}
+
 void GatewayTrunks::remove_trunk(TrunkId trunk_id) {
   std::erase_if(trunks_, [&](const Trunk& trunk) { return trunk.id == trunk_id; });
   monitor_.remove_trunk(trunk_id);
   selector_.remove_trunk(trunk_id);
-  selector_.update_ranks(monitor_);
+  selector_.update_avoidance(monitor_);
   needs_detour_report_ = true;
   if (count_live_trunks() != 0) return;
   is_serving_ = false;
@@ -80,8 +86,8 @@ void GatewayTrunks::handle_tick(MonotonicTime now, const ProxyStatus& own_status
   for (const TrunkId trunk_id : silent_trunk_ids) close_trunk(trunk_id);
   if (std::exchange(needs_detour_report_, false)) report_detours();
   update_serving(now);
-  monitor_.handle_tick(now, [this](TrunkId id, const Ping& ping) { send_message(id, ping); });
-  selector_.update_ranks(monitor_);
+  monitor_.handle_tick(now, std::bind_front(&GatewayTrunks::send_message, this));
+  selector_.update_avoidance(monitor_);
   policy_.remove_expired(now);
   release_held_fragments(now);
 }

@@ -40,6 +40,7 @@ class GatewayTrunks {
   void handle_ping_reply(MonotonicTime now, TrunkId trunk_id, const Ping& reply) {
     monitor_.handle_reply(now, trunk_id, reply);
   }
+  void handle_demotion_report(MonotonicTime now, TrunkId trunk_id, const DemotionReport& report);
   void remove_trunk(TrunkId trunk_id);
   void close_trunk(TrunkId trunk_id);
   void close_all_trunks();

@@ -92,12 +92,14 @@ TEST_P(SlowGatewayTest, DeliversNoDuplicateAfterTwoTcpTimeoutsOfTheGatewaysOutpu
 
 TEST_P(SlowGatewayTest, DeliversNoDuplicateWhileOnlyOneProxyFindsTheGatewaySlow) {
   for (Link& link : links_) {
-    if (link.gateway->zone_index == 0 && link.proxy_index == 0) link.stalled_until = now_ + 600ms;
+    if (link.gateway->zone_index == 0 && link.proxy_index == 0) link.stalled_until = now_ + 2s;
   }
   const Summary summary = send_messages(2s);
   EXPECT_EQ(summary.lost_count, 0);
   EXPECT_EQ(summary.duplicate_count, 0);
+  EXPECT_EQ(summary.max_delay, 0s);
   EXPECT_FALSE(gateways_[0].relay.is_avoided());
+  EXPECT_TRUE(is_offered_first(0));
 }
 
 TEST_P(SlowGatewayTest, AvoidsFlappingGatewayUntilItHasBeenGoodForTheHoldTime) {

@@ -193,6 +193,8 @@ class TrunkClusterTest : public testing::TestWithParam<int> {
         trunks.update_status(now_, trunk_id, *status);
       } else if (const auto* ping = std::get_if<Ping>(&message)) {
         trunks.handle_ping_reply(now_, trunk_id, *ping);
+      } else if (const auto* report = std::get_if<DemotionReport>(&message)) {
+        trunks.handle_demotion_report(now_, trunk_id, *report);
       } else if (const auto* returned = std::get_if<ReturnedFrame>(&message)) {
         trunks.handle_returned_frame(now_, *returned);
       }

@@ -80,7 +80,9 @@ TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
 
 TEST(TrunkFormatTest, EncodesPingsAndReturnedFrames) {
   const MonotonicTime sent_at(kTrunkTime.time_since_epoch());
-  expect_encoding(Ping{sent_at, 400ms, 2ms, true}, "1d", "0000000000000102 00000190 00000002 01");
+  expect_encoding(Ping{sent_at, 400ms, 2ms}, "1d", "0000000000000102 00000190 00000002");
+  expect_encoding(DemotionReport{{{GatewayId{1}, true}, {GatewayId{2}, false}}}, "22",
+                  "00000001 01 00000002 00");
   const ReturnRequest request{sent_at, GatewayId{7}, 2, MessagePriority::kNewRequest};
   expect_encoding(ReturnedFrame{{.endpoint = kTrunkEndpoint, .return_request = request}},
                   "9e 0010 0e 0e 0000000000000102 00000007 02 01", "E 00");
@@ -101,9 +103,9 @@ TEST(TrunkFormatTest, AcceptsUnknownMessageType) {
 }
 
 TEST(TrunkFormatTest, RejectsMalformedMessage) {
-  for (const char* hex :
-       {"", "14 E 000000", "14 E 00000005 00", "94 0000 E 00000005", "94 ffff E 00000005",
-        "94 0002 7f 01 E 00000005", "93 0003 03 01 00 E 00", "17 01 00"}) {
+  for (const char* hex : {"", "14 E 000000", "14 E 00000005 00", "94 0000 E 00000005",
+                          "94 ffff E 00000005", "94 0002 7f 01 E 00000005", "93 0003 03 01 00 E 00",
+                          "17 01 00", "22 00000001 00 00000001 00"}) {
     EXPECT_FALSE(decode_trunk_message(parse_trunk_hex(hex))) << hex;
   }
 }
