@@ -61,6 +61,16 @@ TEST(TrunkFormatTest, EncodesQueriesAndReports) {
                   "01 0000000000000001 0000000000000002");
 }
 
+TEST(TrunkFormatTest, EncodesMessagesOfListeners) {
+  expect_encoding(LocationNotice{kTrunkEndpoint, ProxyId{1}, kTrunkTime}, "28",
+                  "E 0000000000000001 0000000000000102");
+  expect_encoding(LocationNotice{kTrunkEndpoint, ProxyId{1}, kTrunkTime, ProxyId{2}}, "28",
+                  "E 0000000000000001 0000000000000102 0000000000000002");
+  expect_encoding(GatewayTime{7, kTrunkTime}, "29", "0000000000000007 0000000000000102");
+  expect_encoding(PresenceReport{.endpoint = kTrunkEndpoint, .holder = ProxyId{3}},
+                  "95 000a 48 08 0000000000000003", "E 00000000 00");
+}
+
 TEST(TrunkFormatTest, EncodesDiversionsDetoursAndProbes) {
   expect_encoding(
       GatewayStatus{7, {}, kTrunkTime, {8, 1, 2}, "a", {CoreNodeId{5}, CoreNodeId{6}}, 3},
